@@ -390,6 +390,70 @@ fn a_migration_may_have_its_own_transactions_and_has_sqlites_default_for_foreign
 }
 
 #[test]
+fn a_migration_leaves_foreign_keys_as_the_same_file_would_on_sqlite() {
+    let pagefold = Pagefold::serve();
+    let (on, defer, orphan) =
+        ("PRAGMA foreign_keys = ON;", "PRAGMA defer_foreign_keys", "DELETE FROM parent WHERE id = 1;");
+    let (mend, cascade) = ("INSERT INTO parent VALUES (1);", "DELETE FROM parent WHERE id = 2;");
+    let scripts = [
+        format!("{on} BEGIN; {defer} = ON; {orphan} COMMIT; {defer} = OFF"),
+        format!("{on} BEGIN; {defer} = ON; {orphan} {mend} END"),
+        format!("{on} SAVEPOINT a; {defer} = ON; {orphan} RELEASE A; {mend}"),
+        format!("{on} SAVEPOINT a; SAVEPOINT b; {defer} = ON; {orphan} RELEASE b; {mend} RELEASE a"),
+        format!("{on} {defer} = ON; {orphan} {defer} = OFF"),
+        format!("{on} BEGIN; {defer} = ON; COMMIT; BEGIN; {orphan} {defer} = OFF; COMMIT"),
+        format!("SAVEPOINT a; {on} {cascade} RELEASE a"),
+        format!("SAVEPOINT a; ROLLBACK TO a; {on} {cascade} COMMIT"),
+        format!("SAVEPOINT a; RELEASE a; {on} {cascade}"),
+        format!("PRAGMA foreign_keys = 1.5; {cascade}"),
+    ];
+    let schema = "PRAGMA foreign_keys = OFF; CREATE TABLE parent(id INTEGER PRIMARY KEY); INSERT INTO parent VALUES (1), (2);
+        CREATE TABLE child(a REFERENCES parent, b REFERENCES parent ON DELETE CASCADE);
+        INSERT INTO child VALUES (1, NULL), (NULL, 2)";
+    let rows = "SELECT (SELECT group_concat(id) FROM parent) || ' ' || count(*) FROM child";
+    for (number, script) in scripts.iter().enumerate() {
+        let (name, file) = (format!("db{number}"), Connection::open_in_memory().unwrap());
+        [&file, &pagefold.open(&name)].iter().for_each(|db| db.run(schema));
+        let before = file.text(rows);
+        let expected = file.execute_batch(script).map_or((false, before), |()| (true, file.text(rows)));
+        fs::write(pagefold.path("up.sql"), script).unwrap();
+        let result = pagefold.client(binary()).args(["sql", &name, "up.sql"]).output().unwrap();
+        assert_eq!((result.status.success(), pagefold.open(&name).text(rows)), expected, "{script}");
+    }
+}
+
+#[test]
+fn a_trigger_that_never_ends_fails_the_migration_of_its_database_alone() {
+    let pagefold = Pagefold::serve();
+    let endless = "CREATE TRIGGER endless AFTER INSERT ON t BEGIN
+        SELECT count(*) FROM (WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i FROM n) SELECT i FROM n); END";
+    pagefold.open("t/a").run(&format!("CREATE TABLE t(a); {endless}"));
+    pagefold.open("t/b").run("CREATE TABLE t(a)");
+    fs::write(pagefold.path("up.sql"), "INSERT INTO t VALUES (1)").unwrap();
+    let mut command = pagefold.client("timeout");
+    let result =
+        command.arg("240").arg(binary()).args(["sql", "--jobs=1", "t/*", "up.sql"]).output().unwrap();
+    let said = String::from_utf8_lossy(&result.stdout);
+    assert!(said.contains("t/a: failed: nothing was changed: it took too much"), "{result:?}");
+    assert_eq!(["t/a", "t/b"].map(|name| pagefold.open(name).number("SELECT count(*) FROM t")), [0, 1]);
+}
+
+#[test]
+fn a_closed_output_neither_hides_a_failure_nor_cuts_work_short() {
+    let pagefold = Pagefold::serve();
+    drop(local(&pagefold, "file", ""));
+    fs::write(pagefold.path("up.sql"), "DELETE FROM missing").unwrap();
+    let status = |arguments: &[&str]| {
+        let (_, writer) = std::io::pipe().unwrap();
+        pagefold.client(binary()).args(arguments).stdout(writer).output().unwrap().status.code()
+    };
+    assert_eq!(status(&["import", "--retire", "file", "shop"]), Some(0));
+    assert_refused_by_sqlite(&pagefold.path("file"));
+    assert_eq!(status(&["sql", "--json", "shop", "up.sql"]), Some(1));
+    assert_eq!(status(&["top", "--every", "10ms"]), Some(0));
+}
+
+#[test]
 fn the_log_lists_every_commit_and_each_can_be_exported() {
     let pagefold = Pagefold::serve();
     let db = pagefold.open("shop");

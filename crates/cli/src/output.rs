@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use comfy_table::{Table, presets};
@@ -22,9 +23,20 @@ const RECOVERED: &str = "recovered";
 #[error("standard output was closed")]
 pub struct Closed;
 
-/// Prints a line, with nothing in it that a terminal would obey. It does not panic when the reader has gone.
+/// Prints a line, with nothing in it that a terminal would obey. If the reader has gone, the command goes on, so that
+/// its work is finished and its status is true.
 pub fn print(text: impl Display) -> anyhow::Result<()> {
-    writeln!(io::stdout(), "{}", printable(&text.to_string())).map_err(failed)
+    match writeln!(io::stdout(), "{}", printable(&text.to_string())).map_err(failed) {
+        Err(error) if error.is::<Closed>() && !STOPS_WHEN_CLOSED.load(Relaxed) => Ok(()),
+        printed => printed,
+    }
+}
+
+static STOPS_WHEN_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// For a command whose only work is to print, perhaps without end.
+pub fn stop_when_closed() {
+    STOPS_WHEN_CLOSED.store(true, Relaxed);
 }
 
 /// The same on standard error. An error's words may come from a database, a backup or a server.

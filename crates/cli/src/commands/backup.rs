@@ -34,10 +34,9 @@ pub async fn run(Args { to, every, mut verify }: Args) -> Result<()> {
     let Some(every) = every else { return once(&cluster, &store, description, verify).await };
     loop {
         let began = Instant::now();
-        match once(&cluster, &store, description, std::mem::take(&mut verify)).await {
-            Err(error) if !error.is::<output::Closed>() => output::complain(error),
-            outcome => outcome?,
-        }
+        once(&cluster, &store, description, std::mem::take(&mut verify))
+            .await
+            .unwrap_or_else(output::complain);
         tokio::time::sleep(every.saturating_sub(began.elapsed())).await;
     }
 }

@@ -71,6 +71,9 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
+        if matches!(self, Self::Log(_) | Self::Diff(_) | Self::Top(_)) {
+            crate::output::stop_when_closed();
+        }
         match self {
             Self::Demo(args) => demo::run(args),
             Self::Serve(args) => serve::run(args),

@@ -1,3 +1,7 @@
+mod process;
+mod transactions;
+
+use std::mem::take;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -7,11 +11,12 @@ use anyhow::{Context, anyhow, bail, ensure};
 use pagefold_format::Label;
 use rusqlite::fallible_iterator::FallibleIterator;
 use rusqlite::ffi::SQLITE_IOERR_FSYNC;
-use rusqlite::hooks::{AuthAction, AuthContext, Authorization, TransactionOperation};
+use rusqlite::hooks::{AuthContext, Authorization};
 use rusqlite::{Batch, Connection, ErrorCode, Statement};
 
 use crate::each::{Each, UnknownOutcome};
 use crate::options::admin;
+use transactions::{Heard, Transactions};
 
 /// How long one database's other writers are waited for.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -35,28 +40,44 @@ pub struct Args {
     /// Run the file as it is written, as VACUUM needs. Other writers may then come between its statements
     #[arg(long)]
     no_transaction: bool,
+    /// Let each database take any time and memory. Otherwise it has 15 s of CPU time and 1 GB, and more as it is larger
+    #[arg(long)]
+    no_limits: bool,
+    /// This is the process for that database, and the script is on standard input
+    #[arg(long, hide = true)]
+    only: Option<String>,
     #[command(flatten)]
     each: Each,
 }
 
-pub fn run(Args { pattern, file, no_transaction, each }: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<()> {
+    if let Some(name) = &args.only {
+        return process::serve(|script| apply(&args, name, script));
+    }
+    let Args { pattern, file, each, .. } = args;
     let script =
         if file.as_os_str() == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(&file) };
     let script = script.with_context(|| format!("cannot read {}", file.display()))?;
     ensure!(!script.contains('\0'), "{} has a NUL, at which SQLite would stop reading", file.display());
-    let note = Label::truncated(&format!("pagefold sql {}", file.file_name().unwrap_or_default().display()));
-    pagefold_sqlite::register()?;
     let names = matching(&pattern)?;
     ensure!(!names.is_empty(), "no database matches {pattern}; `pagefold list` has their names");
-    each.run(names.into_iter().map(|name| (name, ())).collect(), |name, ()| {
-        let open = || open(name, &note);
-        ensure!(name == pattern || version(&open()?)? != "0", UNWRITTEN);
-        let db = match no_transaction {
-            true => apply_as_written(open()?, &script).context("what it had committed before is kept")?,
-            false => apply_whole(open, &script)?,
-        };
-        Ok(format!("applied, now at version {}", version(&db)?))
-    })
+    each.run(names.into_iter().map(|name| (name, ())).collect(), |name, ()| process::apply(name, &script))
+}
+
+fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<String> {
+    if !args.no_limits {
+        process::limit(name, script)?;
+    }
+    pagefold_sqlite::register()?;
+    let note =
+        Label::truncated(&format!("pagefold sql {}", args.file.file_name().unwrap_or_default().display()));
+    let open = || open(name, &note);
+    ensure!(name == args.pattern || version(&open()?)? != "0", UNWRITTEN);
+    let db = match args.no_transaction {
+        true => apply_as_written(open()?, script).context("what it had committed before is kept")?,
+        false => apply_whole(open, script)?,
+    };
+    Ok(format!("applied, now at version {}", version(&db)?))
 }
 
 fn version(db: &Connection) -> rusqlite::Result<String> {
@@ -82,39 +103,6 @@ fn open(name: &str, note: &Label) -> rusqlite::Result<Connection> {
     Ok(db)
 }
 
-/// What a script has asked for that can't be done inside a transaction.
-#[derive(Default)]
-struct Asked {
-    foreign_keys: bool,
-    is_in_transaction: bool,
-}
-
-impl Asked {
-    fn authorize(&mut self, action: AuthAction<'_>) -> Authorization {
-        match action {
-            AuthAction::Transaction { operation: TransactionOperation::Rollback } => {
-                return Authorization::Deny;
-            }
-            AuthAction::Transaction { operation } => {
-                self.is_in_transaction = operation == TransactionOperation::Begin
-            }
-            AuthAction::Pragma { pragma_name, pragma_value: Some(value) }
-                // SQLite ignores it inside the script's own transaction, as it will inside ours.
-                if pragma_name.eq_ignore_ascii_case("foreign_keys") && !self.is_in_transaction =>
-            {
-                let is_yes = ["on", "yes", "true"].iter().any(|yes| value.eq_ignore_ascii_case(yes));
-                self.foreign_keys = is_yes || value.parse::<u8>().is_ok_and(|number| number != 0);
-            }
-            // Any other name would create a Pagefold database, whatever became of the transaction.
-            AuthAction::Attach { filename } if !filename.starts_with(['/', '.', ':']) => {
-                return Authorization::Deny;
-            }
-            _ => return Authorization::Allow,
-        }
-        Authorization::Ignore
-    }
-}
-
 /// Applies all of the script or none, with `foreign_keys` as that has set it by its first write.
 fn apply_whole(open: impl Fn() -> rusqlite::Result<Connection>, script: &str) -> anyhow::Result<Connection> {
     for foreign_keys in [false, true] {
@@ -122,6 +110,7 @@ fn apply_whole(open: impl Fn() -> rusqlite::Result<Connection>, script: &str) ->
         db.pragma_update(None, "foreign_keys", foreign_keys)?;
         execute(&db, "BEGIN IMMEDIATE")?;
         if stage(&mut db, script, foreign_keys).context("nothing was changed")? {
+            process::announce_saving()?;
             return execute(&db, "COMMIT").map(|()| db);
         }
     }
@@ -130,24 +119,32 @@ fn apply_whole(open: impl Fn() -> rusqlite::Result<Connection>, script: &str) ->
 
 /// Runs the script in the open transaction. False if it writes with the other setting of `foreign_keys`.
 fn stage(db: &mut Connection, script: &str, foreign_keys: bool) -> anyhow::Result<bool> {
-    let shared = Arc::new(Mutex::new(Asked::default()));
-    let (theirs, asked) = (shared.clone(), || shared.lock().expect("nothing panics with it"));
+    let shared = Arc::new(Mutex::new(Heard::default()));
+    let (theirs, take_heard) =
+        (shared.clone(), || take(&mut *shared.lock().expect("nothing panics with it")));
     db.authorizer(Some(move |context: AuthContext<'_>| {
         theirs.lock().expect("nothing panics with it").authorize(context.action)
     }))?;
-    let mut statements = Batch::new(db, script);
+    let (mut statements, mut transactions) = (Batch::new(db, script), Transactions::default());
     while let Some(statement) = statements.next().map_err(|error| explain(db, error))? {
-        if !statement.readonly() && asked().foreign_keys != foreign_keys {
+        let (heard, writes, is_run) = (take_heard(), !statement.readonly(), statement.is_explain() == 0);
+        if writes && transactions.foreign_keys != foreign_keys {
             return Ok(false);
         }
         finish(statement).map_err(|error| explain(db, error))?;
+        if is_run {
+            transactions.follow(db, heard, writes)?;
+        }
+        // A statement may be prepared again as it runs.
+        take_heard();
     }
-    ensure!(!asked().is_in_transaction, "the file ends inside a transaction");
+    ensure!(!transactions.is_open(), "the file ends inside a transaction");
     db.authorizer(None::<fn(AuthContext<'_>) -> Authorization>)?;
     Ok(true)
 }
 
 fn apply_as_written(db: Connection, script: &str) -> anyhow::Result<Connection> {
+    process::announce_saving()?;
     execute(&db, script)?;
     ensure!(db.is_autocommit(), "the file ends inside a transaction, which was rolled back");
     Ok(db)
