@@ -6,7 +6,7 @@ use std::os::fd::IntoRawFd;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use pagefold_client::{Files, Place};
-use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
 
 use crate::{output, source};
 
@@ -31,6 +31,7 @@ pub fn lock_all(files: &Files) {
     let opened =
         found.iter().take(MOST_LOCKED).filter_map(|path| File::options().write(true).open(path).ok());
     for file in opened.filter(|file| lock(file).is_ok()) {
+        let file = fcntl_dupfd_cloexec(&file, FIRST_DESCRIPTOR).unwrap_or_else(|_| file.into());
         _ = fcntl_setfd(&file, FdFlags::empty());
         _ = file.into_raw_fd();
     }
@@ -38,6 +39,8 @@ pub fn lock_all(files: &Files) {
 
 /// Each takes one of the program's file descriptors.
 const MOST_LOCKED: usize = 64;
+/// Far from those that a program or a shell expects to be free.
+const FIRST_DESCRIPTOR: i32 = 900;
 
 /// Keeps every SQLite out of a file that is open for writing, until that is closed.
 pub fn lock(file: &File) -> nix::Result<()> {

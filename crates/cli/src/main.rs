@@ -3,6 +3,7 @@
 mod commands;
 mod daemon;
 mod each;
+mod inherited;
 mod local_copy;
 mod options;
 mod output;

@@ -42,7 +42,8 @@ unsafe fn is_refused(path: *const c_char, flags: c_int) -> bool {
     let Some(files) = FILES.get().filter(|_| may_be_sqlite) else { return false };
     // SAFETY: the caller's promise.
     let path = unsafe { CStr::from_ptr(path) }.to_bytes();
-    if !path.starts_with(b"/") || !files.may_list(path) {
+    // SQLite resolves a database's path, so one that begins with `/./` is a super-journal.
+    if !path.starts_with(b"/") || path.starts_with(b"/./") || !files.may_list(path) {
         return false;
     }
     let path = Path::new(OsStr::from_bytes(path));

@@ -8,7 +8,7 @@ use pagefold_client::Files;
 
 use crate::api::Api;
 use crate::file::guard;
-use crate::{ffi, internals, too_late, trace, vfs};
+use crate::{ffi, internals, local_open, too_late, trace, vfs};
 
 const OLDEST_SQLITE: c_int = 3_040_000;
 
@@ -76,9 +76,10 @@ fn register(api: Api) -> Result<(), String> {
     let files = Files::from_env()?;
     too_late::check(files.as_ref())?;
     vfs::register(api, None)?;
-    if files.is_some() {
+    if let Some(files) = files {
         check_files_unchanged()?;
-        vfs::register(api, files)?;
+        local_open::refuse_listed(api, files.clone());
+        vfs::register(api, Some(files))?;
     }
     Ok(())
 }

@@ -29,6 +29,8 @@ mod internals;
 mod journal;
 mod leftover;
 mod listed;
+#[allow(unsafe_code)]
+mod local_open;
 mod obstacle;
 mod open;
 mod outline;

@@ -132,3 +132,26 @@ fn a_file_that_somebody_else_has_removed_or_replaced_is_not_opened_as_if_nothing
         assert!(said.contains(&format!("has been {what}")), "{said}");
     }
 }
+
+#[test]
+fn a_child_that_misses_pagefold_cannot_make_a_listed_file_on_a_new_machine() {
+    let pagefold = Pagefold::serve();
+    let create = "sqlite3 shop.db 'PRAGMA journal_mode = OFF; CREATE TABLE t(n)'";
+    // Until it is opened, a program must still learn that its database is new.
+    let script =
+        format!("test ! -e shop.db; env -i {create} || {create}; ! env -i sqlite3 shop.db 'DROP TABLE t'");
+    output(&mut shell(&pagefold, "shop.db=shop", &script));
+    assert_eq!(rows(&pagefold, "shop"), 0);
+    assert!(!pagefold.path("shop.db-wal").exists());
+}
+
+#[test]
+fn the_connection_that_loaded_the_extension_cannot_write_a_listed_file_locally() {
+    let pagefold = Pagefold::serve();
+    for sql in ["ATTACH 'shop.db' AS shop; CREATE TABLE shop.t(n)", "VACUUM INTO 'shop.db'"] {
+        let mut sqlite = pagefold.client("sqlite3");
+        sqlite.args([":memory:", &format!(".load {}", extension().display()), sql]);
+        assert!(complaint(sqlite.env("PAGEFOLD_FILES", "shop.db=shop")).contains("no local file"));
+        assert!(!pagefold.path("shop.db").exists());
+    }
+}

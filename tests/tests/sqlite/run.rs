@@ -150,3 +150,17 @@ fn the_extension_refuses_to_load_once_its_database_is_open_as_a_local_file() {
         assert_eq!(pagefold.path(file).metadata().unwrap().len(), 0);
     }
 }
+
+#[test]
+fn the_program_starts_with_the_signals_and_descriptors_that_it_would_have_had() {
+    let pagefold = Pagefold::serve();
+    let look = r#"sh -c 'grep -E "SigIgn|SigBlk" /proc/self/status; test -e /proc/self/fd/0; echo $?'"#;
+    for before in ["", "trap '' PIPE; exec <&-;"] {
+        let seen = |launcher: &str| {
+            output(
+                pagefold.client("sh").args(["-c", &format!("{before} exec {launcher} {look}")]).arg(binary()),
+            )
+        };
+        assert_eq!(seen(r#""$0" run --files app.db=shop --"#), seen(""));
+    }
+}

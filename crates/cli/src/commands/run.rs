@@ -10,9 +10,9 @@ use anyhow::{Context, anyhow, ensure};
 use elf::ElfStream;
 use elf::abi::PT_INTERP;
 use elf::endian::AnyEndian;
-use pagefold_client::Files;
+use pagefold_client::{Files, note};
 
-use crate::local_copy;
+use crate::{inherited, local_copy};
 
 const PRELOAD: &str = "libpagefold_preload.so";
 
@@ -50,8 +50,10 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
         preload.extend([":".as_ref(), &*others]);
     }
     local_copy::lock_all(&patterns);
+    // The folder may be read-only, and then no program can make the file either.
+    patterns.named().for_each(|file| _ = note::reserve(&file));
     // It takes this process's place, so its signals and its status are its own.
-    let error = Command::new(program)
+    let error = inherited::pass_on(&mut Command::new(program))
         .args(arguments)
         .env("PAGEFOLD_FILES", files)
         .env(Files::HOME, home)

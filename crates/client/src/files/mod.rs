@@ -21,6 +21,7 @@ pub use resolved::Resolved;
 use rule::Rule;
 
 /// The rules of a `PAGEFOLD_FILES`.
+#[derive(Clone)]
 pub struct Files {
     rules: Vec<Rule>,
     read_at: SystemTime,
@@ -98,6 +99,13 @@ impl Files {
     /// The folders that the patterns name, and the home for those that name none.
     pub fn folders(&self) -> impl Iterator<Item = &Path> {
         self.listing().map(|rule| &*rule.folder)
+    }
+
+    /// The files that patterns with no `*` name.
+    pub fn named(&self) -> impl Iterator<Item = PathBuf> {
+        self.listing()
+            .filter_map(Rule::only_file)
+            .filter(|file| matches!(self.place(file), Place::Pagefold(_)))
     }
 
     fn listing(&self) -> impl Iterator<Item = &Rule> {

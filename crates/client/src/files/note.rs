@@ -11,6 +11,8 @@ const START: &str = "This SQLite database has moved to Pagefold";
 /// What `pagefold import --retire` adds to the old file's name.
 pub const RETIRED: &str = ".imported";
 
+const LOG: &str = "-wal";
+
 /// The length of every database is a multiple of this.
 const SMALLEST_PAGE: u64 = 512;
 
@@ -58,7 +60,17 @@ pub fn leave(file: &Path, name: &str) -> io::Result<()> {
         note.write_all_at(text(name, "Open it under `pagefold run`.").as_bytes(), 0)?;
         note.sync_all()?;
     }
+    // This removes nothing but an empty folder, and there is usually none.
+    _ = fs::remove_dir(with_suffix(file, LOG));
     Ok(())
+}
+
+/// Makes a missing or empty file unusable to a SQLite without Pagefold, until it has its note.
+///
+/// A note would tell a program that its database exists, and it would never make its tables. So a folder is put in the place of
+/// the write-ahead log. SQLite deletes the log of an empty file before any read or write, and fails if it can't.
+pub fn reserve(file: &Path) -> io::Result<()> {
+    if Contents::at(file) == Contents::Nothing { fs::create_dir(with_suffix(file, LOG)) } else { Ok(()) }
 }
 
 /// Fails if the file shows that somebody has tried to remove or replace the database, or has written it locally.
@@ -70,6 +82,7 @@ pub(super) fn ensure_undisturbed(file: &Path, since: SystemTime) -> Result<(), S
     let what = match contents {
         Contents::Nothing if kept.exists() => "removed or emptied",
         Contents::Database if kept.exists() => "replaced",
+        Contents::Database if with_suffix(file, LOG).is_dir() => "replaced",
         Contents::Database if changed.is_ok_and(|it| (since..SystemTime::now()).contains(&it)) => "written",
         _ => return Ok(()),
     };

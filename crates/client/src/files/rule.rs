@@ -6,6 +6,7 @@ use pagefold_protocol::Name;
 
 use super::Resolved;
 
+#[derive(Clone)]
 pub struct Rule {
     /// As it was written: a whole path, or a file's name.
     pattern: String,
@@ -20,6 +21,7 @@ pub struct Rule {
 }
 
 /// A pattern with its links followed.
+#[derive(Clone)]
 struct Followed {
     folder: PathBuf,
     /// Where a pattern with no `*` leads.
@@ -84,6 +86,11 @@ impl Rule {
     /// The file in the pattern's own folder for which its `*` stands for `part`.
     pub fn file(&self, part: &str) -> PathBuf {
         self.folder.join(self.rest.replace('*', part))
+    }
+
+    /// Where the pattern leads, if it has no `*`.
+    pub fn only_file(&self) -> Option<PathBuf> {
+        self.at_start.file.clone()
     }
 
     /// Whether the path ends as one that matches would.
