@@ -13,7 +13,7 @@ The table is from the prior studies, which tried each on SQLite. I checked it ag
 
 | call | why not |
 | --- | --- |
-| `xLock(RESERVED)`, `xLock(EXCLUSIVE)` | They come before the writes. |
+| `xLock(RESERVED)`, `xLock(EXCLUSIVE)` | They come before the writes. The second is where a commit is refused if [the sync would come too late](bugs/commit-check-comes-too-late.md). |
 | `xSync` | `PRAGMA synchronous=OFF` skips it, so that setting would lose every commit. |
 | `SQLITE_FCNTL_COMMIT_PHASETWO` | The journal is gone, so SQLite cannot undo. Its error is ignored when several files commit. |
 | batch-atomic writes | Not compiled into Debian's build. |
@@ -58,7 +58,7 @@ at 0 and at 16. The machine was overloaded, so only the errors mean much.
 | At most 16 times, and within the busy handler's timeout. | The application would see `SQLITE_SCHEMA`. SQLite stops at 50, but Debian's build at 25. |
 
 Triggers, `AUTOINCREMENT` and FTS5 live in the database and roll back with it; tests confirm that. The
-application's own functions and hooks run again, as they do in any retry.
+application's own hooks run again, as they do in any retry. [Its functions don't](bugs/known-function-write-is-lost.md).
 
 One case cannot be told apart: a statement from the legacy `sqlite3_prepare` has no loop. It gets
 `SQLITE_ERROR`, then `SQLITE_SCHEMA` from `sqlite3_reset`, with nothing saved (tried on 3.40.1). Users of

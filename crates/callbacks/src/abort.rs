@@ -14,7 +14,8 @@ use crate::{Failure, HostView, StatementView, codes, sql};
 pub const CHECK_EVERY_READ: &str = "mmap_size = 1";
 /// Makes SQLite fail each write as it starts.
 pub const FORBID_WRITES: &str = "query_only = 1";
-const ALLOW_WRITES: &str = "query_only = 0";
+/// Undoes that.
+pub const ALLOW_WRITES: &str = "query_only = 0";
 
 const ABANDONED: &str =
     "a transaction that had failed was left open, and has now been rolled back; this statement has not run";
@@ -58,6 +59,8 @@ pub struct Abort {
     /// A write that has just failed its check of the schema, and how often it had been prepared. Its second run is part
     /// of the same step, and SQLite tells only of its end.
     expired: Option<(usize, u32)>,
+    /// Whether `COMMIT` or `RELEASE` is running. A module may write then, and the commit should be busy and not read-only.
+    is_committing: bool,
     wanted: Poison,
     applied: Poison,
 }
@@ -103,6 +106,7 @@ impl Abort {
     /// its writes, since the first would ask for a lock.
     pub fn poison(&mut self, reason: Error, has_written: bool) {
         self.defer(reason);
+        self.is_committing = false;
         self.wanted = Poison { reads: true, writes: self.wanted.writes || has_written };
     }
 
@@ -145,7 +149,7 @@ impl Abort {
 
     /// The transaction has been rolled back.
     pub fn clear(&mut self) {
-        (self.reason, self.has_only_failed_to_read) = (None, false);
+        (self.reason, self.has_only_failed_to_read, self.is_committing) = (None, false, false);
         self.wanted = Poison::default();
     }
 
@@ -158,6 +162,11 @@ impl Abort {
     pub fn unreported(&self, host: Option<&impl HostView>) -> Option<&Failure> {
         let due = || self.interrupted.as_ref().filter(|it| host.is_some_and(|host| it.is_due(host)));
         self.unreported.as_ref().or_else(|| Some(&due()?.failure))
+    }
+
+    /// Whether there is any such failure, or an empty transaction to end.
+    pub fn has_report(&self) -> bool {
+        self.unreported.is_some() || self.interrupted.is_some() || self.emptied.is_some()
     }
 
     pub fn mark_reported(&mut self) {
@@ -179,7 +188,7 @@ impl Abort {
                 || self.unreported.is_some()
                 || is_inconsistent
                 || self.applied.reads && self.reason.is_some(),
-            writes: self.wanted.writes || is_reserved || is_inconsistent,
+            writes: self.wanted.writes && !self.is_committing || is_reserved || is_inconsistent,
         };
         let was = std::mem::replace(&mut self.applied, now);
         let mut pragmas = Vec::new();
@@ -192,21 +201,26 @@ impl Abort {
         pragmas
     }
 
+    /// Whether those were to keep SQLite from starting a write.
+    pub fn forbids_writes(&self) -> bool {
+        self.applied.writes
+    }
+
     /// SQLite has not taken one of those.
     pub fn put_back_pragma(&mut self, pragma: &str) {
-        if matches!(pragma, FORBID_WRITES | ALLOW_WRITES) {
-            self.applied.writes = pragma == ALLOW_WRITES;
-        }
+        self.applied.writes &= pragma != FORBID_WRITES;
     }
 
     /// Says why, if a statement that is starting shows that the application is not going to roll back. The caller
     /// must then do [`Recovery::before_statement`].
     ///
-    /// Beside an open cursor, the only statement that is stopped is one that would commit an empty transaction.
+    /// Beside an open cursor, the only statement that is stopped is a commit that would succeed: that of an empty
+    /// transaction, or one that `commits_unasked`.
     pub fn note_start<'a>(
         &mut self,
         host: &impl HostView,
         starting: impl StatementView<'a>,
+        commits_unasked: impl FnOnce() -> bool,
     ) -> Option<Failure> {
         // A module's statement runs alone while it is being connected, and the module may ignore what becomes of it.
         let has_failed = self.reason.is_some() || self.emptied.is_some() || self.interrupted.is_some();
@@ -217,13 +231,12 @@ impl Abort {
         self.interrupted.iter_mut().for_each(|it| it.is_latest = false);
         self.emptied.take_if(|_| host.autocommit());
         let reason = self.reason.as_ref().filter(|_| self.wanted.reads).or(self.emptied.as_ref())?;
-        // A module may write as the transaction commits, and the commit should then be busy and not read-only.
-        self.wanted.writes &= !starting.commits();
+        self.is_committing = starting.commits();
         let is = |verbs| starting.verb().is_some_and(|verb| sql::is_any(verb, verbs));
         if host.autocommit()
             || host.only_running().is_none() && !starting.commits()
             || starting.rolls_back()
-            || starting.commits() && self.emptied.is_none()
+            || starting.commits() && self.emptied.is_none() && !commits_unasked()
             || is(&["pragma"]) && !starting.writes()
         {
             return None;
@@ -241,6 +254,7 @@ impl Abort {
 
     /// A statement has ended or is about to be reset. `was_stepping` unless it ran inside another.
     pub fn note_end<'a>(&mut self, ending: impl StatementView<'a>, was_stepping: bool) -> Option<Recovery> {
+        self.is_committing &= !ending.commits();
         if let Some(unheard) = self.interrupted.take_if(|it| it.is_run_again(ending)) {
             // It has been run again, and did not come to this file.
             self.report_later(unheard.failure);
@@ -282,9 +296,8 @@ pub fn must_forget_savepoints(host: &impl HostView, failure: &Failure) -> bool {
 }
 
 pub(crate) fn is_releasing_outermost(host: &impl HostView) -> bool {
-    host.autocommit()
+    host.is_committing()
         && host.running().filter_map(StatementView::verb).any(|verb| sql::is_any(verb, &["release"]))
-        && !host.running().any(StatementView::writes)
 }
 
 fn abandoned(reason: &Error) -> Failure {

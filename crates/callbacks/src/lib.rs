@@ -14,10 +14,11 @@ mod failure;
 mod hints;
 mod machine;
 pub mod sql;
+mod stalled;
 mod tracker;
 mod view;
 
-pub use abort::{CHECK_EVERY_READ, FORBID_WRITES, Recovery, must_forget_savepoints};
+pub use abort::{ALLOW_WRITES, CHECK_EVERY_READ, FORBID_WRITES, Recovery, must_forget_savepoints};
 pub use failure::{During, Failure};
 pub use hints::Hints;
 pub use machine::{EXCLUSIVE_MODE_REFUSED, FORKED, Machine, RefusedRead};

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `xLock(SHARED)` | take a snapshot |
 //! | `xLock(RESERVED)` | this transaction will write |
+//! | `xLock(EXCLUSIVE)` | pages are about to be written; at a commit, no file has committed yet |
 //! | `SQLITE_FCNTL_SYNC` | commit, if page 1 has a new change counter; otherwise it ends a rollback |
 //! | `SQLITE_FCNTL_COMMIT_PHASETWO` | the application is about to be told that it committed |
 //! | `xUnlock(SHARED)` | the write is over, but a cursor may keep the snapshot |
@@ -18,6 +19,7 @@ use pagefold_transaction::Error;
 
 use crate::abort::{Abort, Recovery, is_releasing_outermost, may_be_flushing};
 use crate::cookie::{CookieSkew, User};
+use crate::stalled::Stalled;
 use crate::{Account, During, Failure, HostView, StatementView, Tracker, codes, sql};
 
 /// What is said when `locking_mode` is EXCLUSIVE.
@@ -46,6 +48,13 @@ pub struct Machine<H: HostView> {
     cookie: CookieSkew,
     /// The statement that was heard to start last, until it is heard to end.
     stepping: Option<usize>,
+    stalled: Stalled,
+    /// Whether a transaction has met a failure since the application last began one.
+    is_rollback_owed: bool,
+    /// What a write or a commit has failed with, if SQLite then rolls back.
+    refusal: Option<Failure>,
+    /// Whether SQLite has come to the second phase of its commit.
+    is_past_commit_point: bool,
     /// The change counter that a rollback would restore.
     counter: u32,
     /// Whether SQLite's cache may hold something that was never saved.
@@ -54,6 +63,8 @@ pub struct Machine<H: HostView> {
     held_exclusively: bool,
     /// Present if the write began outside a transaction. It has the statement and its count of opcodes, if there was only one.
     first_writer: Option<Option<(usize, u32)>>,
+    /// The connection's count of changed rows at that time.
+    changes_before: i64,
 }
 
 /// How far a transaction's writing has come.
@@ -88,10 +99,15 @@ impl<H: HostView> Default for Machine<H> {
             abort: Abort::default(),
             cookie: CookieSkew::default(),
             stepping: None,
+            stalled: Stalled::default(),
+            is_rollback_owed: false,
+            refusal: None,
+            is_past_commit_point: false,
             counter: 0,
             cache_is_suspect: false,
             held_exclusively: false,
             first_writer: None,
+            changes_before: 0,
         }
     }
 }
@@ -106,12 +122,61 @@ impl<H: HostView> Machine<H> {
     /// A statement is starting. If it must not run, this says why, and how to stop it.
     pub fn note_start(&mut self, host: &H, statement: H::Statement<'_>) -> Option<(Failure, Recovery)> {
         self.stepping = Some(statement.id());
-        Some((self.abort.note_start(host, statement)?, Recovery::before_statement(host)))
+        let is_begin = || statement.verb().is_some_and(|verb| sql::is_any(verb, &["begin"]));
+        self.is_rollback_owed = self.is_rollback_owed && !(host.autocommit() && is_begin());
+        // Another file could commit without a call to this one that can stop it.
+        let will_be_asked = self.lock == codes::LOCK_RESERVED || matches!(self.sync(), Ok(Some(_)));
+        let failure = self.abort.note_start(host, statement, || !will_be_asked && host.has_other_writer())?;
+        Some((failure, Recovery::before_statement(host)))
+    }
+
+    /// The statements that were busy and had better be reset, now that the application is `starting` another.
+    pub fn stalled<'a>(&mut self, host: &'a H, starting: H::Statement<'_>) -> Vec<H::Statement<'a>> {
+        let mut stalled = self.stalled.beside(host, starting.id());
+        // The reset of a write would roll back what others have left for it to commit.
+        stalled.retain(|it| {
+            !(it.writes() && host.autocommit() && (self.is_writing() || host.has_other_writer()))
+        });
+        stalled
+    }
+
+    /// SQLite is being told of a failure, which may end the application's transaction.
+    pub fn note_failure(&mut self, host: &H) {
+        self.is_rollback_owed |= !host.autocommit() || host.is_committing();
+    }
+
+    /// Whether a statement is the application's own `ROLLBACK` of a transaction that such a failure has ended already.
+    ///
+    /// It must be given an empty one to end. A driver whose `ROLLBACK` fails may believe for ever that it is inside a
+    /// transaction, and never commit again.
+    pub fn is_late_rollback(&self, host: &H, statement: H::Statement<'_>) -> bool {
+        self.is_rollback_owed
+            && host.autocommit()
+            && statement.rolls_back()
+            && !statement.rolls_back_to_savepoint()
+    }
+
+    /// Something has been refused that is no use of a page, such as a pragma. If a write has asked for it, SQLite may
+    /// undo only part of that write, so the whole transaction fails.
+    pub fn note_refusal(&mut self, host: &H, failure: &Failure) {
+        let is_midway = |it: H::Statement<'_>| it.writes() && !it.may_be_at_a_row();
+        if failure.code & 0xff == codes::BUSY && host.running().any(is_midway) {
+            self.fail(Error::Busy(failure.message.clone()));
+        }
+    }
+
+    /// Fails a transaction that may have written, here or elsewhere, until it is rolled back.
+    pub fn fail(&mut self, error: Error) {
+        if self.is_locked() {
+            self.abort.has_only_failed_to_read = false;
+            self.abort.poison(error, true);
+        }
     }
 
     /// A statement has ended, or is about to be reset.
     pub fn note_end(&mut self, statement: H::Statement<'_>) -> Option<Recovery> {
         let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
+        self.stalled.note_end(statement);
         self.abort.note_end(statement, was_stepping)
     }
 
@@ -149,6 +214,11 @@ impl<H: HostView> Machine<H> {
         self.abort.take_pragmas(is_reserved, is_inconsistent)
     }
 
+    /// Whether those were to keep SQLite from starting a write.
+    pub fn forbids_writes(&self) -> bool {
+        self.abort.forbids_writes()
+    }
+
     /// SQLite has not taken one of those.
     pub fn put_back_pragma(&mut self, pragma: &str) {
         self.abort.put_back_pragma(pragma);
@@ -173,6 +243,13 @@ impl<H: HostView> Machine<H> {
         // The application's statement takes the first lock itself, before any module's runs inside it.
         let is_nested = |host: &H| host.running().nth(1).is_some() || host.is_serializing();
         let is_connecting = |host: &H| host.only_running().is_some_and(StatementView::looks_like_a_modules);
+        let is_loading = |it: H::Statement<'_>| it.sql().is_none() && !it.is_blob();
+        if self.may_ignore_report(host)
+            && host
+                .is_some_and(|host| host.running().any(|it| is_loading(it) || it.is_pragma("journal_mode")))
+        {
+            return Ok(());
+        }
         if host.is_some_and(|host| self.lock != codes::LOCK_NONE && is_nested(host) || is_connecting(host)) {
             self.cookie.force_reload();
             return Err(Failure { code: codes::BUSY_SNAPSHOT, ..failure });
@@ -181,10 +258,23 @@ impl<H: HostView> Machine<H> {
         Err(failure)
     }
 
+    /// Whether a snapshot and its page 1 are wanted only to check or load the schema, or to change `journal_mode`.
+    ///
+    /// SQLite may ignore a failure there, so a report would be lost, and an old schema be trusted.
+    pub fn may_ignore_report(&self, host: Option<&H>) -> bool {
+        let would_report = |it: H::Statement<'_>| match it.sql() {
+            None => it.is_blob(),
+            Some(_) => !it.may_be_at_a_row() && !self.stalled.contains(it) && !it.is_pragma("journal_mode"),
+        };
+        self.abort.has_report() && host.is_some_and(|host| !host.running().any(would_report))
+    }
+
     /// SQLite is about to be given a snapshot. Fails if that would be for an empty transaction in place of a failed one.
     pub fn before_snapshot(&mut self, host: Option<&H>) -> Result<(), Failure> {
         if let Some(host) = host {
-            self.abort.end_emptied(host)?;
+            if !self.may_ignore_report(Some(host)) {
+                self.abort.end_emptied(host)?;
+            }
             self.cache_is_suspect |= self.cookie.begin(|| User::of(host));
         }
         self.counter = 0;
@@ -204,6 +294,7 @@ impl<H: HostView> Machine<H> {
     /// SQLite is about to be let write.
     pub fn note_write_start(&mut self, host: &H) {
         self.first_writer = host.autocommit().then(|| host.only_writer().map(|it| (it.id(), it.steps())));
+        self.changes_before = host.total_changes();
     }
 
     /// Whether what is being committed may hold the work of a statement that has ended with success, outside a transaction.
@@ -235,13 +326,15 @@ impl<H: HostView> Machine<H> {
     pub fn before_unlock(&mut self, host: Option<&H>) -> Option<Account> {
         self.cache_is_suspect |= matches!(self.write, Write::Buffered(_));
         self.look_for_unasked_rollback(host);
+        host.inspect(|host| self.look_for_rollback_of_another(host));
         self.tracker.spoil().then_some(Account::Abandon)
     }
 
     /// Whether that is a failed `RELEASE`, whose savepoint has yet to be dropped as for [`crate::must_forget_savepoints`].
-    pub fn leaves_savepoint(&self, host: &H) -> bool {
+    pub fn leaves_savepoint(&self, host: &H, has_other_files: bool) -> bool {
         let has_failed = self.is_writing() && self.abort.reason().is_some();
-        has_failed && is_releasing_outermost(host)
+        // Past its commit point SQLite may ignore the failure, and go on to use the savepoint.
+        has_failed && is_releasing_outermost(host) && !(self.is_past_commit_point && has_other_files)
     }
 
     /// Now it has. `is_mixed` says that SQLite's cache holds pages that are of no one version, as when a rollback has put
@@ -252,6 +345,7 @@ impl<H: HostView> Machine<H> {
             self.tracker.note_idle();
         }
         (self.write, self.first_writer) = (Write::Nothing, None);
+        (self.refusal, self.is_past_commit_point) = (None, false);
         self.held_exclusively &= level != codes::LOCK_NONE;
         self.lock = level;
         self.abort.clear();
@@ -280,6 +374,22 @@ impl<H: HostView> Machine<H> {
                 self.tracker.is_resetting() || self.abort.will_hear_write_end(host, self.stepping);
             self.abort.note_unasked_rollback(is_in_transaction && will_hear);
         }
+    }
+
+    /// The same if SQLite rolls back a write that had ended with success, along with one that it ran beside.
+    fn look_for_rollback_of_another(&mut self, host: &H) {
+        let is_rollback = !self.is_past_commit_point && self.refusal.is_none() && host.autocommit();
+        if is_rollback && self.commits_for_another(host) && self.is_joined(host) {
+            let message =
+                "a write that had seemed to succeed was rolled back with another that had not been reset";
+            self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
+        }
+    }
+
+    /// Whether a second statement is known to have written since the first began to.
+    fn is_joined(&self, host: &H) -> bool {
+        let is_first = |(id, _)| host.only_writer().is_some_and(|it| it.id() == id);
+        !self.first_writer.flatten().is_some_and(is_first) || host.total_changes() != self.changes_before
     }
 
     /// Fails from when `locking_mode` is found EXCLUSIVE until SQLite lets go of the snapshot.
@@ -326,10 +436,10 @@ impl<H: HostView> Machine<H> {
     pub fn must_wait_out(&self, host: Option<&H>, error: &Error) -> bool {
         let Some(host) = host else { return false };
         let has_written = self.lock >= codes::LOCK_RESERVED && !host.autocommit();
-        let is_resetting =
-            || has_written && self.being_reset(host).any(|it| it.sql().is_some()) && !host.is_interrupted();
+        let is_resetting = || has_written && self.being_reset(host).any(|it| it.sql().is_some());
         matches!(error, Error::Unavailable(_) | Error::Busy(_))
-            && (host.is_serializing() || host.is_checking_integrity() || is_resetting())
+            && (host.is_serializing()
+                || (host.is_checking_integrity() || is_resetting()) && !host.is_interrupted())
     }
 
     /// Whether a read must not fail at all: a module is reading as a write is reset, and the trace callback is not
@@ -467,7 +577,7 @@ impl<H: HostView> Machine<H> {
     /// The client has not taken that change. The write may be part of a rollback, so most failures wait for the commit.
     pub fn change_failed(&mut self, error: Error) -> Result<(), Failure> {
         if !matches!(error, Error::Conflict { .. } | Error::Busy(_) | Error::Unavailable(_)) {
-            return Err(Failure::of(&error, During::Write));
+            return Err(self.refusal.insert(Failure::of(&error, During::Write)).clone());
         }
         self.abort.defer(error);
         Ok(())
@@ -482,7 +592,10 @@ impl<H: HostView> Machine<H> {
     /// SQLite has written all that it has. Returns the header if that is for a commit, and not for a rollback.
     pub fn sync(&self) -> Result<Option<Header>, Failure> {
         match self.write {
-            Write::Buffered(Some(header)) if header.change_counter != self.counter => Ok(Some(header)),
+            // A rollback plays nothing back if another file's has deleted the super-journal, and then looks like a commit.
+            Write::Buffered(Some(header)) if header.change_counter != self.counter => {
+                self.refusal.clone().map_or(Ok(Some(header)), Err)
+            }
             // Only a failed rollback makes SQLite empty its cache, from which it would go on answering.
             _ if self.held_exclusively => Err(Failure::new(codes::IOERR_WRITE, EXCLUSIVE_MODE_REFUSED)),
             _ => Ok(None),
@@ -496,12 +609,29 @@ impl<H: HostView> Machine<H> {
 
     /// A commit has failed in any way. If the application may not hear of that, its next use of the database fails.
     pub fn note_unsaved(&mut self, host: &H, failure: &Failure, is_predicate_locked: bool) {
+        if failure.code != codes::BUSY {
+            self.refusal.get_or_insert_with(|| failure.clone());
+        }
         // With a predicate lock, what we have heard can't be trusted: the trace callback may since have been replaced.
         if self.being_reset(host).next().is_some() || is_predicate_locked || self.commits_for_another(host) {
             let message =
                 format!("a statement that had seemed to succeed failed as it was reset: {}", failure.message);
             self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
         }
+    }
+
+    /// Tells SQLite that it can't write out any page, be that for a commit or because its cache is full.
+    pub fn write_out_failed(&mut self, host: &H, error: Error) -> Failure {
+        self.abort.defer(error.clone());
+        self.commit_failed(Some(host), error)
+    }
+
+    /// A commit that was to be busy must roll back instead, with this code.
+    pub fn end_at_commit(&mut self, host: &H, code: c_int, why: &str) -> Failure {
+        let reason = self.check().err().unwrap_or_else(|| Error::Busy("the commit has failed".into()));
+        let failure = Failure::new(code, format!("{why}: {reason}"));
+        self.look_for_failed_release(host, reason);
+        failure
     }
 
     /// Tells SQLite of a commit that the client could not make.
@@ -538,7 +668,8 @@ impl<H: HostView> Machine<H> {
 
     /// The last chance to keep SQLite from reporting a commit that was not made.
     /// No known path gets here with writes, but a faked commit is the worst thing that a VFS can do.
-    pub fn confirm(&self, check_as_reader: impl FnOnce() -> Result<(), Error>) -> Result<(), Failure> {
+    pub fn confirm(&mut self, check_as_reader: impl FnOnce() -> Result<(), Error>) -> Result<(), Failure> {
+        self.is_past_commit_point = true;
         match self.write {
             // A statement that failed unseen may be why there is nothing to save.
             Write::Nothing if let Some(reason) = self.abort.reason() => Err(match reason {

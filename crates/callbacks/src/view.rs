@@ -39,14 +39,29 @@ pub trait HostView {
     /// The statements that have been stepped, and have not ended or been reset.
     fn running(&self) -> impl Iterator<Item = Self::Statement<'_>>;
 
-    /// Whether a statement may be halfway through changing another database, in a transaction that outlasts it.
-    fn is_writing_elsewhere(&self) -> bool;
+    /// Whether another of its databases is in a write transaction.
+    fn has_other_writer(&self) -> bool;
 
     /// How often SQLite has found a page in its cache, and how often not. The application may set either back to 0.
     fn hits_and_misses(&self) -> [u32; 2];
 
+    /// How many rows its statements have changed.
+    fn total_changes(&self) -> i64;
+
     /// The memory that the connection's pages take.
     fn cache_size(&self) -> i32;
+
+    /// Whether a statement may be halfway through changing another database, in a transaction that outlasts it.
+    fn is_writing_elsewhere(&self) -> bool {
+        !self.autocommit() && self.running().any(StatementView::writes) && self.has_other_writer()
+    }
+
+    /// Whether `COMMIT` or the outermost `RELEASE` is committing. Only these keep a transaction open if that is busy.
+    fn is_committing(&self) -> bool {
+        self.autocommit()
+            && self.running().any(StatementView::commits)
+            && !self.running().any(StatementView::writes)
+    }
 
     /// The running statement, if there is exactly one.
     fn only_running(&self) -> Option<Self::Statement<'_>> {
@@ -94,9 +109,12 @@ pub trait HostView {
         self.running().find(|statement| statement.sql().is_some_and(is_its_text))
     }
 
-    /// Whether `PRAGMA integrity_check` or `quick_check` is running.
+    /// Whether `PRAGMA integrity_check` or `quick_check` is running, unless it waits at a row while another is stepped.
     fn is_checking_integrity(&self) -> bool {
-        self.running().any(|it| it.is_pragma("integrity_check") || it.is_pragma("quick_check"))
+        let is_stepped = |it: Self::Statement<'_>| !it.may_be_at_a_row() && !it.looks_like_a_modules();
+        self.running()
+            .filter(|it| it.is_pragma("integrity_check") || it.is_pragma("quick_check"))
+            .any(|check| !check.may_be_at_a_row() || !self.running().any(is_stepped))
     }
 
     /// Whether pages are being read for `sqlite3_serialize`.

@@ -2,7 +2,12 @@
 //!
 //! In shared-cache mode SQLite joins any open file of the same name without calling `xOpen`, though
 //! that may be another version, another cluster's database, or opened with another's token.
+//!
+//! An alias is an absolute path, such as `/./home/ann/shop~7`, though there is no such file. SQLite names a super-journal
+//! after it, and writes that name into the journals of local files. After a crash, a program that does not find the
+//! super-journal there takes the commit for finished, and leaves the local file half written.
 
+use std::env;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use pagefold_callbacks::Failure;
@@ -10,19 +15,38 @@ use pagefold_client::Name;
 
 use crate::ffi;
 
-/// Stands for `/`, so that the super-journal that is named after an alias needs no folder.
+/// Stands for `/`, so that the super-journal that is named after an alias needs no folder of its own.
 const SLASH: &str = "\u{2215}";
+
+/// No local file's full name starts like this.
+const ROOT: &str = "/./";
+
+/// The folder of super-journals if the working directory can't be named. It outlasts a reboot.
+const SPARE_FOLDER: &str = "/var/tmp";
+
+/// SQLite allows a path 512 bytes, and adds to an alias for its journals.
+const LONGEST: usize = 490;
 
 /// A new alias. The name is checked first, since one with our own signs in it would come back as another database's.
 pub fn new(name: &str) -> Result<String, Failure> {
     static SERIAL: AtomicU64 = AtomicU64::new(1);
     name.parse::<Name>().map_err(|why| Failure::new(ffi::CANTOPEN, why.to_string()))?;
-    Ok(format!("{}~{}", name.replace('/', SLASH), SERIAL.fetch_add(1, Ordering::Relaxed)))
+    let file = format!("{}~{}", name.replace('/', SLASH), SERIAL.fetch_add(1, Ordering::Relaxed));
+    let within = |folder: &str| format!("{ROOT}{}/{file}", folder.trim_start_matches('/'));
+    let usual = env::current_dir().ok().and_then(|folder| folder.to_str().map(within));
+    Ok(usual.filter(|alias| alias.len() <= LONGEST).unwrap_or_else(|| within(SPARE_FOLDER)))
+}
+
+/// Whether `name` is an alias, or that of a journal which is named after one.
+pub fn is_in(name: &[u8]) -> bool {
+    name.starts_with(ROOT.as_bytes())
+        && name.rsplit(|byte| *byte == b'/').next().is_some_and(|it| it.contains(&b'~'))
 }
 
 /// The database that `text` stands for, if it has the form of an alias.
 pub fn database(text: &str) -> Option<String> {
-    let (name, serial) = text.rsplit_once('~')?;
+    let file = if is_in(text.as_bytes()) { text.rsplit('/').next()? } else { text };
+    let (name, serial) = file.rsplit_once('~')?;
     (serial.parse::<u64>().is_ok() && !name.contains('/')).then(|| name.replace(SLASH, "/"))
 }
 

@@ -120,6 +120,13 @@ impl Api {
         unsafe { self.routine::<Expired>(56).is_some_and(|expired| expired(statement) != 0) }
     }
 
+    /// `sqlite3_compileoption_used`, which a build may leave out.
+    pub fn has_option(self, option: &CStr) -> bool {
+        type Used = Option<unsafe extern "C" fn(*const c_char) -> c_int>;
+        // SAFETY: sqlite3ext.h gives this slot this signature, or null.
+        unsafe { self.routine::<Used>(161).is_some_and(|used| used(option.as_ptr()) != 0) }
+    }
+
     /// `sqlite3_wal_hook`, which a build may leave out. The connection must be open.
     pub unsafe fn wal_hook(self, db: *mut Db, callback: *const c_void, context: *mut c_void) {
         type WalHook = Option<unsafe extern "C" fn(*mut Db, *const c_void, *mut c_void) -> *mut c_void>;

@@ -11,7 +11,7 @@ use pagefold_callbacks::Failure;
 
 use crate::ffi;
 
-const PADDED: &str = "a transaction that writes beside others cannot check an attached database's \
+pub const PADDED: &str = "a transaction that writes beside others cannot check an attached database's \
     integrity; roll back and try again";
 
 /// Not a mutex, which a fork could leave locked for ever.
@@ -21,6 +21,7 @@ static MAILBOXES: ArcSwapOption<Vec<(usize, Weak<Flags>)>> = ArcSwapOption::cons
 struct Flags {
     is_padded: AtomicBool,
     wants_exact_view: AtomicBool,
+    has_refused: AtomicBool,
     may_lack_journal: AtomicBool,
 }
 
@@ -53,6 +54,11 @@ impl Mailbox {
         self.flags.wants_exact_view.swap(false, Relaxed)
     }
 
+    /// Whether one has been refused for this database's sake since the last call.
+    pub fn take_refusal(&self) -> bool {
+        self.flags.has_refused.swap(false, Relaxed)
+    }
+
     /// Whether `journal_mode` may have been set to `OFF`.
     pub fn may_lack_journal(&self) -> bool {
         self.flags.may_lack_journal.load(Relaxed)
@@ -72,6 +78,7 @@ pub fn forward(file: usize, name: &str, value: Option<&str>) -> Result<(), Failu
         flags.may_lack_journal.fetch_or(is_off, Relaxed);
         flags.wants_exact_view.fetch_or(is_check, Relaxed);
         if is_check && flags.is_padded.load(Relaxed) {
+            flags.has_refused.store(true, Relaxed);
             result = Err(Failure::new(ffi::BUSY, PADDED));
         }
     }

@@ -7,15 +7,16 @@ use std::process;
 use std::time::{Duration, Instant};
 
 use pagefold_callbacks::{
-    Account, CHECK_EVERY_READ, EXCLUSIVE_MODE_REFUSED, Event, FORBID_WRITES, FORKED, Failure, HostView,
-    Machine, Recovery, RefusedRead, StatementView, must_forget_savepoints, sql,
+    ALLOW_WRITES, Account, CHECK_EVERY_READ, EXCLUSIVE_MODE_REFUSED, Event, FORBID_WRITES, FORKED, Failure,
+    HostView, Machine, Recovery, RefusedRead, StatementView, must_forget_savepoints, sql,
 };
 use pagefold_client::{Connection, Error, Obstacle, Purpose, Writers};
 use pagefold_format::header::{self, Header};
 
-use crate::attached::Mailbox;
+use crate::attached::{Mailbox, PADDED};
 use crate::busy_handler::Waiter;
 use crate::file::Contents;
+use crate::guards::Guards;
 use crate::host::{Host, Statement};
 use crate::leftover::Leftover;
 use crate::rerun::Rerun;
@@ -26,6 +27,11 @@ const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which makes
     conflict; free pages take no space here, and `pagefold import` converts a file that has it";
 const TWO_DATABASES: &str = "one transaction cannot write two Pagefold databases atomically; nothing \
     was saved, so write each in a transaction of its own";
+const SHIM: &str =
+    "Pagefold cannot keep its promises under a VFS shim; open the database with vfs=pagefold itself";
+const HALF_SAVED: &str =
+    "the commit has failed, but a local file in WAL mode or with no journal has saved its part";
+const NOT_KEPT_OPEN: &str = "the transaction has been rolled back, since it could not be kept open safely";
 const NEW_PAGE_SIZE: &str = "sqlite3_serialize began before SQLite knew the page size; call it again";
 pub const RESERVED: &str =
     "a statement with RETURNING is open outside a transaction, and must be reset first";
@@ -55,8 +61,7 @@ pub struct Database {
     needs_every_read: bool,
     /// Whether it has said that it will.
     pub hears_every_read: bool,
-    /// Whether it has been told to start no write. An authorizer can prevent either.
-    pub is_query_only: bool,
+    pub guards: Guards,
     pub leftover: Leftover,
     mailbox: Mailbox,
     /// Whether any statement has been heard to start since the last commit.
@@ -67,6 +72,8 @@ pub struct Database {
     is_joined: bool,
     /// Whether a write has just failed to get the database to itself, so that its next try should begin that way.
     wants_exclusive: bool,
+    /// Whether a commit behind a local file has failed to get it, so that later ones should ask as they begin to write.
+    locks_early: bool,
     /// The process that began writing. After a `fork` two have the writes, and only one may commit them.
     writer: u32,
     /// Whether this file may have been set to `journal_mode=OFF`.
@@ -92,13 +99,14 @@ impl Database {
             is_unguarded: false,
             needs_every_read: false,
             hears_every_read: false,
-            is_query_only: false,
+            guards: Guards::default(),
             leftover: Leftover::default(),
             mailbox: Mailbox::default(),
             has_heard_start: false,
             is_shared: false,
             is_joined: false,
             wants_exclusive: false,
+            locks_early: false,
             writer: 0,
             may_lack_journal: false,
             has_new_page_size: false,
@@ -127,7 +135,12 @@ impl Database {
         let host = self.host?;
         self.has_heard_start |= matches!(event, Event::Start | Event::NestedStart);
         match event {
-            Event::End => return self.machine.note_end(statement),
+            Event::End => {
+                if statement.writes() {
+                    self.heed_mailbox();
+                }
+                return self.machine.note_end(statement);
+            }
             Event::Row => {}
             Event::NestedStart => {
                 self.is_shared |= self.machine.stepping() != Some(statement.id());
@@ -141,7 +154,9 @@ impl Database {
                         && host.only_writer().is_none()
                         && !self.connection.has_reservation();
                 }
-                if self.is_reserved() || self.is_joined {
+                // What was refused between two statements has harmed neither.
+                self.mailbox.take_refusal();
+                if self.is_reserved() || self.is_joined || self.machine.forbids_writes() {
                     // `PRAGMA temp.query_only` allows writes again, and no file of ours is shown it.
                     self.machine.put_back_pragma(FORBID_WRITES);
                 }
@@ -164,8 +179,32 @@ impl Database {
         Some(recovery)
     }
 
+    /// Whether a write that is starting must be stopped, since an authorizer has kept `query_only` from doing that.
+    pub fn must_interrupt(&self, statement: Statement<'_>) -> bool {
+        self.lets_writes_through() && statement.writes() && self.host.is_some_and(|host| !host.autocommit())
+    }
+
+    fn lets_writes_through(&self) -> bool {
+        self.machine.forbids_writes() && !self.guards.is_query_only
+    }
+
+    /// Fails the transaction if another file has refused a pragma for our sake, in what may have been a write.
+    fn heed_mailbox(&mut self) {
+        if self.mailbox.take_refusal() {
+            self.machine.fail(Error::Busy(PADDED.into()));
+        }
+    }
+
     pub fn lock(&mut self, level: c_int) -> Result<(), Failure> {
-        self.machine.report_late(self.host.as_ref())?;
+        if level > ffi::LOCK_SHARED || !self.machine.may_ignore_report(self.host.as_ref()) {
+            self.machine.report_late(self.host.as_ref())?;
+        }
+        if let Some(host) = self.host.filter(|_| level == ffi::LOCK_EXCLUSIVE && self.machine.is_writing()) {
+            self.before_writing_out(&host).map_err(|error| {
+                let failure = self.machine.write_out_failed(&host, error);
+                self.note_unsaved(failure)
+            })?;
+        }
         if !self.machine.is_locked() {
             self.begin()?;
             self.machine.note_lock(ffi::LOCK_SHARED);
@@ -181,7 +220,53 @@ impl Database {
         Ok(())
     }
 
+    /// SQLite is about to write its first page to the file. At a commit it tells every file so before any commits, be it
+    /// one with nothing to write. So this is where to fail if `SQLITE_FCNTL_SYNC` would come too late, or not at all.
+    fn before_writing_out(&mut self, host: &Host) -> Result<(), Error> {
+        let may_have_changes = self.may_lack_journal() || host.schema().is_some_and(|it| it.has_journal());
+        // If the cache is spilling inside a transaction, there is no telling which files it will go on to write.
+        let is_behind = host.earlier_files().any(|file| file.is_writing() || !host.autocommit());
+        self.locks_early &= is_behind;
+        if may_have_changes && !is_behind || !may_have_changes && !host.is_committing() {
+            return Ok(());
+        }
+        self.heed_tracker();
+        self.machine.check()?;
+        if !may_have_changes {
+            return self.connection.check_as_reader();
+        }
+        self.connection
+            .make_exclusive(false, &mut self.waiter)
+            .inspect_err(|_| (self.wants_exclusive, self.locks_early) = (true, true))
+    }
+
+    /// That has been busy, and waiting would not help.
+    pub fn after_busy_lock(&mut self) -> Result<(), Failure> {
+        self.after_busy_commit().or_else(|failure| match failure.code {
+            ffi::BUSY if !self.waiter.handler.decline_once() => self.end_at_commit(),
+            _ => Err(failure),
+        })
+    }
+
+    /// A commit has been busy, and the transaction has been poisoned since. It stays open only if something will stop its
+    /// writes: `query_only`, or else the trace callback.
+    pub fn after_busy_commit(&mut self) -> Result<(), Failure> {
+        match self.lets_writes_through() && self.machine.stepping().is_none() {
+            true => self.end_at_commit(),
+            false => Err(Failure::quiet(ffi::BUSY)),
+        }
+    }
+
+    fn end_at_commit(&mut self) -> Result<(), Failure> {
+        let host = self.host.ok_or(Failure::quiet(ffi::INTERRUPT))?;
+        let failure = self.machine.end_at_commit(&host, ffi::INTERRUPT, NOT_KEPT_OPEN);
+        Err(self.note_unsaved(failure))
+    }
+
     fn begin(&mut self) -> Result<(), Failure> {
+        if self.host.is_some_and(|host| host.schema().is_none()) {
+            return Err(Failure::new(ffi::CANTOPEN, SHIM));
+        }
         if self.host.is_some_and(|host| host.locks_exclusively()) {
             return Err(Failure::new(ffi::IOERR_LOCK, EXCLUSIVE_MODE_REFUSED));
         }
@@ -193,7 +278,11 @@ impl Database {
             if !self.connection.is_read_only() {
                 let retry = std::mem::take(&mut self.wants_exclusive)
                     .then(|| purpose::asks_for_lock(&host, self.connection.writers()))
-                    .filter(|is_asked_for| *is_asked_for || purpose::needs_exclusive(&host));
+                    .filter(|is_asked_for| {
+                        *is_asked_for
+                            || purpose::needs_exclusive(&host)
+                            || self.locks_early && !host.autocommit()
+                    });
                 purpose = retry.map_or_else(
                     || purpose::guess(&host),
                     |is_asked_for| Purpose::Exclusive { is_asked_for },
@@ -211,7 +300,11 @@ impl Database {
         }
         begun.map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
         self.mailbox.set_padded(self.connection.is_padded());
-        self.rerun.begin(self.host.as_ref().filter(|_| purpose != Purpose::Read), asked);
+        self.rerun.begin(
+            self.host.as_ref().filter(|_| purpose != Purpose::Read),
+            self.machine.stepping(),
+            asked,
+        );
         self.needs_every_read |= self.connection.tracks_rows() && !self.hears_every_read;
         self.is_shared = false;
         Ok(())
@@ -263,18 +356,23 @@ impl Database {
         });
         let is_asked_for =
             writers == Writers::One || host.is_some_and(|host| purpose::asks_for_lock(host, writers));
-        if needs_lock || is_asked_for {
+        if needs_lock || is_asked_for || self.locks_early {
             self.connection
                 .make_exclusive(is_asked_for, &mut self.waiter)
                 .inspect_err(|_| self.wants_exclusive = true)?;
             // One that could not report a failure is better saved without the lock, if it can be.
             match needs_lock {
                 true => self.connection.check_room()?,
-                false => self.connection.insist_on_lock(),
+                false if is_asked_for => self.connection.insist_on_lock(),
+                false => {}
             }
         }
         self.connection.begin_write()?;
         host.inspect(|host| self.machine.note_write_start(host));
+        if host.is_some_and(|host| host.only_writer().is_some()) {
+            // It has started, so the application has allowed writes, be it by a pragma that another file was shown.
+            self.guards.note_query_only(false, false);
+        }
         let reserver = self.host.filter(|_| needs_lock).and_then(|host| {
             let statement = host.running().find(|it| it.answers_before_it_ends() && it.sql().is_some())?;
             Some((statement.id(), statement.steps()))
@@ -339,6 +437,9 @@ impl Database {
     }
 
     fn heed_tracker(&mut self) {
+        if self.machine.stepping().is_none() {
+            self.heed_mailbox();
+        }
         let Self { machine, connection, host, .. } = self;
         let checked = self.leftover.check().and(connection.check_readable()).and_then(|()| {
             let Some(host) = host else { return Ok(()) };
@@ -358,6 +459,11 @@ impl Database {
     /// Fails if SQLite must not use a page.
     fn check_read(&mut self) -> Result<(), Failure> {
         self.machine.report_late(self.host.as_ref())?;
+        self.check_snapshot()
+    }
+
+    /// The same, but it leaves any report of an earlier failure for later.
+    fn check_snapshot(&mut self) -> Result<(), Failure> {
         if self.is_kept_out() {
             // This code fails the one statement, and rolls nothing back.
             return Err(Failure::new(ffi::BUSY_SNAPSHOT, RESERVED));
@@ -372,6 +478,11 @@ impl Database {
             host.interrupt();
         }
         failure
+    }
+
+    /// Whether a `locking_mode=EXCLUSIVE` that nobody could refuse would keep the snapshot that SQLite has now.
+    pub fn may_be_held_exclusively(&self) -> bool {
+        self.is_unguarded && self.machine.is_locked()
     }
 
     fn refuse_exclusive_mode(&mut self, code: c_int) -> Result<(), Failure> {
@@ -392,7 +503,8 @@ impl Database {
         }
         let host = self.host;
         self.accounts().before_unlock(host.as_ref());
-        host.filter(|host| self.machine.leaves_savepoint(host)).inspect(|host| host.execute(c"BEGIN"));
+        host.filter(|host| self.machine.leaves_savepoint(host, host.others().next().is_some()))
+            .inspect(|host| host.execute(c"BEGIN"));
         let is_mixed = self.connection.has_outlived_journal() || self.connection.has_committed_rows();
         match level {
             ffi::LOCK_NONE => self.connection.end(),
@@ -410,13 +522,27 @@ impl Database {
     /// SQLite has written all that it has, for a commit or for a rollback.
     pub fn sync(&mut self) -> Result<(), Failure> {
         let Some(header) = self.machine.sync()? else { return Ok(()) };
-        self.commit(header).inspect_err(|failure| {
-            let Some(host) = self.host else { return };
-            self.machine.note_unsaved(&host, failure, self.connection.is_predicate_locked());
-            if must_forget_savepoints(&host, failure) {
-                host.execute(c"BEGIN");
-            }
+        let behind = self.host.filter(|host| host.earlier_files().any(|file| file.is_writing()));
+        if behind.is_some() {
+            self.connection.owe_commit();
+        }
+        self.commit(header).map_err(|failure| {
+            // A retry would write the local file twice.
+            let half_saved = behind.filter(|_| failure.code == ffi::BUSY);
+            let failure = half_saved
+                .map_or(failure, |host| self.machine.end_at_commit(&host, ffi::IOERR_WRITE, HALF_SAVED));
+            self.note_unsaved(failure)
         })
+    }
+
+    /// SQLite is about to be told that its commit has failed in this way.
+    fn note_unsaved(&mut self, failure: Failure) -> Failure {
+        let Some(host) = self.host else { return failure };
+        self.machine.note_unsaved(&host, &failure, self.connection.is_predicate_locked());
+        if must_forget_savepoints(&host, &failure) {
+            host.execute(c"BEGIN");
+        }
+        failure
     }
 
     /// SQLite is about to tell the application that it has committed.
@@ -565,7 +691,10 @@ impl Database {
 impl Contents for Database {
     fn read(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize, Failure> {
         if self.machine.is_locked() {
-            self.check_read()?;
+            match offset < header::LENGTH as u64 && self.machine.may_ignore_report(self.host.as_ref()) {
+                true => self.check_snapshot()?,
+                false => self.check_read()?,
+            }
         }
         if let Some(reads) = &mut self.reads {
             *reads = reads.wrapping_add(1);
@@ -575,7 +704,7 @@ impl Contents for Database {
         }
         self.look_for_first_row();
         let (began, was_predicate_locked) = (Instant::now(), self.connection.is_predicate_locked());
-        if self.is_reserved() && !(self.hears_every_read && self.is_query_only) {
+        if self.is_reserved() && !(self.hears_every_read && self.guards.is_query_only) {
             self.connection.note_overlap();
             return Err(self.run_again());
         }
@@ -587,6 +716,7 @@ impl Contents for Database {
                 }
                 Err(error)
                     if began.elapsed() < LONGEST_OUTAGE
+                        && self.connection.may_pass(&error)
                         && self.machine.must_wait_out(self.host.as_ref(), &error) =>
                 {
                     std::thread::sleep(Duration::from_millis(20));
@@ -658,6 +788,7 @@ impl Contents for Database {
     }
 
     fn failed(&mut self, failure: Failure) {
+        self.host.inspect(|host| self.machine.note_failure(host));
         self.last_error = failure.message;
     }
 
@@ -665,14 +796,24 @@ impl Contents for Database {
         // A write needs no call to the file for a page in SQLite's cache, so it has to be stopped as it starts.
         let is_reserved = self.is_reserved() || self.is_joined || self.connection.has_cached_mark();
         let mut pragmas = self.machine.take_pragmas(is_reserved, self.connection.has_inconsistent_cache());
+        // Only what we have set is lifted. That is tried until it works, which it can't under a predicate lock.
+        pragmas.retain(|pragma| *pragma != ALLOW_WRITES);
+        let may_lift = !self.machine.forbids_writes() && !self.connection.is_predicate_locked();
+        pragmas.extend((may_lift && self.guards.is_ours_to_lift()).then_some(ALLOW_WRITES));
         if std::mem::take(&mut self.needs_every_read) || self.is_unguarded && !pragmas.is_empty() {
             pragmas.push(CHECK_EVERY_READ);
         }
         self.host.filter(|_| !pragmas.is_empty()).map(|host| (host, pragmas))
     }
 
-    fn put_back_pragma(&mut self, pragma: &'static str) {
-        self.needs_every_read |= pragma == CHECK_EVERY_READ;
-        self.machine.put_back_pragma(pragma);
+    fn before_pragma(&mut self) {
+        self.guards.before_sending();
+    }
+
+    fn after_pragma(&mut self, pragma: &'static str, code: c_int) {
+        if self.guards.after_sending(pragma, code) {
+            self.needs_every_read |= pragma == CHECK_EVERY_READ;
+            self.machine.put_back_pragma(pragma);
+        }
     }
 }

@@ -71,6 +71,13 @@ fn register(api: Api) -> Result<(), String> {
     if let Some(name) = unsafe { api.missing() } {
         return Err(format!("Pagefold needs sqlite3_{name}, which this build of SQLite leaves out"));
     }
+    if api.has_option(c"DEFAULT_LOCKING_MODE") && !api.has_option(c"DEFAULT_LOCKING_MODE=0") {
+        return Err(
+            "this SQLite is built with SQLITE_DEFAULT_LOCKING_MODE=1, and would never see other writers' \
+            commits; use a build without that"
+                .into(),
+        );
+    }
     internals::is_allowed()?;
     internals::certified_by_operator()?;
     let files = Files::from_env()?;

@@ -1,5 +1,6 @@
 //! The C side of an open file: SQLite's calls arrive here and leave as safe ones.
 
+use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::slice;
@@ -27,8 +28,10 @@ pub trait Contents {
     fn take_pragmas(&mut self) -> Option<(Host, Vec<&'static str>)> {
         None
     }
-    /// One of those could not be applied, and is due again.
-    fn put_back_pragma(&mut self, _: &'static str) {}
+    /// One of those is about to be applied.
+    fn before_pragma(&mut self) {}
+    /// SQLite has answered it with this code.
+    fn after_pragma(&mut self, _: &'static str, _: c_int) {}
 }
 
 /// Our subclass of `sqlite3_file`.
@@ -74,9 +77,19 @@ pub unsafe fn as_database<'a>(file: *mut ffi::File) -> Option<&'a Mutex<Database
     unsafe { std::ptr::eq((*file).methods, &DATABASE).then(|| &*(*file.cast::<Open<Database>>()).contents) }
 }
 
+thread_local! {
+    /// How many of SQLite's calls to us this thread is inside.
+    static DEPTH: Cell<u32> = const { Cell::new(0) };
+    /// A pager's way into its busy handler, and what that was before [`Handler::decline_once`].
+    static DECLINED: Cell<Handler> = const { Cell::new(Handler(None)) };
+}
+
 /// Runs `call`, and answers `on_panic` rather than unwind into C.
 pub fn guard(on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
-    catch_unwind(AssertUnwindSafe(call)).unwrap_or(on_panic)
+    DEPTH.set(DEPTH.get() + 1);
+    let code = catch_unwind(AssertUnwindSafe(call)).unwrap_or(on_panic);
+    DEPTH.set(DEPTH.get() - 1);
+    code
 }
 
 /// Runs one of SQLite's calls on an open file that holds a `T`.
@@ -108,6 +121,12 @@ unsafe fn enter<T: Contents>(
 pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>) {
     // SAFETY: the caller passes an open file.
     let Some(cell) = (unsafe { as_database(file) }) else { return };
+    // A foreign key's action is announced just like the start of its statement.
+    let event = if event == Event::Start && statement.is_in_routine() { Event::NestedStart } else { event };
+    // A statement of our own may start while one that was busy is still inside `sqlite3_step`.
+    if event == Event::Start && DEPTH.get() == 1 {
+        clear_the_way(cell, statement);
+    }
     if event == Event::Start {
         wal::hear(cell, statement);
     }
@@ -117,8 +136,6 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         drop(database);
         return statement.finish();
     }
-    // A foreign key's action is announced just like the start of its statement.
-    let event = if event == Event::Start && statement.is_in_routine() { Event::NestedStart } else { event };
     let (recovery, Some(host)) = (database.hear(event, statement), database.host) else { return };
     drop(database);
     apply_pragmas(cell);
@@ -135,8 +152,27 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         Some(Recovery::RollBack) => host.execute(c"ROLLBACK"),
         Some(Recovery::Reopen) => _ = idle.reopen(),
         None if event == Event::End => _ = release_leftover(cell, &host, statement),
+        None if event == Event::Start && cell.try_lock().is_ok_and(|it| it.must_interrupt(statement)) => {
+            host.interrupt();
+        }
         None => {}
     }
+}
+
+/// Deals with what earlier failures have left behind, as the application starts a statement.
+fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> {
+    let mut database = cell.try_lock().ok()?;
+    let host = database.host?;
+    let stalled = database.machine.stalled(&host, starting);
+    let is_late_rollback = database.machine.is_late_rollback(&host, starting);
+    let may_be_exclusive = database.may_be_held_exclusively();
+    drop(database);
+    if may_be_exclusive {
+        // SQLite then lets go as the transaction ends, and the next lock is refused for as long as the mode is its default.
+        host.set_pragma("locking_mode = NORMAL");
+    }
+    stalled.into_iter().for_each(|statement| _ = statement.reset());
+    is_late_rollback.then(|| host.execute(c"BEGIN"))
 }
 
 /// Sees to it that the file's snapshot does not outlast a statement that has ended, unless a cursor holds it.
@@ -144,17 +180,21 @@ fn release_leftover(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) -
     let locked = || cell.try_lock().ok().filter(|database| database.machine.is_locked());
     let is_suspected = std::mem::take(&mut locked()?.leftover.is_suspected);
     // A file that was only read is told nothing of the rollback.
-    let may_be_left = is_suspected || ended.writes() || ended.commits();
+    let is_due = std::mem::take(&mut locked()?.leftover.is_due);
+    let may_be_left = is_suspected || is_due || ended.writes() || ended.commits();
     if may_be_left && !leftover::release(host) {
-        locked()?.leftover.is_suspected = is_suspected;
+        let leftover = &mut locked()?.leftover;
+        (leftover.is_suspected, leftover.is_due) = (is_suspected, true);
     }
     Some(())
 }
 
 fn apply_pragmas(cell: &Mutex<impl Contents>) {
     let Some((host, pragmas)) = cell.try_lock().ok().and_then(|mut it| it.take_pragmas()) else { return };
-    for pragma in pragmas.into_iter().filter(|pragma| !host.set_pragma(pragma)) {
-        cell.try_lock().iter_mut().for_each(|contents| contents.put_back_pragma(pragma));
+    for pragma in pragmas {
+        cell.try_lock().iter_mut().for_each(|contents| contents.before_pragma());
+        let code = host.set_pragma(pragma);
+        cell.try_lock().iter_mut().for_each(|contents| contents.after_pragma(pragma, code));
     }
 }
 
@@ -236,7 +276,14 @@ unsafe extern "C" fn file_size<T: Contents>(file: *mut ffi::File, size: *mut i64
 
 unsafe extern "C" fn lock(file: *mut ffi::File, level: c_int) -> c_int {
     // SAFETY: SQLite passes its open file.
-    unsafe { enter::<Database>(file, ffi::IOERR_LOCK, |database| database.lock(level)) }
+    unsafe {
+        match enter::<Database>(file, ffi::IOERR_LOCK, |database| database.lock(level)) {
+            ffi::BUSY if level == ffi::LOCK_EXCLUSIVE => {
+                enter(file, ffi::IOERR_LOCK, Database::after_busy_lock)
+            }
+            code => code,
+        }
+    }
 }
 
 /// Maps nothing, but is the one call that SQLite makes for a page that it has cached.
@@ -324,15 +371,22 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
         if operation == ffi::FCNTL_PRAGMA && internals::is_allowed() == Ok(true) {
             turn_auto_vacuum_off(&*argument.cast());
         }
+        if operation == ffi::FCNTL_SYNC {
+            return match enter(file, on_panic, Database::sync) {
+                ffi::BUSY => enter(file, on_panic, Database::after_busy_commit),
+                code => code,
+            };
+        }
         enter::<Database>(file, on_panic, |database| {
             match operation {
-                ffi::FCNTL_SYNC => database.sync()?,
                 ffi::FCNTL_COMMIT_PHASETWO => database.confirm()?,
                 ffi::FCNTL_PDB => {
                     database.host = Host::new(api, argument.cast(), file);
                     database.host.into_iter().for_each(|host| database.connection.watch(host));
                 }
-                ffi::FCNTL_BUSYHANDLER => database.waiter.handler = Handler(Some(*argument.cast())),
+                ffi::FCNTL_BUSYHANDLER => {
+                    database.waiter.handler = Handler(Some((argument.cast(), *argument.cast())))
+                }
                 ffi::FCNTL_MMAP_SIZE => {
                     // A size below zero only asks.
                     let size = *argument.cast::<i64>();
@@ -346,7 +400,10 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                     let (name, value) = (lower_case(*name).unwrap_or_default(), lower_case(*value));
                     let text = attached::forward(file.addr(), &name, value.as_deref())
                         .and_then(|()| pragma::run(database, &name, exact.as_deref()))
-                        .inspect_err(|failure| *answer = api.string(&failure.message))?;
+                        .inspect_err(|failure| {
+                            database.host.inspect(|host| database.machine.note_refusal(host, failure));
+                            *answer = api.string(&failure.message);
+                        })?;
                     *answer = api.string(&text.ok_or(Failure::quiet(ffi::NOTFOUND))?);
                 }
                 _ => return Err(Failure::quiet(ffi::NOTFOUND)),
@@ -357,14 +414,29 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
 }
 
 /// The connection's way into its busy handler, whichever that is at the time.
-#[derive(Default)]
-pub struct Handler(Option<ffi::BusyHandler>);
+#[derive(Clone, Copy, Default)]
+pub struct Handler(Option<(*mut ffi::BusyHandler, ffi::BusyHandler)>);
 
 impl Handler {
     /// Whether the application wants to go on waiting. One without a handler does not.
     pub fn call(&self) -> bool {
         // SAFETY: SQLite lets a file call this from its methods for as long as it is open.
-        self.0.is_some_and(|handler| unsafe { (handler.call)(handler.argument) != 0 })
+        self.0.is_some_and(|(_, handler)| unsafe { (handler.call)(handler.argument) != 0 })
+    }
+
+    /// Has SQLite pass on the busy error that `xLock(EXCLUSIVE)` is about to give, and not ask for that lock again and
+    /// again until the handler tires. False if we must keep out of SQLite's memory.
+    pub fn decline_once(self) -> bool {
+        extern "C" fn decline(_: *mut c_void) -> c_int {
+            // SAFETY: the pager that is calling is the one that was changed.
+            DECLINED.take().0.inspect(|(place, handler)| unsafe { place.write(*handler) });
+            0
+        }
+        let Some((place, _)) = self.0.filter(|_| internals::is_allowed() == Ok(true)) else { return false };
+        DECLINED.set(self);
+        // SAFETY: SQLite has given us this place in the file's pager, and calls it as soon as `xLock` returns.
+        unsafe { (*place).call = decline };
+        true
     }
 }
 

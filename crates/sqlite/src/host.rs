@@ -13,7 +13,7 @@ use pagefold_format::Key;
 
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::internals::{Counters, Internals, Listing};
+use crate::internals::{Counters, ForeignCode, Internals, Listing};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
 use crate::{exclusive, ffi, file, trace, values};
@@ -166,7 +166,17 @@ impl Host {
         self.schemas().filter(|schema| !schema.is_this_file())
     }
 
-    /// How many those are, unless one of them is in a transaction.
+    /// This file's database. There is none under a VFS shim, since SQLite knows only the shim's file.
+    pub fn schema(&self) -> Option<Schema<'_>> {
+        self.schemas().find(Schema::is_this_file)
+    }
+
+    /// The local files that commit before this one. In WAL mode, or with no journal, nothing can undo that.
+    pub fn earlier_files(&self) -> impl Iterator<Item = Schema<'_>> {
+        self.schemas().take_while(|schema| !schema.is_this_file()).filter(Schema::is_local_file)
+    }
+
+    /// How many others there are, unless one of them is in a transaction.
     pub fn idle_others(&self) -> Option<usize> {
         self.others().try_fold(0, |count, other| other.is_idle().then_some(count + 1))
     }
@@ -174,12 +184,12 @@ impl Host {
     /// Applies a pragma to this file's database, of the kind that acts as it is prepared. The file must not be
     /// in use, since this comes back to it.
     ///
-    /// False if it is worth trying again: after `sqlite3_interrupt`, SQLite prepares nothing while a statement is running.
-    pub fn set_pragma(&self, pragma: &str) -> bool {
+    /// Returns SQLite's code. After `sqlite3_interrupt`, it prepares nothing while a statement is running.
+    pub fn set_pragma(&self, pragma: &str) -> c_int {
         let (statement, code) = self.prepare(|schema| format!("PRAGMA {schema}.{pragma}"));
         // SAFETY: the statement is ours alone, and SQLite takes a null one.
         unsafe { self.api.finalize(statement) };
-        code != ffi::INTERRUPT
+        code
     }
 
     /// Runs a pragma in the same way. An error shows again in the connection's next read.
@@ -203,7 +213,7 @@ impl Host {
 
     fn prepare(&self, sql: impl FnOnce(&str) -> String) -> (*mut ffi::Stmt, c_int) {
         let (mut statement, mut code) = (null_mut(), ffi::OK);
-        if let Some(schema) = self.schemas().find(Schema::is_this_file) {
+        if let Some(schema) = self.schema() {
             let sql = sql(&format!("\"{}\"", schema.name.to_string_lossy().replace('"', "\"\"")));
             let length = sql.len() as c_int;
             // SAFETY: the connection is open.
@@ -318,14 +328,17 @@ impl HostView for Host {
             .map(|raw| Statement { api: self.api, raw, _lifetime: PhantomData })
     }
 
-    fn is_writing_elsewhere(&self) -> bool {
-        !self.autocommit()
-            && self.running().any(Statement::writes)
-            && self.others().any(|other| other.is_writing())
+    fn has_other_writer(&self) -> bool {
+        self.others().any(|other| other.is_writing())
     }
 
     fn hits_and_misses(&self) -> [u32; 2] {
         [ffi::DBSTATUS_CACHE_HIT, ffi::DBSTATUS_CACHE_MISS].map(|which| self.status(which) as u32)
+    }
+
+    fn total_changes(&self) -> i64 {
+        // SAFETY: the connection is open.
+        unsafe { self.api.total_changes64(self.db()) }
     }
 
     fn cache_size(&self) -> i32 {
@@ -392,7 +405,7 @@ impl Statement<'_> {
         Self { api, raw, _lifetime: PhantomData }
     }
 
-    /// Resets it, and says whether that has succeeded. Only for the trace callback, as SQLite is about to do the same.
+    /// Resets it, and says whether that has succeeded. Only if it was busy, or if SQLite is about to do the same.
     pub fn reset(self) -> bool {
         // SAFETY: the statement exists, and is not inside `sqlite3_step`.
         unsafe { self.api.reset(self.raw) == ffi::OK }
@@ -417,6 +430,12 @@ impl Statement<'_> {
         Internals::of(self.api)
             .layout()
             .is_some_and(|it| unsafe { it.has_same_schema(self.raw) } == Some(false))
+    }
+
+    /// What it runs that is not SQLite's own. `None` if its instructions can't be read.
+    pub fn foreign_code(self) -> Option<ForeignCode> {
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        unsafe { Internals::of(self.api).layout()?.foreign_code(self.raw) }
     }
 
     /// A copy of the very instructions that it runs. There is none while it is inside a trigger.
@@ -447,6 +466,11 @@ impl Schema<'_> {
     fn is_pagefold(&self) -> bool {
         // SAFETY: the file lasts until its database is detached.
         unsafe { file::as_database(self.file).is_some() }
+    }
+
+    fn is_local_file(&self) -> bool {
+        // SAFETY: the file lasts until its database is detached. That of `:memory:` has no methods.
+        self.name != c"temp" && !self.is_pagefold() && unsafe { !(*self.file).methods.is_null() }
     }
 
     /// Asks about another Pagefold database. `None` if it is this one, or not Pagefold's.

@@ -25,6 +25,8 @@ pub struct Leftover {
     /// Whether the write that is ending has committed, be it with nothing to save.
     has_committed: bool,
     pub is_suspected: bool,
+    /// Whether a write has ended where SQLite could not be made to let go, as inside an SQL function.
+    pub is_due: bool,
 }
 
 impl Leftover {
@@ -45,9 +47,14 @@ impl Leftover {
         // `ROLLBACK` looks at the locks again once the modules have closed their blobs.
         let will_release =
             |it: Statement<'_>| it.rolls_back() || it.is_waiting_query() && is_first_reader(it);
+        // A `COMMIT` that was busy holds the snapshot too. One that is being stepped has turned autocommit on.
+        let busy_commits = || host.running().filter(|it| !host.autocommit() && it.commits());
+        if host.running().any(Statement::rolls_back) {
+            busy_commits().for_each(|it| _ = it.reset());
+        }
         self.is_suspected = !std::mem::take(&mut self.has_committed)
-            && host.running().any(Statement::is_blob)
-            && !host.running().any(will_release);
+            && (host.running().any(Statement::is_blob) && !host.running().any(will_release)
+                || busy_commits().next().is_some());
         if self.is_suspected {
             // A rollback leaves no cursor on a page, so the next use of any but page 1 will come to the file.
             host.release_memory();

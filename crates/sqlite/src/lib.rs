@@ -22,6 +22,7 @@ mod exclusive;
 mod ffi;
 #[allow(unsafe_code)]
 mod file;
+mod guards;
 #[allow(unsafe_code)]
 mod host;
 #[allow(unsafe_code)]

@@ -10,7 +10,7 @@ use pagefold_client::{At, Client, Connection, Error, Files, Place, Settings, Tar
 use pagefold_format::{Version, words};
 
 use crate::database::Database;
-use crate::ffi;
+use crate::{alias, ffi};
 
 /// The parameters that are ours.
 const KEYS: [&str; 6] = ["at", "version", "staleness", "writers", "url", "token"];
@@ -29,7 +29,7 @@ pub trait Parameters {
 /// `ATTACH` and `VACUUM INTO` use the VFS of the main database unless told otherwise. This is how they
 /// reach local files from a Pagefold connection.
 pub fn is_path(name: &[u8]) -> bool {
-    [&b"/"[..], b"./", b"../"].iter().any(|start| name.starts_with(start))
+    [&b"/"[..], b"./", b"../"].iter().any(|start| name.starts_with(start)) && !alias::is_in(name)
 }
 
 /// Whether the main database `name` is a local file. A mistake must never make one.

@@ -10,19 +10,19 @@ use crate::ffi;
 /// Sees a pragma being prepared, with its name in lower case. Returns its answer, or `None` to leave it to SQLite.
 pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
     let refuse = |message: &str| Err(Failure::new(ffi::ERROR, message));
-    if matches!(name, "mmap_size" | "query_only")
-        && value.is_some_and(|value| value != "1")
-        && database.connection.is_predicate_locked()
-    {
-        return Err(Failure::new(ffi::BUSY, RESERVED));
+    let is_ours = database.guards.note_arrival();
+    if matches!(name, "mmap_size" | "query_only") && value.is_some_and(|value| !is_on(value)) {
+        if database.connection.is_predicate_locked() {
+            return Err(Failure::new(ffi::BUSY, RESERVED));
+        }
+        if !is_ours && database.machine.forbids_writes() {
+            return Err(Failure::new(ffi::BUSY, "reset any open write, or roll back, before changing that"));
+        }
     }
-    if name == "cache_spill" {
-        let is_yes = |value: &str| sql::is_any(value.as_bytes(), &["on", "yes", "true"]);
-        let is_on = |value: &str| value.parse().map_or(is_yes(value), |pages: i32| pages != 0);
-        database.dry_runs.may_not_spill |= value.is_some_and(|value| !is_on(value));
-    }
-    if name == "query_only" && value.is_some() {
-        database.is_query_only = value == Some("1");
+    match (name, value) {
+        ("cache_spill", Some(value)) => database.dry_runs.may_not_spill |= !is_on(value),
+        ("query_only", Some(value)) => database.guards.note_query_only(is_on(value), is_ours),
+        _ => {}
     }
     match name {
         "page_count" => database.before_page_count()?,
@@ -71,4 +71,8 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
         }
         _ => Ok(None),
     }
+}
+
+fn is_on(value: &str) -> bool {
+    value.parse().map_or(sql::is_any(value.as_bytes(), &["on", "yes", "true"]), |number: i64| number != 0)
 }

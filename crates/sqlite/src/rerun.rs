@@ -11,7 +11,7 @@ use pagefold_callbacks::{HostView, StatementView};
 
 use crate::busy_handler::Waiter;
 use crate::host::{Host, Statement};
-use crate::internals::Counters;
+use crate::internals::{Counters, ForeignCode};
 
 /// SQLite gives up after 50 runs, and Debian's build after 25. Real schema changes count toward that.
 const MOST_RERUNS: u32 = 16;
@@ -33,13 +33,15 @@ struct Run {
     counters: Counters,
     reruns: u32,
     since: Instant,
-    /// Whether a function of the application's has written, and so might count on that if it were called again.
+    /// Whether the trace callback heard the first run start, and so hears what runs inside it.
+    is_heard: bool,
+    /// Whether a virtual table or a hook of the application's has written, and so might count on that in another run.
     has_nested_write: bool,
 }
 
 impl Rerun {
-    /// Notes who has begun a transaction. A reader comes with no host.
-    pub fn begin(&mut self, host: Option<&Host>, time: Instant) {
+    /// Notes who has begun a transaction. A reader comes with no host. `heard` is the statement last heard to start.
+    pub fn begin(&mut self, host: Option<&Host>, heard: Option<usize>, time: Instant) {
         self.began = host.filter(|host| host.autocommit()).and_then(|host| {
             let statement = host.only_running()?.id();
             Some(match self.next.take() {
@@ -55,6 +57,7 @@ impl Rerun {
                     counters: host.counters(),
                     reruns: 0,
                     since: time,
+                    is_heard: heard == Some(statement),
                     has_nested_write: false,
                 },
             })
@@ -87,11 +90,16 @@ impl Rerun {
         }
         // The statement may use these as values, whoever runs it again.
         host.restore_counters(run.counters);
+        // Such code may remember what it wrote or was shown in the lost run.
+        let is_forgetful =
+            |code: ForeignCode| !code.has_function && (run.is_heard || !code.has_virtual_table);
         let repeatable = !statement.returns_rows()
+            && statement.foreign_code().is_some_and(is_forgetful)
+            && !host.may_have_preupdate_hook()
             && statement.sql().is_some()
             && !run.has_nested_write
             && host.can_restore_counters()
-            && !host.others().any(|other| other.is_writing());
+            && !host.has_other_writer();
         let again = repeatable
             && run.reruns < MOST_RERUNS
             && waiter.allows(run.since.elapsed().saturating_sub(UNNOTICED));

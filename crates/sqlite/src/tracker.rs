@@ -121,7 +121,9 @@ impl<'a> IdleFile<'a> {
         }
         let needs_predicate_lock = has_rows && purpose::needs_exclusive(&self.host);
         let may_be_predicate_locked = || {
+            // Such a statement may be run again, and the hook would be shown both runs.
             !is_open
+                && !self.host.may_have_preupdate_hook()
                 && purpose::guess(&self.host).is_exclusive()
                 && connection.may_write(Purpose::Write)
                 && statement
@@ -204,6 +206,9 @@ impl<'a> IdleFile<'a> {
     }
 
     fn plan(self, statement: Statement<'_>, compiled: Arc<Compiled>, is_open: bool) -> Option<()> {
+        if self.enter()?.guards.are_refused {
+            return self.report(Obstacle::MmapRefused);
+        }
         // One that begins a transaction starts with an empty cache, but must not be planned if it can't end with one.
         let may_end = || {
             self.host.autocommit() || self.enter().is_some_and(|it| it.dry_runs.may_flush_cache(&self.host))

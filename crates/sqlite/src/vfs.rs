@@ -16,7 +16,7 @@ use crate::open::{self, Parameters};
 use crate::{alias, busy_handler, listed};
 
 const NO_SUPER_JOURNAL: &str = "to commit to an attached database as well, SQLite needs a file in the \
-    working directory; make that writable, or commit to each database separately";
+    working directory in which the database was opened; make that writable, or commit to each database separately";
 
 /// Our subclass of `sqlite3_vfs`.
 #[repr(C)]

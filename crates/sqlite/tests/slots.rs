@@ -6,8 +6,13 @@ use std::process::{Command, Stdio};
 const API: &str = include_str!("../src/api.rs");
 
 /// The functions that take any number of arguments or may be missing, and so can't be in the list: each by its type's name there.
-const UNLISTED: [(&str, &str); 4] =
-    [("WalHook", "wal_hook"), ("Mprintf", "mprintf"), ("Log", "log"), ("Expired", "expired")];
+const UNLISTED: [(&str, &str); 5] = [
+    ("WalHook", "wal_hook"),
+    ("Mprintf", "mprintf"),
+    ("Log", "log"),
+    ("Expired", "expired"),
+    ("Used", "compileoption_used"),
+];
 
 /// Each slot that `api.rs` uses, and the function that it expects there.
 fn slots() -> Vec<(usize, &'static str)> {

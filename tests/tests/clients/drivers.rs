@@ -97,3 +97,12 @@ fn a_backup_into_a_busy_database_ends_and_is_saved_if_it_says_so() {
         print!("{}", output(driver(&pagefold, &["/usr/bin/python3"], "restore.py").arg(rounds)));
     }
 }
+
+#[test]
+fn typeorm_goes_on_committing_after_its_lost_transaction_was_rolled_back_for_it() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
+    let db = pagefold.open("hotel");
+    db.run(SCHEMA);
+    output(driver(&pagefold, &["node"], "typeorm.js").env("NODE_PATH", packages().join("node_modules")));
+    assert_eq!(db.number("SELECT count(*) FROM bookings"), 1);
+}

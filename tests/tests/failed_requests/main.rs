@@ -3,6 +3,7 @@
 //! `trial.py` says how that is checked. It is Python, so that the same trials run on the oldest SQLite that
 //! Pagefold supports, which is Debian 12's, and on the newest, which is built here from rusqlite's copy.
 //! `cases.py` has what a trial can't stage, such as two failures in a row, and runs in the same ways.
+//! So does `refusals.py`, which is about what the application does next.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -89,15 +90,16 @@ scenarios! {
 }
 
 macro_rules! cases {
-    ($($test:ident,)*) => {mod cases {$(
+    ($program:ident: $($test:ident,)*) => {mod $program {$(
         #[test]
         fn $test() {
-            super::run_in_every_way("cases.py", stringify!($test));
+            super::run_in_every_way(concat!(stringify!($program), ".py"), stringify!($test));
         }
     )*}};
 }
 
 cases! {
+    cases:
     failed_reads_never_say_that_the_schema_has_changed,
     a_failed_read_beside_a_real_change_of_the_schema_is_only_an_outage,
     half_of_a_statement_that_was_busy_is_never_seen,
@@ -126,4 +128,26 @@ cases! {
     a_failed_write_to_another_database_leaves_no_snapshot,
     a_cursor_reads_on_beside_a_failed_write_to_an_r_tree,
     a_blob_reads_on_after_a_write_that_has_not_failed,
+}
+
+cases! {
+    refusals:
+    a_statement_that_is_refused_after_it_has_written_fails_its_transaction,
+    no_write_succeeds_after_a_lost_commit_whatever_comes_between,
+    no_write_is_lost_after_a_lost_commit_if_an_authorizer_refuses_pragmas,
+    query_only_is_left_as_the_application_has_set_it,
+    a_rollback_succeeds_though_a_failure_has_ended_its_transaction,
+    a_table_that_a_winner_has_made_is_found_after_the_lost_commit,
+    the_report_of_a_lost_row_waits_for_a_call_that_passes_it_on,
+    a_release_beside_an_attached_file_fails_whole_after_a_failed_read,
+    a_busy_commit_saves_nothing_in_a_local_file_in_wal_mode,
+    a_commit_that_is_refused_is_not_saved_by_its_rollback,
+    a_commit_with_nothing_to_save_is_refused_before_any_file_commits,
+    a_query_beside_an_integrity_check_that_is_not_reset_does_not_wait,
+    a_busy_commit_that_is_not_reset_keeps_no_snapshot_after_the_rollback,
+    a_write_beside_a_busy_one_that_is_not_reset_is_saved_or_the_next_use_fails,
+    a_statement_that_a_pre_update_hook_has_seen_is_never_run_again,
+    a_database_under_a_shim_is_refused,
+    a_local_file_recovers_from_a_crash_in_its_commit_wherever_it_is_opened_next,
+    a_failed_write_inside_a_function_leaves_no_snapshot,
 }

@@ -21,9 +21,9 @@ def write():
     db.executescript("BEGIN IMMEDIATE; ROLLBACK; UPDATE t SET n = 1 WHERE id = 1")
     stats = json.loads(db.execute("PRAGMA pagefold_stats").fetchone()[0])
     rivals = ["UPDATE t SET n = n + 10 WHERE id = 1"]
-    db.create_function("one", 0, lambda: [rivals and other.execute(rivals.pop()), 1][1])
+    db.create_collation("race", lambda *_: [rivals and other.execute(rivals.pop()), -1][1])
     try:
-        db.execute("UPDATE t SET n = n + one() WHERE id = 1")
+        db.execute("UPDATE t SET n = n + (n || '' < 'x' COLLATE race) WHERE id = 1")
         outcome = "run again"
     except sqlite3.OperationalError as error:
         outcome = "busy" if error.sqlite_errorcode & 255 == sqlite3.SQLITE_BUSY else error
@@ -52,8 +52,21 @@ def as_automatic_extension():
 
 
 def without_trace():
-    """Hands it a copy of the table of functions, as a build with SQLITE_OMIT_TRACE has that."""
-    slots_in_3_40, trace_v2 = 266, 214
+    """As a build with SQLITE_OMIT_TRACE is."""
+    trace_v2 = 214
+    refuse_with(trace_v2, None)
+
+
+def locking_exclusively():
+    """As a build with SQLITE_DEFAULT_LOCKING_MODE=1 is."""
+    compileoption_used, options = 161, (b"DEFAULT_LOCKING_MODE", b"DEFAULT_LOCKING_MODE=1")
+    used = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_char_p)(lambda option: option in options)
+    refuse_with(compileoption_used, ctypes.cast(used, ctypes.c_void_p))
+
+
+def refuse_with(slot, function):
+    """Hands it a copy of the table of functions, with one changed."""
+    slots_in_3_40 = 266
     table, error = (ctypes.c_void_p * slots_in_3_40)(), ctypes.c_char_p()
 
     @ctypes.CFUNCTYPE(ctypes.c_int, *[ctypes.c_void_p] * 3)
@@ -62,7 +75,7 @@ def without_trace():
         return 0
 
     run_once(copy)
-    table[trace_v2] = None
+    table[slot] = function
     assert extension.sqlite3_pagefold_init(None, ctypes.byref(error), table) == sqlite3.SQLITE_ERROR
     print(error.value.decode())
 

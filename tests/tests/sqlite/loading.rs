@@ -36,3 +36,8 @@ fn a_process_can_keep_the_extension_out_of_sqlites_private_memory() {
     assert_eq!(told("ordinarily", "off"), "pages, busy, 11");
     assert!(told("ordinarily", "no").ends_with("PAGEFOLD_SQLITE_INTERNALS must be on or off"));
 }
+
+#[test]
+fn a_build_that_locks_exclusively_by_default_is_refused() {
+    assert!(told("locking_exclusively", "").contains("SQLITE_DEFAULT_LOCKING_MODE=1"));
+}

@@ -11,17 +11,20 @@ use rusqlite::functions::FunctionFlags;
 
 use crate::{add, count};
 
-/// Defines `spoil(x)`, which returns `x`. Its first `times` calls make another connection add 10 to the
+/// The counter, by way of a call of the collation `spoil`. A statement that called a function would not be run again.
+const SPOILED: &str = "n * (n || '' < 'x' COLLATE spoil)";
+
+/// Defines that collation. Its first `times` calls make another connection add 10 to the
 /// counter, so a statement that has read the counter must conflict. Returns the number of calls.
 fn spoil(db: &Connection, other: Connection, times: u32) -> Arc<AtomicU32> {
     let calls = Arc::new(AtomicU32::new(0));
     let counted = Arc::clone(&calls);
     db.busy_timeout(Duration::from_secs(600)).unwrap();
-    db.create_scalar_function("spoil", 1, FunctionFlags::SQLITE_UTF8, move |call| {
+    db.create_collation("spoil", move |one, another| {
         if counted.fetch_add(1, Ordering::Relaxed) < times {
             add(&other, 10);
         }
-        call.get::<i64>(0)
+        one.cmp(another)
     })
     .unwrap();
     calls
@@ -39,14 +42,14 @@ fn spoiled(times: u32) -> (Pagefold, Connection, Arc<AtomicU32>) {
 #[test]
 fn it_takes_effect_once_with_its_parameters() {
     let (_pagefold, db, calls) = spoiled(3);
-    assert_eq!(db.execute("UPDATE counter SET n = spoil(n) + ?", [1]).unwrap(), 1);
+    assert_eq!(db.execute(&format!("UPDATE counter SET n = {SPOILED} + ?"), [1]).unwrap(), 1);
     assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (31, 4));
 }
 
 #[test]
 fn it_gives_a_busy_error_in_the_end() {
     let (_pagefold, db, calls) = spoiled(u32::MAX);
-    assert_eq!(code(db.execute_batch("UPDATE counter SET n = spoil(n) + 1")), SQLITE_BUSY);
+    assert_eq!(code(db.execute_batch(&format!("UPDATE counter SET n = {SPOILED} + 1"))), SQLITE_BUSY);
     assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (170, 17));
 }
 
@@ -54,24 +57,27 @@ fn it_gives_a_busy_error_in_the_end() {
 fn it_stops_when_the_busy_handler_does() {
     let (_pagefold, mut db, calls) = spoiled(u32::MAX);
     db.busy_handler(Some(|calls| calls == 0)).unwrap();
-    db.create_scalar_function("slowly", 1, FunctionFlags::SQLITE_UTF8, |call| {
+    db.create_collation("slowly", |one, another| {
         std::thread::sleep(Duration::from_secs(1));
-        call.get::<i64>(0)
+        one.cmp(another)
     })
     .unwrap();
-    assert_eq!(code(db.execute_batch("UPDATE counter SET n = slowly(spoil(n)) + 1")), SQLITE_BUSY);
+    assert_eq!(
+        code(db.execute_batch(&format!("UPDATE counter SET n = {SPOILED} + (n || '' < 'x' COLLATE slowly)"))),
+        SQLITE_BUSY
+    );
     assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (10, 1));
 }
 
 #[test]
 fn triggers_and_full_text_indexes_take_effect_once() {
     let (_pagefold, db, _) = spoiled(2);
-    db.run(
+    db.run(&format!(
         "CREATE TABLE notes(id INTEGER PRIMARY KEY AUTOINCREMENT, n);
          CREATE VIRTUAL TABLE words USING fts5(body);
          CREATE TRIGGER indexed AFTER INSERT ON notes BEGIN INSERT INTO words VALUES ('seen' || new.n); END;
-         INSERT INTO notes(n) SELECT spoil(n) FROM counter",
-    );
+         INSERT INTO notes(n) SELECT {SPOILED} FROM counter"
+    ));
     assert_eq!(db.text("SELECT group_concat(id || ':' || n) FROM notes"), "1:20");
     assert_eq!(db.text("SELECT group_concat(body) FROM words WHERE words MATCH 'seen*'"), "seen20");
     db.run("INSERT INTO words(words) VALUES ('integrity-check')");
@@ -81,11 +87,11 @@ fn triggers_and_full_text_indexes_take_effect_once() {
 #[test]
 fn it_sees_the_same_last_insert_rowid_each_time() {
     let (_pagefold, db, _) = spoiled(2);
-    db.run(
+    db.run(&format!(
         "CREATE TABLE parent(id INTEGER PRIMARY KEY); CREATE TABLE child(parent, n);
          INSERT INTO parent VALUES (77);
-         INSERT INTO child SELECT last_insert_rowid(), spoil(n) FROM counter",
-    );
+         INSERT INTO child SELECT last_insert_rowid(), {SPOILED} FROM counter"
+    ));
     assert_eq!(db.text("SELECT group_concat(parent || ':' || n) FROM child"), "77:20");
     assert_eq!(db.last_insert_rowid(), 1);
 }
@@ -99,7 +105,7 @@ fn it_counts_its_changes_once_and_sees_the_same_count_each_time() {
          CREATE TABLE three(n); INSERT INTO three VALUES (1), (2), (3)",
     );
     let before = db.total_changes();
-    db.run("INSERT INTO log(direct) SELECT changes() + 0 * spoil(n) FROM counter");
+    db.run(&format!("INSERT INTO log(direct) SELECT changes() + 0 * {SPOILED} FROM counter"));
     assert_eq!((db.changes(), db.total_changes() - before), (1, 2));
     assert_eq!(db.text("SELECT direct || ':' || by_trigger FROM log"), "3:3");
 }
@@ -114,15 +120,36 @@ fn what_cannot_be_repeated_is_busy_at_once() {
          BEGIN INSERT INTO log VALUES (new.n); UPDATE counter SET n = n + 1; END",
         pagefold.path("local.db").display()
     ));
-    assert_eq!(code(db.execute_batch("INSERT INTO both SELECT spoil(n) FROM counter")), SQLITE_BUSY);
+    assert_eq!(
+        code(db.execute_batch(&format!("INSERT INTO both SELECT {SPOILED} FROM counter"))),
+        SQLITE_BUSY
+    );
     assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (10, 1));
 }
 
 #[test]
 fn an_explicit_transaction_is_never_run_again() {
     let (_pagefold, db, calls) = spoiled(1);
-    db.run("BEGIN IMMEDIATE; UPDATE counter SET n = spoil(n) + 1");
+    db.run(&format!("BEGIN IMMEDIATE; UPDATE counter SET n = {SPOILED} + 1"));
     assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY);
     db.run("ROLLBACK");
     assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (10, 1));
+}
+
+#[test]
+fn a_statement_that_can_call_a_function_of_the_applications_is_never_run_again() {
+    let (_pagefold, db, calls) = spoiled(u32::MAX);
+    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC;
+    db.create_scalar_function("same", 1, flags, |call| call.get::<i64>(0)).unwrap();
+    db.run(
+        "CREATE TABLE plain(n); CREATE TABLE checked(n CHECK(same(n) >= 0)); CREATE TABLE watched(n);
+         CREATE TRIGGER watch AFTER INSERT ON watched BEGIN SELECT same(new.n); END",
+    );
+    for (runs, start) in (1..).zip(["plain SELECT same(1) +", "checked SELECT", "watched SELECT"]) {
+        assert_eq!(
+            code(db.execute_batch(&format!("INSERT INTO {start} {SPOILED} FROM counter"))),
+            SQLITE_BUSY
+        );
+        assert_eq!(calls.load(Ordering::Relaxed), runs, "{start}");
+    }
 }

@@ -102,8 +102,8 @@ fn exclusive_locking_that_begins_inside_a_write_fails_its_commit_and_all_later_r
     }
     assert!(db.text("PRAGMA remote.pagefold_error").contains("leave it NORMAL"));
 
-    // SQLite lets go only at the end of the next statement.
-    db.execute_batch("PRAGMA locking_mode = NORMAL; SELECT n FROM counter").unwrap_err();
+    db.run("PRAGMA locking_mode = NORMAL");
+    assert_eq!(count(&db), 10);
     add(&db, 100);
     assert_eq!((count(&db), count(&other)), (110, 110));
 }
@@ -122,6 +122,25 @@ fn exclusive_locking_that_begins_inside_a_read_is_shown_no_more_pages_and_cannot
         assert!(db.text("PRAGMA remote.pagefold_error").contains("leave it NORMAL"));
     }
     assert_eq!(count(&other), 0);
+}
+
+#[test]
+fn exclusive_locking_that_begins_inside_a_read_leaves_no_stale_answer_however_it_is_hidden() {
+    let (pagefold, _, other) = counter();
+    let ways = [
+        ("PRAGMA locking_mode = NORMAL", "SELECT n FROM counter"),
+        ("PRAGMA mmap_size = 0", "SELECT n FROM counter"),
+        ("SELECT 1", "PRAGMA remote.user_version"),
+    ];
+    for (n, (afterwards, question)) in (1..).zip(ways) {
+        let db = connect(":memory:").unwrap();
+        db.run(&format!("ATTACH '{}' AS remote", pagefold.uri("db")));
+        db.run(&format!(
+            "BEGIN; SELECT n FROM counter; PRAGMA locking_mode = EXCLUSIVE; COMMIT; {afterwards}"
+        ));
+        other.run(&format!("UPDATE counter SET n = {n}; PRAGMA user_version = {n}"));
+        assert_eq!(db.query_row(question, [], |row| row.get(0)).unwrap_or(n), n, "{afterwards}");
+    }
 }
 
 #[test]

@@ -79,7 +79,7 @@ impl HostView for Connection {
         self.running.iter().copied()
     }
 
-    fn is_writing_elsewhere(&self) -> bool {
+    fn has_other_writer(&self) -> bool {
         false
     }
 
@@ -89,6 +89,10 @@ impl HostView for Connection {
 
     fn is_interrupted(&self) -> bool {
         false
+    }
+
+    fn total_changes(&self) -> i64 {
+        0
     }
 
     fn cache_size(&self) -> i32 {

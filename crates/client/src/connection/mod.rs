@@ -289,6 +289,11 @@ impl Connection {
         transaction.inspect(&mut context)
     }
 
+    /// False if a read that has failed in this way may be one that is refused for as long as the transaction lasts.
+    pub fn may_pass(&self, error: &Error) -> bool {
+        !matches!(error, Error::Busy(_)) || !self.transaction().is_some_and(Transaction::is_post_commit)
+    }
+
     /// Has the next transaction see the file's true length and free list.
     pub fn want_exact_view(&mut self) {
         self.session.wants_exact_view = true;

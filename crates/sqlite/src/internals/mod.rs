@@ -25,7 +25,7 @@ use std::sync::OnceLock;
 use pagefold_client::Obstacle;
 
 pub use self::counters::Counters;
-pub use self::program::{Layout, Listing};
+pub use self::program::{ForeignCode, Layout, Listing};
 #[cfg(test)]
 pub use self::proof::is_explained_by;
 pub use self::releases::certified_by_operator;

@@ -70,6 +70,14 @@ impl Listing {
     }
 }
 
+/// What a statement or its triggers can call that is not part of SQLite's core.
+#[derive(Clone, Copy, Default)]
+pub struct ForeignCode {
+    /// A function that the application or an extension has defined.
+    pub has_function: bool,
+    pub has_virtual_table: bool,
+}
+
 /// One reading of a statement.
 struct Reader<'a> {
     api: Api,
@@ -97,6 +105,36 @@ impl Layout {
                 routines.push(reader.routine((*next).instructions, (*next).count)?);
             }
             Ok(Listing { routines, bytes: reader.bytes })
+        }
+    }
+
+    /// Copies nothing, so a program may have any size. Otherwise it is like [`Layout::listing`].
+    pub unsafe fn foreign_code(&self, statement: *mut ffi::Stmt) -> Option<ForeignCode> {
+        // SAFETY: the caller's promise. A statement owns its routines, and SQLite says of what type each `p4` is.
+        unsafe {
+            let own = (!self.is_in_routine(statement)).then(|| statement.cast::<Vdbe>())?;
+            let (mut routines, mut done) = (vec![((*own).instructions, (*own).count)], 0);
+            let mut found = ForeignCode::default();
+            let is_foreign = |function: *const FuncDef| (*function).flags & SQLITE_FUNC_BUILTIN == 0;
+            while let Some(&(first, count)) = routines.get(done) {
+                for raw in (0..count as usize).map(|address| self.instruction(first, address).read()) {
+                    found.has_virtual_table |= matches!(self.name(raw.opcode), "VOpen" | "VUpdate");
+                    match self.p4_type(raw) {
+                        Some(P4Type::FuncDef) => found.has_function |= is_foreign(raw.p4.pointer.cast()),
+                        Some(P4Type::FuncCtx) => {
+                            found.has_function |= is_foreign((*raw.p4.pointer.cast::<Context>()).function);
+                        }
+                        Some(P4Type::SubProgram) => {
+                            let called = raw.p4.pointer.cast::<SubProgram>();
+                            let called = ((*called).instructions, (*called).count);
+                            routines.extend((!routines.contains(&called)).then_some(called));
+                        }
+                        _ => {}
+                    }
+                }
+                done += 1;
+            }
+            Some(found)
         }
     }
 
@@ -152,6 +190,10 @@ impl Layout {
         first.wrapping_byte_add(address * self.instruction_size)
     }
 
+    fn p4_type(&self, raw: VdbeOp) -> Option<P4Type> {
+        self.p4_types.iter().find(|(own, _)| *own == raw.p4_type).map(|(_, it)| *it)
+    }
+
     fn name(&self, opcode: u8) -> &'static str {
         self.opcodes.get(usize::from(opcode)).copied().unwrap_or_default()
     }
@@ -201,7 +243,7 @@ impl Reader<'_> {
         if raw.p4_type == 0 {
             return P4::None;
         }
-        let p4_type = self.layout.p4_types.iter().find(|(own, _)| *own == raw.p4_type).map(|(_, it)| *it);
+        let p4_type = self.layout.p4_type(raw);
         // SAFETY: SQLite says of what type it is, or else the opcode does.
         unsafe {
             if p4_type == Some(P4Type::Int32) {

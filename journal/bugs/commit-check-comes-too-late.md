@@ -1,0 +1,21 @@
+# A commit was refused after another file had committed
+
+**How it showed.** `COMMIT` was busy and yet had rolled back, or had saved an attached file (`client/commit_check_comes_too_late`, and the first half
+of `client/known_local_file_traps`). A `RELEASE` crashed the process (`client/release_crashes_process`). A refused commit was saved by its own
+rollback (`client/rollback_commits`).
+
+**Cause.** A file with nothing to write was checked only at `COMMIT_PHASETWO`, whose error SQLite ignores if several files commit. We took the
+`RELEASE` for failed, and freed the savepoint that it was using. A local file in WAL mode commits before ours is synced. And a local file's rollback
+deletes the super-journal, so ours plays nothing back and ends in a sync that looks like a commit.
+
+**Fix.** SQLite asks every file for `xLock(EXCLUSIVE)` before any commits. A transaction with nothing to write is checked there. One that is behind a
+local file takes the exclusive lock there, and any later failure is an I/O error. SQLite would answer a busy lock by calling the busy handler until it
+tires, so the pager is given one that declines, for that one call. A savepoint is never dropped past the commit point beside another file. A refusal
+that rolls back is remembered until the unlock.
+
+**Test.** `a_commit_with_nothing_to_save_is_refused_before_any_file_commits`, `a_release_beside_an_attached_file_fails_whole_after_a_failed_read`,
+`a_busy_commit_saves_nothing_in_a_local_file_in_wal_mode` and `a_commit_that_is_refused_is_not_saved_by_its_rollback`.
+
+**Cost.** A commit behind a local file keeps other writers out for one more round trip. After one has lost, that connection's transactions take the
+lock as they begin to write. Not measured. It is one more write to SQLite's memory; with `PAGEFOLD_SQLITE_INTERNALS=off` these commits give
+`SQLITE_INTERRUPT` instead.

@@ -1,0 +1,13 @@
+# A database that was attached to one in memory answered from the past
+
+**How it showed.** `locking_mode=EXCLUSIVE` was set inside a transaction and then hidden, and later answers were stale
+(`client/known_exclusive_mode`).
+
+**Cause.** `:memory:` has no file at which to refuse the pragma, and the mode was looked at only when SQLite asked for a page.
+
+**Fix.** As each statement starts on such a connection, the trace callback sets our file's mode back. SQLite then lets go as the transaction ends, and
+the next lock is refused while the connection's default is `EXCLUSIVE`. Without the callback the old assumption stands: SQLite makes no call at all.
+
+**Test.** `exclusive_locking_that_begins_inside_a_read_leaves_no_stale_answer_however_it_is_hidden`.
+
+**Cost.** One pragma for each statement inside such a transaction. Not measured.

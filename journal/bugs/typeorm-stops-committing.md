@@ -1,0 +1,14 @@
+# A driver's ROLLBACK failed, and it never committed again
+
+**How it showed.** After one conflict, TypeORM's saves succeeded and were never committed (`programs/typeorm_stops_committing`).
+
+**Cause.** We had rolled back for another request's statement, or SQLite had for an I/O error. TypeORM's own `ROLLBACK` then failed, and it went on
+believing that it was inside a transaction.
+
+**Fix.** From a failure inside a transaction until the next `BEGIN`, the trace callback opens an empty transaction for any `ROLLBACK` that would find
+none.
+
+**Test.** `typeorm_goes_on_committing_after_its_lost_transaction_was_rolled_back_for_it` and
+`a_rollback_succeeds_though_a_failure_has_ended_its_transaction`.
+
+**Cost.** None.

@@ -1,0 +1,323 @@
+"""What follows a conflict or a refusal, where SQLite or a driver would go on as if there had been none.
+
+usage: refusals.py EXTENSION PROXY_PORT SERVER_PORT CASE
+"""
+
+import ctypes
+import itertools
+import os
+import signal
+import sqlite3
+import subprocess
+import sys
+import tempfile
+import threading
+from contextlib import closing
+from sqlite3 import SQLITE_BUSY, SQLITE_ERROR, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_READONLY
+
+import cases
+import scenarios
+from cases import NOTHING, clients, every_k, failure_of, new_database
+from proxy import Fault, Proxy
+from scenarios import FIRST_HALF, HALVES, SECOND_HALF, Kind
+from trial import authorize, connect, load
+
+LOG = scenarios.in_memory("CREATE TABLE log(id INTEGER PRIMARY KEY, n); INSERT INTO log(n) VALUES (0), (0), (0)")
+ADD, OPEN_QUERY = "INSERT INTO log(n) VALUES (1)", "SELECT * FROM log"
+
+
+SQLITE = ctypes.CDLL("libsqlite3.so.0")
+
+
+class Raw:
+    """A connection through SQLite's own interface, which resets no statement unasked."""
+
+    def __init__(self, name, kind=Kind.PLAIN, vfs="pagefold"):
+        self.db = ctypes.c_void_p()
+        read_write_uri = 0x42
+        SQLITE.sqlite3_open_v2(f"file:{name}?vfs={vfs}&token=other".encode(), ctypes.byref(self.db), read_write_uri, None)
+        SQLITE.sqlite3_busy_timeout(self.db, 5000)
+        if kind is Kind.TRACED:
+            SQLITE.sqlite3_trace_v2(self.db, 0, None, None)
+
+    def step(self, sql):
+        """The code of a statement's first step, and a way to end it."""
+        statement = ctypes.c_void_p()
+        code = SQLITE.sqlite3_prepare_v2(self.db, sql.encode(), -1, ctypes.byref(statement), None)
+        return code or SQLITE.sqlite3_step(statement), lambda: SQLITE.sqlite3_finalize(statement)
+
+    def run(self, *statements):
+        return SQLITE.sqlite3_exec(self.db, ";".join(statements).encode(), None, None, None)
+
+
+def added(db):
+    return db.execute("SELECT sum(n) FROM log").fetchall()[0][0]
+
+
+def lose_a_commit(db, other, meanwhile=()):
+    assert failure_of(db, "BEGIN", FIRST_HALF, ADD) == 0
+    assert failure_of(other, FIRST_HALF, *meanwhile) == 0
+    return failure_of(db, "COMMIT")
+
+
+def overlap(db, other):
+    """The owner then takes the database for one with several writers."""
+    for sql, it in itertools.product(["BEGIN IMMEDIATE", "ROLLBACK"] * 2, (db, other)):
+        it.execute(sql)
+
+
+def uri(name):
+    return f"file:{name}?vfs=pagefold&token=other"
+
+
+def local(name, mode="delete"):
+    db = sqlite3.connect(f"file:{name}.db", uri=True, isolation_level=None)
+    db.executescript(f"PRAGMA journal_mode = {mode}; CREATE TABLE IF NOT EXISTS outbox(n)")
+    return db
+
+
+def a_statement_that_is_refused_after_it_has_written_fails_its_transaction():
+    """SQLite checks the table as the last step of ALTER TABLE, and undoes only the pages if that is busy."""
+    for is_attached in (False, True):
+        name = new_database(LOG)
+        with closing(local(name) if is_attached else connect(name, "other")) as db, closing(connect(name, "other")) as other:
+            db.execute("ATTACH ? AS shop", [uri(name)]) if is_attached else db.execute("CREATE TABLE outbox(n)")
+            overlap(db, other)
+            assert failure_of(db, "BEGIN IMMEDIATE", ADD, "PRAGMA quick_check") == SQLITE_BUSY
+            assert failure_of(db, "COMMIT") == 0, "a statement that had not written has failed its transaction"
+            # That has asked for one transaction with an exact view.
+            db.executescript("BEGIN IMMEDIATE; ROLLBACK")
+            overlap(db, other)
+            alter = ["BEGIN IMMEDIATE", ADD, "ALTER TABLE outbox ADD COLUMN age CHECK(age > 0)"]
+            assert failure_of(db, *alter) & 0xFF == SQLITE_BUSY
+            assert failure_of(db, "COMMIT") == SQLITE_BUSY
+            db.rollback()
+            assert added(other) == 1
+            assert failure_of(db, *alter, "COMMIT") == 0
+
+
+def no_write_succeeds_after_a_lost_commit_whatever_comes_between():
+    betweens = (["SAVEPOINT s", "RELEASE s"], ["PRAGMA query_only = 0"], ["PRAGMA query_only = off"])
+    for kind, between in itertools.product((Kind.PLAIN, Kind.TRACED), betweens):
+        with clients(LOG, kind) as (db, other), closing(db.execute(OPEN_QUERY)):
+            assert lose_a_commit(db, other) == SQLITE_BUSY
+            failure_of(db, *between)
+            assert failure_of(db, ADD), (kind, between)
+
+
+def no_write_is_lost_after_a_lost_commit_if_an_authorizer_refuses_pragmas():
+    for kind, query, verdict in itertools.product(
+        (Kind.PLAIN, Kind.TRACED), (NOTHING, OPEN_QUERY), (sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE)
+    ):
+        with clients(LOG, kind) as (db, other):
+            db.set_authorizer(lambda *action: authorize(*action) and verdict)
+            with closing(db.execute(query)):
+                assert lose_a_commit(db, other) in (SQLITE_BUSY, SQLITE_INTERRUPT)
+                saved = [failure_of(db, ADD) for _ in range(3)].count(0)
+            assert added(other) == saved, (kind, query, verdict)
+
+
+def query_only_is_left_as_the_application_has_set_it():
+    with clients(LOG) as (db, other):
+        assert lose_a_commit(db, other) == SQLITE_BUSY
+        assert failure_of(db, "PRAGMA query_only = on", "ROLLBACK", ADD) == SQLITE_READONLY
+        db.execute("PRAGMA query_only = off")
+        assert lose_a_commit(db, other) == SQLITE_BUSY
+        db.set_authorizer(authorize)
+        db.rollback()
+        db.set_authorizer(None)
+        assert failure_of(db, ADD) == 0
+
+
+def a_rollback_succeeds_though_a_failure_has_ended_its_transaction():
+    with clients(LOG) as (db, other):
+        assert lose_a_commit(db, other) == SQLITE_BUSY
+        assert failure_of(db, HALVES) == SQLITE_INTERRUPT and not db.in_transaction
+        assert failure_of(db, HALVES, "ROLLBACK", ADD) == 0 and added(other) == 1
+        assert failure_of(db, "BEGIN", "COMMIT", "ROLLBACK") == SQLITE_ERROR
+    for k in every_k():
+        with clients(LOG) as (db, _):
+            db.execute("BEGIN")
+            cases.proxy.arm(Fault.OUTAGE, k)
+            has_failed = failure_of(db, FIRST_HALF, ADD, "COMMIT")
+            cases.proxy.disarm()
+            assert not has_failed or failure_of(db, "ROLLBACK") == 0 and not db.in_transaction
+
+
+def a_table_that_a_winner_has_made_is_found_after_the_lost_commit():
+    with clients(LOG) as (db, other):
+        assert lose_a_commit(db, other, ["CREATE TABLE late(n)"]) == SQLITE_BUSY
+        assert failure_of(db, HALVES) == SQLITE_INTERRUPT
+        assert failure_of(db, "SELECT * FROM late") == 0
+
+
+def the_report_of_a_lost_row_waits_for_a_call_that_passes_it_on():
+    for next_use in ("SELECT * FROM missing", "SELECT missing FROM log", "PRAGMA journal_mode = DELETE"):
+        with clients(LOG) as (db, other):
+            db.execute("PRAGMA journal_mode = TRUNCATE").fetchall()
+            cursor = db.execute(f"{ADD}, (1) RETURNING id")
+            cases.proxy.arm(cases.DENIED, 0)
+            cursor.close()
+            cases.proxy.disarm()
+            assert added(other) == 0
+            assert SQLITE_IOERR in [failure_of(db, sql) & 0xFF for sql in (next_use, HALVES)], next_use
+            assert failure_of(db, HALVES) == 0
+
+
+def a_release_beside_an_attached_file_fails_whole_after_a_failed_read():
+    template = scenarios.in_memory(
+        "CREATE VIRTUAL TABLE notes USING fts5(a); INSERT INTO notes SELECT printf('%.300c', 'w') FROM numbers"
+    )
+    for kind in (Kind.PLAIN, Kind.TRACED):
+        for k in every_k():
+            name = new_database(template)
+            with closing(local(name)) as outside, closing(cases.victim(name, kind)) as db:
+                db.execute("ATTACH ? AS aux", [os.path.abspath(f"{name}.db")])
+                opening = ["DELETE FROM notes WHERE rowid = 0", "SAVEPOINT s", "INSERT INTO outbox VALUES (1)", HALVES]
+                assert failure_of(db, *opening) == 0
+                cases.proxy.arm(Fault.REFUSAL, k)
+                has_failed = failure_of(db, "DELETE FROM notes WHERE rowid = 40")
+                cases.proxy.disarm()
+                assert not has_failed or failure_of(db, "ROLLBACK TO s", "RELEASE s")
+                db.rollback()
+                assert outside.execute("SELECT * FROM outbox").fetchall() == []
+
+
+def a_busy_commit_saves_nothing_in_a_local_file_in_wal_mode():
+    spill = ["PRAGMA shop.cache_size = 1", "INSERT INTO log(n) VALUES (zeroblob(100000))"]
+    for before in ([], spill):
+        name = new_database(LOG)
+        with closing(local(name, "wal")) as db, closing(connect(name, "other")) as other:
+            db.execute("ATTACH ? AS shop", [uri(name)])
+            # Waiting would not help, so it must not be asked for.
+            db.execute("PRAGMA busy_timeout = 3600000")
+            work = [FIRST_HALF, *before, "INSERT INTO outbox VALUES (1)", "COMMIT"]
+            assert failure_of(db, "BEGIN", HALVES) == failure_of(other, FIRST_HALF) == 0
+            assert failure_of(db, *work) & 0xFF == SQLITE_BUSY and db.in_transaction
+            assert failure_of(db, "ROLLBACK", "BEGIN", *work) == 0
+            assert db.execute("SELECT * FROM outbox").fetchall() == [(1,)]
+            assert other.execute(HALVES).fetchall() == [(2, 0)]
+
+
+def a_commit_that_is_refused_is_not_saved_by_its_rollback():
+    """The local file's rollback deletes the super-journal, so SQLite plays nothing back into ours."""
+    idle, name = new_database(LOG), new_database(scenarios.in_memory("CREATE TABLE sent(n)"))
+    with closing(local(name)) as db, closing(connect(name, "other")) as other:
+        for schema, it in (("idle", idle), ("shop", name)):
+            db.execute(f"ATTACH ? AS {schema}", [uri(it)])
+            db.execute(f"PRAGMA {schema}.journal_mode = DELETE").fetchall()
+        code = failure_of(db, "BEGIN IMMEDIATE", "INSERT INTO outbox VALUES (1)", "INSERT INTO sent VALUES (1)", "COMMIT")
+        db.rollback()
+        halves = [db.execute("SELECT * FROM outbox").fetchall(), other.execute("SELECT * FROM sent").fetchall()]
+        assert halves == [[] if code else [(1,)]] * 2, (code, halves)
+
+
+def a_commit_with_nothing_to_save_is_refused_before_any_file_commits():
+    """Its only write fails beside a cursor, with a busy error."""
+    for k in every_k():
+        name = new_database(LOG)
+        with closing(local(name)) as outside, closing(cases.victim(name)) as db:
+            db.execute("ATTACH ? AS aux", [os.path.abspath(f"{name}.db")])
+            with closing(db.execute("VALUES (1), (2), (3)")):
+                assert failure_of(db, "BEGIN IMMEDIATE", "INSERT INTO outbox VALUES (1)") == 0
+                cases.proxy.arm(Fault.REFUSAL, k)
+                has_failed = failure_of(db, ADD)
+                cases.proxy.disarm()
+                if has_failed:
+                    assert failure_of(db, "COMMIT") == SQLITE_BUSY and db.in_transaction
+                    db.rollback()
+                    assert outside.execute("SELECT * FROM outbox").fetchall() == []
+
+
+def a_query_beside_an_integrity_check_that_is_not_reset_does_not_wait():
+    name = new_database(LOG)
+    db, other = Raw(name), Raw(name)
+    assert db.step("PRAGMA quick_check(log)")[0] == sqlite3.SQLITE_ROW
+    assert other.run(SECOND_HALF) == db.run(ADD) == 0
+    watchdog = threading.Timer(60, os._exit, [1])
+    watchdog.start()
+    code = db.run(HALVES)
+    watchdog.cancel()
+    assert code == SQLITE_BUSY, code
+
+
+def a_busy_commit_that_is_not_reset_keeps_no_snapshot_after_the_rollback():
+    for kind, (begin, commit) in itertools.product((Kind.PLAIN, Kind.TRACED), (("BEGIN", "END"), ("SAVEPOINT s", "RELEASE s"))):
+        name = new_database(LOG)
+        db, other = Raw(name, kind), Raw(name)
+        assert db.run(begin, FIRST_HALF) == other.run(FIRST_HALF) == 0
+        assert db.step(commit)[0] == SQLITE_BUSY
+        assert db.run("ROLLBACK") == 0
+        code, end = db.step("SELECT 1 FROM halves WHERE first = 1")
+        end()
+        assert code == sqlite3.SQLITE_ROW, (kind, commit, code)
+        assert db.run(begin, FIRST_HALF, commit) == 0
+
+
+def a_write_beside_a_busy_one_that_is_not_reset_is_saved_or_the_next_use_fails():
+    for kind in (Kind.PLAIN, Kind.TRACED):
+        name = new_database(LOG)
+        with closing(connect(name, "other")) as other:
+            db = Raw(name, kind)
+            assert db.run(HALVES, "PRAGMA busy_timeout = 20") == failure_of(other, "BEGIN EXCLUSIVE") == 0
+            code, reset = db.step(FIRST_HALF)
+            assert code == SQLITE_BUSY
+            other.rollback()
+            assert db.run("PRAGMA busy_timeout = 5000", ADD) == 0
+            reset()
+            is_reported = db.run(HALVES) == SQLITE_IOERR
+            assert added(other) == (0 if is_reported else 1) and (kind is Kind.TRACED or not is_reported), kind
+
+
+def a_statement_that_a_pre_update_hook_has_seen_is_never_run_again():
+    if not hasattr(SQLITE, "sqlite3_preupdate_hook"):
+        return
+    name, rivals = new_database(LOG), [FIRST_HALF]
+    db, other = Raw(name), Raw(name)
+    hook = ctypes.CFUNCTYPE(None)(lambda: [rivals and other.run(rivals.pop()), None][1])
+    SQLITE.sqlite3_preupdate_hook(db.db, hook, None)
+    assert db.run(FIRST_HALF) == SQLITE_BUSY
+
+
+def a_database_under_a_shim_is_refused():
+    with tempfile.TemporaryDirectory() as folder:
+        source, library = os.path.join(os.path.dirname(__file__), "shim.c"), f"{folder}/shim.so"
+        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library, "-l:libsqlite3.so.0"], check=True)
+        assert ctypes.CDLL(library).register_shim() == 0
+    assert Raw(new_database(LOG), vfs="shim").run(HALVES) == sqlite3.SQLITE_CANTOPEN
+
+
+def a_local_file_recovers_from_a_crash_in_its_commit_wherever_it_is_opened_next():
+    name, path = new_database(LOG), os.path.abspath(f"crash-{os.getpid()}.db")
+    program = f"""if True:
+        import resource, signal, sqlite3, trial
+        trial.load({sys.argv[1]!r})
+        db = trial.connect({name!r}, "other")
+        db.executescript("ATTACH '{path}' AS aux; CREATE TABLE aux.outbox(n); BEGIN; {ADD}")
+        db.executemany("INSERT INTO outbox VALUES (zeroblob(1000))", [()] * 500)
+        signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        resource.setrlimit(resource.RLIMIT_FSIZE, (100000, 100000))
+        db.commit()"""
+    with tempfile.TemporaryDirectory() as folder:
+        environment = dict(os.environ, PYTHONPATH=os.path.dirname(__file__))
+        writer = subprocess.run([sys.executable, "-Bc", program], cwd=folder, env=environment)
+        assert writer.returncode == -signal.SIGXFSZ
+        with closing(sqlite3.connect(path)) as db:
+            assert db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+def a_failed_write_inside_a_function_leaves_no_snapshot():
+    def fail(db, _):
+        db.executescript("CREATE VIRTUAL TABLE temp.own USING rtree(id, low, high); INSERT INTO own VALUES (1, 1, 2)")
+        db.create_function("fail", 0, lambda: cases.break_zone(db, table="own"))
+        db.execute("SELECT fail()").fetchall()
+
+    cases.check_nothing_is_left(fail)
+
+
+if __name__ == "__main__":
+    extension, proxy_port, server_port, case = sys.argv[1:]
+    load(extension)
+    cases.proxy = Proxy(int(proxy_port), int(server_port))
+    globals()[case]()
