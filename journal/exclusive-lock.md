@@ -25,7 +25,8 @@ refuses every commit that might break one. The scheduler decides only who asks n
 - It is granted by an answer that means nothing else: `Locked` or `PredicateLocked`. `WriterHints::alone` stays as advice for large
   writers.
 - The heartbeat starts *before* the request is sent, so it does not matter when the application's thread reads the answer.
-- It ends with its transaction, with its socket, or after 3 s of silence. A gap in the owner's own ticks does not count as silence.
+- It ends with its transaction, with its process, or after 3 s of silence. A gap in the owner's own ticks does not count as silence.
+  It is [reclaimed](lock-recovery.md) after a reset or a failover.
 - Its holder never waits for another writer, and `GiveUp` can't withdraw its commit. So it is in no deadlock.
 - Nothing is written to the store for each one.
 
@@ -75,8 +76,6 @@ Taking the time limit away made everything that a *waiting* commit holds unlimit
 
 ## What is still open
 
-- **Only a lock that the application has asked for [survives a failover](lock-recovery.md),** or a server that stops more than 5 s after it
-  began to wait. Any other reservation's commit is validated by the next owner, and a loose allocation from the old one is refused.
 - Against a server of version 3 the client asks to be alone, as before, with the old risks.
 - A holder's commit is still refused if its one statement takes the file more than 64 MiB past its limit on size, and SQLite has
   kept all of that in its cache. [commit-check.md](commit-check.md#a-fallback-that-is-safe) says how the other refusals were cured.

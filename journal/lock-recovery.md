@@ -25,10 +25,24 @@ one name at once:
 | A gave it back. | A has stopped asking. |
 | It lapsed, A's socket closed, or A missed a grace period. | The owner stores a new generation before it tells B that it has the lock. |
 
-Only the last costs a durable write, and so does the first lock after a quiet minute. The generation is removed after such a minute, and
+Only the last costs a durable write, and so does the first lock after a quiet spell. The generation is removed once no reservation has been out for 2 s, and
 by an owner that leaves in good order with no lock out, so a planned move has no grace period.
 
 None of this decides whether a commit is right. A holder's commit still has to follow its snapshot directly, whoever has the lock.
+
+## A new link, and predicate locks
+
+A holder reclaims over every new link, ahead of its next request, and need not know whether the owner is new. An owner that still has the
+reservation under an older link moves it. It knows the holder by its handle, and each process starts its handles at a random number.
+An older extension's don't, so its lock is moved only once the old link is known to be broken.
+A link that is closed in good order means a death, and frees the reservation at once. One that is reset keeps it for 1.5 s, and so does one that is
+found closed as the owner wakes from a pause. The extension resets the links that it gives up. Neither silence nor the grace period counts
+while the owner is paused, or cannot reach the commit store.
+
+A predicate lock has no name. A new owner asks its claimant to send the request again, checks that against the newest version, and takes over
+its loose ids, having issued none of its own yet. That check can't fail for a true holder, since a predicate lock is not announced until every commit that
+was ordered before it is durable. Any number of holders may come, so the grace period then runs its full time. A good claim of the exclusive lock
+overrides them. All of this uses the messages of version 4, and a server of 0f4ad6b just answers that the claimant has nothing.
 
 ## Options
 
@@ -38,7 +52,8 @@ They were chosen by what they promise, not by measuring.
 | --- | --- | --- |
 | What is stored? | One number for a busy spell. | Each grant, which halves the rate. Or only grants that are older than some time, which leaves short transactions to fail, and those are most. |
 | How is a false claim told from a true one? | By the name, at once. | Collecting claims for the whole period and taking the latest. Every failover would then cost 3 s, and a lone false claim would win. |
-| Which locks? | Those that the application has asked for. | Also the one that a lone `RETURNING` takes. A quiet Django database takes that for most inserts, and its failover would go from 0.3 s to 3.3 s. |
+| Which locks? | All reservations. | Only those that the application has asked for, as in 0f4ad6b. That kept failovers short, and [lost rows](bugs/failover-loses-returned-row.md) that `RETURNING` had given. |
+| How long is the generation kept? | For 2 s after the last reservation, but it is removed at most once in 10 s. | A minute. A quiet Django database takes a reservation for most inserts, and would always have a grace period. Without the 10 s, each such insert could cost two writes of the manifest. |
 | How long? | 3 s, as for any silence of a holder. | 1 s, which a holder needs at most on an idle cluster. A failover is when machines are least idle. |
 | Where do the others wait? | In their clients. | In the lock table, behind a stand-in for the holder. The claimant would have to take over the stand-in's place in every queue. |
 
@@ -54,4 +69,10 @@ the link's lock held, and the next reader had two stalled links wait for each ot
 If no lock is out when the owner dies, nobody ends the grace period, and writes stop for 3 s longer. That is the usual case in a busy
 database too, since a holder spends most of its time waiting for a commit that has already ended its lock.
 
-A socket that is reset under a living owner still ends the lock at once. The owner can't tell it from a process that has died.
+A process that dies with an answer unread resets its socket, and then keeps the others out for 1.5 s.
+
+## What is still open
+
+- A proxy that closes the server's side of a connection in good order can't be told from a death.
+- A predicate lock that has lapsed can be reclaimed if its holder hears nothing from the old owner again, and its statement is still valid.
+  If it comes first, it may keep out a true holder of the same rows. That takes a freeze of over 3 s which ends inside a grace period.

@@ -9,6 +9,12 @@ use crate::{admin, transaction};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Handle(pub u32);
 
+impl Handle {
+    /// A process starts its handles at a random number of at least this, so that an owner can know a connection by its
+    /// handle over any link. Earlier extensions start at 0.
+    pub const LEAST_RANDOM: u32 = 1 << 30;
+}
+
 /// What a client sends. `T` lets it encode a transaction's message from a reference.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request<T = transaction::Request> {

@@ -137,8 +137,9 @@ pub enum Request {
     ConfirmReservation,
     /// Says that a writer's process is alive, though its application may be doing something else. It needs no answer.
     Heartbeat,
-    /// As [`Request::ConfirmReservation`], but an owner that has just taken over first gives the caller the lock that it
-    /// had from the last one.
+    /// As [`Request::ConfirmReservation`], but the caller is first given the reservation that it had over an earlier
+    /// link, or from the last owner. A new owner answers [`Answer::NotSaved`] for a predicate lock, of which it has no
+    /// record, and then takes the caller's next [`Request::PredicateLock`] for a description of it.
     ReclaimLock(LockName),
 }
 
@@ -178,6 +179,11 @@ pub struct LockName {
     pub generation: u64,
     /// The version at which the lock was granted.
     pub version: Version,
+}
+
+impl LockName {
+    /// That of every predicate lock. Its holder is known by its handle, and no generation is 0.
+    pub const PREDICATE: Self = Self { generation: 0, version: Version(0) };
 }
 
 /// Where a running transaction stands.
@@ -523,10 +529,10 @@ pub enum Answer {
         /// The rest.
         grant: GrantedLocks,
     },
-    /// Its commit will meet no conflict, as long as this owner lasts and the writer is heard from.
+    /// Its commit will meet no conflict, as long as the writer is heard from.
     #[serde(rename = "Guaranteed")]
     PredicateLocked,
-    /// Nobody else commits before it does, as long as this owner lasts and the writer is heard from.
+    /// Nobody else commits before it does, as long as the writer is heard from.
     Locked {
         /// What it sees from now on: the newest version, in which all that it has read is unchanged.
         snapshot: Snapshot,

@@ -26,8 +26,8 @@ use self::scheduling::tuning::exclusive::FEW_READS;
 use self::scheduling::tuning::rows::MOST_EARLIER_READS;
 use self::scheduling::{Class, Interference, Lock, Prospect, Scheduler};
 pub use pagefold_validator::{
-    Effects, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection, Repairs, Rewrite,
-    Validator, WriterId, check_ranges,
+    Effects, LONGEST_GAP, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection,
+    Repairs, Rewrite, Validator, WriterId, check_ranges,
 };
 
 use pagefold_validator::{CheckedRows, PredicateSet, RangeLock};
@@ -58,6 +58,12 @@ pub enum Request<C = ()> {
     ConvertLock,
     /// To finish a transaction. The `C` comes back if it is to be saved.
     Commit(Box<Proposal>, C),
+}
+
+impl<C> Request<C> {
+    fn is_for_reservation(&self) -> bool {
+        matches!(self, Self::Lock(_) | Self::PredicateLock(_))
+    }
 }
 
 /// A statement's request for range locks and rowid allocations, and how far it has got.
@@ -152,6 +158,8 @@ pub enum Answer<C = ()> {
     Locked,
     /// No reservation is granted for now. Ask again later, and perhaps elsewhere.
     Suspended,
+    /// Its turn for a reservation has come, but it has fallen silent. If it is still there, it is to ask again.
+    PassedOver,
     /// Bring this page of the saved version into the [`Past`], and then submit the request again.
     Missing(PageNo, Request<C>),
     /// The commit's turn has come, but its caller has no room to save it. It may be submitted again.
@@ -309,6 +317,9 @@ impl<T, C> Sequencer<T, C> {
                 Want::Protection => self.scheduler.protect(id, advisory_lock.losses, now),
             },
         }
+        if request.is_for_reservation() {
+            self.scheduler.note_heartbeat(id, now);
+        }
         self.waiting.insert(id, (request, token));
     }
 
@@ -352,11 +363,42 @@ impl<T, C> Sequencer<T, C> {
     /// Gives a writer the exclusive lock that it had from the last owner, before any other has been let in. It fails
     /// while reservations are suspended.
     pub fn restore_lock(&mut self, id: WriterId, past: &impl Past, now: Instant) -> Result<(), Rejection> {
+        // The last owner had none beside it, so a predicate lock that has been claimed was one that had lapsed.
+        self.scheduler.reserved_writers().into_iter().for_each(|other| self.end(other, None, now));
         self.validator.lock(id, None, past, now)?;
         self.scheduler.queue_for_lock(id, now);
         self.scheduler.enter(id, now);
         self.scheduler.note_reservation(id, now);
         Ok(())
+    }
+
+    /// The same for a predicate lock, which is checked anew.
+    pub fn restore_predicate_lock(
+        &mut self,
+        id: WriterId,
+        wanted: &PredicateLock,
+        past: &impl Past,
+        now: Instant,
+    ) -> Result<(), Rejection> {
+        self.validator.restore_predicate_lock(id, wanted, past, now)?;
+        self.scheduler.note_reservation(id, now);
+        Ok(())
+    }
+
+    /// Moves a reservation to the link over which its holder has come back. What that has asked for over the old link
+    /// is abandoned, and what it has asked for over the new one no longer waits for itself.
+    pub fn transfer_reservation(&mut self, old: WriterId, new: WriterId, past: &impl Past, now: Instant) {
+        self.validator.reservations.transfer(old, new, now);
+        self.scheduler.transfer_reservation(old, new, now);
+        self.withdraw(old, now);
+        if let Some((request, token)) = self.waiting.remove(&new) {
+            self.submit(new, request, token, past, now);
+        }
+    }
+
+    /// Counts nobody's silence so far, for an owner that its clients may have left for a while.
+    pub fn excuse_holders(&mut self, now: Instant) {
+        self.validator.reservations.excuse_all(now);
     }
 
     /// Whether any writer has a reservation.
@@ -413,6 +455,15 @@ impl<T, C> Sequencer<T, C> {
     pub fn renew(&mut self, id: WriterId, now: Instant) {
         self.validator.reservations.renew(id, now);
         self.scheduler.renew(id, now);
+        if self.waiting.get(&id).is_some_and(|(request, _)| request.is_for_reservation()) {
+            self.scheduler.note_heartbeat(id, now);
+        }
+    }
+
+    /// Part of a long request has come over a link. Its holders' renewals may be behind that.
+    pub fn renew_link(&mut self, link: u64, now: Instant) {
+        let holders: Vec<_> = self.validator.reservations.holders().filter(|id| id.link == link).collect();
+        holders.into_iter().for_each(|id| self.validator.reservations.renew(id, now));
     }
 
     /// A writer's process is alive, though it may not be at work.
@@ -474,10 +525,23 @@ impl<T, C> Sequencer<T, C> {
         self.reject(id, reason.into(), now);
     }
 
-    /// A client has gone.
+    /// A client has closed its link, as it does when it dies.
     pub fn disconnect(&mut self, link: u64, now: Instant) {
+        if self.validator.reservations.has_owner_stalled(now) {
+            return self.note_broken_link(link, now);
+        }
         for id in self.scheduler.writers_of(link) {
             self.end(id, None, now);
+        }
+    }
+
+    /// A link has failed. Its client may be alive, so it has a short time to come back for its reservations.
+    pub fn note_broken_link(&mut self, link: u64, now: Instant) {
+        for id in self.scheduler.writers_of(link) {
+            match self.has_reservation(id) {
+                true => self.validator.reservations.await_reconnection(id, now),
+                false => self.end(id, None, now),
+            }
         }
     }
 
@@ -622,6 +686,11 @@ impl<T, C> Sequencer<T, C> {
             && self.has_reservation(id)
         {
             return Ok(Answer::BehindConverter);
+        }
+        // Or each silent writer in the line would keep all the others out for a timeout of its own.
+        if request.is_for_reservation() && self.scheduler.silence_of(id, now) > self.reservation_timeout / 2 {
+            self.release(id, now);
+            return Ok(Answer::PassedOver);
         }
         // The others are shut out first, or the log might never catch up.
         if matches!(request, Request::ConvertLock)
@@ -828,6 +897,10 @@ impl<T, C> Sequencer<T, C> {
             })
             .map(Lock::from)
             .collect();
+        // It converted its predicate lock under the last owner, and has to do so again.
+        if proposal.is_exclusive && self.validator.reservations.may_convert(id) {
+            return Err(AbortReason::LockLost.into());
+        }
         let is_reserved = self.has_reservation(id);
         if !is_reserved {
             let roots =

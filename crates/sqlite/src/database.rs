@@ -547,7 +547,13 @@ impl Database {
 
     /// SQLite is about to tell the application that it has committed.
     pub fn confirm(&mut self) -> Result<(), Failure> {
-        self.machine.confirm(|| self.connection.check_as_reader()).inspect(|()| self.leftover.note_commit())
+        // Another database may have been saved by now, and then it is too late to say that nothing was.
+        let is_alone = self.host.is_none_or(|host| host.others().all(|other| other.is_temp()));
+        let check = || {
+            self.connection.check_as_reader()?;
+            if is_alone { self.connection.check_lock() } else { Ok(()) }
+        };
+        self.machine.confirm(check).inspect(|()| self.leftover.note_commit())
     }
 
     fn commit_failed(&mut self, error: Error) -> Failure {

@@ -463,6 +463,10 @@ impl Schema<'_> {
         ptr::eq(self.file, self.host.file)
     }
 
+    pub fn is_temp(&self) -> bool {
+        self.name == c"temp"
+    }
+
     fn is_pagefold(&self) -> bool {
         // SAFETY: the file lasts until its database is detached.
         unsafe { file::as_database(self.file).is_some() }

@@ -44,7 +44,7 @@ use std::time::Instant;
 use foldhash::HashMap;
 use pagefold_format::tree::{self, WorkBudget};
 use pagefold_format::{Checksum, Page, PageNo, PageSet, Shape, Version};
-use pagefold_protocol::rows::{Counter, MaxRowid, PredicateLock, Rows};
+use pagefold_protocol::rows::{Counter, MOST_COUNTERS, MaxRowid, PredicateLock, Rows};
 use pagefold_protocol::transaction::{AbortReason, Footprint, Position};
 
 use self::loose_ids::LooseIds;
@@ -55,9 +55,8 @@ pub use self::predicate_set::PredicateSet;
 pub use self::proposal::Proposal;
 pub use self::range_lock::RangeLock;
 use self::recent::Recent;
-pub use self::reservations::RESERVATION_TIMEOUT;
-pub use self::reservations::Reservations;
 use self::reservations::Scope;
+pub use self::reservations::{LONGEST_GAP, RESERVATION_TIMEOUT, Reservations};
 pub use self::rows::check_ranges;
 use self::space::Space;
 
@@ -262,6 +261,23 @@ impl Validator {
         self.edits_of(&wanted.rows, &mut Precheck::default(), past)?;
         self.reservations.grant(writer, scope, now);
         Ok(())
+    }
+
+    /// The same for a statement that had its predicate lock from the last owner, as it had its loose ids. This one
+    /// must not have issued any yet.
+    pub fn restore_predicate_lock(
+        &mut self,
+        writer: WriterId,
+        wanted: &PredicateLock,
+        past: &impl Past,
+        now: Instant,
+    ) -> Result<(), Rejection> {
+        for max_rowid in wanted.rows.max_rowids.iter().take(MOST_COUNTERS) {
+            if let MaxRowid::Loose(counter, allocation) = max_rowid {
+                self.loose_ids.adopt(counter, self.max_rowid(counter, past)?, allocation);
+            }
+        }
+        self.predicate_lock(writer, wanted, past, now)
     }
 
     /// Rules 7 to 11. Nothing may be committed or reserved between this and the commit that its result is for.

@@ -73,10 +73,33 @@ impl LooseIds {
     /// Sets aside `count` ids of a table whose maximum rowid is now `max_rowid`. Returns the id before them, and how many
     /// they are.
     pub fn issue(&mut self, counter: &Counter, max_rowid: i64, count: u32) -> Option<(i64, u32)> {
-        if self.table_mut(counter).is_none() {
-            if self.tables.len() >= MOST_TABLES {
-                return None;
-            }
+        self.track(counter, max_rowid);
+        let (serial, count) = (self.issued, count.clamp(1, LONGEST_RUN));
+        let table = self.table_mut(counter)?;
+        let margin = table.margin.take();
+        let max_rowid = max_rowid.max(table.last).checked_add(margin.into())?;
+        table.last = max_rowid.checked_add(count.into())?;
+        table.open.insert(table.last, Open { max_rowid, serial, margin });
+        self.issued += 1;
+        Some((max_rowid, count))
+    }
+
+    /// Opens an allocation that the last owner has issued, unless it shares an id with one that is open.
+    pub fn adopt(&mut self, counter: &Counter, max_rowid: i64, allocation: &RowidAllocation) {
+        self.track(counter, max_rowid);
+        let (serial, last) = (self.issued, allocation.last_id());
+        let Some(table) = self.table_mut(counter).filter(|_| allocation.max_rowid < last) else { return };
+        let next = table.open.range(allocation.max_rowid + 1..).next();
+        if next.is_none_or(|(_, open)| open.max_rowid >= last) {
+            table.last = table.last.max(last);
+            table.open.insert(last, Open { max_rowid: allocation.max_rowid, serial, margin: 0 });
+            self.issued += 1;
+        }
+    }
+
+    /// Starts to keep a table's allocations, if there is room, and notes its maximum rowid.
+    fn track(&mut self, counter: &Counter, max_rowid: i64) {
+        if self.table_mut(counter).is_none() && self.tables.len() < MOST_TABLES {
             let tables = self.tables.entry(counter.table).or_default();
             if tables.len() < MOST_NAMES_FOR_A_ROOT {
                 tables.push(Table {
@@ -89,14 +112,6 @@ impl LooseIds {
             }
         }
         self.observe(counter, max_rowid);
-        let (serial, count) = (self.issued, count.clamp(1, LONGEST_RUN));
-        let table = self.table_mut(counter)?;
-        let margin = table.margin.take();
-        let max_rowid = max_rowid.max(table.last).checked_add(margin.into())?;
-        table.last = max_rowid.checked_add(count.into())?;
-        table.open.insert(table.last, Open { max_rowid, serial, margin });
-        self.issued += 1;
-        Some((max_rowid, count))
     }
 
     /// Notes a table's maximum rowid, to which only writers without an allocation can have raised it since it was last

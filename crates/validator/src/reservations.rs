@@ -8,7 +8,8 @@
 //! commits, other holders included, until it has made those changes in the newest version and committed the pages.
 //! They hold no other change than its predicate lock foretold, so the other predicate locks stay whole.
 //!
-//! A reservation ends with its holder's transaction, or when its holder falls silent. Nothing else ends it.
+//! A reservation ends with its holder's transaction, or when its holder falls silent or dies. Nothing else ends it. A holder
+//! whose link is reset may have died or not, so it has a short time to come back over another.
 
 use std::time::{Duration, Instant};
 
@@ -20,7 +21,9 @@ use super::{PredicateSet, Rejection, WriterId};
 /// A holder's process is heard from ten times a second. This is long enough for TCP to resend a packet three times.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Timeouts are looked at every second. After a longer gap than this, it is the owner that has not been listening.
-const LONGEST_GAP: Duration = Duration::from_millis(1500);
+pub const LONGEST_GAP: Duration = Duration::from_millis(1500);
+/// How long a holder has to connect again. A process that dies with an answer unread also resets its link.
+const RECONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Each commit is compared with all predicate locks that are out. These limit that work.
 const MOST_AT_ONCE: usize = 512;
@@ -38,7 +41,9 @@ struct Reservation {
     holder: WriterId,
     scope: Scope,
     is_converted: bool,
+    /// When its holder was last heard from, or lost its link.
     heard: Instant,
+    has_link: bool,
 }
 
 /// The reservations that are out: one lock, or any number of predicate locks that can't disturb each other.
@@ -48,6 +53,8 @@ pub struct Reservations {
     /// How many callers have asked that no more be granted.
     suspensions: usize,
     last_expiry: Option<Instant>,
+    /// When the owner last found that it had not been listening.
+    last_gap: Option<Instant>,
 }
 
 impl Scope {
@@ -125,7 +132,9 @@ impl Reservations {
 
     /// Grants what has just been checked.
     pub(super) fn grant(&mut self, holder: WriterId, scope: Scope, now: Instant) {
-        self.granted.push(Reservation { holder, scope, is_converted: false, heard: now });
+        // Or a pause that came before the first look at the timeouts would go unseen.
+        self.last_expiry.get_or_insert(now);
+        self.granted.push(Reservation { holder, scope, is_converted: false, heard: now, has_link: true });
     }
 
     /// Whether a commit leaves every other writer's reservation whole. One with no changes to rows writes pages.
@@ -156,12 +165,50 @@ impl Reservations {
         self.granted.iter_mut().filter(|it| it.holder == writer).for_each(|it| it.heard = now);
     }
 
+    /// Nobody's silence so far counts, since it is the owner that could not be reached.
+    pub fn excuse_all(&mut self, now: Instant) {
+        self.granted.iter_mut().for_each(|it| it.heard = now);
+        self.last_gap = Some(now);
+    }
+
+    /// Whether that is so, or has just been. A client that closes its link then may only have tired of waiting.
+    pub fn has_owner_stalled(&self, now: Instant) -> bool {
+        self.is_in_gap(now) || self.last_gap.is_some_and(|gap| now <= gap + LONGEST_GAP)
+    }
+
+    fn is_in_gap(&self, now: Instant) -> bool {
+        self.last_expiry.is_some_and(|last| now > last + LONGEST_GAP)
+    }
+
+    /// A writer has lost its link, and may come back over another.
+    pub fn await_reconnection(&mut self, writer: WriterId, now: Instant) {
+        for own in self.granted.iter_mut().filter(|it| it.holder == writer) {
+            (own.heard, own.has_link) = (now, false);
+        }
+    }
+
+    /// Whether it has yet to.
+    pub fn has_lost_link(&self, writer: WriterId) -> bool {
+        self.granted.iter().any(|it| it.holder == writer && !it.has_link)
+    }
+
+    /// It has done so, and is now known as `new`.
+    pub fn transfer(&mut self, old: WriterId, new: WriterId, now: Instant) {
+        self.release(new);
+        for own in self.granted.iter_mut().filter(|it| it.holder == old) {
+            (own.holder, own.heard, own.has_link) = (new, now, true);
+        }
+    }
+
     /// Ends the reservations of those who have been silent for longer than `timeout`, and returns who they are.
     pub fn expire(&mut self, timeout: Duration, now: Instant) -> Vec<WriterId> {
-        if self.last_expiry.replace(now).is_some_and(|last| now > last + LONGEST_GAP) {
-            self.granted.iter_mut().for_each(|it| it.heard = now);
+        if self.is_in_gap(now) {
+            self.excuse_all(now);
         }
-        self.granted.extract_if(.., |it| now > it.heard + timeout).map(|it| it.holder).collect()
+        self.last_expiry = Some(now);
+        let has_lapsed =
+            |it: &mut Reservation| now > it.heard + if it.has_link { timeout } else { RECONNECT_TIMEOUT };
+        self.granted.extract_if(.., has_lapsed).map(|it| it.holder).collect()
     }
 
     /// Grants none until there has been a [`Reservations::resume`] for each call of this.

@@ -118,6 +118,19 @@ fn a_writer_that_has_lost_the_lock_cannot_take_it_from_its_holder_after_a_failov
 }
 
 #[test]
+fn a_database_whose_lock_has_been_free_for_some_seconds_needs_no_grace_period() {
+    let pagefold = serve_db();
+    let mut writer = Writer::connect(&pagefold);
+    let generation = writer.lock().generation;
+    let mut is_removed = || {
+        writer.give_back();
+        thread::sleep(std::time::Duration::from_secs(4));
+        writer.lock().generation != generation
+    };
+    assert!((0..10).any(|_| is_removed()));
+}
+
+#[test]
 fn nothing_is_stored_for_each_lock_and_a_planned_stop_leaves_no_grace_period() {
     let mut pagefold = serve_db();
     let [mut first, mut second] = [(); 2].map(|()| Writer::connect(&pagefold));

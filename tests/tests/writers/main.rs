@@ -11,6 +11,7 @@ mod open_statements;
 mod predicate_locks;
 mod programs;
 mod progress;
+mod reclaiming;
 mod row_hazards;
 mod space;
 mod traffic;

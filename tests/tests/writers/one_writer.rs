@@ -210,6 +210,33 @@ fn others_go_on_without_a_holder_that_is_frozen_and_its_commit_then_fails() {
 }
 
 #[test]
+fn a_holder_that_has_changed_nothing_is_told_if_another_has_committed_meanwhile() {
+    let pagefold = bank("50ms");
+    for (work, other) in
+        [("", DEPOSIT), ("UPDATE accounts SET balance = balance;", DEPOSIT), ("", "BEGIN EXCLUSIVE; END")]
+    {
+        let holder = Frozen::after(&pagefold, &format!("BEGIN EXCLUSIVE; {work}"));
+        let outcome = open_one(&pagefold).execute_batch(other);
+        assert_eq!(holder.commits(), other != DEPOSIT, "{work}");
+        outcome.unwrap();
+    }
+}
+
+#[test]
+fn a_commit_that_changes_nothing_costs_no_waiter_its_turn() {
+    let pagefold = bank("50ms");
+    thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                let db = open_one(&pagefold);
+                (0..50).for_each(|_| db.run(&format!("BEGIN; {DEPOSIT}; COMMIT; BEGIN IMMEDIATE; COMMIT")));
+            });
+        }
+    });
+    assert_eq!(pagefold.open("db").number(BALANCE), 200);
+}
+
+#[test]
 fn a_holder_keeps_the_lock_while_its_server_is_killed_twice() {
     let mut pagefold = bank("50ms");
     let (db, rival) = (open_one(&pagefold), pagefold.open("db"));

@@ -1,7 +1,7 @@
 //! The exclusive lock on the database. Its holder's commit meets no conflict.
 //!
 //! The owner enforces it, and says so when it grants it. It lasts for as long as this process's heartbeat reaches that
-//! owner, or the next one if the application has asked for the lock. If it is lost, the commit is validated like any other, unless the transaction has insisted on the lock.
+//! owner or the next one. If it is lost, the commit is validated like any other, unless the transaction has insisted on the lock.
 
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{
@@ -42,6 +42,11 @@ impl Connection {
         if let Some((_, context)) = self.active() {
             context.reservation.is_insisted_on = true;
         }
+    }
+
+    /// Fails for that reason, if the transaction has nothing to save.
+    pub fn check_lock(&mut self) -> Result<(), Error> {
+        self.active().map_or(Ok(()), |(transaction, mut context)| context.check_lock(transaction))
     }
 
     /// Fails if the lock's holder could not count on its commit being saved, because there is no room.
@@ -158,7 +163,7 @@ impl Connection {
     ) -> Result<(), Error> {
         let (database, is_running) = (self.session.remote.database(), position.is_some());
         let (seen, asked) = (self.session.process.cache.seen(database), Moment::now(database));
-        let request = Request::Lock { seen, position, is_reclaimable: purpose == Purpose::LOCKED };
+        let request = Request::Lock { seen, position, is_reclaimable: true };
         let answer = self.await_lock(&request, busy_handler)?;
         let Answer::Locked {
             snapshot,
@@ -177,7 +182,7 @@ impl Connection {
                 _ => Error::unexpected_answer(),
             });
         };
-        name.inspect(|name| self.session.remote.reclaim_after_failover(*name));
+        name.inspect(|name| self.session.remote.keep_reclaiming(*name, None));
         self.session.confirm(snapshot, epoch, &changes, asked);
         if !is_running {
             self.start(snapshot, purpose, Some(ALONE), None, None);

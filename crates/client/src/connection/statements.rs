@@ -2,7 +2,7 @@
 
 use pagefold_bytecode::Environment;
 use pagefold_protocol::rows::GrantedLocks;
-use pagefold_protocol::transaction::{Answer, Request};
+use pagefold_protocol::transaction::{Answer, LockName, Request};
 use pagefold_transaction::{RowTransaction, Transaction};
 
 use super::{Connection, State};
@@ -211,8 +211,10 @@ impl Connection {
             return Ok(false);
         };
         context.advice.turn.note_request();
-        match context.await_turn(transaction.file(), &Request::PredicateLock(wanted.into()), busy_handler)? {
+        let request = Request::PredicateLock(wanted.into());
+        match context.await_turn(transaction.file(), &request, busy_handler)? {
             Answer::PredicateLocked => {
+                context.session.remote.keep_reclaiming(LockName::PREDICATE, Some(request));
                 transaction.set_predicate_locked(true);
                 context.keep_reservation(true);
                 Ok(true)

@@ -7,9 +7,9 @@ use pagefold_format::{CommitId, PageNo, PageSet};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, Rows};
 use pagefold_protocol::transaction::{
-    Answer, BATCH_BYTES, Batch, Changes, Commit, Fetched, Request, Snapshot,
+    AbortReason, Answer, BATCH_BYTES, Batch, Changes, Commit, Fetched, Request, Snapshot,
 };
-use pagefold_transaction::{Conversion, FileState, Parcel, Plan, Saved, Transaction};
+use pagefold_transaction::{Conversion, FileState, PageSource, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
 use crate::net::{Deadline, Outcome};
@@ -31,6 +31,9 @@ impl TransactionContext<'_> {
         let Some(saved) = saved else {
             // It changed nothing, so it is as good as a reader of its snapshot.
             transaction.check_as_reader(self)?;
+            if !is_predicate_locked {
+                self.check_lock(transaction)?;
+            }
             self.release_turn();
             self.note_success(transaction);
             plan.changed_nothing(transaction);
@@ -44,6 +47,20 @@ impl TransactionContext<'_> {
         Ok(())
     }
 
+    /// Fails if a transaction that has changed nothing has lost the lock that it insisted on, and another has committed.
+    /// It may have used the lock to guard work elsewhere.
+    pub fn check_lock(&mut self, transaction: &Transaction) -> Result<(), Error> {
+        let is_counted_on = self.reservation.is_held && self.reservation.is_insisted_on;
+        if !is_counted_on
+            || self.is_before(ProtocolVersion::V4)
+            || self.session.remote.has_lock_still()?
+            || self.newest_snapshot()?.version == transaction.latest().version
+        {
+            return Ok(());
+        }
+        Err(transaction.file().refusal(AbortReason::LockLost, self))
+    }
+
     /// Has the owner save a plan of changes to rows, be it as pages: see [`Conversion`].
     fn deliver_predicate_locked(
         &mut self,
@@ -53,19 +70,23 @@ impl TransactionContext<'_> {
     ) -> Result<Option<Saved>, Error> {
         let fits =
             plan.rows().changes.len() <= MOST_RANGES && plan.rows().changed_bytes() <= MOST_CHANGED_BYTES;
-        let refusal = match fits.then(|| self.deliver(transaction, plan, busy_handler)) {
+        let mut refusal = match fits.then(|| self.deliver(transaction, plan, busy_handler)) {
             Some(Err(conflict @ Error::Conflict { .. })) => conflict,
             Some(outcome) => return outcome,
             None => Error::no_turn(),
         };
-        let conversion = Conversion::new(plan, transaction.file(), self)?;
-        let newest = self.convert_lock(transaction.file(), busy_handler)?.ok_or(refusal)?;
-        // The pages will not say what was read. So if the lock is lost after all, they must follow this very version.
-        self.reservation.is_insisted_on = true;
-        let (mut converted, mut pages) = conversion.onto(newest, self)?;
-        let saved = self.deliver(&mut converted, &mut pages, busy_handler)?;
-        self.session.stats.converted_commits += 1;
-        Ok(saved)
+        loop {
+            let (conversion, epoch) = (Conversion::new(plan, transaction.file(), self)?, self.session.epoch);
+            let newest = self.convert_lock(transaction.file(), busy_handler)?.ok_or(refusal)?;
+            // The pages will not say what was read. So if the lock is lost after all, they must follow this very version.
+            self.reservation.is_insisted_on = true;
+            let (mut converted, mut pages) = conversion.onto(newest, self)?;
+            refusal = match self.deliver(&mut converted, &mut pages, busy_handler) {
+                // A new owner gives the predicate lock back as it was first granted.
+                Err(conflict @ Error::Conflict { .. }) if self.session.epoch > epoch => conflict,
+                outcome => return outcome.inspect(|_| self.session.stats.converted_commits += 1),
+            };
+        }
     }
 
     /// The version that nobody else can now follow. `None` if the predicate lock has been lost.

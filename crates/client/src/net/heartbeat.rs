@@ -16,7 +16,7 @@ use pagefold_protocol::{Handle, ProtocolVersion, Request, frame, transaction};
 use super::background;
 use super::link::Link;
 use super::route::Route;
-use super::{Network, Remote};
+use super::{Network, Outcome, Remote};
 use crate::lock;
 
 /// A fifth of the time for which a server before version 4 lets one who is alone be silent.
@@ -54,11 +54,13 @@ struct Beating {
     reclaiming: Option<JoinHandle<()>>,
 }
 
-/// An exclusive lock that is to outlast its owner.
+/// A reservation that is to outlast its link and its owner.
 #[derive(Clone)]
 pub struct KeptLock {
     pub network: Weak<Network>,
     pub name: LockName,
+    /// If it is a predicate lock, the request that a new owner has to be sent again.
+    pub description: Option<Arc<transaction::Request>>,
 }
 
 type Message = (Arc<Link>, DatabaseId, Handle, Beat);
@@ -139,21 +141,33 @@ impl Heartbeat {
     }
 
     /// Makes one try, since the next period will make another. A lock that is lost fails its commit.
-    fn reclaim(&self, handle: Handle, route: Arc<Route>, KeptLock { network, name }: KeptLock) {
-        let Some(network) = network.upgrade() else { return };
+    fn reclaim(&self, handle: Handle, route: Arc<Route>, kept_lock: KeptLock) {
+        let Some(network) = kept_lock.network.upgrade() else { return };
         let mut deadline = network.deadline();
-        // Finding the owner can take long, and the name of a lock that has been given back may be another's.
-        let is_held = || {
-            lock(&self.0)
-                .connections
-                .get(&handle)
-                .and_then(|it| it.kept_lock.as_ref())
-                .is_some_and(|it| it.name == name)
+        let Ok(link) = route.link(&network, &mut deadline) else { return };
+        // Each step can take long, and the name of a lock that has been given back may be another's.
+        let may_go_on = || {
+            let is_same_link = route.current().is_some_and(|current| Arc::ptr_eq(&current, &link));
+            let state = lock(&self.0);
+            let current = state.connections.get(&handle).and_then(|it| it.kept_lock.as_ref());
+            is_same_link && current.is_some_and(|current| current.is(&kept_lock))
         };
-        if route.link(&network, &mut deadline).is_ok() && is_held() {
-            Remote::new(network, route, handle)
-                .ask_once(&transaction::Request::ReclaimLock(name), &mut deadline);
+        let (mut remote, claim) =
+            (Remote::new(network, route.clone(), handle), transaction::Request::ReclaimLock(kept_lock.name));
+        if may_go_on()
+            && let Outcome::Answered(transaction::Answer::NotSaved(_)) =
+                remote.ask_once(&claim, &mut deadline)
+            && let Some(description) = kept_lock.description.as_ref().filter(|_| may_go_on())
+        {
+            remote.ask_once(description, &mut deadline);
         }
+    }
+}
+
+impl KeptLock {
+    fn is(&self, other: &Self) -> bool {
+        let identity = |it: &Self| (it.name, it.description.as_ref().map(Arc::as_ptr));
+        identity(self) == identity(other)
     }
 }
 

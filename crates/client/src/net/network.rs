@@ -48,6 +48,11 @@ struct Servers {
     suspects: HashMap<String, Instant>,
 }
 
+/// It leaves room for a billion more.
+fn first_handle() -> u32 {
+    Handle::LEAST_RANDOM + getrandom::u32().unwrap_or_else(|_| std::process::id().reverse_bits()) / 2
+}
+
 impl Network {
     pub fn new(seeds: Vec<String>, credentials: Credentials, timeout: Duration) -> Arc<Self> {
         let contact = Contact::with(&seeds);
@@ -62,7 +67,7 @@ impl Network {
             links: Mutex::default(),
             servers: Mutex::new(Servers { seeds, queue, suspects: HashMap::new() }),
             routes: Mutex::default(),
-            handles: AtomicU32::new(0),
+            handles: AtomicU32::new(first_handle()),
             contact,
         })
     }

@@ -1,7 +1,7 @@
 //! One connection's line to its database's owner.
 
 use std::cell::Cell;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -46,6 +46,8 @@ pub struct Remote {
     route: Arc<Route>,
     handle: Handle,
     reservation: Reservation,
+    /// The name of that, and the link over which the owner last heard of it from this thread.
+    claim: Option<(LockName, Weak<Link>)>,
 }
 
 /// What rests on the connection's reservation.
@@ -73,6 +75,7 @@ impl Remote {
             route,
             handle,
             reservation: Reservation::None,
+            claim: None,
         }
     }
 
@@ -226,13 +229,22 @@ impl Remote {
         self.network.heartbeat.start(self.handle, &self.route, Beat::Renewal).map_err(|error| {
             Error::Unavailable(format!("the thread that would keep a lock could not be started: {error}"))
         })?;
-        self.reservation = Reservation::KeptAlive;
+        (self.reservation, self.claim) = (Reservation::KeptAlive, None);
         Ok(())
     }
 
-    /// Until the same, watches the owner of the lock that is being kept, and reclaims the lock from its successor.
-    pub fn reclaim_after_failover(&mut self, name: LockName) {
-        self.network.heartbeat.watch(self.handle, KeptLock { network: Arc::downgrade(&self.network), name });
+    /// Until the same, watches the owner of the lock that is being kept, and reclaims the lock over any new link. A
+    /// predicate lock comes with the request that has got it.
+    pub fn keep_reclaiming(&mut self, name: LockName, description: Option<transaction::Request>) {
+        let (network, description) = (Arc::downgrade(&self.network), description.map(Arc::new));
+        self.network.heartbeat.watch(self.handle, KeptLock { network, name, description });
+        self.claim = Some((name, self.route.current().as_ref().map(Arc::downgrade).unwrap_or_default()));
+    }
+
+    /// Whether the owner confirms that lock. One that has no name can't be asked about.
+    pub fn has_lock_still(&mut self) -> Result<bool, Error> {
+        let Some((name, _)) = self.claim else { return Ok(false) };
+        Ok(matches!(self.ask(&transaction::Request::ReclaimLock(name))?, transaction::Answer::Reserved(true)))
     }
 
     /// Until the same, tells the owner that the process is alive. If that fails, it is only taken for a frozen one.
@@ -245,6 +257,7 @@ impl Remote {
     }
 
     pub fn stop_keeping_alive(&mut self) {
+        self.claim = None;
         if std::mem::replace(&mut self.reservation, Reservation::None) != Reservation::None {
             self.network.heartbeat.stop(self.handle);
         }
@@ -313,7 +326,7 @@ impl Remote {
         request: &Request<&transaction::Request>,
         deadline: &mut Deadline,
     ) -> Result<Call, Error> {
-        let link = self.link_for(request.since(), deadline)?;
+        let link = self.link_with_claim(request.since(), deadline)?;
         // On another thread, since this one has the link's lock, and asking takes that of another link.
         let inquiry = Cell::new(None::<JoinHandle<bool>>);
         let is_replaced = || match inquiry.take() {
@@ -329,6 +342,24 @@ impl Remote {
         self.traffic.round_trips += 1;
         self.traffic.bytes_sent += call.length as u64;
         Ok(call)
+    }
+
+    /// As [`Remote::link_for`]. Over a new link the reservation is reclaimed first, or the request would wait for it.
+    fn link_with_claim(
+        &mut self,
+        version: ProtocolVersion,
+        deadline: &mut Deadline,
+    ) -> Result<Arc<Link>, Error> {
+        // Only from version 3 on is the server asked which it has.
+        let least = if self.claim.is_some() { ProtocolVersion::V3 } else { ProtocolVersion::V2 };
+        let link = self.link_for(version.max(least), deadline)?;
+        if let Some((name, last)) = &mut self.claim
+            && !std::mem::replace(last, Arc::downgrade(&link)).ptr_eq(last)
+        {
+            let claim = transaction::Request::ReclaimLock(*name);
+            self.tell(&claim);
+        }
+        Ok(link)
     }
 
     /// The link to the owner, if that speaks `version`.

@@ -118,9 +118,13 @@ impl Wire {
         self.socket.get().is_ok_and(|socket| peek(socket) == Err(Errno::AGAIN))
     }
 
+    /// Resets the connection. A server takes one that is closed in good order for the death of its process.
     pub fn close(&self) {
+        let Ok(socket) = self.socket.get() else { return };
+        #[cfg(target_os = "linux")]
+        let _ = rustix::net::connect_unspec(socket);
         // An error means that it is closed already.
-        let _ = self.socket.get().and_then(|socket| socket.shutdown(Shutdown::Both));
+        let _ = socket.shutdown(Shutdown::Both);
     }
 
     fn read_some(&self, buffer: &mut [u8]) -> io::Result<usize> {

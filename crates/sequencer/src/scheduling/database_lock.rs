@@ -58,6 +58,18 @@ impl Scheduler {
         is_alone
     }
 
+    /// The holder of a reservation goes on under another id. Those who wait for it keep their places.
+    pub fn transfer_reservation(&mut self, old: WriterId, new: WriterId, now: Instant) {
+        let has_lock = self.is_sole(old) && self.is_sole_for_lock;
+        self.end(new, now);
+        self.end(old, now);
+        self.note_reservation(new, now);
+        if has_lock {
+            (self.sole, self.is_sole_for_lock) = (Some(new), true);
+            self.locks.grant(new, &ALONE);
+        }
+    }
+
     /// Any transaction is beginning, so the writer's last one is over.
     pub fn start_afresh(&mut self, id: WriterId, now: Instant) {
         self.end(id, now);

@@ -206,6 +206,11 @@ impl Scheduler {
         self.writers.entry(id).and_modify(|writer| writer.last_heartbeat = now);
     }
 
+    /// For how long a writer's process has given no sign of life.
+    pub fn silence_of(&self, id: WriterId, now: Instant) -> Duration {
+        self.writers.get(&id).map_or(Duration::ZERO, |it| now.saturating_duration_since(it.last_heartbeat))
+    }
+
     /// A writer has lost, because this page changed under it.
     pub fn lose(&mut self, id: WriterId, page: PageNo, now: Instant) {
         // Fewer writers at a time would not have helped against a change of schema.

@@ -200,6 +200,7 @@ impl Run {
                 | Answer::Locked
                 | Answer::BehindConverter
                 | Answer::Suspended
+                | Answer::PassedOver
                 | Answer::NoRoom
                 | Answer::CannotWait
                 | Answer::Missing(..) => {

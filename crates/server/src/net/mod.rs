@@ -226,7 +226,11 @@ impl Inbox<'_> {
         let read = self.socket.read(self.ciphertext.as_deref_mut().unwrap_or(self.decoder.space()));
         let count = if is_amid_frame { timeout(LONGEST_GAP, read).await?? } else { read.await? };
         match &self.ciphertext {
-            _ if count == 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            _ if count == 0 => {
+                // A reset is reported once, and a write may have been the one to hear of it.
+                self.client_session.has_closed = self.outbox.is_open();
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
             Some(ciphertext) => {
                 let slice =
                     await_slice(&self.tenant, self.reactor, self.outbox, self.decoder.version()).await;

@@ -70,6 +70,10 @@ impl Outbox {
         }
     }
 
+    pub fn is_open(&self) -> bool {
+        self.state.lock().is_some()
+    }
+
     pub fn close(&self) {
         *self.state.lock() = None;
     }

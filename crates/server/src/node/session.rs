@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use pagefold_access::Access;
 use pagefold_format::DatabaseId;
@@ -10,6 +11,7 @@ use pagefold_protocol::admin::Cluster;
 use pagefold_protocol::frame::Frame;
 use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
 use pagefold_protocol::{recovery, transaction};
+use tokio::time::Instant;
 
 use super::{Node, OwnerEntry};
 use crate::authorization::{Authorization, Requester, Security, allow, needed_to_manage, needed_to_transact};
@@ -27,6 +29,8 @@ const FEW_UNANSWERED: usize = 16;
 const WAITING_BYTES: usize = 32 << 10;
 /// One that waits for other writers has neither, only its places in the sequencer.
 const WAITER_BYTES: usize = 4 << 10;
+/// Telling a connection's owners that it is alive takes each one's lock, so it is done no more often than this.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A connected client. Dropping it tells the owners that it has gone.
 pub struct ClientSession {
@@ -37,6 +41,10 @@ pub struct ClientSession {
     admission_queue: Arc<AdmissionQueue>,
     /// The owners that it has used. Looking here first keeps the node's table off a transaction's path.
     owner_entries: BTreeMap<DatabaseId, Weak<OwnerEntry>>,
+    /// Whether the client has closed the connection in good order, as its kernel does when it dies.
+    pub has_closed: bool,
+    /// When the owners are next to hear that a long request is still coming.
+    next_progress: Instant,
 }
 
 impl ClientSession {
@@ -48,7 +56,16 @@ impl ClientSession {
     ) -> Self {
         let (id, authorization) =
             (PeerId(node.client_sessions.fetch_add(1, Relaxed)), Authorization::new(security, &node.tenants));
-        Self { id, authorization, node, peer, admission_queue, owner_entries: BTreeMap::new() }
+        Self {
+            id,
+            authorization,
+            node,
+            peer,
+            admission_queue,
+            owner_entries: BTreeMap::new(),
+            has_closed: false,
+            next_progress: Instant::now(),
+        }
     }
 
     /// Carries out a request, or starts to. It does not wait. `version` is what the client understands.
@@ -124,12 +141,17 @@ impl ClientSession {
         }
     }
 
-    /// Notes that part of a request has come. On a slow link that can go on for long, with the probes behind it.
-    pub fn note_progress(&self) {
+    /// Notes that part of a request has come. On a slow link that can go on for long, with the probes and the renewals
+    /// behind it.
+    pub fn note_progress(&mut self) {
+        if Instant::now() < self.next_progress {
+            return;
+        }
+        self.next_progress = Instant::now() + PROGRESS_INTERVAL;
         self.owner_entries
             .values()
             .filter_map(Weak::upgrade)
-            .for_each(|owner_entry| owner_entry.owner.lease().note_use());
+            .for_each(|owner_entry| owner_entry.owner.note_progress(self.id));
     }
 
     /// Whether any of the process's writers has a reservation here.
@@ -316,6 +338,6 @@ impl Drop for ClientSession {
         self.owner_entries
             .values()
             .filter_map(Weak::upgrade)
-            .for_each(|owner_entry| owner_entry.owner.disconnected(self.id));
+            .for_each(|owner_entry| owner_entry.owner.disconnected(self.id, self.has_closed));
     }
 }

@@ -1,38 +1,56 @@
-//! Keeping the exclusive lock through a failover, with no durable write for each transaction.
+//! Keeping reservations through a new link or a failover, with no durable write for each transaction.
 //!
-//! The manifest says only that locks are in use, by holding a random *generation*. An owner that finds one there lets
-//! nobody write during a *grace period*, in which the holder finds it and reclaims the lock.
+//! A holder *reclaims* its reservation over each new link. An owner that has it under an older link moves it.
 //!
-//! A lock is named by the generation and by the version at which it was granted. A commit therefore retires the name. If
-//! a holder neither commits nor gives the lock back, it may still believe that it has it, so the next one at that version
-//! gets a new generation. At most one claim is good, and the grace period ends with it.
+//! The manifest says only that reservations are in use, by holding a random *generation*. An owner that finds one there
+//! lets nobody write during a *grace period*, in which the holders find it.
+//!
+//! The exclusive lock is named by the generation and by the version at which it was granted. A commit therefore retires the
+//! name. If a holder neither commits nor gives the lock back, it may still believe that it has it, so the next reservation
+//! at that version gets a new generation. At most one claim is good, and the grace period ends with it.
+//!
+//! The holder of a predicate lock is asked to describe it, and it is checked anew. Nobody knows how many there are, so
+//! the grace period then runs its time.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use pagefold_format::Version;
-use pagefold_protocol::transaction::{Answer, LockName};
-use pagefold_protocol::{ProtocolVersion, Refusal};
-use pagefold_sequencer::RESERVATION_TIMEOUT;
+use pagefold_format::{PageNo, Version};
+use pagefold_protocol::rows::PredicateLock;
+use pagefold_protocol::transaction::{AbortReason, Answer, LockName};
+use pagefold_protocol::{Handle, ProtocolVersion, Refusal};
+use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
-use super::turns::{InMemory, moving, now};
+use super::turns::{InMemory, MOST_LOADS, moving, now};
 use super::{Owner, Phase, State};
 use crate::reply::Caller;
 use crate::throttle::Throttle;
 
 /// A holder may be silent for as long across a failover as under one owner.
 const GRACE_PERIOD: Duration = RESERVATION_TIMEOUT;
-/// After this long without a lock, the generation is removed, and a failover has no grace period.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// It lasts at least this long after a page has had to be read for a claim, or the owner has been out of reach.
+const GRACE_EXTENSION: Duration = Duration::from_millis(1500);
+/// Only so many gaps in the owner's own time lengthen it, so that a server that is always late still gets to the end.
+const MOST_STALLS: usize = 8;
+/// After this long without a reservation, the generation is removed, and a failover has no grace period.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// But no more often than this, since that and storing the next one each cost a write of the manifest.
+const REMOVAL_INTERVAL: Duration = Duration::from_secs(10);
+/// More than can have predicate locks at once.
+const MOST_INVITED: usize = 4096;
 
-/// Who could reclaim the exclusive lock.
+/// Who could reclaim a reservation.
 pub struct LockRecovery {
-    /// `None` if a new one has to be stored before the next lock is granted.
+    /// `None` if a new one has to be stored before the next reservation is granted.
     generation: Option<u64>,
-    /// The last lock, unless it was given back.
+    /// The last exclusive lock, unless it was given back.
     last_grant: Option<Grant>,
-    grace_ends: Option<Instant>,
+    grace: Option<Grace>,
+    /// Those who have been asked to describe their predicate locks.
+    invited: HashSet<Caller>,
     last_use: Instant,
+    next_removal: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -42,20 +60,50 @@ struct Grant {
     version: Version,
 }
 
+/// A grace period. It does not run out while no holder could reach the owner.
+struct Grace {
+    ends: Instant,
+    /// When the owner was last known to be listening.
+    checked: Instant,
+    stalls: usize,
+}
+
+impl Grace {
+    fn extend(&mut self, now: Instant) {
+        self.ends = self.ends.max(now + GRACE_EXTENSION);
+    }
+
+    fn is_over(&mut self, now: Instant) -> bool {
+        if now > std::mem::replace(&mut self.checked, now) + LONGEST_GAP && self.stalls < MOST_STALLS {
+            self.stalls += 1;
+            self.extend(now);
+        }
+        now >= self.ends
+    }
+}
+
 impl LockRecovery {
     /// For an owner that has found this in the manifest, and this newest version.
     pub fn new(generation: Option<u64>, head: Version, now: Instant) -> Self {
         Self {
             generation,
             last_grant: Some(Grant { holder: None, version: head }),
-            grace_ends: generation.map(|_| now + GRACE_PERIOD),
+            grace: generation.map(|_| Grace { ends: now + GRACE_PERIOD, checked: now, stalls: 0 }),
+            invited: HashSet::new(),
             last_use: now,
+            next_removal: now,
         }
     }
 
-    /// Whether all writers are to be kept out for a holder who may yet come.
-    pub fn is_in_grace(&self, now: Instant) -> bool {
-        self.grace_ends.is_some_and(|end| now < end)
+    /// Whether all writers are to be kept out for a holder who may yet come. Once it has said no, it always does.
+    pub fn is_in_grace(&mut self, now: Instant) -> bool {
+        self.grace.take_if(|grace| grace.is_over(now));
+        self.grace.is_some()
+    }
+
+    /// Leaves holders time to come, if it is not too late for that.
+    pub fn extend_grace(&mut self, now: Instant) {
+        self.grace.iter_mut().for_each(|grace| grace.extend(now));
     }
 
     /// A writer has said that it holds nothing any more.
@@ -63,17 +111,49 @@ impl LockRecovery {
         self.last_grant.take_if(|grant| grant.holder == Some(caller));
     }
 
-    /// Whether this is the name of the lock that the grace period is for.
-    fn accepts(&self, name: LockName, now: Instant) -> bool {
-        self.is_in_grace(now)
-            && self.generation == Some(name.generation)
+    /// Whether a caller's request for a predicate lock describes one that it has from the last owner.
+    pub fn take_invitation(&mut self, caller: Caller) -> bool {
+        self.invited.remove(&caller)
+    }
+
+    fn is_last_name(&self, name: LockName) -> bool {
+        self.generation == Some(name.generation)
             && self.last_grant.is_some_and(|grant| grant.version == name.version)
     }
 
-    /// Notes a new holder, and returns the generation of its lock, unless that has to be a new one.
-    fn note_grant(&mut self, caller: Caller, version: Version, now: Instant) -> Option<u64> {
-        let last = self.last_grant.replace(Grant { holder: Some(caller), version });
-        if last.is_some_and(|last| last.version == version && last.holder != Some(caller)) {
+    /// Whether this is the name of the lock that the grace period is for.
+    fn accepts(&mut self, name: LockName, now: Instant) -> bool {
+        self.is_in_grace(now) && self.is_last_name(name)
+    }
+
+    /// The writer that has the reservation which a caller claims, if that is the caller itself over an older link.
+    fn earlier_self<T, C>(
+        &self,
+        caller: Caller,
+        name: LockName,
+        sequencer: &Sequencer<T, C>,
+    ) -> Option<WriterId> {
+        let (new, reservations) = (WriterId::from(caller), &sequencer.validator().reservations);
+        let is_named = |old: WriterId| match name {
+            LockName::PREDICATE => reservations.has_predicate_lock(old),
+            _ => {
+                self.is_last_name(name)
+                    && self.last_grant.and_then(|grant| grant.holder).map(WriterId::from) == Some(old)
+            }
+        };
+        // Only a random handle is proof enough while the older link still seems sound.
+        let is_same = |old: WriterId| {
+            old.handle == new.handle
+                && (old.handle >= Handle::LEAST_RANDOM || reservations.has_lost_link(old))
+        };
+        reservations.holders().find(|old| old.link < new.link && is_same(*old) && is_named(*old))
+    }
+
+    /// Notes a reservation that was granted at `version`, with its holder if it is the exclusive lock. Returns its
+    /// generation, unless that has to be a new one.
+    fn note_grant(&mut self, holder: Option<Caller>, version: Version, now: Instant) -> Option<u64> {
+        let last = std::mem::replace(&mut self.last_grant, holder.map(|_| Grant { holder, version }));
+        if last.is_some_and(|last| last.version == version && (holder.is_none() || last.holder != holder)) {
             self.generation = None;
         }
         self.last_use = now;
@@ -81,27 +161,26 @@ impl LockRecovery {
     }
 
     fn note_reclaim(&mut self, caller: Caller, version: Version) {
-        (self.last_grant, self.grace_ends) = (Some(Grant { holder: Some(caller), version }), None);
+        (self.last_grant, self.grace) = (Some(Grant { holder: Some(caller), version }), None);
     }
 }
 
 impl State {
-    /// Whether some writer has a lock that it could reclaim, or may have.
+    /// Whether some writer has a reservation that it could reclaim, or may have.
     pub(super) fn has_reclaimable_lock(&self) -> bool {
-        let holder = self.lock_recovery.last_grant.and_then(|grant| grant.holder);
-        self.lock_recovery.is_in_grace(now())
-            || holder.is_some_and(|holder| self.sequencer.has_reservation(holder.into()))
+        self.lock_recovery.grace.is_some() || self.sequencer.has_reservations()
     }
 
-    /// An owner that no longer serves has forgotten its holder.
+    /// An owner that no longer serves has forgotten its holders.
     fn grants_no_lock(&self) -> bool {
         self.phase == Phase::Serving && !self.has_reclaimable_lock()
     }
 }
 
 impl Owner {
-    /// Makes the lock that a caller was granted at `version` reclaimable. `None` if it has been lost already, or if the
-    /// next owner may be of a release that knows nothing of this.
+    /// Makes the reservation that a caller was granted at `version` reclaimable, and returns the name that it has if it
+    /// is the exclusive lock. `None` if it has been lost already, or if the next owner may be of a release that knows
+    /// nothing of this.
     pub(super) async fn name_lock(
         &self,
         caller: Caller,
@@ -115,9 +194,10 @@ impl Owner {
             {
                 return Ok(None);
             }
-            state.lock_recovery.note_grant(caller, version, now())
+            let is_exclusive = !state.sequencer.validator().reservations.has_predicate_lock(caller.into());
+            state.lock_recovery.note_grant(is_exclusive.then_some(caller), version, now())
         };
-        let generation = known.unwrap_or_else(|| fastrand::u64(..));
+        let generation = known.unwrap_or_else(|| fastrand::u64(1..));
         if known.is_none() {
             self.history.set_lock_generation(Some(generation)).await.map_err(|error| self.failed(error))?;
             self.state.lock().lock_recovery.generation = Some(generation);
@@ -125,33 +205,108 @@ impl Owner {
         Ok(Some(LockName { generation, version }))
     }
 
-    /// Tells a holder whether it has the lock, after giving it back if that is due.
+    /// Tells a holder whether it has its reservation, after giving it back if that is due.
     pub(super) fn reclaim_lock(
-        &self,
+        self: &Arc<Self>,
         caller: Caller,
         name: LockName,
         throttle: Option<Arc<Throttle>>,
     ) -> Result<Answer, Refusal> {
-        let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *self.serving()?;
-        if lock_recovery.accepts(name, now()) {
-            sequencer.restore_lock(caller.into(), &InMemory(&self.history), now()).map_err(|_| moving())?;
-            lock_recovery.note_reclaim(caller, name.version);
+        let mut state = self.serving()?;
+        let has_returned = self.give_back(&mut state, caller, name)?;
+        let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *state;
+        let is_held = sequencer.has_reservation(caller.into());
+        if !is_held
+            && name == LockName::PREDICATE
+            && lock_recovery.is_in_grace(now())
+            && lock_recovery.invited.len() < MOST_INVITED
+        {
+            lock_recovery.invited.insert(caller);
+            return Ok(Answer::NotSaved(self.history.epoch()));
+        }
+        if has_returned {
             holder_throttles.note(caller, throttle);
+            self.proceed(state);
             tracing::info!(database = %self.ownership.listing.name, "a writer has reclaimed its lock");
         }
         // This is also how a holder learns that its owner has been replaced.
         self.lease.check()?;
-        Ok(Answer::Reserved(sequencer.has_reservation(caller.into())))
+        Ok(Answer::Reserved(is_held))
     }
 
-    /// Starts to remove the generation if no lock has been out for long.
-    pub(super) fn expire_lock_generation(self: &Arc<Self>, state: &mut State) {
-        let is_in_use = state.has_reclaimable_lock();
-        let is_overdue = now() > state.lock_recovery.last_use + IDLE_TIMEOUT;
-        if is_in_use || is_overdue {
+    /// Gives a caller what it had over an older link, or the exclusive lock that it had from the last owner. Says
+    /// whether there was either.
+    fn give_back(&self, state: &mut State, caller: Caller, name: LockName) -> Result<bool, Refusal> {
+        let (State { sequencer, lock_recovery, .. }, past) = (state, InMemory(&self.history));
+        if let Some(old) = lock_recovery.earlier_self(caller, name, sequencer) {
+            sequencer.transfer_reservation(old, caller.into(), &past, now());
+        } else if lock_recovery.accepts(name, now()) {
+            sequencer.restore_lock(caller.into(), &past, now()).map_err(|_| moving())?;
+        } else {
+            return Ok(false);
+        }
+        if name != LockName::PREDICATE {
+            lock_recovery.note_reclaim(caller, name.version);
+        }
+        Ok(true)
+    }
+
+    /// Gives a caller the predicate lock that it had from the last owner, if its statement is still valid.
+    pub(super) async fn restore_predicate_lock(
+        &self,
+        caller: Caller,
+        mut wanted: Box<PredicateLock>,
+        throttle: Option<Arc<Throttle>>,
+    ) -> Result<Answer, Refusal> {
+        // Nobody commits during the grace period.
+        let head = self.history.head().version;
+        let load = async |page| {
+            self.state.lock().lock_recovery.extend_grace(now());
+            self.history.read(page, head).await.map_err(|error| self.failed(error))
+        };
+        // It has read no other page as a page, and this owner may not know what has changed since its snapshot.
+        if load(PageNo::FIRST).await?.is_some_and(|first| first.written <= wanted.snapshot) {
+            wanted.snapshot = head;
+        }
+        for _ in 0..MOST_LOADS {
+            match self.try_to_restore(caller, &wanted, throttle.clone())? {
+                Ok(()) => return Ok(Answer::PredicateLocked),
+                Err(Rejection::Missing(page)) => drop(load(page).await?),
+                Err(_) => break,
+            }
+        }
+        Ok(Answer::Lost(AbortReason::NoTurn))
+    }
+
+    fn try_to_restore(
+        &self,
+        caller: Caller,
+        wanted: &PredicateLock,
+        throttle: Option<Arc<Throttle>>,
+    ) -> Result<Result<(), Rejection>, Refusal> {
+        let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *self.serving()?;
+        if !lock_recovery.is_in_grace(now()) {
+            return Ok(Err(Rejection::Unreservable));
+        }
+        let restored =
+            sequencer.restore_predicate_lock(caller.into(), wanted, &InMemory(&self.history), now());
+        Ok(restored.inspect(|()| holder_throttles.note(caller, throttle)))
+    }
+
+    /// Lets the grace period run out, and starts to remove the generation if no reservation has been out for a while.
+    pub(super) fn tick_lock_recovery(self: &Arc<Self>, state: &mut State) {
+        // Its holders have been told to look for another owner, and may not come back before it is well again.
+        if self.lease.fitness().is_err() {
+            state.sequencer.excuse_holders(now());
+            state.lock_recovery.extend_grace(now());
+        }
+        if state.lock_recovery.is_in_grace(now()) || state.sequencer.has_reservations() {
             state.lock_recovery.last_use = now();
         }
-        if is_overdue && self.history.lock_generation().is_some() {
+        let LockRecovery { last_use, next_removal, .. } = &mut state.lock_recovery;
+        if now() >= (*last_use + IDLE_TIMEOUT).max(*next_removal) && self.history.lock_generation().is_some()
+        {
+            *next_removal = now() + REMOVAL_INTERVAL;
             let owner = self.clone();
             tokio::spawn(async move { owner.remove_lock_generation(State::grants_no_lock).await });
         }
@@ -171,10 +326,12 @@ impl Owner {
     }
 }
 
+pub fn in_grace() -> Refusal {
+    Refusal::Later("a writer may have the lock from the last owner".into())
+}
+
 #[cfg(test)]
 mod tests {
-    use pagefold_protocol::Handle;
-
     use super::*;
     use crate::reply::PeerId;
 
@@ -194,10 +351,26 @@ mod tests {
         let mut recovery = after_failover();
         assert!(!recovery.accepts(LockName { generation: 6, ..NAME }, now()));
         assert!(!recovery.accepts(LockName { version: Version(4), ..NAME }, now()));
-        assert!(!recovery.accepts(NAME, now() + GRACE_PERIOD));
+        let mut late = after_failover();
+        for second in 1..=GRACE_PERIOD.as_secs() {
+            let time = Duration::from_secs(second);
+            assert_eq!(late.accepts(NAME, now() + time), time < GRACE_PERIOD);
+        }
         assert!(recovery.accepts(NAME, now()));
         recovery.note_reclaim(caller(1), HEAD);
         assert!(!recovery.accepts(NAME, now()) && !recovery.is_in_grace(now()));
+    }
+
+    #[test]
+    fn a_grace_period_outlasts_a_pause_of_its_owner() {
+        assert!(after_failover().accepts(NAME, now() + 2 * GRACE_PERIOD));
+    }
+
+    #[test]
+    fn a_predicate_lock_retires_the_name_of_a_lock_that_has_lapsed() {
+        let mut recovery = after_failover();
+        assert_eq!(recovery.note_grant(Some(caller(1)), Version(6), now()), Some(7));
+        assert_eq!(recovery.note_grant(None, Version(6), now()), None);
     }
 
     #[test]
@@ -208,16 +381,16 @@ mod tests {
     #[test]
     fn a_generation_lasts_while_each_holder_commits_or_gives_the_lock_back() {
         let mut recovery = after_failover();
-        assert_eq!(recovery.note_grant(caller(1), Version(6), now()), Some(7));
-        assert_eq!(recovery.note_grant(caller(2), Version(7), now()), Some(7));
+        assert_eq!(recovery.note_grant(Some(caller(1)), Version(6), now()), Some(7));
+        assert_eq!(recovery.note_grant(Some(caller(2)), Version(7), now()), Some(7));
         recovery.note_release(caller(2));
-        assert_eq!(recovery.note_grant(caller(3), Version(7), now()), Some(7));
+        assert_eq!(recovery.note_grant(Some(caller(3)), Version(7), now()), Some(7));
         recovery.note_release(caller(2));
-        assert_eq!(recovery.note_grant(caller(4), Version(7), now()), None);
+        assert_eq!(recovery.note_grant(Some(caller(4)), Version(7), now()), None);
     }
 
     #[test]
     fn a_holder_that_missed_the_grace_period_loses_its_name() {
-        assert_eq!(after_failover().note_grant(caller(1), HEAD, now()), None);
+        assert_eq!(after_failover().note_grant(Some(caller(1)), HEAD, now()), None);
     }
 }

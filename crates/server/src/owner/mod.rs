@@ -314,13 +314,17 @@ impl Owner {
         self.pins.lock().brief_beyond(window)
     }
 
-    /// Forgets a client process whose connection has closed. Its pins run their time, since it may be back.
-    pub fn disconnected(self: &Arc<Self>, peer: PeerId) {
+    /// Forgets a client process whose connection has ended. Its pins run their time, since it may be back. So do its
+    /// reservations, unless it `has_closed` the connection itself.
+    pub fn disconnected(self: &Arc<Self>, peer: PeerId, has_closed: bool) {
         let mut state = self.state.lock();
         // They are as good as lost with the connection.
         self.submissions.remove(|(_, waiter)| waiter.caller.peer == peer);
         state.uploads.retain(|caller, _| caller.peer != peer);
-        state.sequencer.disconnect(peer.0, now());
+        match has_closed {
+            true => state.sequencer.disconnect(peer.0, now()),
+            false => state.sequencer.note_broken_link(peer.0, now()),
+        }
         self.proceed(state);
     }
 
@@ -330,7 +334,7 @@ impl Owner {
         self.settings.refresh(&self.history);
         self.sweep_submissions();
         let mut state = self.state.lock();
-        self.expire_lock_generation(&mut state);
+        self.tick_lock_recovery(&mut state);
         let State { uploads, sequencer, holder_throttles, .. } = &mut *state;
         let mut pins = self.pins.lock();
         holder_throttles.excuse(sequencer);

@@ -12,7 +12,8 @@ use pagefold_protocol::{Ids, ProtocolVersion, Refusal};
 use pagefold_sequencer::{Precheck, Proposal, Request, Rewrite};
 
 use super::activity::Form;
-use super::turns::{Cargo, InMemory, Waiter, log_is_full};
+use super::lock_recovery::in_grace;
+use super::turns::{Cargo, InMemory, Waiter, log_is_full, now};
 use super::{Owner, behind};
 use crate::limits::Limits;
 use crate::reply::{Caller, Reply};
@@ -60,6 +61,10 @@ impl Owner {
         if let Some(root) = self.first_lapsed(&rows, reply.version)
             && !self.has_reservation(caller)
         {
+            // It may be about to reclaim one.
+            if self.state.lock().lock_recovery.is_in_grace(now()) || self.has_reservation(caller) {
+                return reply.refuse(in_grace());
+            }
             return reply.answer(Answer::Lost(AbortReason::ModeLapsed(root)));
         }
         let pause = match self.admit_commit(self.limits_for(caller, limits)) {

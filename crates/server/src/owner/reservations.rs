@@ -12,6 +12,7 @@ use pagefold_protocol::rows::{PredicateLock, ValidationMode};
 use pagefold_protocol::transaction::{AbortReason, Answer, Position, RESERVED_MARGIN_BYTES};
 use pagefold_sequencer::{Request, Sequencer, WriterId};
 
+use super::lock_recovery::in_grace;
 use super::turns::{Waiter, now};
 use super::{Owner, snapshot_of};
 use crate::limits::Limits;
@@ -97,6 +98,12 @@ impl Owner {
         wanted: Box<PredicateLock>,
         reply: Reply,
     ) {
+        if self.state.lock().lock_recovery.take_invitation(caller) {
+            let throttle = reply.throttle.clone();
+            return self.later(reply, async move |owner| {
+                owner.restore_predicate_lock(caller, wanted, throttle).await
+            });
+        }
         if let Err(refusal) = self.admit_commit(limits) {
             return reply.refuse(refusal);
         }
@@ -131,6 +138,8 @@ impl Owner {
             // Those who wait for it may have all of their tenant's memory.
             state.sequencer.make_way_for_holders(now());
             self.proceed(state);
+        } else if state.lock_recovery.is_in_grace(now()) {
+            return Err(in_grace());
         }
         Ok(Answer::Reserved(is_reserved))
     }
@@ -143,6 +152,28 @@ impl Owner {
         }
         let room = limits.database_size.saturating_add(RESERVED_MARGIN_BYTES);
         Limits { history_size: limits.history_size.saturating_add(room), ..limits }
+    }
+
+    /// Notes that part of a request has come from a client, with its renewals behind it.
+    pub fn note_progress(&self, peer: PeerId) {
+        self.lease.note_use();
+        self.state.lock().sequencer.renew_link(peer.0, now());
+    }
+
+    /// The answer to a writer whose statement is valid in `version`, and has been granted a predicate lock. Its ids may
+    /// count on any commit up to there, so no row is handed out until a failover could lose none of them.
+    pub(super) async fn predicate_locked(&self, caller: Caller, version: Version) -> Result<Answer, Refusal> {
+        self.name_lock(caller, version).await?;
+        loop {
+            let settled = self.settled.notified();
+            if !self.serving()?.sequencer.has_reservation(caller.into()) {
+                return Ok(Answer::Lost(AbortReason::NoTurn));
+            }
+            if self.history.head().version >= version {
+                return self.lease.check().map(|()| Answer::PredicateLocked);
+            }
+            settled.await;
+        }
     }
 
     /// The answer to a writer that has been granted the lock.

@@ -18,6 +18,7 @@ use pagefold_sequencer::{Acquisition, Answer as Decision, Past, Position, Reques
 use parking_lot::MutexGuard;
 
 use super::activity::Form;
+use super::lock_recovery::in_grace;
 use super::rows::Walk;
 use super::{Owner, Phase, State, behind, snapshot_of, start_here};
 use crate::budget::{self, Charge};
@@ -37,7 +38,7 @@ const SLICE: Duration = Duration::from_millis(10);
 const MOST_FOR_A_LEADER: usize = 8;
 
 /// A request that needs more pages than this from packs loses. They will be in memory for its next attempt.
-const MOST_LOADS: u16 = 512;
+pub const MOST_LOADS: u16 = 512;
 
 thread_local! {
     static IS_DELIVERING: Cell<bool> = const { Cell::new(false) };
@@ -128,6 +129,8 @@ enum Due {
     GrantedTurn(GrantedTurn),
     /// With whether there are other writers.
     Locked(bool),
+    /// With the version in which its statement was found valid.
+    PredicateLocked(Version),
     /// With the snapshot that it may move to, if that is newer.
     Acquired(Option<Snapshot>, rows::GrantedLocks),
     Missing(PageNo, Version, Request<Cargo>),
@@ -330,9 +333,7 @@ impl Owner {
         if state.lock_recovery.is_in_grace(now())
             && !matches!(request, Request::Begin(WriterHints { tentative: true, .. }))
         {
-            return waiter
-                .reply
-                .refuse(Refusal::Later("a writer may have the lock from the last owner".into()));
+            return waiter.reply.refuse(in_grace());
         }
         if matches!(&request, Request::Commit(_, cargo) if state.barred.contains(&cargo.id)) {
             return waiter.reply.answer(Answer::NotSaved(self.history.epoch()));
@@ -429,7 +430,13 @@ impl Owner {
                     state.sequencer.end(waiter.caller.into(), None, now);
                     Due::Verdict(Ok(Answer::Lost(AbortReason::NoTurn)))
                 }
-                Decision::PredicateLocked => Due::Verdict(Ok(Answer::PredicateLocked)),
+                Decision::PredicateLocked => {
+                    decided.urgency = decided.urgency.max(Urgency::Usual);
+                    Due::PredicateLocked(state.sequencer.validator().head())
+                }
+                Decision::PassedOver => {
+                    Due::Verdict(Err(Refusal::Later("this process was silent when its turn came".into())))
+                }
                 Decision::Locked => Due::Locked(state.sequencer.is_contended(now)),
                 Decision::Suspended => Due::Verdict(Err(moving())),
                 Decision::BehindConverter => {
@@ -548,6 +555,9 @@ impl Owner {
                 self.promptly(waiter.reply, async move |owner| {
                     owner.locked(caller, waiter.limits, seen, validation_mode, waiter.is_reclaimable).await
                 })
+            }
+            Due::PredicateLocked(version) => {
+                self.promptly(waiter.reply, async move |owner| owner.predicate_locked(caller, version).await)
             }
             Due::Verdict(verdict) => waiter.reply.send(verdict),
         }

@@ -55,6 +55,35 @@ fn a_holder_that_falls_silent_or_goes_away_loses_it() {
 }
 
 #[test]
+fn waiters_that_have_fallen_silent_are_passed_over() {
+    let mut db = locked();
+    assert_eq!([2, 3, 4].map(|writer| db.lock_database(writer)), [Waiting; 3]);
+    db.silent.extend([1, 2, 3]);
+    db.frozen.extend([1, 2, 3]);
+    db.pass(RESERVATION_TIMEOUT + 2 * STEP);
+    assert_eq!([2, 3, 4].map(|writer| db.outcome(writer)), [PassedOver, PassedOver, Locked]);
+}
+
+#[test]
+fn a_holder_whose_link_breaks_keeps_the_lock_only_if_it_comes_back_soon() {
+    let mut db = locked();
+    assert_eq!([db.lock_database(2), db.lock_database(3)], [Waiting; 2]);
+    db.silent.extend([1, 2]);
+    db.sequencer.note_broken_link(id(1).link, db.now);
+    db.pass(SECOND);
+    // Its commit has overtaken its claim.
+    assert_eq!(db.commit_pages(4, 1), Waiting);
+    db.sequencer.transfer_reservation(id(1), id(4), &db.past, db.now);
+    db.flush();
+    assert_eq!(db.outcome(4), Committed);
+    db.flush();
+    assert_eq!([db.outcome(2), db.outcome(3)], [Locked, Waiting]);
+    db.sequencer.note_broken_link(id(2).link, db.now);
+    db.pass(2 * SECOND);
+    assert_eq!(db.outcome(3), Locked);
+}
+
+#[test]
 fn a_pause_of_the_owner_is_not_taken_for_the_holders_silence() {
     let mut db = locked();
     db.pass(STEP);

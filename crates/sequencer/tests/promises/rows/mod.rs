@@ -57,6 +57,7 @@ enum Outcome {
     Locked,
     /// It is to ask again, since the database is about to move.
     Suspended,
+    PassedOver,
     /// It is to ask again, and keeps its predicate lock.
     BehindConverter,
     Committed,
@@ -132,6 +133,7 @@ impl Database {
             Answer::PredicateLocked => PredicateLocked,
             Answer::Locked => Locked,
             Answer::Suspended => Suspended,
+            Answer::PassedOver => PassedOver,
             Answer::BehindConverter => BehindConverter,
             Answer::NoRoom => unreachable!("there is always room"),
             Answer::Save { effects, .. } => {

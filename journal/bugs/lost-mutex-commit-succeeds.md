@@ -1,0 +1,11 @@
+# A holder that had lost the lock and changed nothing was not told
+
+**How it showed.** `programs/lost_mutex_commit_succeeds`: a process was frozen inside `BEGIN EXCLUSIVE`, another took the lock and committed, and the first one's `COMMIT` succeeded.
+
+**Cause.** Only the commit's message said that the lock was counted on, and with nothing to save none was sent.
+
+**Fix.** Such a transaction asks the owner whether it still has the lock. If not, it is busy unless its snapshot is still the newest version.
+
+**Test.** `a_holder_that_has_changed_nothing_is_told_if_another_has_committed_meanwhile`.
+
+**Cost.** One more round trip for a transaction that takes the lock and commits no change.

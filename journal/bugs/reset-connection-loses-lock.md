@@ -1,0 +1,16 @@
+# A live holder lost its lock with its connection
+
+**How it showed.** `promises/reset_connection_loses_lock`: after one reset, another writer got in and the holder's `COMMIT` was busy.
+`server/stall_of_server_loses_lock` and `programs/stalled_server_takes_lock`: the same after a server was paused for over 5 s, be it just after a failover.
+A holder also lost the lock if another thread's upload kept its renewals waiting for 3 s.
+
+**Cause.** The owner took the end of a socket for a death, even when the extension had closed it for want of an answer, and gave a lock back only in a new
+owner's grace period. It heard of a holder only by whole messages.
+
+**Fix.** A link that is reset, or is found closed after a pause of the owner, leaves its reservations standing for 1.5 s. The holder
+[reclaims](../lock-recovery.md) them over its next link, before any other request. Time in which the owner is paused or cannot reach the commit store counts
+neither as silence nor toward the grace period. Part of a request counts as a renewal.
+
+**Test.** `writers/reclaiming.rs`, and `a_holder_whose_link_breaks_keeps_the_lock_only_if_it_comes_back_soon` in the sequencer.
+
+**Cost.** A death that reaches the server as a reset frees the lock after 1.5 s instead of at once. Handles start at a random number, which adds up to four bytes to a request.

@@ -1,0 +1,215 @@
+//! A live holder keeps its reservation through a reset connection, a paused server and a failover.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use pagefold_tests::{Pagefold, Sql, connect, retry};
+use rusqlite::Connection;
+use rustix::process::Signal;
+
+const INSERT: &str = "INSERT INTO orders(who) VALUES (?1) RETURNING id";
+
+/// Stands between the clients and their server.
+#[derive(Default)]
+struct Relay {
+    sockets: Mutex<Vec<TcpStream>>,
+    /// Whether it passes requests on at about 100 kB a second.
+    is_slow: AtomicBool,
+}
+
+impl Relay {
+    fn accept(self: Arc<Self>, listener: &TcpListener, port: u16) {
+        for client in listener.incoming().map_while(Result::ok) {
+            let Ok(server) = TcpStream::connect(("127.0.0.1", port)) else { continue };
+            let copies = || [&client, &server].map(|socket| socket.try_clone().unwrap());
+            self.sockets.lock().unwrap().extend(copies());
+            let (relay, [from, to]) = (self.clone(), copies());
+            thread::spawn(move || forward(from, to, &relay.is_slow));
+            thread::spawn(|| forward(server, client, &AtomicBool::new(false)));
+        }
+    }
+
+    fn reset(&self) {
+        self.sockets.lock().unwrap().drain(..).for_each(|socket| reset(&socket));
+    }
+}
+
+fn reset(socket: &TcpStream) {
+    let _ = rustix::net::connect_unspec(socket);
+}
+
+fn forward(mut from: TcpStream, mut to: TcpStream, is_slow: &AtomicBool) {
+    let mut buffer = [0; 4096];
+    let _ = to.set_nodelay(true);
+    while let Ok(count @ 1..) = from.read(&mut buffer)
+        && to.write_all(&buffer[..count]).is_ok()
+    {
+        if is_slow.load(SeqCst) {
+            thread::sleep(Duration::from_micros(10 * count as u64));
+        }
+    }
+    reset(&to);
+}
+
+struct Shop {
+    pagefold: Pagefold,
+    relay: Arc<Relay>,
+    uri: String,
+}
+
+impl Shop {
+    fn new(ids: &str) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let pagefold = Pagefold::serve_with(&["--force-rows", "--advertise", &address]);
+        let (relay, port) = (Arc::<Relay>::default(), pagefold.port());
+        let accepting = relay.clone();
+        thread::spawn(move || accepting.accept(&listener, port));
+        let shop = Self { uri: pagefold.uri("db"), pagefold, relay };
+        shop.open().run("CREATE TABLE orders(id INTEGER PRIMARY KEY AUTOINCREMENT, who)");
+        shop.pagefold.command(&["set", "db", "ids", ids]);
+        shop
+    }
+
+    fn open(&self) -> Connection {
+        let db = connect(&self.uri).unwrap();
+        db.busy_timeout(Duration::from_secs(120)).unwrap();
+        db
+    }
+
+    /// A connection whose `INSERT` gets a predicate lock.
+    fn practised(&self) -> Connection {
+        let db = self.open();
+        (0..5).for_each(|_| db.query_row(INSERT, ["practice"], |_| Ok(())).unwrap());
+        db
+    }
+
+    /// Returns once the database has a new owner.
+    fn restart(&mut self) {
+        self.pagefold.kill();
+        self.pagefold.start();
+        self.open().number("SELECT count(*) FROM orders");
+    }
+
+    /// For longer than a client waits before it connects anew.
+    fn pause(&mut self) {
+        self.pagefold.signal(Signal::STOP);
+        thread::sleep(Duration::from_secs(7));
+        self.pagefold.signal(Signal::CONT);
+    }
+
+    /// Has a rival try to write all through a fault, and for longer than any grace period after it. Then `finish` must
+    /// let it in.
+    fn keeps_out_a_rival(&mut self, fault: impl FnOnce(&mut Self), finish: impl FnOnce()) {
+        let db = self.open();
+        let rival = thread::spawn(move || {
+            retry(&db, || {
+                db.execute_batch("BEGIN EXCLUSIVE; INSERT INTO orders(who) VALUES ('rival'); COMMIT")
+            })
+        });
+        fault(self);
+        thread::sleep(Duration::from_secs(4));
+        let has_got_in = rival.is_finished();
+        finish();
+        rival.join().unwrap();
+        assert!(!has_got_in, "another writer has committed");
+    }
+
+    fn keeps_the_lock(&mut self, fault: impl FnOnce(&mut Self)) {
+        let db = self.open();
+        db.run("BEGIN EXCLUSIVE; INSERT INTO orders(who) VALUES ('holder')");
+        self.keeps_out_a_rival(fault, || db.run("COMMIT"));
+    }
+
+    /// Has each connection take a row from `INSERT` before a fault, and reset it afterwards.
+    fn keeps_the_rows(&mut self, holders: &[Connection], fault: impl FnOnce(&mut Self)) {
+        let mut inserts: Vec<_> = holders.iter().map(|db| db.prepare(INSERT).unwrap()).collect();
+        let mut cursors: Vec<_> =
+            inserts.iter_mut().map(|insert| insert.query(["holder"]).unwrap()).collect();
+        let ids: Vec<i64> =
+            cursors.iter_mut().map(|it| it.next().unwrap().unwrap().get(0).unwrap()).collect();
+        self.keeps_out_a_rival(fault, || drop(cursors));
+        for id in ids {
+            assert_eq!(
+                self.open()
+                    .number(&format!("SELECT count(*) FROM orders WHERE id = {id} AND who = 'holder'")),
+                1
+            );
+        }
+    }
+}
+
+#[test]
+fn a_holder_keeps_the_lock_through_a_reset_connection() {
+    Shop::new("exact").keeps_the_lock(|shop| shop.relay.reset());
+}
+
+#[test]
+fn a_holder_keeps_the_lock_through_a_pause_of_its_server() {
+    Shop::new("exact").keeps_the_lock(Shop::pause);
+}
+
+#[test]
+fn a_holder_keeps_the_lock_through_a_pause_that_follows_a_failover() {
+    Shop::new("exact").keeps_the_lock(|shop| {
+        shop.restart();
+        thread::sleep(Duration::from_secs(2));
+        shop.pause();
+    });
+}
+
+#[test]
+fn a_commit_straight_after_a_reset_does_not_wait_for_its_own_lock() {
+    let shop = Shop::new("exact");
+    let db = shop.open();
+    for _ in 0..5 {
+        db.busy_timeout(Duration::from_secs(120)).unwrap();
+        db.run("BEGIN EXCLUSIVE; INSERT INTO orders(who) VALUES ('holder')");
+        db.busy_timeout(Duration::ZERO).unwrap();
+        shop.relay.reset();
+        db.run("COMMIT");
+    }
+}
+
+#[test]
+fn a_holder_keeps_the_lock_while_its_renewals_wait_behind_an_upload() {
+    let mut shop = Shop::new("exact");
+    let (db, uploader) = (shop.open(), shop.pagefold.open("other"));
+    uploader.run("CREATE TABLE t(a)");
+    db.run("BEGIN EXCLUSIVE; INSERT INTO orders(who) VALUES ('holder')");
+    let upload = |shop: &mut Shop| {
+        shop.relay.is_slow.store(true, SeqCst);
+        uploader.run("INSERT INTO t VALUES (randomblob(440000))");
+    };
+    shop.keeps_out_a_rival(upload, || db.run("COMMIT"));
+}
+
+#[test]
+fn a_row_that_is_out_under_the_lock_outlasts_a_failover() {
+    let mut shop = Shop::new("exact");
+    shop.keeps_the_rows(&[shop.open()], Shop::restart);
+}
+
+#[test]
+fn a_row_with_an_exact_id_keeps_its_predicate_lock_through_a_failover_and_a_reset() {
+    rows_keep_their_predicate_locks("exact", 1);
+}
+
+#[test]
+fn rows_with_loose_ids_keep_their_predicate_locks_through_a_failover_and_a_reset() {
+    rows_keep_their_predicate_locks("loose", 3);
+}
+
+fn rows_keep_their_predicate_locks(ids: &str, count: usize) {
+    let mut shop = Shop::new(ids);
+    let holders: Vec<_> = (0..count).map(|_| shop.practised()).collect();
+    let row_commits = || holders.iter().map(|db| db.stat("row_commits")).sum::<u64>();
+    let before = row_commits();
+    shop.keeps_the_rows(&holders, Shop::restart);
+    shop.keeps_the_rows(&holders, |shop| shop.relay.reset());
+    assert_eq!(row_commits() - before, 2 * count as u64, "they had no predicate locks");
+}
