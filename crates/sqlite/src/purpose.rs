@@ -30,9 +30,11 @@ pub fn guess(host: &Host) -> Purpose {
             unsure()
         };
     }
+    let is_vacuum = sql::tokens(text).next().is_some_and(|verb| sql::is_any(verb, &["vacuum"]));
     match of_writer(text) {
-        Some(purpose) => purpose,
         // Nothing public says which of a connection's databases a statement writes.
+        Some(Purpose::Bulk) if !is_vacuum && host.others().any(|other| !other.is_temp()) => unsure(),
+        Some(purpose) => purpose,
         None if host.others().next().is_some() => unsure(),
         None if needs_exclusive(host) => Purpose::Exclusive { is_asked_for: false },
         None => Purpose::Write,

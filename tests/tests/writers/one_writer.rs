@@ -179,6 +179,35 @@ fn a_plain_begin_that_has_waited_its_turn_and_then_only_reads_does_not_keep_it_a
 }
 
 #[test]
+fn a_long_report_that_was_taken_for_a_writer_lets_the_writers_in() {
+    let pagefold = bank("60s");
+    let (db, other) = (open_one(&pagefold), open_one(&pagefold));
+    let read = "BEGIN; SELECT balance AS report FROM accounts WHERE id = 1";
+    db.run(read);
+    other.run(DEPOSIT);
+    assert!(is_busy(&db.execute_batch(DEPOSIT).unwrap_err()));
+    db.run(&format!("ROLLBACK; {read}"));
+    thread::sleep(Duration::from_millis(500));
+    assert_eq!(db.number("SELECT sum(balance) FROM accounts"), 1);
+    other.busy_timeout(Duration::from_secs(20)).unwrap();
+    other.run(DEPOSIT);
+    assert_eq!(db.number(BALANCE), 1);
+}
+
+#[test]
+fn a_copy_into_an_attached_database_neither_takes_the_lock_nor_waits_for_it() {
+    let pagefold = bank("60s");
+    let (db, other) = (open_one(&pagefold), open_one(&pagefold));
+    [&db, &other].iter().for_each(|it| it.busy_timeout(Duration::from_secs(20)).unwrap());
+    db.run(&format!("ATTACH ':memory:' AS out; {BALANCE}"));
+    db.run("BEGIN; CREATE TABLE out.copy AS SELECT * FROM accounts");
+    other.run(&format!("BEGIN IMMEDIATE; {DEPOSIT}"));
+    db.run("COMMIT; CREATE TABLE out.again AS SELECT * FROM accounts");
+    other.run("COMMIT");
+    db.run("CREATE TABLE main.back AS SELECT * FROM out.again");
+}
+
+#[test]
 fn a_plain_begin_never_writes_into_a_file_of_another_shape_than_it_was_shown() {
     for write in [PARCEL, "DELETE FROM accounts WHERE id BETWEEN 100 AND 150"] {
         let pagefold = bank("50ms");

@@ -5,7 +5,7 @@
 //! transaction has lost, but reads on from the snapshot that it had and fails only at its commit: SQLite can't
 //! cleanly undo a statement that gets a busy error from a read.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{Page, PageNo, Version};
@@ -15,11 +15,16 @@ use pagefold_transaction::FileState;
 /// A writer that has read or written this many pages has too much to lose.
 const LARGE: usize = 1024;
 
+/// One that is only expected to write keeps the others out for no longer than this, while it goes on reading.
+const LONGEST_PRELUDE: Duration = Duration::from_millis(400);
+
 /// Where a transaction stands with the owner's scheduler.
 #[derive(Default)]
 pub struct Turn {
     /// When the owner last heard from it, if the owner counts it as a writer.
     heard: Option<Instant>,
+    /// When it got the database to itself, if it began so.
+    alone_since: Option<Instant>,
     losses: u8,
     /// Present for as long as it should lock pages.
     lock_hints: Option<LockHints>,
@@ -42,6 +47,7 @@ impl Turn {
         let WriterHints { losses, alone, tentative } = writer_hints.unwrap_or_default();
         Self {
             heard: writer_hints.filter(|_| !tentative).map(|_| Instant::now()),
+            alone_since: alone.then(Instant::now),
             is_tentative: tentative,
             losses,
             lock_hints,
@@ -134,6 +140,11 @@ impl Turn {
     pub fn touch(&mut self) {
         self.touched += 1;
         self.is_large |= self.touched > LARGE;
+    }
+
+    /// Whether it has had the database to itself for longer than the reads before a write usually take.
+    pub fn has_been_alone_long(&self) -> bool {
+        self.alone_since.is_some_and(|since| since.elapsed() > LONGEST_PRELUDE)
     }
 
     /// The owner has answered it.

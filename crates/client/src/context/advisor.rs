@@ -8,9 +8,9 @@ use pagefold_protocol::transaction::{Answer, Fetched, Lookup, PREFETCH_BYTES, Re
 use pagefold_transaction::{Advisor, Event, FileState, Movable};
 
 use super::TransactionContext;
-use crate::Error;
 use crate::session::ClientSession;
 use crate::statement_prefetch::Occasion;
+use crate::{Error, Purpose, Writers};
 
 /// A process's connections share its sockets. When more than this many prefetch at once, their batches shrink.
 const SIDE_BY_SIDE: usize = 4;
@@ -62,6 +62,13 @@ impl Advisor for TransactionContext<'_> {
         self.advice.turn.touch();
         if self.advice.turn.is_large && file.is_writing() {
             self.protect(file);
+        }
+        let is_only_expected_to_write = self.session.writers == Writers::One
+            && matches!(self.advice.purpose, Some(Purpose::Unsure { .. }))
+            && !self.reservation.is_held
+            && !file.is_writing();
+        if is_only_expected_to_write && self.advice.turn.has_been_alone_long() {
+            self.release_turn();
         }
         self.renew_turn();
     }
