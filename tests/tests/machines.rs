@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::TcpStream;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 use std::thread::sleep;
@@ -45,6 +46,41 @@ impl Machines {
         fs::write(machines.path("cluster.toml"), config).unwrap();
         fs::write(machines.path("secret"), "a secret that is long enough for this test").unwrap();
         machines
+    }
+
+    /// The same, with packs in a folder.
+    fn without_ceph() -> Self {
+        let machines = Self::new();
+        machines.configure(|config| {
+            let lines =
+                config.lines().filter(|line| !line.starts_with("monitor") && !line.starts_with("osds"));
+            format!("packs = {:?}\n{}", machines.path("packs"), lines.collect::<Vec<_>>().join("\n"))
+        });
+        machines
+    }
+
+    fn configure(&self, change: impl FnOnce(String) -> String) {
+        let path = self.path("cluster.toml");
+        fs::write(&path, change(fs::read_to_string(&path).unwrap())).unwrap();
+    }
+
+    fn start_all(&mut self) {
+        (0..3).for_each(|machine| self.start(machine));
+        self.until_it_succeeds(&["status"]);
+    }
+
+    fn until_it_commits(&self) {
+        let commit = || {
+            connect(&self.uri())?.execute_batch("CREATE TABLE IF NOT EXISTS t(x); INSERT INTO t VALUES (1)")
+        };
+        until(|| commit().err());
+    }
+
+    fn crash(&self, machine: usize, role: &str) {
+        let nodes = fs::read(self.path(NAMES[machine]).join("nodes.json")).unwrap();
+        let nodes: Vec<Value> = serde_json::from_slice(&nodes).unwrap();
+        let pid = nodes.iter().find(|node| node["role"] == role).unwrap()["pid"].as_i64().unwrap();
+        kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -130,6 +166,7 @@ fn a_machine_is_replaced_and_all_lose_power_without_an_operator_or_a_lost_row() 
     (0..3).for_each(|machine| machines.start(machine));
     machines.until_it_succeeds(&["status"]);
     strangers_are_kept_out(&machines);
+    other_users_can_read_nothing(&machines);
     let db = connect(&machines.uri()).unwrap();
     db.run("CREATE TABLE t(id INTEGER PRIMARY KEY, filler); INSERT INTO t VALUES (1, randomblob(500000))");
     // Whichever server owns the database must now store its packs through another machine's gateway.
@@ -158,6 +195,37 @@ fn a_machine_is_replaced_and_all_lose_power_without_an_operator_or_a_lost_row() 
     assert!(!fs::read_to_string(machines.path("log")).unwrap().contains("long enough"));
 }
 
+#[test]
+fn two_machines_start_though_the_third_cannot_write_or_has_a_flipped_bit_in_its_mark() {
+    let mut machines = Machines::without_ceph();
+    machines.start_all();
+    machines.until_it_commits();
+    (0..3).for_each(|machine| machines.kill(machine));
+    fs::write(machines.path("c/cell"), "1").unwrap();
+    // Not even root can make a file where a folder is.
+    let obstacle = machines.path("c/keys/machine.new");
+    fs::create_dir(&obstacle).unwrap();
+    (0..3).for_each(|machine| machines.start(machine));
+    machines.until_it_commits();
+    let supervisor = format!("{}.3:{}", machines.network, PORT + 1);
+    let status = machines.command(&["status", "--supervisor", &supervisor]);
+    assert!(String::from_utf8_lossy(&status.stdout).contains("cannot write"), "{status:?}");
+
+    fs::remove_dir(obstacle).unwrap();
+    machines.until_it_succeeds(&["status"]);
+}
+
+#[test]
+fn servers_run_and_restart_after_their_logs_are_removed() {
+    let mut machines = Machines::without_ceph();
+    machines.start_all();
+    fs::remove_dir_all(machines.path("a/logs")).unwrap();
+    machines.until_it_succeeds(&["status"]);
+    machines.crash(0, "server");
+    until(|| Some("it has not started again").filter(|_| !machines.path("a/logs/a-server.out").exists()));
+    machines.until_it_succeeds(&["status"]);
+}
+
 pagefold_tests::test_earlier_releases!(machines_are_upgraded_one_at_a_time_under_old_and_new_clients,);
 
 fn machines_are_upgraded_one_at_a_time_under_old_and_new_clients(previous: Release) {
@@ -180,6 +248,17 @@ fn machines_are_upgraded_one_at_a_time_under_old_and_new_clients(previous: Relea
     });
     load.check();
     machines.until_it_succeeds(&["verify", "shop"]);
+    other_users_can_read_nothing(&machines);
+}
+
+fn other_users_can_read_nothing(machines: &Machines) {
+    for entry in fs::read_dir(machines.path("a")).unwrap().map(Result::unwrap) {
+        // It may have been renamed since.
+        let Ok(found) = entry.metadata() else { continue };
+        let is_harmless =
+            (found.is_file() && found.len() == 0) || entry.path().file_stem().unwrap() == "nodes";
+        assert!(is_harmless || found.mode() & 0o077 == 0, "{entry:?} has the mode {:o}", found.mode());
+    }
 }
 
 fn strangers_are_kept_out(machines: &Machines) {

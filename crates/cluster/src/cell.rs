@@ -12,6 +12,10 @@ use crate::plan::{Machine, NodePlan, Plan, Role, VOTERS};
 /// With more machines than this, Ceph's work for each becomes noticeable, and so does a fault's reach.
 pub const LARGEST_CELL: usize = 64;
 
+/// Earlier releases know only this one, in which a flipped bit names another cell.
+const PLAIN_MARK: &str = "cell";
+const CHECKED_MARK: &str = "cell.checked";
+
 /// One cell's part of a plan.
 #[derive(Clone, Copy)]
 pub struct Cell<'a> {
@@ -82,13 +86,22 @@ impl<'a> Cell<'a> {
 
 /// Fails if a machine's data belongs to another cell. Its etcd groups' packs would be looked for in the wrong place.
 pub fn check_unmoved(machine: &Machine) -> Result<()> {
-    let mark = machine.data.join("cell");
-    let recorded = fs::read_to_string(&mark).ok().and_then(|text| text.trim().parse().ok());
+    let mark = machine.data.join(PLAIN_MARK);
+    let text =
+        files::read_checked(&machine.data.join(CHECKED_MARK)).or_else(|| fs::read_to_string(&mark).ok());
+    let recorded = text.and_then(|text| text.trim().parse().ok());
     // The previous release had one cell, and left no mark.
     let was = recorded.or((!mark.exists() && machine.data.join("nodes.json").exists()).then_some(0));
     if let Some(was) = was {
         let (folder, cell) = (machine.data.display(), machine.cell);
         ensure!(was == cell, "the data in {folder} belongs to cell {was}, and cannot move to cell {cell}");
     }
-    if recorded.is_some() { Ok(()) } else { files::replace(&mark, machine.cell.to_string().as_bytes()) }
+    Ok(())
+}
+
+/// Notes in a machine's folder which cell it belongs to.
+pub fn record(machine: &Machine) -> Result<()> {
+    check_unmoved(machine)?;
+    files::write_checked(&machine.data.join(CHECKED_MARK), &machine.cell.to_string())?;
+    files::replace(&machine.data.join(PLAIN_MARK), machine.cell.to_string().as_bytes())
 }

@@ -2,11 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use pagefold_store::files::{self, sync_folder_of};
 use rustix::io::Errno;
+use tempfile::TempDir;
 
 /// Whether an error in reading says that the data is gone, and not that we are short of something for now.
 pub fn is_damage(error: &io::Error) -> bool {
@@ -23,30 +26,51 @@ pub fn unless_damaged<T: Default>(read: io::Result<T>) -> io::Result<T> {
 }
 
 pub fn create_folder(folder: &Path) -> Result<()> {
-    fs::create_dir_all(folder)
-        .and_then(|()| sync_folder_of(folder))
-        .with_context(|| format!("cannot create {}", folder.display()))
+    files::create_folder(folder).with_context(|| format!("cannot create {}", folder.display()))
+}
+
+/// For a folder that has nothing but our files. If it exists already, it is closed to other users now.
+pub fn create_private_folder(folder: &Path) -> Result<()> {
+    files::make_private(folder);
+    create_folder(folder)
+}
+
+/// A private folder in another, which is removed when it is dropped.
+pub fn scratch_in(folder: &Path) -> io::Result<TempDir> {
+    tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir_in(folder)
 }
 
 /// Removes all that is in a folder, but not the folder itself, on which a disk may be mounted.
 pub fn clear_folder(folder: &Path) -> Result<()> {
     create_folder(folder)?;
     for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            fs::remove_dir_all(entry.path())
-        } else {
-            fs::remove_file(entry.path())
-        }?;
+        let (entry, path) = entry.map(|entry| (entry.file_type(), entry.path()))?;
+        // That one is the file system's own, and only root may touch it.
+        if !path.ends_with("lost+found") {
+            if entry?.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }
+                .with_context(|| format!("cannot remove {}", path.display()))?;
+        }
     }
     Ok(File::open(folder)?.sync_all()?)
+}
+
+/// Stores a line of text with its checksum.
+pub fn write_checked(path: &Path, text: &str) -> Result<()> {
+    replace(path, format!("{text}\n{}", blake3::hash(text.as_bytes())).as_bytes())
+}
+
+/// What [`write_checked`] stored, unless it is missing or damaged.
+pub fn read_checked(path: &Path) -> Option<String> {
+    let stored = fs::read_to_string(path).ok()?;
+    let (text, checksum) = stored.split_once('\n')?;
+    (blake3::hash(text.as_bytes()).to_hex().as_str() == checksum).then(|| text.into())
 }
 
 /// Gives a file new content in one step.
 pub fn replace(path: &Path, content: &[u8]) -> Result<()> {
     let draft = path.with_extension("new");
     let write = || {
-        let mut file = File::create(&draft)?;
+        let mut file = files::create_file(&draft)?;
         file.write_all(content)?;
         file.sync_all()?;
         fs::rename(&draft, path)?;
@@ -67,8 +91,11 @@ pub fn remove(path: &Path) -> Result<()> {
 
 /// Keeps other supervisors out of a folder for as long as the file stays open.
 pub fn lock(folder: &Path) -> Result<File> {
-    let file =
-        File::create(folder.join("lock")).with_context(|| format!("cannot write in {}", folder.display()))?;
+    let path = folder.join("lock");
+    // A lock needs no right to write.
+    let file = File::create(&path)
+        .or_else(|error| File::open(&path).map_err(|_| error))
+        .with_context(|| format!("cannot write in {}", folder.display()))?;
     once_released(|| file.try_lock())
         .map_err(|_| anyhow!("a cluster is already running in {}; stop it first", folder.display()))?;
     Ok(file)
@@ -83,9 +110,4 @@ pub fn once_released<T, E>(take: impl Fn() -> Result<T, E>) -> Result<T, E> {
         std::thread::sleep(Duration::from_millis(50));
     }
     take()
-}
-
-fn sync_folder_of(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    File::open(path.parent().unwrap_or(&path))?.sync_all()
 }

@@ -13,6 +13,7 @@ mod config;
 mod etcd;
 mod exchange;
 mod files;
+mod home;
 mod layout;
 mod leadership;
 mod links;

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cell::Cell;
+use crate::home::Home;
 use crate::links::Links;
 use crate::plan::{Machine, NodePlan, Plan, Role};
 use crate::process::Daemon;
@@ -88,6 +89,8 @@ pub struct State {
     pub settled: bool,
     /// Whether its last start failed, and no later one has caught up.
     pub failing: bool,
+    /// Whether it waits for a disk that can be written, so that nobody should count on it meanwhile.
+    pub cannot_write: bool,
     /// See [`ReplicaPosition::salvaged`].
     pub salvaged: Position,
     /// What it is waiting for.
@@ -99,11 +102,12 @@ pub struct Node {
     pub me: NodePlan,
     pub links: Arc<Links>,
     pub state: watch::Sender<State>,
+    home: Arc<Home>,
     service: Box<dyn Service>,
 }
 
 impl Node {
-    pub fn new(plan: Arc<Plan>, me: NodePlan, links: Arc<Links>, pagefold: PathBuf) -> Self {
+    pub fn new(plan: Arc<Plan>, me: NodePlan, links: Arc<Links>, home: Arc<Home>, pagefold: PathBuf) -> Self {
         let service: Box<dyn Service> = match me.role {
             Role::Server => Box::new(server::Server::new(pagefold)),
             Role::Etcd { .. } => Box::new(etcd::Member),
@@ -112,7 +116,7 @@ impl Node {
             Role::Osd => Box::new(ceph::Osd::default()),
             Role::Gateway => Box::new(ceph::Gateway::default()),
         };
-        Self { plan, me, links, state: watch::Sender::default(), service }
+        Self { plan, me, links, state: watch::Sender::default(), home, service }
     }
 
     pub fn machine(&self) -> &Machine {
@@ -162,8 +166,8 @@ impl Node {
 
     pub async fn replica_position(&self) -> Result<ReplicaPosition> {
         let disk = self.service.disk(self).await?;
-        let State { admitted: running, failing, salvaged, .. } = *self.state.borrow();
-        let founded = self.founded_mark().exists();
+        let State { admitted: running, failing, cannot_write, salvaged, .. } = *self.state.borrow();
+        let (founded, failing) = (self.founded_mark().exists(), failing || cannot_write);
         Ok(ReplicaPosition { name: self.me.name.clone(), disk, running, founded, failing, salvaged })
     }
 
@@ -293,7 +297,9 @@ impl Node {
         if let Some(fault) = self.links.reason_to_wait().filter(|_| self.withdraws()) {
             bail!("machine {} {fault}", self.machine().name);
         }
-        files::create_folder(&self.folder())?;
+        let written = self.home.prepare().and_then(|()| files::create_private_folder(&self.folder()));
+        self.state.send_modify(|state| state.cannot_write = written.is_err());
+        written?;
         process::trim_log(&self.log());
         let mut command = self.service.prepare(self, failures).await?;
         files::remove(&self.override_mark())?;
@@ -375,7 +381,8 @@ impl Node {
         self.state.borrow().pid.is_some_and(process::is_paused)
     }
 
-    fn went_down(&self) {
+    /// Notes that it neither runs nor has leave to.
+    pub fn went_down(&self) {
         self.state.send_modify(|state| {
             (state.alive, state.admitted, state.settled) = (false, false, false);
             state.salvaged = Position::Empty;

@@ -139,17 +139,16 @@ pub fn salvage_source<'a>(
 /// Decides for a voter whose group does not work without it. An error says what it waits for.
 pub fn admit(me: &ReplicaPosition, others: [&ReplicaPosition; 2]) -> Result<Admission> {
     let group = [me, others[0], others[1]];
-    if me.disk.position == Position::Empty {
-        let is_blank = |disk: Disk| disk.reach() <= Position::Founding && disk.remains.committed.is_none();
-        ensure!(
-            group.iter().all(|voter| is_blank(voter.disk)),
-            "its disk is empty or unreadable, so it needs the other two to work"
-        );
-        ensure!(
-            group.iter().all(|voter| !voter.founded),
-            "all three disks of its group are empty; if they are gone for good, run `pagefold recover`"
-        );
+    let is_blank = |disk: Disk| disk.reach() <= Position::Founding && disk.remains.committed.is_none();
+    let (are_blank, is_founded) =
+        (group.iter().all(|voter| is_blank(voter.disk)), group.iter().any(|voter| voter.founded));
+    // A power loss may have left its disk half made.
+    if are_blank && !is_founded && (me.disk.position == Position::Empty || me.failing) {
         return Ok(Admission::Founding);
+    }
+    if me.disk.position == Position::Empty {
+        ensure!(are_blank, "its disk is empty or unreadable, so it needs the other two to work");
+        bail!("all three disks of its group are empty; if they are gone for good, run `pagefold recover`");
     }
     // A candidate records the term before it asks for a vote.
     let needed = Admission::Needed { term: group.iter().map(|voter| voter.disk.term).fold(0, u64::max) };
@@ -311,6 +310,18 @@ mod tests {
         assert_eq!(admit(&a, [&b, &new("c", Position::Founding)]).unwrap(), Admission::Founding);
         assert!(admit(&a, [&b, &new("c", Position::At(2, 4))]).is_err());
         assert!(admit(&a, [&b, &voter("c", Position::Empty)]).is_err());
+    }
+
+    #[test]
+    fn a_half_made_disk_is_made_again_unless_its_group_has_worked() {
+        let half =
+            |name: &str| ReplicaPosition { founded: false, failing: true, ..voter(name, Position::Founding) };
+        assert_eq!(admit(&half("a"), [&half("b"), &half("c")]).unwrap(), Admission::Founding);
+        for third in
+            [voter("c", Position::Founding), ReplicaPosition { founded: false, ..voter("c", POSITIONS[1]) }]
+        {
+            assert_ne!(admit(&half("a"), [&half("b"), &third]).ok(), Some(Admission::Founding));
+        }
     }
 
     #[test]

@@ -67,6 +67,10 @@ enum Question {
     RefoundMember(String, String, bool),
     /// The supervisor's [`View`] of its neighbours, once it has one.
     View,
+    /// The index of an etcd member's latest snapshot.
+    Snapshot(String),
+    /// Has the first etcd member's supervisor see to it that the second can be filled from a sound store.
+    ChooseSource(String, String),
     /// A neighbour's answer, for one that cannot reach it.
     Relay(String, Box<Question>),
 }
@@ -133,6 +137,17 @@ pub async fn is_settled(links: &Links, node: &NodePlan) -> Result<bool> {
 /// Has an etcd member's supervisor confirm that it has applied all that its group has committed by now.
 pub async fn confirm_current(links: &Links, member: &NodePlan) -> Result<()> {
     ask_any_way(links, member.machine, Question::Current(member.name.clone()), MACHINE_LIMIT).await
+}
+
+/// Asks an etcd member's supervisor for the index of its latest snapshot.
+pub async fn snapshot_index(links: &Links, member: &NodePlan) -> Result<u64> {
+    ask_any_way(links, member.machine, Question::Snapshot(member.name.clone()), SETTLED_LIMIT).await
+}
+
+/// Has an etcd member's supervisor run [`etcd::refill::choose_source`] for another.
+pub async fn choose_source(links: &Links, member: &NodePlan, newcomer: &NodePlan) -> Result<bool> {
+    let question = Question::ChooseSource(member.name.clone(), newcomer.name.clone());
+    ask(links.plan(), member.machine, question, SLOW_QUESTION_LIMIT).await
 }
 
 /// Fails only if a machine can't be reached. Its kernel connects even if its supervisor is busy or of an earlier release.
@@ -242,6 +257,12 @@ impl Reporter {
             Question::CephQuery(ceph_query) => call.answer(self.ceph_query(ceph_query).await).await,
             Question::Machine => call.answer(Ok(self.own_health().await)).await,
             Question::View => call.answer(Ok(self.links.view())).await,
+            Question::Snapshot(name) => {
+                call.answer(self.node(&name).and_then(|it| Ok(etcd::snapshot_index(&it.folder())?))).await
+            }
+            Question::ChooseSource(name, newcomer) => {
+                call.answer(self.choose_source(&name, &newcomer).await).await
+            }
             Question::Relay(name, question) => call.answer(self.relay(&name, *question).await).await,
         }
     }
@@ -263,6 +284,12 @@ impl Reporter {
         let folder = self.node(member)?.folder();
         let excerpt = tokio::task::spawn_blocking(move || etcd::excerpt(&folder, index)).await??;
         Encrypted::new(&self.plan.key(EXCERPT_KEY), excerpt.encode_to_vec())
+    }
+
+    async fn choose_source(&self, member: &str, newcomer: &str) -> Result<bool> {
+        let node = self.node(member)?;
+        let newcomer = self.plan.peers(&node.me).find(|peer| peer.name == newcomer);
+        etcd::refill::choose_source(node, newcomer.context("its group has no such member")?).await
     }
 
     async fn ceph_query(&self, ceph_query: CephQuery) -> Result<Value> {

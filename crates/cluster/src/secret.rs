@@ -2,8 +2,7 @@
 //!
 //! So there is nothing to sign or hand out when a machine is added, and nothing that expires.
 
-use std::fs::{self, DirBuilder};
-use std::os::unix::fs::DirBuilderExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -72,7 +71,7 @@ impl Machine {
 
 /// Makes a machine's folder of keys, and the certificate with which it serves S3, and serves and calls etcd.
 pub fn issue(plan: &Plan, machine: &Machine) -> Result<()> {
-    DirBuilder::new().recursive(true).mode(0o700).create(machine.keys())?;
+    files::create_private_folder(&machine.keys())?;
     if plan.secret.is_none() {
         return Ok(());
     }

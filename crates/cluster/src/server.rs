@@ -1,6 +1,7 @@
 //! Running a page server.
 
-use std::fs::{self, File};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use async_trait::async_trait;
 use futures::future::select_ok;
 use pagefold_protocol::frame::GREETING;
 use pagefold_store::{CommitStore, Etcd};
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::process::Command;
@@ -31,6 +33,8 @@ pub struct Server {
     pagefold: PathBuf,
     /// The name of the abstract Unix socket at which it answers for all of its threads.
     probe_socket: String,
+    /// Its standard output, on which it says that it is ready.
+    output: Mutex<Option<File>>,
 }
 
 /// What came of a probe.
@@ -44,7 +48,7 @@ enum Probe {
 
 impl Server {
     pub fn new(pagefold: PathBuf) -> Self {
-        Self { pagefold, probe_socket: format!("pagefold-{}", Uuid::new_v4()) }
+        Self { pagefold, probe_socket: format!("pagefold-{}", Uuid::new_v4()), output: Mutex::default() }
     }
 
     /// Tries the path of a client's request as far as the stores, which have checks of their own.
@@ -72,11 +76,6 @@ async fn greet(node: &Node) -> Option<()> {
         let _ = socket.read_u8().await;
     }
     Some(())
-}
-
-/// Where the server's standard output goes, on which it says that it is ready.
-fn output(node: &Node) -> PathBuf {
-    node.log().with_extension("out")
 }
 
 /// Fails if a machine's servers would serve their metrics on a port that one of its nodes needs.
@@ -119,12 +118,16 @@ impl Service for Server {
         command.envs(credentials.into_env());
         command.args(["--supervisor", &node.machine().address()]);
         command.args(&plan.server_arguments);
-        command.stdout(File::create(output(node))?);
+        let output = pagefold_store::files::create_file(&node.log().with_extension("out"))?;
+        command.stdout(self.output.lock().insert(output).try_clone()?);
         Ok(command)
     }
 
     async fn check(&self, node: &Node) -> Result<()> {
-        ensure!(fs::read_to_string(output(node))?.contains("PAGEFOLD_URL="), "it is starting");
+        // Through our own handle, which outlives the removal of the logs.
+        let mut said = [0; 256];
+        let length = self.output.lock().as_ref().map_or(Ok(0), |file| file.read_at(&mut said, 0))?;
+        ensure!(String::from_utf8_lossy(&said[..length]).contains("PAGEFOLD_URL="), "it is starting");
         match self.probe(node, REPORTED_SILENCE).await {
             Probe::Answered => Ok(()),
             Probe::Unreachable => bail!("it cannot be reached from its own machine"),

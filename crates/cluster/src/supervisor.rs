@@ -1,6 +1,6 @@
 //! One machine's supervisor.
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,10 +13,11 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::home::Home;
 use crate::links::Links;
 use crate::node::Node;
 use crate::plan::{Plan, Role};
-use crate::{cell, ceph, files, process, report, secret, server};
+use crate::{files, process, report, server};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// After this, running servers are enough to call a machine ready, whatever else is missing.
@@ -29,7 +30,7 @@ pub struct Supervisor {
     servers: Stage,
     stores: Stage,
     chores: JoinSet<()>,
-    _lock: File,
+    home: Arc<Home>,
 }
 
 /// Nodes that stop together.
@@ -51,12 +52,7 @@ impl Supervisor {
         let machine = &plan.machines[index];
         process::find_programs(&plan, index)?;
         server::check_metrics_port(&plan, index)?;
-        files::create_folder(&machine.data)?;
-        files::create_folder(&machine.data.join("logs"))?;
-        let lock = files::lock(&machine.data)?;
-        cell::check_unmoved(machine)?;
-        secret::issue(&plan, machine)?;
-        ceph::configure(plan.cell(index), machine)?;
+        let home = Home::open(plan.clone(), index)?;
         let listener = files::once_released(|| std::net::TcpListener::bind(machine.address()))
             .with_context(|| format!("cannot listen on {}", machine.address()))?;
         listener.set_nonblocking(true)?;
@@ -64,8 +60,9 @@ impl Supervisor {
 
         let links = Links::new(plan.clone(), index);
         let mine = plan.nodes.iter().filter(|node| node.machine == index);
-        let nodes: Arc<[Node]> =
-            mine.map(|node| Node::new(plan.clone(), node.clone(), links.clone(), pagefold.into())).collect();
+        let nodes: Arc<[Node]> = mine
+            .map(|node| Node::new(plan.clone(), node.clone(), links.clone(), home.clone(), pagefold.into()))
+            .collect();
         let mut chores = JoinSet::new();
         chores.spawn(report::answer_all(listener, plan.clone(), nodes.clone(), links.clone()));
         chores.spawn(links.keep_probing());
@@ -77,7 +74,7 @@ impl Supervisor {
             let (nodes, mut stop) = (nodes.clone(), stage.stop.subscribe());
             stage.tasks.spawn(async move { nodes[index].run(async { drop(stop.changed().await) }).await });
         }
-        Ok(Self { nodes, servers, stores, chores, _lock: lock })
+        Ok(Self { nodes, servers, stores, chores, home })
     }
 
     /// Waits until the nodes are up and have caught up.
@@ -96,6 +93,7 @@ impl Supervisor {
         }
         self.chores.shutdown().await;
         write_list(&self.nodes);
+        self.home.unlock();
     }
 }
 

@@ -15,7 +15,7 @@ use crate::cache::PageCache;
 use crate::checkpoint::Checkpointer;
 use crate::keys::{self, Fence, Head, Keys};
 use crate::layer::Packs;
-use crate::log::Log;
+use crate::log::{self, Log};
 use crate::maintenance::Maintenance;
 use crate::manifest::{Manifest, Publisher};
 use crate::pins::Pins;
@@ -197,6 +197,8 @@ impl Archive {
         label: Option<DatabaseLabel>,
     ) -> Result<Arc<History>, Error> {
         let (store, keys) = ((self.placement)(follower.id), Keys::of(follower.id));
+        // First, since raising the fence overwrites the head.
+        log::check_end(&*store, &keys).await?;
         let epoch = self.raise_fence(&*store, &keys).await?;
         let opened = self.open(store.clone(), follower, epoch, label).await;
         // A successor may have folded, trimmed and swept while this owner was reading.

@@ -9,6 +9,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
+use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -87,7 +88,7 @@ impl DiskCache {
             .build()
             .expect("the options are complete");
         let files = Cache::with_options(options, Files, DefaultHashBuilder::default(), Files);
-        fs::create_dir_all(&folder)?;
+        pagefold_store::files::create_folder(&folder)?;
         for entry in fs::read_dir(&folder)? {
             let file = entry?.path();
             if file.extension().is_some_and(|extension| extension == "pack") {
@@ -180,7 +181,7 @@ impl DiskCache {
     }
 
     fn write(&self, file: PathBuf, content: &[u8]) -> io::Result<()> {
-        fs::create_dir_all(&self.folder)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
         fs::write(&file, content).inspect_err(|_| _ = fs::remove_file(&file))?;
         self.files.insert(file, content.len() as u64);
         Ok(())

@@ -11,6 +11,7 @@ use crate::history::State;
 use crate::keys::{self, Head, Keys};
 use crate::layer::Layer;
 use crate::layer_refs::LayerRefs;
+use crate::manifest::Manifest;
 use crate::revision::Built;
 use crate::{Archive, Change, Commit, Error, History, Record, Staged};
 
@@ -74,6 +75,22 @@ impl History {
 pub(crate) fn first_write(keys: &Keys, commit: Commit) -> Op {
     let logged = vec![Logged { commit, changes: Cow::Borrowed(&[]), staged: None }];
     Op::Put(keys.log(commit.version), keys::encode(&logged))
+}
+
+/// Fails if the last record that the head names is neither in the log nor folded. A log that has lost its last record,
+/// as to a flipped bit in the key, would otherwise look whole.
+pub(crate) async fn check_end(store: &dyn CommitStore, keys: &Keys) -> Result<(), Error> {
+    let Some(Head { last: Some(last), .. }) = keys::get(store, &keys.head).await? else { return Ok(()) };
+    if store.get(keys.log(last)).await?.is_some() {
+        return Ok(());
+    }
+    // A record is trimmed only after the manifest that has it is stored, and a drop takes both.
+    match store.get(keys.manifest.clone()).await? {
+        Some(manifest) if Manifest::decode(&manifest)?.folded.version < last => {
+            Err(Error::Damaged(format!("the log lacks version {last}")))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Whether a log may change while it is read.

@@ -161,6 +161,11 @@ pub(crate) fn payload_len(stored: &Bytes) -> usize {
     stored.len().saturating_sub(added)
 }
 
+/// Whether a stored value fits its key, as far as it has a checksum to tell by.
+pub(crate) fn is_sound(key: &[u8], stored: &Bytes) -> bool {
+    unwrap(key, stored.clone()).is_ok()
+}
+
 fn checksum(key: &[u8], value: &[u8]) -> [u8; CHECKSUM_BYTES] {
     xxh3_64_with_seed(value, xxh3_64(key)).to_le_bytes()
 }

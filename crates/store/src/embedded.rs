@@ -10,6 +10,7 @@ use bytes::Bytes;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::commit::{CommitStore, Op, StoreError, Write, check_writes};
+use crate::files;
 
 const ENTRIES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("entries");
 const CACHE_BYTES: usize = 32 << 20;
@@ -37,16 +38,13 @@ impl Embedded {
     /// Opens the store in a folder, creating both if need be. One process can have it open at a time.
     pub fn open(folder: &Path) -> Result<Self, StoreError> {
         let open = || -> Result<_, Box<dyn std::error::Error>> {
-            fs::create_dir_all(folder)?;
+            files::create_folder(folder)?;
+            files::make_private(folder);
             let folder = folder.canonicalize()?;
             let lock = File::create(folder.join("commits.lock"))?;
             lock.try_lock()
                 .map_err(|_| "another server is using it; stop that one or name another folder")?;
             let database = open_database(&folder)?;
-            // The file's name, and the folder's, must survive a power loss too.
-            for folder in folder.ancestors().take(2) {
-                File::open(folder)?.sync_all()?;
-            }
             Ok(StoreFile { folder, database: RwLock::new(Some(database)), _lock: lock })
         };
         let file =
@@ -109,8 +107,21 @@ impl StoreFile {
     }
 }
 
+/// Whoever had the file last, in this process or another, may have met a failed `fsync`.
 fn open_database(folder: &Path) -> Result<Database, redb::Error> {
-    let database = Database::builder().set_cache_size(CACHE_BYTES).create(folder.join("commits.redb"))?;
+    let path = folder.join("commits.redb");
+    if path.try_exists()? {
+        files::write_again(&path)?;
+    } else {
+        // redb refuses a file that it has not finished making.
+        let draft = path.with_extension("tmp");
+        let file = files::create_file(&draft)?;
+        drop(Database::create(&draft)?);
+        file.sync_all()?;
+        fs::rename(&draft, &path)?;
+        files::sync_folder_of(&path)?;
+    }
+    let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
     let transaction = database.begin_write()?;
     transaction.open_table(ENTRIES)?;
     transaction.commit()?;

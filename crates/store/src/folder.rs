@@ -23,16 +23,24 @@ impl Folder {
         .await?
     }
 
+    /// The caller may go on to forget the pack, so a power loss must not bring it back.
     pub async fn delete(&self, name: &str) -> io::Result<()> {
-        let path = self.0.join(name);
-        unless_missing(tokio::fs::remove_file(&path).await)?;
-        for folder in path.ancestors().skip(1).take_while(|folder| *folder != self.0) {
+        let (root, path) = (self.0.clone(), self.0.join(name));
+        spawn_blocking(move || {
+            unless_missing(fs::remove_file(&path))?;
+            let folders = || path.ancestors().skip(1);
             // This removes only an empty one.
-            if tokio::fs::remove_dir(folder).await.is_err() {
-                break;
+            let _ = folders().take_while(|folder| *folder != root).try_for_each(fs::remove_dir);
+            // Others remove empty folders too, so the deepest that is left is found by opening it.
+            for folder in folders().take_while(|folder| folder.starts_with(&root)) {
+                match fs::File::open(folder) {
+                    Ok(folder) => return folder.sync_all(),
+                    Err(error) => unless_missing(Err(error))?,
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        })
+        .await?
     }
 
     fn walk(&self, folder: &Path, entries: &mut Vec<PackEntry>) -> io::Result<()> {

@@ -11,6 +11,7 @@ mod commit;
 mod embedded;
 mod endpoints;
 pub mod etcd;
+pub mod files;
 mod folder;
 mod memory;
 mod objects;

@@ -17,6 +17,7 @@ use object_store::{BackoffConfig, Certificate, ClientOptions, ObjectMeta, Object
 use url::Url;
 
 use crate::endpoints::Endpoints;
+use crate::files;
 use crate::folder::Folder;
 use crate::pack::{PackEntry, PackError, PackStore};
 
@@ -54,8 +55,7 @@ impl Objects {
 
     /// Keeps packs in a folder, which is created if need be.
     pub fn folder(folder: &std::path::Path) -> Result<Self, PackError> {
-        std::fs::create_dir_all(folder)
-            .and_then(|()| std::fs::File::open(folder.join(".."))?.sync_all())
+        files::create_folder(folder)
             .map_err(|e| unavailable(format!("cannot create {}: {e}", folder.display())))?;
         let store = LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
         Ok(Self {

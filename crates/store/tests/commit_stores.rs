@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -192,6 +193,27 @@ async fn the_embedded_store_keeps_its_data_and_has_one_user_at_a_time() {
     std::fs::copy(folder.path().join("commits.redb"), copy.path().join("commits.redb")).unwrap();
     // A copy of a file that is still open is what a crash leaves.
     assert_eq!(Embedded::open(copy.path()).unwrap().get(bytes("a")).await.unwrap(), Some(bytes("1")));
+}
+
+/// After a failed `fsync`, Linux shows what is not on the disk in that same file, and only there.
+#[tokio::test]
+async fn the_embedded_store_never_builds_on_a_file_that_may_have_failed_to_sync() {
+    let folder = tempfile::tempdir().unwrap();
+    held(&Embedded::open(folder.path()).unwrap(), &[], &[put("a", "1")]).await;
+    let before = std::fs::File::open(folder.path().join("commits.redb")).unwrap();
+    let store = Embedded::open(folder.path()).unwrap();
+    assert_eq!(before.metadata().unwrap().nlink(), 0);
+    assert_eq!(store.get(bytes("a")).await.unwrap(), Some(bytes("1")));
+}
+
+#[test]
+fn the_embedded_store_has_its_name_only_once_it_is_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    // What a power loss leaves of a file that was being made.
+    let draft = folder.path().join("commits.tmp");
+    std::fs::write(&draft, [0; 8192]).unwrap();
+    Embedded::open(folder.path()).unwrap();
+    assert!(!draft.exists());
 }
 
 #[tokio::test]

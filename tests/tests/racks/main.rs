@@ -48,9 +48,13 @@ fn a_rack_that_is_lost_for_good_loses_nothing_and_blocks_no_restart() {
 
     // This one shares its placement groups with OSDs that will never answer, and its disk may be old.
     let survivor = site.all().rfind(|machine| racks[*machine] == 1).unwrap();
-    site.crash(survivor, "osd");
-    until(|| site.log(survivor).contains("osd0 stopped").then_some(()).ok_or("it lives"));
-    site.until_only_troubled(1, &lost);
+    // The second time, it meets whatever the first has left behind.
+    for crashes in 1..=2 {
+        site.crash(survivor, "osd");
+        let has_stopped = || site.log(survivor).matches("osd0 stopped").count() >= crashes;
+        until(|| has_stopped().then_some(()).ok_or("it lives"));
+        site.until_only_troubled(1, &lost);
+    }
     for name in names(8) {
         site.until_it_succeeds(&["verify", &name]);
     }

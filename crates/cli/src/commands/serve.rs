@@ -7,7 +7,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use pagefold_client::RENEW_AFTER;
 use pagefold_server::{CommitStores, Config, DiskCache, Options, Server};
-use pagefold_store::{Cells, Embedded, Objects};
+use pagefold_store::{Cells, Embedded, Objects, files};
 
 use crate::{daemon, output, security};
 
@@ -116,7 +116,17 @@ impl Args {
         opened.inspect_err(|error| tracing::warn!(%error, "cannot cache packs on the local disk")).ok()
     }
 
+    /// The data folder itself may hold other things, so one that exists keeps its mode.
+    fn create_private_folders(&self) -> anyhow::Result<()> {
+        files::create_folder(&self.data)
+            .with_context(|| format!("cannot use {} for --data", self.data.display()))?;
+        ["cache", "packs"].iter().for_each(|name| files::make_private(&self.data.join(name)));
+        self.packs.iter().flat_map(|packs| packs.lines()).for_each(|it| files::make_private(it.as_ref()));
+        Ok(())
+    }
+
     fn config(self) -> anyhow::Result<Config> {
+        self.create_private_folders()?;
         let options = Options {
             cache_bytes: self.cache.as_u64(),
             replay_bytes: self.replay_memory.as_u64(),
@@ -124,8 +134,6 @@ impl Args {
             ..Options::default()
         };
         let security = self.security.load(self.listen)?;
-        std::fs::create_dir_all(&self.data)
-            .with_context(|| format!("cannot use {} for --data", self.data.display()))?;
         let commits = if self.etcd.is_empty() {
             CommitStores::Given(vec![Arc::new(Embedded::open(&self.data.join("commits"))?)])
         } else {

@@ -88,5 +88,6 @@ fn generate(path: &Path) -> anyhow::Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
     writeln!(file, "{}", key.reveal())?;
     file.sync_all()?;
+    pagefold_store::files::sync_folder_of(path)?;
     print(key.public())
 }

@@ -68,7 +68,7 @@ async fn insist(node: &Node, words: &str) {
 }
 
 /// Goes through its socket, which needs no quorum.
-async fn tell_own_monitor(node: &Node, words: &str) -> Result<Vec<u8>> {
+pub async fn tell_own_monitor(node: &Node, words: &str) -> Result<Vec<u8>> {
     let mut command = program(node, "ceph");
     command.current_dir(&node.machine().data).args(["--admin-daemon", &admin_socket(node)]);
     process::output(command.args(words.split(' ')), ASK_LIMIT)

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use pagefold_store::{Objects, PackError, PackStore};
+use serde_json::json;
 use tokio::process::Command;
 use tokio::time::{Instant, timeout};
 use url::form_urlencoded;
@@ -17,13 +18,13 @@ use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, program, tell};
 use crate::cell::Cell;
 use crate::node::{Node, Service};
 use crate::plan::{NodePlan, Plan, Role};
-use crate::process;
+use crate::{files, process};
 
 const USER: &str = "pagefold";
 /// The name that the gateway expects. It makes its other pools, which stay small, by itself.
 const DATA_POOL: &str = "default.rgw.buckets.data";
 /// Comes into being with the bucket.
-const INDEX_POOL: &str = "default.rgw.buckets.index";
+pub const INDEX_POOL: &str = "default.rgw.buckets.index";
 /// With three copies, each OSD then holds 48 to 96: enough to fill them evenly, and few enough for its memory.
 const GROUPS_PER_OSD: usize = 16;
 /// How many other machines' gateways a server turns to when its own fails.
@@ -176,9 +177,14 @@ fn bucket(node: &Node) -> Result<Objects> {
 
 /// Each step is harmless if it has been taken before.
 async fn create_bucket(node: &Node) -> Result<()> {
-    let mut user = program(node, "radosgw-admin");
-    user.args(["user", "create", "--uid", USER, "--display-name", USER, "--access-key", USER]);
-    process::output(user.args(["--secret-key", &secret_key(&node.plan)]), SETUP_LIMIT).await?;
+    // `user create` takes the key only as an argument, which any user of the machine could read.
+    let key = json!({"user": USER, "access_key": USER, "secret_key": secret_key(&node.plan)});
+    let user = json!({"user_id": USER, "display_name": USER, "max_buckets": 1000, "keys": [key], "op_mask": "read, write, delete"});
+    let path = node.machine().keys().join(format!("{}.json", node.me.name));
+    files::replace(&path, json!({"key": format!("user:{USER}"), "data": user}).to_string().as_bytes())?;
+    let mut put = program(node, "radosgw-admin");
+    put.args(["metadata", "put", &format!("user:{USER}"), "--infile"]).arg(&path);
+    process::output(&mut put, SETUP_LIMIT).await?;
     // In S3, putting the object that has no name creates the bucket. The answer lacks an object's
     // tag, and so counts as a failure.
     let _: Result<(), PackError> = bucket(node)?.put("", Default::default()).await;

@@ -5,6 +5,8 @@
 //! look which justified it. So that command is sent under a *permit*: a key of its own, made before
 //! the look. Whoever needs the guard revokes every permit, and only then relies on it.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use serde::Deserialize;
@@ -14,12 +16,34 @@ use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
 use super::query::CephQuery;
 use super::{ASK_LIMIT, ask, program, tell};
 use crate::node::Node;
-use crate::plan::{Machine, Role, VOTERS};
+use crate::plan::{Machine, VOTERS};
 use crate::process;
 
 pub const USUAL_COPIES: u8 = 2;
 const GUARDED_COPIES: u8 = 3;
 const PERMIT: &str = "client.unguard-";
+
+/// By now a monitor that is left out has dropped its sessions, and any command that was sent to it has been killed.
+const SESSIONS_END_AFTER: Duration = ASK_LIMIT.saturating_add(Duration::from_secs(2));
+
+/// The monitors that agree with each other.
+#[derive(Deserialize)]
+struct Quorum {
+    quorum_names: Vec<String>,
+    /// Seconds since their election.
+    quorum_age: u64,
+}
+
+impl Quorum {
+    /// Fails while a monitor that can't be asked may still have some.
+    fn monitors_with_sessions(&self) -> Result<&[String]> {
+        ensure!(
+            self.quorum_names.len() == VOTERS || self.quorum_age >= SESSIONS_END_AFTER.as_secs(),
+            "a monitor has only just left, and may still be ending the last outage"
+        );
+        Ok(&self.quorum_names)
+    }
+}
 
 /// Whether any part of the guard is up.
 pub fn is_up(map: &OsdMap) -> bool {
@@ -30,7 +54,10 @@ pub fn is_up(map: &OsdMap) -> bool {
 pub fn check_compared(here: &Machine, map: &OsdMap, placement: &Placement) -> Result<()> {
     let suspects: Vec<_> = map.osds.iter().filter(|osd| osd.is_suspect() && osd.is_in()).collect();
     // The previous release marks no suspects. Racks are named only once it is gone, and until then the guard is for all.
-    let is_compared = if suspects.is_empty() || here.rack.is_none() {
+    let is_compared = if here.rack.is_some() && !map.osds.iter().any(OsdEntry::is_suspect) {
+        // It was raised late, for one that has been cleared since.
+        true
+    } else if suspects.is_empty() || here.rack.is_none() {
         let since = map.osds.iter().map(|osd| osd.down_at).fold(map.pools_changed_at()?, u64::max);
         placement.all_since(since, Group::is_active)
     } else {
@@ -75,6 +102,8 @@ pub async fn request(node: &Node, id: OsdId) -> Result<()> {
 
 /// Puts the guard up. It stays until it has done its work for every OSD that was marked down before now.
 pub async fn raise(node: &Node) -> Result<()> {
+    // What would keep us from finishing must not leave the guard up, with nobody let in to take it down.
+    revoke(node, &permits(node).await?).await?;
     let map = OsdMap::look(node).await?;
     // Or Ceph would in time replace a missing third copy with one made from the other two.
     if !map.keeps_osds_in() {
@@ -120,7 +149,7 @@ pub async fn lower(node: &Node) -> Result<()> {
         Ok(())
     }
     .await;
-    // Only to spare the next outage the work, which takes all three monitors.
+    // Only to spare the next outage the work.
     let _ = revoke(node, &[permit]).await;
     lowered
 }
@@ -148,11 +177,8 @@ async fn permits(node: &Node) -> Result<Vec<String>> {
 ///
 /// A monitor reads a key's rights when a session begins, so taking them away stops only new sessions.
 /// The old ones must be seen to have ended, and until then the key stays, to show that they may not have.
+/// A monitor that is left out of the quorum passes nothing on, and soon drops its sessions.
 async fn revoke(node: &Node, permits: &[String]) -> Result<()> {
-    #[derive(Deserialize)]
-    struct Quorum {
-        quorum: Vec<u8>,
-    }
     #[derive(Deserialize)]
     struct Session {
         entity_name: String,
@@ -164,14 +190,11 @@ async fn revoke(node: &Node, permits: &[String]) -> Result<()> {
         let mut strip = program(node, "ceph");
         process::output(strip.args(["auth", "caps", permit, "mon", "allow r"]), ASK_LIMIT).await?;
     }
-    let Quorum { quorum } = ask(node, "quorum_status").await?;
-    ensure!(
-        quorum.len() == VOTERS,
-        "the last outage's end may still be under way, so all monitors must be up"
+    let quorum: Quorum = ask(node, "quorum_status").await?;
+    let sessions = try_join_all(
+        (quorum.monitors_with_sessions()?.iter())
+            .map(async |monitor| ask::<Vec<Session>>(node, &format!("tell mon.{monitor} sessions")).await),
     );
-    let sessions = try_join_all(node.cell().with_role(Role::Mon).map(async |monitor| {
-        ask::<Vec<Session>>(node, &format!("tell mon.{} sessions", monitor.name)).await
-    }));
     ensure!(
         !sessions.await?.iter().flatten().any(|session| permits.contains(&session.entity_name)),
         "a supervisor is still ending the last outage"
@@ -207,6 +230,22 @@ mod tests {
     fn the_guard_waits_only_for_the_groups_of_its_suspects() {
         assert!(is_compared(12, &[("active", &[0, 2, 3]), ("down", &[2, 3])]));
         assert!(!is_compared(12, &[("peering", &[0, 2, 3]), ("active", &[2, 3])]));
+    }
+
+    #[test]
+    fn a_monitor_that_is_gone_holds_up_the_guard_only_until_its_sessions_have_ended() {
+        let quorum = |quorum_age| Quorum { quorum_names: vec!["a".into(), "b".into()], quorum_age };
+        assert!(quorum(1).monitors_with_sessions().is_err());
+        assert_eq!(quorum(60).monitors_with_sessions().unwrap(), ["a", "b"]);
+    }
+
+    #[test]
+    fn a_guard_that_was_raised_for_nobody_comes_down_though_copies_are_missing() {
+        let map = from_value(json!({"epoch": 21, "osds": [], "pools": [], "flags_set": ["noout"]})).unwrap();
+        let group =
+            json!({"state": "undersized+peered", "reported_epoch": 21, "up": [0, 1], "acting": [0, 1]});
+        let placement = from_value(json!({"pg_ready": true, "pg_stats": [group]})).unwrap();
+        check_compared(&Machine { rack: Some("r1".into()), ..Machine::default() }, &map, &placement).unwrap();
     }
 
     #[test]

@@ -17,6 +17,10 @@ pub type OsdId = i64;
 #[derive(Serialize, Deserialize)]
 pub struct OsdMap {
     pub epoch: u64,
+    /// When these monitors were founded, which tells them from earlier ones of the same cell. The supervisors of
+    /// earlier releases leave it out.
+    #[serde(default)]
+    pub created: Option<String>,
     pub osds: Vec<OsdEntry>,
     pub pools: Vec<Pool>,
     flags_set: Vec<String>,

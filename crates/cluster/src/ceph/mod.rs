@@ -1,5 +1,6 @@
 //! Running Ceph, which is the pack store of a cell, through its own command-line tools.
 
+mod disk;
 mod election;
 mod gateway;
 mod guard;
@@ -8,6 +9,7 @@ mod manager;
 mod map;
 mod monitor;
 mod osd;
+mod outages;
 mod query;
 mod racks;
 

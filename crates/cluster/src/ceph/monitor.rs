@@ -16,7 +16,7 @@ use tokio::process::Command;
 use uuid::Uuid;
 
 use super::keys::restore_monitor_keyring;
-use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, election, program, racks, tell};
+use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, election, outages, program, racks, tell};
 use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
 use crate::plan::Role;
@@ -66,7 +66,8 @@ impl Service for Monitor {
     }
 
     async fn maintain(&self, node: &Node) -> Infallible {
-        tokio::join!(leadership::keep_group_whole(node, self), election::drop_stale_reports(node)).0
+        let lead = leadership::keep_group_whole(node, self);
+        tokio::join!(lead, election::drop_stale_reports(node), outages::keep_watching(node)).0
     }
 
     /// A forgotten election does no harm here: a leader commits nothing without all of its quorum.
@@ -177,11 +178,16 @@ fn copy_store(store: &Path) -> Result<tempfile::TempDir> {
         let paths = fs::read_dir(store).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect());
         files::unless_damaged::<BTreeSet<PathBuf>>(paths)
     };
-    let copy = tempfile::tempdir()?;
     let files = list()?;
-    for file in &files {
-        files::unless_damaged(fs::copy(file, copy.path().join(file.strip_prefix(store)?)))?;
-    }
+    let copy_to = |folder: &Path| {
+        let copy = files::scratch_in(folder)?;
+        for file in &files {
+            files::unless_damaged(fs::copy(file, copy.path().join(file.strip_prefix(store)?)))?;
+        }
+        anyhow::Ok(copy)
+    };
+    // The others need word of this store even if the machine's disk is full or read-only.
+    let copy = copy_to(&std::env::temp_dir()).or_else(|_| copy_to("/dev/shm".as_ref()))?;
     ensure!(files == list()?, "its store changed while it was being read");
     Ok(copy)
 }

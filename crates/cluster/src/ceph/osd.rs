@@ -7,7 +7,8 @@
 //!   forgotten only when all copies have been made again.
 //! - A disk with data starts freely only once every placement group answers without it.
 //! - Otherwise the [`guard`] goes up first, and a disk that is known to be old waits for the others.
-//! - A disk that cannot start is given up once two others have agreed on every placement group that it had.
+//! - A disk that cannot start is given up if it is damaged, and two others have agreed on every placement group that it had.
+//! - A disk that the monitors do not know is never touched. It is they that have lost their data.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -23,6 +24,8 @@ use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
+use super::disk::{self, SMALLEST_BYTES};
+use super::gateway::INDEX_POOL;
 use super::guard::{self, USUAL_COPIES};
 use super::keys::daemon_keyring;
 use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
@@ -37,8 +40,6 @@ const TRIES: u32 = 3;
 const SEVERAL_REPORTS: Duration = Duration::from_secs(5);
 /// How long it waits for the others to take over its share, before it asks for the guard instead.
 const TAKEOVER_LIMIT: Duration = Duration::from_secs(30);
-/// BlueStore needs this much for itself and a little data.
-const SMALLEST_BYTES: u64 = 5 << 30;
 
 #[derive(Default)]
 pub struct Osd {
@@ -86,11 +87,12 @@ impl Service for Osd {
             tell(node, &format!("osd down {id}")).await?;
             map = OsdMap::fetch(node).await?;
         }
+        disk::check_not_foreign(node, &map)?;
         if failures > 0 || identity(node, &map).is_none() {
             restore_small_files(node).await;
         }
         let id = match identity(node, &map) {
-            Some(me) if failures < TRIES || !is_spare(node, me).await => {
+            Some(me) if failures < TRIES || !is_spare(node, me).await || !is_beyond_use(node, me).await => {
                 let waited = self.waiting_since.lock().get_or_insert_with(Instant::now).elapsed();
                 admit(node, &map, me, waited).await?;
                 me.id
@@ -98,6 +100,9 @@ impl Service for Osd {
             Some(_) => format_disk(node, &map).await?,
             None => {
                 check_nameless_disk_is_spare(node, &map).await?;
+                if identities(node, &map).next().is_none() && map.has_pool(INDEX_POOL) {
+                    check_may_take_share(node, &map).await?;
+                }
                 format_disk(node, &map).await?
             }
         };
@@ -124,6 +129,7 @@ impl Service for Osd {
     async fn settle(&self, node: &Node) -> Result<()> {
         let map = OsdMap::fetch(node).await?;
         let me = joined(node, &map)?;
+        disk::note_monitors(node, &map)?;
         let placement = Placement::fetch(node).await?;
         if guard::is_up(&map) {
             guard::check_compared(node.machine(), &map, &placement)?;
@@ -209,6 +215,9 @@ async fn admit(node: &Node, map: &OsdMap, me: &OsdEntry, waited: Duration) -> Re
             "its disk may be old, so the other OSDs must first take over its share"
         );
     }
+    if !me.is_in() {
+        check_may_take_share(node, map).await?;
+    }
     guard::request(node, me.id).await?;
     // The guard trusts that the third OSD will come, but that one's disk may be damaged.
     let is_known_elsewhere = all_groups_without(node, me, Group::has_history).await;
@@ -216,6 +225,18 @@ async fn admit(node: &Node, map: &OsdMap, me: &OsdEntry, waited: Duration) -> Re
         is_known_elsewhere || !is_known_to_be_old(node, me).await?,
         "its disk is old, so all copies must be compared without it first"
     );
+    Ok(())
+}
+
+/// An OSD that has no share, being new or marked out, could stand in for the one that the guard is waiting for.
+async fn check_may_take_share(node: &Node, map: &OsdMap) -> Result<()> {
+    if let Some(absent) = map.osds.iter().find(|osd| osd.is_in() && !osd.is_up() && osd.up_from > 0) {
+        ensure!(
+            Placement::fetch(node).await?.all_since(absent.down_at, Group::is_active),
+            "it has no share, and takes none while placement groups may be waiting for osd.{}",
+            absent.id
+        );
+    }
     Ok(())
 }
 
@@ -253,12 +274,19 @@ async fn is_spare(node: &Node, me: &OsdEntry) -> bool {
     all_groups_without(node, me, |group| group.is_whole() && group.acting.len() >= USUAL_COPIES.into()).await
 }
 
-/// A disk with data but no identity is too damaged to say who it is, unless we had begun to format it.
+/// Whether its failed starts are the disk's fault. One that takes too long to check must be of no more use to anyone.
+async fn is_beyond_use(node: &Node, me: &OsdEntry) -> bool {
+    match disk::is_damaged(node).await {
+        Some(is_damaged) => is_damaged,
+        None => all_groups_without(node, me, Group::is_active).await,
+    }
+}
+
+/// A disk with data but no identity is too damaged to say who it is, or is one that these monitors never knew.
 async fn check_nameless_disk_is_spare(node: &Node, map: &OsdMap) -> Result<()> {
-    if node.folder().join("block").exists()
-        && identities(node, map).all(|osd| osd.up_from > 0)
-        && let Some(last) = identities(node, map).max_by_key(|osd| osd.up_from)
-    {
+    let is_half_made = identities(node, map).any(|osd| osd.up_from == 0) && !disk::has_been_used(node);
+    if node.folder().join("block").try_exists()? && !is_half_made {
+        let last = identities(node, map).max_by_key(|osd| osd.up_from).context(disk::FOREIGN)?;
         ensure!(
             is_spare(node, last).await,
             "its disk is damaged, and is kept until two others have all that it had"
@@ -294,10 +322,9 @@ async fn format_disk(node: &Node, map: &OsdMap) -> Result<OsdId> {
     let generation = identities(node, map).map(|osd| osd.up_from).max().unwrap_or(0);
     let uuid = Uuid::from_u64_pair(family(&node.plan, &node.me), generation);
     let Created { osdid } = ask(node, &format!("osd new {uuid}")).await?;
-    let mut format = program(node, "ceph-osd");
-    format.args(["--mkfs", "--no-mon-config", "--id", &osdid.to_string(), "--osd-uuid", &uuid.to_string()]);
-    format.arg(format!("--bluestore-block-size={size}")).arg("--osd-data").arg(node.folder());
-    if let Err(why) = process::output(&mut format, SETUP_LIMIT).await {
+    if let Err(why) = disk::format(node, &node.folder(), osdid, uuid, size).await {
+        // Without its id, what is left would look like a disk from other monitors.
+        files::clear_folder(&node.folder())?;
         tell(node, &format!("osd purge {osdid} --yes-i-really-mean-it")).await?;
         return Err(why.context("its disk cannot be formatted"));
     }

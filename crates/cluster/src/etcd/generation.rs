@@ -4,7 +4,6 @@
 //! speak in it. Each machine notes the generation both on the member's disk and away from it. A disk of the old
 //! group that comes back is then taken for empty.
 
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -26,10 +25,9 @@ fn stamp_file(node: &Node) -> PathBuf {
 }
 
 fn read(path: &Path) -> Result<String> {
-    match std::fs::read_to_string(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(String::new()),
-        text => text.with_context(|| format!("cannot read {}", path.display())),
-    }
+    // The rest of the group needs word of this member even if the file is damaged.
+    let text = files::unless_damaged(std::fs::read(path));
+    Ok(String::from_utf8_lossy(&text.with_context(|| format!("cannot read {}", path.display()))?).into())
 }
 
 /// The generation of a member's group. The first is the empty string.

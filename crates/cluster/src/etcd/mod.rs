@@ -5,12 +5,15 @@
 
 mod frames;
 pub mod generation;
+pub mod refill;
 mod salvage;
 mod store;
 mod wal;
 
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -23,6 +26,7 @@ use tokio::task::spawn_blocking;
 
 use self::salvage::Receiver;
 pub use self::salvage::{Excerpt, excerpt};
+pub use self::store::snapshot_index;
 use self::wal::Tail;
 use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
@@ -68,8 +72,11 @@ impl Service for Member {
         let mut command = command(node);
         let mut group: Vec<&NodePlan> = node.plan.with_role(node.me.role).collect();
         match admission {
-            Admission::Covered if failures > 0 || is_unusable(node).await? => {
-                group = replace_identity(node).await?
+            Admission::Covered => {
+                // To wait for the others is no failure of its own.
+                if needs_new_identity(node, failures).await.inspect_err(|_| node.went_down())? {
+                    group = replace_identity(node).await?
+                }
             }
             Admission::Founding => files::clear_folder(&node.folder())?,
             Admission::Needed { .. } if is_sole_survivor(node) => {
@@ -77,8 +84,8 @@ impl Service for Member {
                 command.arg("--force-new-cluster");
             }
             Admission::Needed { term } => read_tail(node).await?.forgo_vote(term)?,
-            Admission::Covered => {}
         }
+        write_files_again(node).await?;
         generation::stamp(node)?;
         // etcd reads these only when its folder is empty.
         let group: Vec<_> =
@@ -127,8 +134,10 @@ impl Service for Member {
         let clients: Result<Vec<_>> = members.map(|member| client(node, member)).collect();
         // If they cannot be made, the member's check says why.
         let Ok([member, first, second]) = clients.as_deref() else { return std::future::pending().await };
-        store::until_it_differs(member, [first, second]).await;
-        "its keys or values differ from those of the other two"
+        let goes_before =
+            [0, 1].map(|n| node.plan.peers(&node.me).nth(n).is_some_and(|it| it.name < node.me.name));
+        store::until_it_differs(member, [first, second], goes_before).await;
+        "its keys or values differ from those of another member"
     }
 
     async fn disk(&self, node: &Node) -> Result<Disk> {
@@ -142,14 +151,7 @@ impl Service for Member {
             ensure!(!client(node, &node.me)?.leads().await?, "it still takes itself for the leader");
         }
         let folder = node.folder();
-        let applied = spawn_blocking(move || store::applied_index(&folder)).await?;
-        let mut disk = read_tail(node).await?.disk();
-        // The store outlives a log that was cut short. Founders apply one entry for each other by themselves.
-        if let Some(applied) = applied.filter(|applied| *applied > VOTERS as u64) {
-            let (term, index) = disk.remains.committed.unwrap_or_default();
-            disk.remains.committed = Some((term, index.max(applied)));
-        }
-        Ok(disk)
+        Ok(spawn_blocking(move || read_disk(&folder)).await??)
     }
 
     async fn salvage(&self, node: &Node, source: &NodePlan) -> Result<()> {
@@ -180,11 +182,62 @@ impl Voter for Member {
 
     /// The leader votes for its successor, so the group keeps its majority whatever state the peer is in.
     async fn step_down(&self, node: &Node, link: BrokenLink<'_>) -> Result<()> {
-        let (me, url) = (client(node, &node.me)?, node.plan.peer_url(link.third));
-        let members = me.members().await?;
-        let third = members.iter().find(|member| member.peer_urls.contains(&url));
-        Ok(me.move_leader(third.context("the third is not a member")?.id).await?)
+        hand_over(node, &client(node, &node.me)?, link.third).await
     }
+}
+
+async fn hand_over(node: &Node, leader: &MemberClient, successor: &NodePlan) -> Result<()> {
+    let (members, url) = (leader.members().await?, node.plan.peer_url(successor));
+    let member = members.iter().find(|member| member.peer_urls.contains(&url));
+    Ok(leader.move_leader(member.with_context(|| format!("{} is not a member", successor.name))?.id).await?)
+}
+
+/// What a member's log says, and its store, which outlives a log that was cut short.
+fn read_disk(folder: &Path) -> io::Result<Disk> {
+    // First, since the member may be running, and its log must not seem to lag behind.
+    let store = store::Roots::read(folder);
+    let mut disk = Tail::read(folder)?.disk();
+    let logged = if let Position::At(_, index) = disk.reach() { index } else { VOTERS as u64 };
+    let applied = store.map(|store| store.applied(logged));
+    if applied.as_ref().is_some_and(|applied| applied.contradicts_log) {
+        disk.position = Position::Empty;
+    }
+    // Founders apply one entry for each other by themselves.
+    if let Some(applied) = applied.filter(|applied| applied.proved > VOTERS as u64) {
+        let (term, index) = disk.remains.committed.unwrap_or_default();
+        disk.remains.committed = Some((term, index.max(applied.proved)));
+    }
+    Ok(disk)
+}
+
+/// For a member whose group works without it. Fails while it can neither catch up nor be filled.
+async fn needs_new_identity(node: &Node, failures: u32) -> Result<bool> {
+    // Or its group knows it by an address that it no longer has.
+    let url = node.plan.peer_url(&node.me);
+    let is_listed = group(node).await?.1.iter().any(|member| member.peer_urls.contains(&url));
+    let is_useless = !is_listed || is_unusable(node).await?;
+    let needs_copy = is_useless || !refill::can_follow_log(node).await?;
+    if !needs_copy && failures == 0 {
+        return Ok(false);
+    }
+    let has_source = refill::has_sound_source(node).await?;
+    ensure!(has_source || !needs_copy, refill::DISPUTED);
+    Ok(has_source && (is_useless || failures > 0))
+}
+
+/// The member may have stopped on a failed `fsync`. A file that can't be read is left for it to fail on.
+async fn write_files_again(node: &Node) -> Result<()> {
+    let folder = node.folder();
+    let write = |path: &PathBuf| match pagefold_store::files::write_again(path) {
+        Err(error) if files::is_damage(&error) && !is_readable(path) => Ok(()),
+        written => written,
+    };
+    let written = spawn_blocking(move || wal::open_files(&folder)?.iter().try_for_each(write)).await?;
+    written.context("its files cannot be written")
+}
+
+fn is_readable(path: &Path) -> bool {
+    File::open(path).and_then(|mut file| io::copy(&mut file, &mut io::sink())).is_ok()
 }
 
 /// Exists from the moment that the disk is given up until the member has its vote again.

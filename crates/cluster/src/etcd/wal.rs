@@ -13,6 +13,7 @@ use super::frames::{
     CHECKSUM, ENTRY, EntryId, HARD_STATE, HardState, NOBODY, Record, SNAPSHOT, Segment, Snapshot,
 };
 use crate::files;
+use crate::plan::VOTERS;
 use crate::rejoin::{Disk, Position, Remains};
 
 /// The newest file has no entries just after it is begun.
@@ -28,9 +29,17 @@ fn segments(folder: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// A file is named by its number and by the index that the log had reached when it was begun.
-fn first_index(segment: &Path) -> Option<u64> {
-    let (_, index) = segment.file_stem()?.to_str()?.split_once('-')?;
+/// The files of a member that it may have been writing as it stopped: the end of its log, and its store.
+pub fn open_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = segments(folder)?;
+    paths.drain(..paths.len().saturating_sub(FILES_WITH_THE_END));
+    paths.extend(Some(folder.join("member/snap/db")).filter(|store| store.exists()));
+    Ok(paths)
+}
+
+/// A file of the log, or a snapshot, is named by a number and by the index that the log had reached when it was begun.
+pub fn index_in_name(file: &Path) -> Option<u64> {
+    let (_, index) = file.file_stem()?.to_str()?.split_once('-')?;
     u64::from_str_radix(index, 16).ok()
 }
 
@@ -60,6 +69,8 @@ impl Progress {
 
     fn position(&self) -> Position {
         match self.last {
+            // Until its founders are committed a log names no members, so it can't start a group.
+            (0 | 1, index) if index.min(self.state.commit) < VOTERS as u64 => Position::Empty,
             // Founders begin in term 1, and the first election is in term 2.
             (0 | 1, _) => Position::Founding,
             (term, index) => Position::At(term, index),
@@ -158,7 +169,7 @@ pub fn last_entries<T>(
     let mut entries: Vec<(EntryId, T)> = Vec::new();
     let (mut checksum, mut is_interrupted) = (0, false);
     let segments = segments(folder)?;
-    let first = segments.iter().rposition(|path| first_index(path).is_some_and(|index| index <= from));
+    let first = segments.iter().rposition(|path| index_in_name(path).is_some_and(|index| index <= from));
     for path in &segments[first.unwrap_or(0)..] {
         let Segment { head, rest } = Segment::read(path)?;
         for run in [head].into_iter().chain(rest) {

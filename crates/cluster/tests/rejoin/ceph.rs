@@ -1,4 +1,6 @@
-use std::os::unix::fs::FileExt;
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -258,4 +260,61 @@ async fn monitors_wait_if_a_damaged_store_proves_changes_that_the_others_lack() 
     for monitor in ["mon0", "mon2"] {
         rig.until_told(monitor, "mon1 shows commits that the other two lack").await;
     }
+}
+
+/// Open files keep their links for as long as nobody erases them.
+fn hold_disks(rig: &Rig) -> [File; 3] {
+    ["osd0", "osd1", "osd2"].map(|osd| File::open(rig.path(osd).join("block")).unwrap())
+}
+
+fn none_is_erased(disks: &[File]) -> bool {
+    disks.iter().all(|disk| disk.metadata().unwrap().nlink() == 1)
+}
+
+#[tokio::test]
+async fn new_monitors_erase_no_osd_and_the_old_ones_can_be_put_back() {
+    const MONITORS: [&str; 3] = ["mon0", "mon1", "mon2"];
+    let mut rig = Rig::start(false).await;
+    save(&rig, "early").await;
+    let disks = hold_disks(&rig);
+    rig.power_off().await;
+    for monitor in MONITORS {
+        fs::rename(rig.path(monitor), rig.path(&format!("{monitor}.backup"))).unwrap();
+        fs::remove_file(rig.path(&format!("{monitor}.founded"))).unwrap();
+    }
+    // As a disk from an earlier release.
+    fs::remove_file(rig.path("osd0/monitors")).ok();
+    rig.power_on().await;
+    for osd in ["osd0", "osd1", "osd2"] {
+        rig.until_told(osd, "these monitors know nothing of").await;
+    }
+    assert!(none_is_erased(&disks));
+
+    rig.power_off().await;
+    MONITORS.into_iter().for_each(|monitor| rig.swap_disk(monitor));
+    rig.power_on().await;
+    assert_eq!(count(&rig, "early").await, PACKS);
+}
+
+#[tokio::test]
+async fn a_sound_osd_is_not_erased_for_failing_to_start() {
+    let mut rig = Rig::start(false).await;
+    let (disks, first) = (hold_disks(&rig), rig.port("osd1"));
+    rig.power_off().await;
+    // With all but one of its ports taken, it gives up at every start.
+    let bind = async |port| until(async || TcpListener::bind(("127.0.0.1", port))).await;
+    let taken = join_all((first..first + 7).map(bind)).await;
+    fs::remove_file(rig.path("logs/osd1.log")).unwrap();
+    // The other two could not start without it.
+    ["osd0", "osd1", "osd2"].into_iter().for_each(|osd| rig.lift_rule(osd));
+    rig.power_on().await;
+    save(&rig, "late").await;
+    let starts = || {
+        let log = fs::read_to_string(rig.path("logs/osd1.log")).unwrap_or_default();
+        log.matches("bind was unable to bind after").count()
+    };
+    let before = starts();
+    until(async || if starts() > before + 3 { Ok(()) } else { Err(starts()) }).await;
+    assert!(none_is_erased(&disks));
+    drop(taken);
 }

@@ -1,9 +1,12 @@
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
+use pagefold_store::etcd::{Credentials, MemberClient};
 use pagefold_store::{Checksummed, CommitStore, Etcd, Op, Write};
 use rustix::process::Signal;
 use tokio::task::JoinHandle;
@@ -348,7 +351,6 @@ async fn a_member_with_a_flipped_bit_that_etcd_does_not_notice_is_replaced() {
 async fn flipped_bits_in_keys_and_values_are_never_served() {
     const VALUES: [&str; 3] = ["first value", "second value", "third value"];
     const NAMES: [&str; 3] = ["log/first", "log/second", "log/third"];
-    let checked = |rig: &Rig| Checksummed::new(Arc::new(store(rig)), || true);
     let mut rig = Rig::start(true).await;
     let mut entries: Vec<(Bytes, Bytes)> = VALUES.map(|it| (it[..3].into(), it.into())).into();
     entries.extend(NAMES.map(|name| (name.into(), Bytes::new())));
@@ -368,4 +370,131 @@ async fn flipped_bits_in_keys_and_values_are_never_served() {
     }
     let log = checked(&rig).scan_confirmed("log/".into().."log0".into(), usize::MAX).await;
     assert!(log.is_err(), "no member has the whole log, and yet it read {log:?}");
+}
+
+fn checked(rig: &Rig) -> Checksummed {
+    Checksummed::new(Arc::new(store(rig)), || true)
+}
+
+async fn put(store: &dyn CommitStore, key: &'static str) {
+    let ops = vec![Op::Put(key.into(), Bytes::new())];
+    until(async || store.write(vec![Write { guards: Vec::new(), ops: ops.clone() }]).await).await;
+}
+
+fn url(rig: &Rig, number: usize) -> String {
+    rig.plan.etcd_groups()[0].split(',').nth(number).unwrap().into()
+}
+
+fn member(rig: &Rig, number: usize) -> MemberClient {
+    MemberClient::new(&url(rig, number), &Credentials::default()).unwrap()
+}
+
+async fn make_leader(rig: &Rig, number: usize) {
+    let port: u16 = url(rig, number).rsplit(':').next().unwrap().parse().unwrap();
+    let peer_port = format!(":{}", port + 1);
+    until(async || {
+        let members = member(rig, number).members().await.map_err(|why| why.to_string())?;
+        let id = members.iter().find(|it| it.peer_urls[0].ends_with(&peer_port)).unwrap().id;
+        for other in 0..MEMBERS.len() {
+            let _ = member(rig, other).move_leader(id).await;
+        }
+        member(rig, number).leads().await.unwrap_or(false).then_some(()).ok_or("it follows".to_owned())
+    })
+    .await;
+}
+
+async fn until_every_member_is_sound(rig: &Rig) {
+    for number in 0..MEMBERS.len() {
+        let is_sound = async || member(rig, number).passes_checksums().await.unwrap_or(false);
+        until(async || is_sound().await.then_some(()).ok_or(number)).await;
+    }
+    rig.until_well().await;
+}
+
+/// Stores a key, and flips a bit of it in the stores of these members while they run.
+async fn flip_a_key(rig: &Rig, members: &[&str]) {
+    put(&checked(rig), "log/last").await;
+    // By the second, the page with the first is no longer being written.
+    for key in ["later/1", "later/2"] {
+        put(&checked(rig), key).await;
+        for member in MEMBERS {
+            rig.until_a_file_has(&format!("{member}/member/snap/db"), key).await;
+        }
+    }
+    members.iter().for_each(|member| damage(rig, member, &[(STORE, FlipIn("log/last"))]));
+}
+
+#[tokio::test]
+async fn a_member_is_not_filled_from_a_leader_with_a_flipped_bit() {
+    let rig = Rig::start(true).await;
+    make_leader(&rig, 0).await;
+    flip_a_key(&rig, &["etcd0"]).await;
+    rig.signal("etcd2", Signal::STOP);
+    // A whole store is sent only once there is a snapshot.
+    let filler = async |_| {
+        let store = store(&rig);
+        for _ in 0..60 {
+            put(&store, "filler").await;
+        }
+    };
+    join_all((0..100).map(filler)).await;
+    rig.swap_disk("etcd2");
+    rig.crash(&["etcd2"]).await;
+    let is_sound = until(async || member(&rig, 2).passes_checksums().await).await;
+    assert!(is_sound, "it was filled from the damaged store");
+    assert!(until(async || checked(&rig).get("log/last".into()).await).await.is_some());
+}
+
+#[tokio::test]
+async fn two_members_with_the_same_damage_do_not_outvote_the_sound_one() {
+    let mut rig = Rig::start(true).await;
+    flip_a_key(&rig, &[]).await;
+    rig.power_off().await;
+    ["etcd0", "etcd2"].iter().for_each(|member| damage(&rig, member, &[(STORE, FlipIn("log/last"))]));
+    rig.power_on().await;
+    until_every_member_is_sound(&rig).await;
+    assert!(until(async || checked(&rig).get("log/last".into()).await).await.is_some());
+}
+
+/// After a failed `fsync`, Linux shows what is not on the disk in that same file, and only there.
+#[tokio::test]
+async fn a_member_never_builds_on_files_that_an_earlier_process_may_have_failed_to_sync() {
+    let rig = Rig::start(true).await;
+    save(&rig, "early").await;
+    let files = ["member/snap/db", "member/wal/0000000000000000-0000000000000000.wal"];
+    let open = |member| files.map(|file| fs::File::open(rig.path(member).join(file)).unwrap());
+    let before = MEMBERS.map(open);
+    rig.crash(&MEMBERS).await;
+    rig.until_well().await;
+    assert!(before.iter().flatten().all(|file| file.metadata().unwrap().nlink() == 0));
+    assert_eq!(count(&rig, "early").await, KEYS);
+}
+
+#[tokio::test]
+async fn a_group_is_founded_though_the_power_failed_before_its_logs_named_it() {
+    let mut rig = Rig::start(true).await;
+    rig.power_off().await;
+    for member in MEMBERS {
+        let log = rig.path(member).join("member/wal/0000000000000000-0000000000000000.wal");
+        let whole = fs::read(&log).unwrap();
+        // A checksum, the member's id and an empty snapshot: each is a length, and as many bytes with their padding.
+        let end = (0..3).fold(0, |at, _| at + 8 + usize::from(whole[at]).next_multiple_of(8));
+        fs::write(log, &whole[..end]).unwrap();
+        damage(&rig, member, &[(STORE, Remove)]);
+        fs::remove_file(rig.path(&format!("{member}.founded"))).ok();
+    }
+    rig.power_on().await;
+    rig.until_well().await;
+}
+
+#[tokio::test]
+async fn a_new_disk_keeps_what_its_file_system_put_there() {
+    let rig = Rig::start(true).await;
+    rig.signal("etcd0", Signal::STOP);
+    rig.swap_disk("etcd0");
+    // Only root could remove it.
+    fs::create_dir_all(rig.path("etcd0/lost+found")).unwrap();
+    rig.crash(&["etcd0"]).await;
+    rig.until_well().await;
+    assert!(rig.path("etcd0/lost+found").exists());
 }

@@ -52,6 +52,11 @@ impl Rig {
         self.folder.path().join(name)
     }
 
+    /// The first of a node's ports.
+    pub fn port(&self, name: &str) -> u16 {
+        self.node(name)["address"].as_str().unwrap().rsplit(':').next().unwrap().parse().unwrap()
+    }
+
     pub fn signal(&self, name: &str, which: Signal) {
         signal(&self.node(name), which);
     }

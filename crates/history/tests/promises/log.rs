@@ -2,7 +2,7 @@
 
 use pagefold_format::{PageNo, Version};
 use pagefold_history::{Error, Pressure, Record};
-use pagefold_store::CommitStore;
+use pagefold_store::{CommitStore, Op, Write};
 
 use crate::world::World;
 
@@ -161,4 +161,19 @@ async fn long_memtables_that_have_overfilled_the_log_stop_no_short_one() {
     assert!(greedy.iter().all(|db| db.history.pressure() == Pressure::Refuse));
     assert_eq!(modest.history.pressure(), Pressure::None);
     assert!(modest.history.reserve(512, 0, false).is_some());
+}
+
+#[tokio::test]
+async fn a_log_that_has_lost_its_last_record_is_damaged_and_not_merely_shorter() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    db.edit([3]).await;
+    let last = world.keys().await.into_iter().rfind(|key| key.contains("/log/")).unwrap();
+    let ops = vec![Op::Delete(last.clone().into()..format!("{last}0").into())];
+    world.stores.write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
+    // The first try must not take away what the second goes by.
+    for _ in 0..2 {
+        assert!(matches!(world.server().take_over(db.id, None).await, Err(Error::Damaged(_))));
+    }
 }

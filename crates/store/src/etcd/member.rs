@@ -10,11 +10,12 @@ use super::wire::{
     HashRequest, Member, MemberAddRequest, MemberListRequest, MemberPromoteRequest, MemberRemoveRequest,
     MoveLeaderRequest, RangeRequest, Request, StatusRequest, StoreHash,
 };
-use crate::StoreError;
+use crate::{StoreError, checksummed};
 
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 /// Long enough to read the largest store that we allow.
 const HASH_LIMIT: Duration = Duration::from_secs(120);
+const SCAN_KEYS: i64 = 128;
 
 /// A connection to one member.
 pub struct MemberClient {
@@ -57,9 +58,29 @@ impl MemberClient {
             .ok_or_else(|| StoreError::Unknown("etcd named no revision".into()))
     }
 
-    /// Has the member read its whole store, as of a revision.
+    /// Has the member read its whole store, as of a revision, or as it is now if that is 0.
     pub async fn hash(&self, revision: i64) -> Result<StoreHash, StoreError> {
         Ok(self.channel.call_within(HASH_LIMIT, &HashRequest { revision }).await?)
+    }
+
+    /// Reads all that this member has, and says whether every value fits its checksum.
+    pub async fn passes_checksums(&self) -> Result<bool, StoreError> {
+        // As an end, this means that there is none.
+        let everything = Bytes::from_static(&[0]);
+        let mut request = RangeRequest {
+            key: everything.clone(),
+            range_end: everything,
+            limit: SCAN_KEYS,
+            keys_only: false,
+        };
+        loop {
+            let found = self.channel.call_within(HASH_LIMIT, &request).await?.kvs;
+            if !found.iter().all(|it| it.key >= request.key && checksummed::is_sound(&it.key, &it.value)) {
+                return Ok(false);
+            }
+            let Some(last) = found.last() else { return Ok(true) };
+            request.key = [&last.key[..], &[0]].concat().into();
+        }
     }
 
     /// Lists the group's members as of some moment during the call.
