@@ -73,6 +73,9 @@ proc glob {args} {
   return $found
 }
 
+# A child that a test starts has no extension, and writes a local file. Pagefold would then refuse to open its database.
+trace add execution exec leave {apply {args { real_file delete test.db test.db-journal }}}
+
 # Starting SQLite again makes the unix VFS the default, and the tests would pass without us.
 trace add execution sqlite3_shutdown leave {apply {args { set ::pagefold::is_loaded 0 }}}
 foreach opener {sqlite3 sqlite3_open sqlite3_open16 sqlite3_open_v2} {

@@ -9,7 +9,6 @@ use std::path::Path;
 
 use pagefold_client::Place;
 
-use crate::removal;
 use crate::setting::FILES;
 
 const ADVICE: &str = "This program has its own copy of SQLite, bypasses the default VFS, or has cleared its \
@@ -34,10 +33,6 @@ unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_
 
 /// If so, it has said why and set `errno`. The path must be a C string, or null.
 unsafe fn is_refused(path: *const c_char, flags: c_int) -> bool {
-    // SAFETY: the caller's promise.
-    if flags & libc::O_TRUNC != 0 && unsafe { removal::is_emptying_refused(path) } {
-        return true;
-    }
     let may_be_sqlite = flags & (libc::O_NOFOLLOW | libc::O_DIRECTORY) == libc::O_NOFOLLOW && !path.is_null();
     let Some(files) = FILES.get().filter(|_| may_be_sqlite) else { return false };
     // SAFETY: the caller's promise.

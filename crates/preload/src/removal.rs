@@ -53,8 +53,10 @@ refuse_if! {
     fn renameat2(old: c_int, from: Text, new: c_int, to: Text, flags: c_uint) => is_move_refused(old, from, new, to);
     fn link(from: Text, to: Text) => is_removal_refused(AT_FDCWD, to);
     fn linkat(old: c_int, from: Text, new: c_int, to: Text, flags: c_int) => is_removal_refused(new, to);
-    fn truncate(path: Text, length: libc::off_t) => is_emptying_refused(path);
-    fn truncate64(path: Text, length: libc::off64_t) => is_emptying_refused(path);
+    fn truncate(path: Text, length: libc::off_t) => is_emptying_refused(AT_FDCWD, path);
+    fn truncate64(path: Text, length: libc::off64_t) => is_emptying_refused(AT_FDCWD, path);
+    fn openat(folder: c_int, path: Text, flags: c_int, mode: libc::mode_t) => is_open_refused(folder, path, flags);
+    fn openat64(folder: c_int, path: Text, flags: c_int, mode: libc::mode_t) => is_open_refused(folder, path, flags);
 }
 
 /// A path as the functions that end in `at` take it.
@@ -100,15 +102,18 @@ unsafe fn is_removal_refused(folder: c_int, path: Text) -> bool {
     refuse(entry, entry.database(files))
 }
 
-/// Programs make a missing file by opening it to be emptied, and mean no harm by it. The path must be a C string, or null.
-pub unsafe fn is_emptying_refused(path: Text) -> bool {
-    // SAFETY: the caller's promise.
-    let (Some(files), Some(entry)) = (FILES.get(), unsafe { Entry::new(AT_FDCWD, path) }) else {
-        return false;
-    };
-    let file = Path::new(OsStr::from_bytes(entry.path.to_bytes()));
-    let may_be_listed = files.may_list(entry.path.to_bytes()) && file.is_file();
-    refuse(entry, may_be_listed.then(|| files.database_at(&Resolved::new(file).path)).flatten())
+/// Our `open` comes here too.
+unsafe fn is_open_refused(folder: c_int, path: Text, flags: c_int) -> bool {
+    // SAFETY: the path is a C string, or null.
+    flags & libc::O_TRUNC != 0 && unsafe { is_emptying_refused(folder, path) }
+}
+
+/// Programs make a missing file by opening it to be emptied, and mean no harm by it.
+unsafe fn is_emptying_refused(folder: c_int, path: Text) -> bool {
+    // SAFETY: the path is a C string, or null.
+    let (Some(files), Some(entry)) = (FILES.get(), unsafe { Entry::new(folder, path) }) else { return false };
+    let file = files.may_list(entry.path.to_bytes()).then(|| Resolved::new(&entry.resolved()).path);
+    refuse(entry, file.filter(|file| file.is_file()).and_then(|file| files.database_at(&file)))
 }
 
 unsafe fn is_move_refused(old: c_int, from: Text, new: c_int, to: Text) -> bool {

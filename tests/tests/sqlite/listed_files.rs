@@ -112,6 +112,7 @@ fn a_program_cannot_remove_or_replace_a_listed_file() {
         "mv tenants/acme gone",
         "mv old tenants/old",
         ": >shop.db",
+        "cp old/a.db shop.db",
         "/usr/bin/python3 -c \"import shutil; shutil.copy('old/a.db', 'shop.db')\"",
     ] {
         assert!(complaint(&mut shell(&pagefold, &files, script)).contains("pagefold drop"), "{script}");
@@ -154,4 +155,17 @@ fn the_connection_that_loaded_the_extension_cannot_write_a_listed_file_locally()
         assert!(complaint(sqlite.env("PAGEFOLD_FILES", "shop.db=shop")).contains("no local file"));
         assert!(!pagefold.path("shop.db").exists());
     }
+}
+
+#[test]
+fn removing_or_replacing_a_file_that_was_never_imported_is_noticed_at_the_next_open() {
+    let pagefold = Pagefold::serve();
+    let open = || shell(&pagefold, "shop.db=shop", "sqlite3 shop.db 'CREATE TABLE IF NOT EXISTS t(n)'");
+    output(&mut open());
+    fs::remove_file(pagefold.path("shop.db")).unwrap();
+    assert!(complaint(&mut open()).contains("has been removed"));
+    output(pagefold.client("sh").args(["-c", "sqlite3 new 'CREATE TABLE t(n)'; mv new shop.db"]));
+    assert!(complaint(&mut open()).contains("has been replaced"));
+    output(pagefold.client("rm").args(["shop.db", "shop.db.noted"]));
+    output(&mut open());
 }

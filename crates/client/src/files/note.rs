@@ -11,6 +11,9 @@ const START: &str = "This SQLite database has moved to Pagefold";
 /// What `pagefold import --retire` adds to the old file's name.
 pub const RETIRED: &str = ".imported";
 
+/// An empty file with this after the name shows that [`leave`] has written a note, as the retired file does for an import.
+pub const NOTED: &str = ".noted";
+
 const LOG: &str = "-wal";
 
 /// The length of every database is a multiple of this.
@@ -59,6 +62,7 @@ pub fn leave(file: &Path, name: &str) -> io::Result<()> {
         let note = File::options().write(true).create(true).truncate(false).open(file)?;
         note.write_all_at(text(name, "Open it under `pagefold run`.").as_bytes(), 0)?;
         note.sync_all()?;
+        _ = File::create_new(with_suffix(file, NOTED));
     }
     // This removes nothing but an empty folder, and there is usually none.
     _ = fs::remove_dir(with_suffix(file, LOG));
@@ -75,22 +79,21 @@ pub fn reserve(file: &Path) -> io::Result<()> {
 
 /// Fails if the file shows that somebody has tried to remove or replace the database, or has written it locally.
 ///
-/// A database that has not changed `since` is taken for the one that was imported, unless that was retired.
+/// Where there has never been a note, a database that has not changed `since` is taken for the one that was imported.
 pub(super) fn ensure_undisturbed(file: &Path, since: SystemTime) -> Result<(), String> {
-    let (contents, kept) = (Contents::at(file), with_suffix(file, RETIRED));
+    // Another process may be leaving a note. It makes the sign last, so we look for that first.
+    let had_note = [RETIRED, NOTED].iter().any(|suffix| with_suffix(file, suffix).exists());
     let changed = fs::metadata(file).and_then(|it| it.modified());
-    let what = match contents {
-        Contents::Nothing if kept.exists() => "removed or emptied",
-        Contents::Database if kept.exists() => "replaced",
-        Contents::Database if with_suffix(file, LOG).is_dir() => "replaced",
+    let what = match Contents::at(file) {
+        Contents::Nothing if had_note => "removed or emptied",
+        Contents::Database if had_note || with_suffix(file, LOG).is_dir() => "replaced",
         Contents::Database if changed.is_ok_and(|it| (since..SystemTime::now()).contains(&it)) => "written",
         _ => return Ok(()),
     };
     Err(format!(
-        "{} has been {what} on this machine, which does nothing to its database. Use `pagefold drop` or `pagefold import` \
-         for that. To go on with the database as it is, move that file and any {} away",
-        file.display(),
-        kept.display()
+        "{0} has been {what} on this machine, which does nothing to its database. Use `pagefold drop` or `pagefold import` \
+         for that. To go on with the database as it is, move that file away, with any {0}{RETIRED} or {0}{NOTED}",
+        file.display()
     ))
 }
 

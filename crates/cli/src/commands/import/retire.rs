@@ -107,7 +107,7 @@ fn try_lease(file: &File) -> nix::Result<()> {
     set(libc::F_SETLEASE, libc::F_UNLCK).map(drop)
 }
 
-/// Whether [`Retiring::finish`] has left this, be it the note or a copy.
+/// Whether [`Retiring::finish`] or `pagefold run` has left this, be it a note or a copy.
 pub fn is_retired(file: &Path) -> bool {
     let is_note = |file: &Path| note::database_in(file).is_some();
     // An interruption leaves the copy beside a file that is still a database.
@@ -117,6 +117,6 @@ pub fn is_retired(file: &Path) -> bool {
     };
     let name = file.to_string_lossy();
     is_note(file)
-        || name.ends_with(UNFINISHED)
+        || [UNFINISHED, note::NOTED].iter().any(|end| name.ends_with(end))
         || name.strip_suffix(RETIRED).is_some_and(|it| is_copy_of(it.as_ref()))
 }
