@@ -47,5 +47,6 @@ Refusing a time as expired can be undone, so there the wall clock is trusted for
 
 ## What a wrong clock still does
 
-Commits made while it is ahead keep their wrong times, and later ones follow a microsecond apart until real
+With three machines or more, the middle clock dates commits when the owner's is a minute off. With fewer,
+commits made while it is ahead keep their wrong times, and later ones follow a microsecond apart until real
 time catches up. `version=` reaches each of them; `at=` cannot tell them apart in any useful way.

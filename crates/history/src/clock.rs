@@ -30,24 +30,85 @@ impl Clock for SystemClock {
     }
 }
 
-/// A time that has come even if this machine's wall clock is wrong.
+/// A wall clock that is further than this from most machines' is overruled. Their word is up to half as old.
+const MOST_DISAGREEMENT: Duration = Duration::from_secs(60);
+
+/// A time that was heard of once, and is counted on by the steady clock.
+#[derive(Clone, Copy)]
+pub(crate) struct Count {
+    time: Timestamp,
+    at: Duration,
+}
+
+impl Count {
+    pub fn new(time: Timestamp, clock: &dyn Clock) -> Self {
+        Self { time, at: clock.steady() }
+    }
+
+    pub fn now(self, clock: &dyn Clock) -> Timestamp {
+        after(self.time, self.age(clock))
+    }
+
+    fn age(self, clock: &dyn Clock) -> Duration {
+        clock.steady().saturating_sub(self.at)
+    }
+}
+
+/// What time it is, though this machine's wall clock may be wrong.
+///
+/// Commits get the [`date`](Self::date). A wait begins at the [`latest`](Self::latest) time that it may be, and is over
+/// by the time that it is [`now`](Self::now) for certain.
 pub struct TrustedClock {
     clock: Arc<dyn Clock>,
-    /// The last evidence, and the steady clock when it arrived.
-    seen: Mutex<Option<(Timestamp, Duration)>>,
+    evidence: Mutex<Evidence>,
     /// Whether another machine has given evidence.
     is_seconded: AtomicBool,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Evidence {
+    certain: Option<Count>,
+    /// What another clock has shown, even if this one's is not there yet.
+    possible: Option<Count>,
+    /// The middle one of three or more machines' clocks.
+    majority: Option<Count>,
+}
+
 impl TrustedClock {
     pub(crate) fn new(clock: Arc<dyn Clock>) -> Self {
-        Self { clock, seen: Mutex::default(), is_seconded: false.into() }
+        Self { clock, evidence: Mutex::default(), is_seconded: false.into() }
     }
 
     /// Takes a time that another machine's clock has shown.
     pub fn second(&self, time: Timestamp) {
         self.set(time);
         self.is_seconded.store(true, Relaxed);
+    }
+
+    /// Takes what some other clocks have just shown, one for each machine.
+    pub fn compare_with(&self, mut others: Vec<Timestamp>) {
+        // Of two clocks, either may be the wrong one.
+        let is_majority = others.len() > 1;
+        others.extend(is_majority.then(|| self.clock.wall()));
+        others.sort_unstable();
+        if let Some(middle) = others.get(others.len() / 2).map(|time| Count::new(*time, &*self.clock)) {
+            let mut evidence = self.evidence.lock();
+            (evidence.possible, evidence.majority) = (Some(middle), is_majority.then_some(middle));
+        }
+    }
+
+    /// The wall clock, unless most machines agree that it is far off.
+    pub fn date(&self) -> Timestamp {
+        let (wall, majority) = (self.clock.wall(), self.evidence.lock().majority);
+        let majority = majority.filter(|it| it.age(&*self.clock) < MOST_DISAGREEMENT);
+        let majority = majority.map(|it| it.now(&*self.clock));
+        majority.filter(|time| time.0.abs_diff(wall.0) > micros(MOST_DISAGREEMENT)).unwrap_or(wall)
+    }
+
+    /// The latest that it may be, even if the wall clock is behind.
+    pub fn latest(&self) -> Timestamp {
+        let Evidence { certain, possible, .. } = *self.evidence.lock();
+        certain.into_iter().chain(possible).map(|it| it.now(&*self.clock)).fold(self.date(), Ord::max)
     }
 
     /// The wall clock, but no later than the other machines' clocks, if there are any.
@@ -67,14 +128,18 @@ impl TrustedClock {
 
     /// Takes a time that an earlier trusted clock gave.
     pub fn set(&self, time: Timestamp) {
-        *self.seen.lock() = Some((time.min(self.clock.wall()), self.clock.steady()));
+        self.evidence.lock().certain = Some(Count::new(time.min(self.clock.wall()), &*self.clock));
     }
 
-    /// That time, plus what has passed since.
+    /// A time that has certainly come: that one, plus what has passed since.
     pub fn now(&self) -> Option<Timestamp> {
-        let (time, at) = (*self.seen.lock())?;
-        Some(Timestamp(time.0 + micros(self.clock.steady().saturating_sub(at))).min(self.clock.wall()))
+        let certain = self.evidence.lock().certain?;
+        Some(certain.now(&*self.clock).min(self.clock.wall()))
     }
+}
+
+pub(crate) fn after(time: Timestamp, wait: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_add(micros(wait)))
 }
 
 pub(crate) fn micros(duration: Duration) -> u64 {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use pagefold_format::{DatabaseId, Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::micros;
+use crate::clock::after;
 use crate::{Error, History};
 
 /// A database's settings, by name. The history keeps them, and does not look into them.
@@ -36,6 +36,25 @@ pub(crate) struct Extras {
     /// Present while a writer may have an exclusive lock that it can reclaim from the next owner.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lock_generation: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub backdated: Option<Backdated>,
+}
+
+/// Says that some commits may be younger than collection would take them to be, so that they are kept for longer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Backdated {
+    /// In microseconds, at most.
+    pub by: u64,
+    /// All of them had been made by then.
+    pub until: Timestamp,
+}
+
+impl Backdated {
+    /// Covers those of `earlier` too, and what is `dated` at one time and may be from as late as `until`.
+    pub fn new(earlier: Option<Self>, dated: Timestamp, until: Timestamp) -> Self {
+        let by = until.0.saturating_sub(dated.0);
+        earlier.map_or(Self { by, until }, |it| Self { by: it.by.max(by), until: it.until.max(until) })
+    }
 }
 
 /// The times of the last few heads that were lent to backups, oldest first. They outlast collection, and a disk that is
@@ -80,7 +99,7 @@ pub struct Dropped {
 impl Dropped {
     /// A drop at this time, which can be undone for the length of a window.
     pub fn for_window(at: Timestamp, window: Duration) -> Self {
-        Self { at, until: Some(Timestamp(at.0.saturating_add(micros(window)))) }
+        Self { at, until: Some(after(at, window)) }
     }
 }
 
@@ -128,7 +147,7 @@ impl Extras {
         let gaps = self.gaps.iter().copied().filter(|gap| gap.resumes <= version).collect();
         let forked_from_recovered = self.last_recovered().map(|last| last.min(version));
         let (settings, damaged) = (self.settings.clone(), self.damaged.clone());
-        Self { settings, gaps, forked_from_recovered, damaged, ..Self::default() }
+        Self { settings, gaps, forked_from_recovered, damaged, backdated: self.backdated, ..Self::default() }
     }
 
     /// Whatever a checkpoint says, the server that adopts it adds a gap after its last version.

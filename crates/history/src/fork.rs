@@ -28,6 +28,7 @@ impl History {
         };
         manifest.clip_layers(&commit);
         manifest.extras = manifest.extras.for_fork(version);
+        self.save_backdating(&mut manifest);
         let mut ops = manifest.borrow_layers(child);
 
         // In one write, so that no reference can outlive a child that was dropped half made. The second guard is

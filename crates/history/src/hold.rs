@@ -46,7 +46,10 @@ impl History {
 
     /// A drop at this moment, which can be undone for the length of the window.
     pub fn drop_now(&self) -> Dropped {
-        Dropped::for_window(self.archive.options.clock.wall(), self.retention())
+        self.archive.drop_at(
+            self.steady_date(),
+            &Manifest { believed: self.believed(), ..Manifest::clone(&self.manifest()) },
+        )
     }
 
     /// Records that the database is dropped, or is not, in the pack store too, along with all of its commits.
@@ -71,7 +74,7 @@ impl Archive {
     /// The same as [`History::drop_now`] for a database that cannot be opened, as far as either store can still
     /// tell. It fails if that is held.
     pub async fn drop_unopened(&self, id: DatabaseId) -> Result<Dropped, Error> {
-        let now = self.options.clock.wall();
+        let now = self.trusted_clock().date();
         let manifest = match Manifest::get(&*(self.placement)(id), &Keys::of(id)).await {
             Err(Error::Damaged(_)) => None,
             manifest => manifest?,
@@ -79,7 +82,14 @@ impl Archive {
         let manifest = manifest.unwrap_or(Manifest::new(now));
         let found = Folder::list(self.pack_store(), id).await?.read(self.pack_store()).await?;
         let until = found.checkpoints.iter().map(Checkpoint::hold).fold(manifest.extras.hold, Option::max);
-        self.unless_held(until).map(|()| Dropped::for_window(now, manifest.retention))
+        self.unless_held(until).map(|()| self.drop_at(now, &manifest))
+    }
+
+    /// A drop whose window begins at the latest time that any clock here knows of.
+    fn drop_at(&self, at: Timestamp, manifest: &Manifest) -> Dropped {
+        let known = [manifest.believed.time(), manifest.folded.time, manifest.closed_time];
+        let begins = known.into_iter().fold(self.trusted_clock().latest(), Ord::max);
+        Dropped { at, ..Dropped::for_window(begins, manifest.retention) }
     }
 
     /// Fails unless a hold on a database without an owner has certainly ended.

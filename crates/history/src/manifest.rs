@@ -175,6 +175,7 @@ impl History {
         change(&mut manifest);
         manifest.sequence += 1;
         manifest.believed = self.believed();
+        self.save_backdating(&mut manifest);
         publisher.unsettled = Some(Arc::new(manifest));
         self.settle(&mut publisher).await
     }

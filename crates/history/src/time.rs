@@ -5,7 +5,8 @@ use std::time::Duration;
 use pagefold_format::{Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::micros;
+use crate::clock::{Count, after, micros};
+use crate::extras::Backdated;
 use crate::manifest::Manifest;
 use crate::{Archive, Commit, Error, History};
 
@@ -14,6 +15,8 @@ const MIN_RETENTION: Duration = Duration::from_secs(1);
 /// How far the wall clock is taken at its word when a time is refused. That can be undone, unlike
 /// collection, and an ordinary restart should not reopen times that had expired.
 const SMALL_STEP: Duration = Duration::from_secs(300);
+/// Clocks that are in step differ by less than this.
+const SKEW: Duration = Duration::from_secs(1);
 /// How long a question about the present waits for commits that are on their way to the log.
 const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 
@@ -67,6 +70,9 @@ pub(crate) struct Timeline {
     vouched: Timestamp,
     /// The steady clock when `believed` was last advanced.
     believed_at: Duration,
+    backdated: Option<Backdated>,
+    /// The date at this owner's last commit, or else at its takeover.
+    dated: Count,
 }
 
 impl Timeline {
@@ -79,18 +85,65 @@ impl Timeline {
             vouched,
             manifest.retention,
         );
-        Self { spent, stamped: head.version, believed, vouched, believed_at: clock.steady() }
+        let (backdated, dated) =
+            (manifest.extras.backdated, Count::new(archive.trusted_clock().date(), &**clock));
+        Self {
+            spent,
+            stamped: head.version,
+            believed,
+            vouched,
+            believed_at: clock.steady(),
+            backdated,
+            dated,
+        }
     }
 }
 
 impl History {
     /// The time for the commit that will be `version`. It must then be appended, or the history closed.
     pub fn stamp(&self, version: Version) -> Timestamp {
-        let wall = self.archive.options.clock.wall();
+        let (clock, trusted_clock) = (&*self.archive.options.clock, self.archive.trusted_clock());
         let mut timeline = self.timeline.lock();
-        timeline.spent = wall.max(Timestamp(timeline.spent.0 + 1));
-        timeline.stamped = version;
+        let (latest, date) = (trusted_clock.latest().max(timeline.believed.time), trusted_clock.date());
+        timeline.spent = date.max(Timestamp(timeline.spent.0 + 1));
+        (timeline.stamped, timeline.dated) = (version, Count::new(date, clock));
+        // A clock that has gone back may have been put right, so it still dates the commit. But it may be wrong.
+        if latest > after(timeline.spent, SKEW) {
+            timeline.backdated = Some(Backdated::new(timeline.backdated, timeline.spent, latest));
+        }
         timeline.spent
+    }
+
+    /// Whether the next owner would know much less than this one of commits that may be dated too early.
+    pub(crate) fn has_unsaved_backdating(&self) -> bool {
+        let saved = self.manifest().extras.backdated.map_or(0, |it| it.by);
+        self.timeline.lock().backdated.is_some_and(|it| it.by / 2 > saved)
+            && (self.archive.options.may_prove)()
+    }
+
+    /// Writes that into a manifest, until those commits have left the window by any account.
+    pub(crate) fn save_backdating(&self, manifest: &mut Manifest) {
+        let mut timeline = self.timeline.lock();
+        let is_over = |it: &mut Backdated| after(it.until, manifest.retention) <= manifest.believed.time;
+        timeline.backdated.take_if(is_over);
+        // A server of version 2 would refuse the manifest.
+        manifest.extras.backdated = timeline.backdated.filter(|_| (self.archive.options.may_prove)());
+    }
+
+    /// A time that later commits can be kept from having, at no risk that a wrong clock drags them along. It has come,
+    /// unless the last commit was dated ahead already.
+    pub fn sure_time(&self) -> Timestamp {
+        let (believed, timeline) = (self.believed().time, self.timeline.lock());
+        let dated =
+            (timeline.stamped > self.inherited).then(|| timeline.dated.now(&*self.archive.options.clock));
+        believed.max(dated.unwrap_or_default())
+    }
+
+    /// The date, unless it has jumped ahead under this owner since its last commit. Unlike [`Self::sure_time`], this
+    /// counts a single machine's downtime.
+    pub(crate) fn steady_date(&self) -> Timestamp {
+        let dated = self.timeline.lock().dated.now(&*self.archive.options.clock);
+        self.archive.trusted_clock().date().min(after(dated.max(self.sure_time()), SKEW))
     }
 
     /// The last commit at or before a time inside the window. The answer never changes.
@@ -147,15 +200,15 @@ impl History {
 
     /// The first and last times that can be opened.
     async fn window(&self) -> Result<(Timestamp, Timestamp), Error> {
-        let wall = self.archive.options.clock.wall();
-        let now = wall.0.min(self.believed().time.0 + micros(SMALL_STEP));
+        let date = self.archive.trusted_clock().date();
+        let now = date.0.min(self.believed().time.0 + micros(SMALL_STEP));
         let start = self.start_of_window(Timestamp(now));
         let gc_horizon = self.pins.gc_horizon();
         let gc_horizon = self
             .last_commit(|version, _| version <= gc_horizon)
             .await?
             .unwrap_or_else(|| self.manifest().gc_horizon);
-        Ok((start.max(gc_horizon.time), wall.max(self.timeline.lock().spent)))
+        Ok((start.max(gc_horizon.time), date.max(self.timeline.lock().spent)))
     }
 
     /// Collection need not keep what was superseded at or before this time.
@@ -165,10 +218,12 @@ impl History {
 
     /// Under a hold, the window reaches back to all that there is.
     fn start_of_window(&self, now: Timestamp) -> Timestamp {
-        match self.hold() {
-            Some(_) => Timestamp(0),
-            None => Timestamp(now.0.saturating_sub(micros(self.retention()))),
+        if self.hold().is_some() {
+            return Timestamp(0);
         }
+        let start = now.0.saturating_sub(micros(self.retention()));
+        let backdated = self.timeline.lock().backdated.filter(|it| start < it.until.0);
+        Timestamp(start.saturating_sub(backdated.map_or(0, |it| it.by)))
     }
 
     /// Gives no later commit of this owner's `time` or an earlier one. Returns the last version that has a time.

@@ -71,7 +71,9 @@ impl<'a> Rescue<'a> {
         let hold = tips.iter().filter_map(|(_, tip)| tip.hold()).max();
         let dropped =
             at.map(|at| Dropped { at, until: tips.iter().filter_map(|it| until(at, it)).max().max(hold) });
-        if tips.is_empty() || dropped.is_some_and(|dropped| dropped.until <= Some(now.earliest)) {
+        // A new machine is sure of whatever its clock says, so a source must have seen that time come too.
+        let certain = tips.iter().map(|(source, _)| source.survey.last_seen().min(now.certain)).max()?;
+        if dropped.is_some_and(|dropped| dropped.until <= Some(certain)) {
             return None;
         }
         let found = |(source, tip): &Tip<'a>| {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pagefold_format::DatabaseId;
+use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Checkpoint, Folder, Found, Watermark};
 use pagefold_store::{PackError, PackStore};
 
@@ -27,6 +27,7 @@ pub struct Survey {
     /// The ids that the database with each first id has checkpoints under.
     families: BTreeMap<DatabaseId, BTreeSet<DatabaseId>>,
     is_backup: bool,
+    last_seen: Timestamp,
     /// What the runs of a backup have recorded.
     pub runs: Runs,
 }
@@ -45,6 +46,10 @@ impl Survey {
         let mut folders = Folder::read_all(store).await?;
         folders.remove(&SHUTS_OUT_VERSION_3);
         let mut survey = Self { folders, watermarks, homes, is_backup, runs, ..Self::default() };
+        let marks = survey.watermarks.values().flatten().map(|it| it.through);
+        let times =
+            survey.all().map(|it| it.through).chain(marks).chain(survey.runs.last().map(|it| it.began));
+        survey.last_seen = times.max().unwrap_or_default();
         survey.ancestors = survey.all().flat_map(Checkpoint::ancestors).copied().collect();
         for (origin, id) in survey.all().map(|it| (it.origin(), it.id)).collect::<Vec<_>>() {
             survey.families.entry(origin).or_default().insert(id);
@@ -58,6 +63,11 @@ impl Survey {
 
     pub fn is_backup(&self) -> bool {
         self.is_backup
+    }
+
+    /// The latest time that it speaks of.
+    pub fn last_seen(&self) -> Timestamp {
+        self.last_seen
     }
 
     /// Whether a cluster keeps its packs here, or did.

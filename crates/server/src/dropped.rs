@@ -87,7 +87,7 @@ impl Node {
         let (mut databases, next) = self.inventory(after).await?;
         databases.retain(|(listing, state)| {
             grant.databases.covers(listing.name.as_str())
-                && matches!(state, State::Dropped { until, .. } if self.clock.wall() < *until)
+                && matches!(state, State::Dropped { until, .. } if self.archive.trusted_clock().now() < Some(*until))
         });
         Ok(Answer::Databases(databases, next))
     }
@@ -120,7 +120,7 @@ impl Node {
     async fn undrop(&self, requester: &Requester, ownership: OwnershipRecord) -> Result<(), Refusal> {
         let name = &ownership.listing.name;
         match ownership.state {
-            OwnershipState::Discarded(dropped) if dropped.until > Some(self.clock.wall()) => {}
+            OwnershipState::Discarded(dropped) if dropped.until > self.archive.trusted_clock().now() => {}
             OwnershipState::Vacant { .. } | OwnershipState::Held { .. } => return Ok(()),
             _ => return Err(Refusal::Invalid(format!("it is too late to bring {name} back"))),
         }

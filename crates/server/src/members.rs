@@ -173,11 +173,11 @@ impl Members {
         sample.map(|member| member.address.clone()).collect()
     }
 
-    /// What the clocks of some of this server's own server pool have shown.
-    pub fn reports(&self) -> Vec<(String, Timestamp)> {
+    /// What the clocks of some of this server's own server pool have shown, and when that was read.
+    pub fn reports(&self) -> Option<(Instant, BTreeMap<String, Timestamp>)> {
         let samples = self.samples.lock();
-        let sample = samples.get(&self.home.number).into_iter().flat_map(|(_, sample)| sample);
-        sample.map(|member| (member.address.clone(), member.reported)).collect()
+        let (taken, sample) = samples.get(&self.home.number)?;
+        Some((*taken, sample.iter().map(|member| (member.address.clone(), member.reported)).collect()))
     }
 
     /// An owner for a database: the less burdened of two servers that its id picks, from its group's server pool or

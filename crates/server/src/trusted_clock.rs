@@ -3,6 +3,7 @@
 //! That is one which this machine's clock and another's have both reached. A cluster of one machine has no other,
 //! so it keeps a tally of the time that it has seen pass.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pagefold_format::Timestamp;
@@ -13,20 +14,34 @@ use crate::members::host;
 use crate::node::Node;
 
 const EVERY: Duration = Duration::from_secs(10);
+/// A report that has been made since a look as recent as this says what time it is.
+const RECENT: Duration = Duration::from_secs(25);
+
+/// A time for each machine that is seen to have reported between two looks.
+fn renewed(before: &BTreeMap<String, Timestamp>, reports: &BTreeMap<String, Timestamp>) -> Vec<Timestamp> {
+    let renewed = reports.iter().filter(|(server, time)| before.get(*server).is_some_and(|it| it != *time));
+    renewed.map(|(server, time)| (host(server), *time)).collect::<BTreeMap<_, _>>().into_values().collect()
+}
 
 impl Node {
     /// Does so until it is cancelled.
     pub async fn keep_trusted_clock(&self) {
         let mut last = None;
         loop {
-            let others =
-                self.members.reports().into_iter().filter(|(server, _)| host(server) != host(&self.address));
-            let latest = others.map(|(_, reported)| reported).max();
-            // Whether a report is recent cannot be judged by the clock in question, but a dead server's stays put.
-            if let Some((before, latest)) = std::mem::replace(&mut last, latest).zip(latest)
-                && before != latest
+            let mut reports = self.members.reports();
+            reports.iter_mut().for_each(|(_, it)| it.retain(|server, _| host(server) != host(&self.address)));
+            if let Some(((read, before), (_, reports))) =
+                std::mem::replace(&mut last, reports.clone()).zip(reports)
             {
-                self.archive.trusted_clock().second(latest);
+                // Whether a report is recent cannot be judged by the clock in question, but a dead server's stays put.
+                if let Some((before, latest)) = before.values().max().zip(reports.values().max())
+                    && before != latest
+                {
+                    self.archive.trusted_clock().second(*latest);
+                }
+                if read.elapsed() < RECENT {
+                    self.archive.trusted_clock().compare_with(renewed(&before, &reports));
+                }
             }
             if let Err(refusal) = self.keep_tally().await {
                 tracing::debug!(%refusal, "could not note the time");
@@ -41,7 +56,9 @@ impl Node {
         let tally = Key::<Timestamp>::new(&first.records, "clock".into());
         if trusted_clock.now().is_none() {
             // Only a new cluster has none. If it recovers a held database, it goes back to that one's count.
-            trusted_clock.set(tally.get().await?.unwrap_or_else(|| self.clock.wall()));
+            let time = tally.get().await?.unwrap_or_else(|| self.clock.wall());
+            trusted_clock.set(time);
+            trusted_clock.compare_with(vec![time]);
         }
         if self.members.home.number == first.number {
             tally.set(trusted_clock.now().as_ref()).await

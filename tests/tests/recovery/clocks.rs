@@ -1,4 +1,4 @@
-//! A new machine whose clock has always been wrong, and which backs up to the real place.
+//! A machine whose clock jumps, or has always been wrong.
 
 use pagefold_tests::{Release, Sql, connect};
 use tempfile::TempDir;
@@ -9,40 +9,111 @@ use crate::*;
 const TWO_YEARS: i64 = 730 * 86_400;
 
 const SHIFT_CLOCK: &str = "
+#include <stdlib.h>
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 int clock_gettime(clockid_t clock, struct timespec *now) {
     int failed = syscall(SYS_clock_gettime, clock, now);
-    if (clock == CLOCK_REALTIME) now->tv_sec += SECONDS;
+    char seconds[32] = {0};
+    if (clock == CLOCK_REALTIME && readlink(SHIFT, seconds, 31) > 0) now->tv_sec += atol(seconds);
     return failed;
 }";
 
 /// A server, and a `pagefold` command, with the same wrong clock.
-struct Machine {
-    server: Pagefold,
+pub struct Machine {
+    pub server: Pagefold,
     folder: TempDir,
 }
 
 impl Machine {
-    fn ahead_by(seconds: i64) -> Self {
+    pub fn ahead_by(seconds: i64) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let [library, program] = ["shift.so", "pagefold"].map(|name| folder.path().join(name));
         let script = format!("#!/bin/sh\nLD_PRELOAD={} exec {} \"$@\"\n", text(&library), binary().display());
         fs::write(folder.path().join("shift.c"), SHIFT_CLOCK).unwrap();
         fs::write(folder.path().join("script"), script).unwrap();
         let build =
-            format!("cc -shared -fPIC -DSECONDS={seconds} -o shift.so shift.c && install script pagefold");
-        output(Command::new("sh").args(["-c", &build]).current_dir(&folder));
+            r#"cc -shared -fPIC -DSHIFT=\"$PWD/shift\" -o shift.so shift.c && install script pagefold"#;
+        output(Command::new("sh").args(["-c", build]).current_dir(&folder));
+        shift(folder.path(), seconds);
         Self {
             server: Pagefold::serve_release(&Release { binary: program, ..Release::current() }, &[]),
             folder,
         }
     }
 
+    pub fn set_ahead_by(&self, seconds: i64) {
+        shift(self.folder.path(), seconds);
+    }
+
+    pub fn attempt(&self, arguments: &[&str]) -> bool {
+        self.server
+            .client(self.folder.path().join("pagefold"))
+            .args(arguments)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    }
+
     fn command(&self, arguments: &[&str]) {
         output(self.server.client(self.folder.path().join("pagefold")).args(arguments));
     }
+}
+
+fn shift(folder: &Path, seconds: i64) {
+    std::os::unix::fs::symlink(seconds.to_string(), folder.join("next")).unwrap();
+    fs::rename(folder.join("next"), folder.join("shift")).unwrap();
+}
+
+#[test]
+fn a_drop_can_be_undone_whether_the_clock_was_behind_then_or_is_ahead_now() {
+    let machine = Machine::ahead_by(0);
+    let (pagefold, record) = (&machine.server, Record::new(&machine.server, &["shop"]));
+    pagefold.command(&["backup", "--to", "backup"]);
+    let last = record.add(pagefold, "shop");
+    for (then, now) in [(-TWO_YEARS, 0), (0, TWO_YEARS)] {
+        machine.set_ahead_by(then);
+        pagefold.command(&["drop", "shop"]);
+        machine.set_ahead_by(now);
+        machine.attempt(&["recover", "--from", "backup"]);
+        machine.set_ahead_by(0);
+        pagefold.command(&["undrop", "shop"]);
+        assert_eq!(json(pagefold, &["log", "shop"])[0]["version"], last.version);
+    }
+}
+
+#[test]
+fn a_clock_that_is_ahead_while_nothing_is_committed_dates_no_later_commit() {
+    let machine = Machine::ahead_by(0);
+    let (pagefold, record) = (&machine.server, Record::new(&machine.server, &["idle", "dropped"]));
+    pagefold.command(&["gc", "idle"]);
+    machine.set_ahead_by(TWO_YEARS);
+    let watermarks = packs_of(pagefold).join("watermarks");
+    let before = files(&watermarks);
+    eventually("the watermarks were raised", || files(&watermarks) != before);
+    pagefold.command(&["backup", "--to", "backup"]);
+    pagefold.command(&["drop", "dropped"]);
+    machine.set_ahead_by(0);
+    pagefold.command(&["undrop", "dropped"]);
+    for name in ["idle", "dropped"] {
+        assert!(record.add(pagefold, name).time < in_seconds(2), "{name}");
+    }
+}
+
+#[test]
+fn a_recovery_on_a_new_machine_whose_clock_is_ahead_expires_nothing() {
+    let (real, wrong) = (Pagefold::serve(), Machine::ahead_by(TWO_YEARS));
+    let (record, backup) = (Record::new(&real, &["shop", "dropped"]), real.path("backup"));
+    let old = record.add(&real, "shop");
+    record.add(&real, "shop");
+    real.command(&["drop", "dropped"]);
+    real.command(&["backup", "--to", text(&backup)]);
+    wrong.command(&["recover", "--from", text(&backup)]);
+    wrong.command(&["undrop", "dropped"]);
+    wrong.command(&["gc", "shop"]);
+    wrong.command(&["verify", "shop", "--version", &old.version.to_string()]);
 }
 
 #[test]
@@ -88,10 +159,13 @@ fn a_clock_that_is_ahead_expires_no_old_history() {
     record.add(&real, "shop");
     real.command(&["backup", "--to", text(&backup)]);
     wrong.command(&["recover", "--from", text(&backup)]);
+    // The backup never sees the short window, so it has only the clocks to go by.
+    wrong.command(&["retention", "shop", "1s"]);
     eventually("it collected", || {
         wrong.command(&["gc", "shop"]);
         !attempt(&wrong.server, &["verify", "shop", "--version", &old.version.to_string()]).0
     });
+    wrong.command(&["retention", "shop", "30d"]);
     wrong.command(&["backup", "--to", text(&backup)]);
     let new = recovered(text(&backup));
     assert_eq!(connect(&format!("{}&at={}", new.uri("shop"), old.time)).unwrap().version(), old.version);

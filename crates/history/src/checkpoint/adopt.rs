@@ -4,15 +4,18 @@
 //! old database's packs, and no client's cache or snapshot of that one can be taken for this one's.
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
 
 use pagefold_format::{CommitId, DatabaseId, Epoch, Timestamp, Version};
 use pagefold_store::{Guard, Op, Write};
 
 use super::{Checkpoint, DatabaseLabel, Folder};
+use crate::clock::after;
+use crate::extras::Backdated;
 use crate::hold::held;
 use crate::keys::{self, Fence, Keys};
 use crate::manifest::Manifest;
-use crate::{Archive, Commit, Error, Gap, log};
+use crate::{Archive, Commit, Dropped, Error, Gap, log};
 
 /// More manifests than an owner publishes in the seconds that it takes to hear of a fence.
 const LATE_CHECKPOINTS: u64 = 1_000_000;
@@ -120,12 +123,11 @@ impl Archive {
     pub async fn adopt(
         &self,
         id: DatabaseId,
-        checkpoint: Checkpoint,
+        mut checkpoint: Checkpoint,
         copied_to: Option<DatabaseId>,
     ) -> Result<(), Error> {
-        if checkpoint.running_hold().is_some() && self.trusted_clock().is_alone() {
-            // This cluster began its count at whatever its clock said, so the hold is counted on from where it was.
-            self.trusted_clock().go_back_to(checkpoint.manifest.believed.time());
+        if self.trusted_clock().is_alone() {
+            self.count_on_from(&mut checkpoint);
         }
         let (through, last) = (checkpoint.complete_through(), checkpoint.head());
         let Checkpoint { id: former, label, mut manifest, .. } = checkpoint;
@@ -134,7 +136,7 @@ impl Archive {
         // that is the present time is therefore above all that were lost, however often this checkpoint is used.
         let taken =
             [through.0, manifest.closed_time.0, last.time.0, last.version.0].into_iter().fold(0, u64::max);
-        let time = self.options.clock.wall().max(Timestamp(taken.saturating_add(1)));
+        let time = self.trusted_clock().date().max(Timestamp(taken.saturating_add(1)));
         let commit = Commit { version: Version(time.0), time, id: CommitId::default(), ..last };
         manifest.sequence = time.0.max(manifest.sequence.saturating_add(1));
         manifest.extras.gaps.push(Gap {
@@ -162,6 +164,26 @@ impl Archive {
         }
         keys::write(&*store, Write { guards, ops }).await?;
         self.store_checkpoint(id, label).await.map(drop)
+    }
+
+    /// A single machine began its count at whatever its clock said. So it counts none of the time since a checkpoint,
+    /// as if it had been down.
+    fn count_on_from(&self, checkpoint: &mut Checkpoint) {
+        let believed = checkpoint.manifest.believed.time();
+        if checkpoint.running_hold().is_some() {
+            self.trusted_clock().go_back_to(believed);
+        }
+        let now = self.trusted_clock().now().unwrap_or_else(|| self.options.clock.wall());
+        let Manifest { extras, retention, .. } = &mut checkpoint.manifest;
+        if now > believed {
+            // What was too early already is more so.
+            let dated = Timestamp(believed.0.saturating_sub(extras.backdated.map_or(0, |it| it.by)));
+            extras.backdated = Some(Backdated::new(extras.backdated, dated, now));
+        }
+        if let Some(Dropped { until: Some(until), .. }) = &mut extras.dropped {
+            let left = Duration::from_micros(until.0.saturating_sub(believed.0)).min(*retention);
+            *until = after(now, left).max(*until);
+        }
     }
 
     /// Stores a checkpoint of a database that may have no owner, and returns it.

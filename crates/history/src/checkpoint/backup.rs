@@ -11,7 +11,7 @@ use pagefold_format::{Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, Damage, LayerFolder};
-use crate::clock::micros;
+use crate::clock::after;
 use crate::layer::{Kind, Layer, LayerId, since_base};
 use crate::{Commit, Dropped, Gap};
 
@@ -94,10 +94,6 @@ impl Copies {
         }
         (named, to_mend)
     }
-}
-
-fn after(time: Timestamp, window: Duration) -> Timestamp {
-    Timestamp(time.0.saturating_add(micros(window)))
 }
 
 impl Checkpoint {

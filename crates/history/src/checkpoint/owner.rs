@@ -151,7 +151,7 @@ impl History {
             true => state.memtable.commits(version, state.head.version).next().map(|each| each.commit.time),
             false => Some(time),
         };
-        let now = self.archive.options.clock.wall();
+        let now = self.archive.trusted_clock().date();
         Duration::from_micros(oldest.map_or(0, |oldest| now.0.saturating_sub(oldest.0)))
     }
 
@@ -159,7 +159,7 @@ impl History {
     /// some moment after the call, and if every successor is given `now` or later in [`Self::go_on_after`].
     pub fn watermark(&self, now: Timestamp) -> Option<Watermark> {
         let checkpointer = self.checkpointer.as_ref().filter(|it| it.stored.lock().is_some())?;
-        let (time, version) = *checkpointer.covered.lock();
+        let ((time, version), now) = (*checkpointer.covered.lock(), now.min(self.sure_time()));
         let (stamped, sequence) = (self.spend(now), self.manifest().sequence);
         let state = self.state.read();
         let next = state.memtable.commits(version, state.head.version).next();
@@ -176,7 +176,7 @@ impl History {
     /// If that time is still to come, one of the two clocks is wrong, and it may well be the other. So the commit
     /// times do not follow it.
     pub async fn go_on_after(&self, marked: Timestamp) -> Result<(), Error> {
-        if marked <= self.archive.options.clock.wall() {
+        if marked <= self.archive.trusted_clock().date() {
             self.spend(marked);
         } else if self.epoch > Epoch(1) && self.unless_superseded().is_ok() {
             self.publish(|manifest| manifest.extras.watermarks_from = manifest.sequence + 1).await?;
@@ -190,7 +190,7 @@ impl History {
     /// With `remember`, the manifest records the loan, which a server of version 3 would forget.
     pub async fn lend(&self, remember: bool) -> Result<Checkpoint, Error> {
         let checkpointer = self.checkpointer.as_ref().ok_or_else(|| unnamed(self.id))?;
-        let now = self.archive.options.clock.wall();
+        let now = self.steady_date();
         self.close_time(now).await?;
         self.fold().await?;
         if remember && !self.manifest().extras.lent.ends_with(self.manifest().folded.time) {

@@ -194,3 +194,52 @@ async fn an_outage_is_believed_after_one_window_if_another_clock_agrees() {
     db.history.collect_now().await.unwrap();
     assert!(db.history.pin(Version(1)).is_err());
 }
+
+#[tokio::test]
+async fn a_clock_that_has_been_behind_does_not_eat_the_window() {
+    for has_restarted in [false, true] {
+        let world = World::new();
+        let (mut db, mut server) = (world.create(1).await, world.server());
+        db.load(100).await;
+        world.clock.pass(40 * DAY);
+        let tally = world.clock.wall();
+        server.trusted_clock().set(tally);
+        world.clock.jump(-1000 * HOUR_IN_MICROS);
+        if has_restarted {
+            server = world.server();
+            server.trusted_clock().compare_with(vec![tally]);
+        }
+        db.move_to(server).await;
+        db.load(100).await;
+        db.load(100).await;
+        db.history.fold().await.unwrap();
+
+        world.clock.jump(1000 * HOUR_IN_MICROS);
+        for (days, is_kept) in [(29, true), (2, false)] {
+            world.clock.pass(days * DAY);
+            let next = world.server();
+            next.trusted_clock().second(world.clock.wall());
+            db.move_to(next).await;
+            db.history.collect_now().await.unwrap();
+            assert_eq!(db.history.pin(Version(2)).is_ok(), is_kept);
+        }
+    }
+}
+
+#[tokio::test]
+async fn two_machines_overrule_a_third_and_one_does_not() {
+    for hours in [-10_000, 10_000] {
+        let (world, error) = (World::new(), hours * HOUR_IN_MICROS);
+        let (server, time) = (world.server(), world.clock.wall());
+        let wrong = Timestamp(time.0.strict_add_signed(error));
+        for others in [vec![wrong], vec![wrong, time]] {
+            server.trusted_clock().compare_with(others);
+            assert_eq!(server.trusted_clock().date(), time);
+        }
+        world.clock.jump(error);
+        server.trusted_clock().compare_with(vec![time, time]);
+        let mut db = world.create_on(server, 1).await;
+        db.load(1).await;
+        assert_eq!(db.head().time.0, time.0 + 1);
+    }
+}

@@ -45,7 +45,7 @@ impl Recovery<'_> {
                 }
                 // It cannot be undropped, and only waits for the orphan scan.
                 (Condition::Present, State::Dropped { until, .. })
-                    if *until <= self.now.earliest && !others.is_empty() =>
+                    if *until <= self.now.certain && !others.is_empty() =>
                 {
                     to_purge.push(listing.id);
                 }

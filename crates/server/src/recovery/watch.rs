@@ -97,6 +97,7 @@ impl Node {
         }
         // First, so that whoever succeeds an owner that is still here afterwards finds it.
         let now = Timestamp(self.clock.wall().0.saturating_sub(CLOCK_MARGIN_MICROS));
+        let now = now.min(owners().map(|owner| owner.history().sure_time()).max().unwrap_or_default());
         raise_marked(group, now).await?;
         let subject = |it: &Watermark| (it.id, it.version, it.sequence);
         let earlier: HashMap<_, _> = last.1.iter().map(|it| (subject(it), it.through)).collect();

@@ -1,0 +1,15 @@
+# A recovery on a new machine whose date was ahead collected all history
+
+**How it showed.** `backups/fast_clock_eats_recovered_history`. Such a machine also passed over dropped databases, or purged them
+at once.
+
+**Cause.** A new cluster begins its count at its wall clock, and only a hold set that back.
+
+**Fix.** A single machine counts none of the time since the checkpoint: it marks the history as
+[`backdated`](slow-clock-eats-the-window.md) by that much, and lengthens a drop's window. `recover` passes over a dropped database
+only if its source has seen the window end too.
+
+**Test.** `a_recovery_on_a_new_machine_whose_clock_is_ahead_expires_nothing`. `a_clock_that_is_ahead_expires_no_old_history`
+counted on this bug to make its source collect, and now shortens the window between two backups instead.
+
+**Cost.** After a recovery on a single machine, old history stays for up to one more window.
