@@ -108,7 +108,7 @@ The price is that uncounted time adds up, and everything is kept longer by it un
 ## Shutting out the old command
 
 Version 3's `backup` reads no version number that we could raise, and goes on past a checkpoint that it cannot read. But before it writes
-anything except its lock, it refuses a place that has a fence. So each backup has one, under the id 0. Its `recover` is not shut out.
+anything except its lock, it refuses a place that has a fence. So each backup has one, under the id 0. Its `recover` is refused by the servers.
 
 ## Figures
 

@@ -187,12 +187,12 @@ pub async fn showing<T>(doing: &'static str, progress: &Progress, work: impl Fut
     let show = async {
         for tick in 1.. {
             tokio::time::sleep(TICK).await;
-            let (done, all) = progress.databases();
-            if progress.is_asking() {
+            while progress.is_waiting() {
                 bar.finish_and_clear();
                 bar.reset();
-                continue;
+                tokio::time::sleep(TICK).await;
             }
+            let (done, all) = progress.databases();
             let line = format!("{doing}: {done} of {all} databases, {} copied", size(progress.copied()));
             if !bar.is_hidden() {
                 bar.set_message(line);

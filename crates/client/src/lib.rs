@@ -40,7 +40,7 @@ pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::{Snapshot, TreeReport};
 pub use pagefold_protocol::{At, DatabaseSettings, Ids, Name, ProtocolVersion, Setting, Validation};
 pub use pagefold_transaction::{Error, FallbackReason, StatementInfo};
-pub use recovery::DroppedDatabase;
+pub use recovery::{DroppedDatabase, Partial};
 pub use session::{BusyHandler, Writers};
 pub use settings::{SCHEME, Settings, TLS_SCHEME};
 pub use statement_prefetch::Statements;

@@ -17,31 +17,51 @@ pub struct DroppedDatabase {
     pub until: Timestamp,
 }
 
+/// A list of all groups but those that are down.
+#[derive(Debug)]
+pub struct Partial<T> {
+    /// What the others have.
+    pub found: Vec<T>,
+    /// Each group that did not answer, and why.
+    pub down: Vec<(u16, Error)>,
+}
+
+impl<T> Partial<T> {
+    /// Fails unless every group has answered.
+    pub fn whole(self) -> Result<Vec<T>, Error> {
+        self.down.into_iter().next().map_or(Ok(self.found), |(_, error)| Err(error))
+    }
+}
+
 impl Admin {
     /// Drops a database so that [`Admin::undrop`] can bring it back, and returns its id.
     pub fn discard(&self, name: &str) -> Result<DatabaseId, Error> {
         let (database, _) = self.manage_whichever(name, Manage::Discard)?;
-        self.settle_drop(database).map_err(|error| {
-            Error::Unavailable(format!("{name} is dropped, but the pack store does not know yet: {error}"))
-        })?;
-        Ok(database)
+        match self.settle_drop(database) {
+            // What cannot be opened can still be dropped.
+            Ok(()) | Err(Error::Damaged(_)) => Ok(database),
+            Err(error) => Err(Error::Unavailable(format!(
+                "{name} is dropped, but the pack store does not know yet: {error}"
+            ))),
+        }
     }
 
-    /// Waits until the pack store has all of a dropped database, and knows that it is dropped.
+    /// Waits until the pack store has all of a dropped database, and knows that it is dropped. It fails as damaged if
+    /// the last commits cannot be put there.
     pub fn settle_drop(&self, database: DatabaseId) -> Result<(), Error> {
         self.ask(Cluster::Dropped(Dropped::Settle(database))).map(drop)
     }
 
     /// The databases that are dropped and can be brought back, in order of name.
-    pub fn list_dropped(&self) -> Result<Vec<DroppedDatabase>, Error> {
+    pub fn list_dropped(&self) -> Result<Partial<DroppedDatabase>, Error> {
         let dropped = |(listing, state)| match state {
             State::Dropped { at, until } => Some(DroppedDatabase { listing, at, until }),
             _ => None,
         };
-        let all = self.databases(|after| Cluster::Dropped(Dropped::List { after }))?;
-        let mut all: Vec<_> = all.into_iter().filter_map(dropped).collect();
-        all.sort_by_key(|it| (it.listing.name.clone(), it.at));
-        Ok(all)
+        let Partial { found, down } = self.databases(|after| Cluster::Dropped(Dropped::List { after }))?;
+        let mut found: Vec<_> = found.into_iter().filter_map(dropped).collect();
+        found.sort_by_key(|it| (it.listing.name.clone(), it.at));
+        Ok(Partial { found, down })
     }
 
     /// Gives a dropped database its name back.
@@ -85,7 +105,7 @@ impl Admin {
     }
 
     /// Every database that the groups have, whether or not it has a name.
-    pub fn inventory(&self) -> Result<Vec<(Listing, State)>, Error> {
+    pub fn inventory(&self) -> Result<Partial<(Listing, State)>, Error> {
         self.databases(|after| Cluster::Recovery(Request::Inventory { after }))
     }
 
@@ -97,15 +117,25 @@ impl Admin {
     fn databases(
         &self,
         list: impl Fn(Option<DatabaseId>) -> Cluster,
-    ) -> Result<Vec<(Listing, State)>, Error> {
-        let (mut all, mut after) = (Vec::new(), None);
+    ) -> Result<Partial<(Listing, State)>, Error> {
+        let (mut all, mut after) = (Partial { found: Vec::new(), down: Vec::new() }, None::<DatabaseId>);
         loop {
-            let Answer::Databases(more, next) = self.ask(list(after))? else {
-                return Err(Error::unexpected_answer());
+            after = match (self.ask(list(after)), after.map_or(0, DatabaseId::group)) {
+                (Ok(Answer::Databases(more, next)), _) => {
+                    all.found.extend(more);
+                    next
+                }
+                (Ok(_), _) => return Err(Error::unexpected_answer()),
+                // The first has the catalog, and nothing goes without that.
+                (Err(error), 0 | u16::MAX) => return Err(error),
+                (Err(error), group) => {
+                    // This asks no other group, and so fails if the fault is not that one's.
+                    self.ask(list(Some(DatabaseId(u64::MAX))))?;
+                    all.down.push((group, error));
+                    Some(DatabaseId(u64::from(group + 1) << DatabaseId::GROUP_SHIFT))
+                }
             };
-            all.extend(more);
-            after = next;
-            if next.is_none() {
+            if after.is_none() {
                 return Ok(all);
             }
         }

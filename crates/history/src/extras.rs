@@ -80,10 +80,9 @@ impl Loans {
         }
     }
 
-    /// Whether these lack the last of `earlier`, and not just because later ones have pushed it out.
+    /// Whether these lack the last of `earlier`. Later ones may have pushed it out, but then nothing says that it was here.
     pub fn contradict(&self, earlier: &Self) -> bool {
-        let is_pushed_out = |head: &Timestamp| self.0.len() >= Self::MOST && *head < self.0[0];
-        earlier.0.last().is_some_and(|head| !self.0.contains(head) && !is_pushed_out(head))
+        earlier.0.last().is_some_and(|head| !self.0.contains(head))
     }
 }
 

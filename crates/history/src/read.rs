@@ -122,7 +122,16 @@ impl History {
         version: Version,
     ) -> Result<Vec<(PageNo, Built)>, Error> {
         let shape = self.commit(version).await?.shape;
-        let chains = self.chains(packs, pages, version, shape.page_count).await?;
+        let mut chains = self.chains(packs, pages, version, shape.page_count).await;
+        // A free page needs nothing from a layer that is damaged.
+        if let Err(Error::Damaged(_)) = chains
+            && let Ok(free) = Box::pin(self.free_pages(version)).await
+            && pages.iter().any(|page| free.contains(page.0))
+        {
+            let used: Vec<_> = pages.iter().copied().filter(|page| !free.contains(page.0)).collect();
+            chains = Box::pin(self.chains(packs, &used, version, shape.page_count)).await;
+        }
+        let chains = chains?;
         let mut pages = Vec::with_capacity(chains.len());
         for (page, chain) in chains {
             pages.extend(chain.build()?.map(|built| (page, built)));

@@ -17,6 +17,8 @@ use crate::reader::Reader;
 const BUFFER_BYTES: usize = 1 << 20;
 /// How many times are looked up in one request.
 const TIMES_AT_ONCE: usize = 900;
+/// Of the free pages that a commit has changed, this many are asked for. The digest shows that the rest are not needed.
+const FREE_PAGES_TO_READ: usize = 16;
 
 /// Succeeds only if a file is what `export` writes for a commit, apart from SQLite's change counter.
 ///
@@ -240,30 +242,49 @@ fn misdated(time: Timestamp, answer: Version, truth: Version) -> Error {
     rewritten(format!("{} opens version {answer}, but it was version {truth} then", words::time(time)))
 }
 
-/// Succeeds only if the pages of every version that a chain covers match its digest, and returns how many there are.
+/// How far back the pages of a chain's versions have been checked.
+pub struct Checked {
+    /// How many versions.
+    pub count: u64,
+    /// The last of them. Any before it have expired meanwhile, as some always do in a busy database.
+    pub oldest: Option<Version>,
+}
+
+/// Succeeds only if the pages of every version that a chain covers, and that can still be opened, match its digest.
 /// `progress` is told the number done.
 ///
 /// It reads the chain's version whole, and goes back from there by the pages that differ. On the way it checks what
 /// `diff` and `blame` take on trust: each commit's list of pages, the free pages, and which version wrote each page.
-pub fn check_pages(inspector: Inspector, chain: &Chain, mut progress: impl FnMut(u64)) -> Result<u64, Error> {
+pub fn check_pages(
+    inspector: Inspector,
+    chain: &Chain,
+    mut progress: impl FnMut(u64),
+) -> Result<Checked, Error> {
     let mut log = inspector.duplicate();
     log.pin_snapshot(chain.oldest);
-    let (mut content, mut expected, mut count) = (Content::new(inspector), chain.digest, 0);
-    for commit in log.history(chain.version, chain.oldest) {
+    let (mut content, mut expected) = (Content::new(inspector), chain.digest);
+    let mut checked = Checked { count: 0, oldest: None };
+    let outcome = log.history(chain.version, chain.oldest).try_for_each(|commit| {
         let commit = commit?;
-        let Some(proof) = commit.proof else { continue };
+        let Some(proof) = commit.proof else { return Ok(()) };
         let LogEntry { version, shape, .. } = commit.entry;
         if commit.digest() != Some(expected) || content.go_back_to(version, shape)? != proof.content {
             return Err(rewritten(format!("version {version} does not match its digest")));
         }
         content.check_free_pages(version, shape)?;
-        (expected, count) = (proof.previous, count + 1);
-        progress(count);
+        (expected, checked) = (proof.previous, Checked { count: checked.count + 1, oldest: Some(version) });
+        progress(checked.count);
+        Ok(())
+    });
+    // A version that has been collected is refused.
+    if let Ok(()) | Err(Error::Client(_)) = outcome {
+        let kept = log.timeline(vec![Timestamp(0)])?.pop().unwrap_or_default();
+        if checked.oldest.is_some_and(|last| last <= kept.max(chain.oldest)) {
+            return Ok(checked);
+        }
     }
-    match content.version {
-        Some((last, _)) if last == chain.oldest => Ok(count),
-        _ => Err(Error::Unanswerable(format!("version {} expired meanwhile; try again", chain.oldest))),
-    }
+    outcome?;
+    Err(Error::Unanswerable(format!("version {} expired meanwhile; try a later digest", chain.version)))
 }
 
 /// The hash of the pages that the cluster serves for one version.
@@ -275,18 +296,21 @@ struct Content {
     /// The pages in the hash, and the same by the version that wrote them.
     pages: PageSet,
     written: BTreeSet<(Version, PageNo)>,
+    /// What the cluster says that version's free pages are.
+    free: PageSet,
 }
 
 impl Content {
     fn new(inspector: Inspector) -> Self {
-        let (version, hash, pages, written) = Default::default();
-        Self { inspector, version, hash, pages, written }
+        let (version, hash, pages, written, free) = Default::default();
+        Self { inspector, version, hash, pages, written, free }
     }
 
     /// Returns that version's content digest.
     fn go_back_to(&mut self, version: Version, shape: Shape) -> Result<Digest, Error> {
         // Of the pages that are read again, those that the later version says were the same in this one.
         let (mut unchanged, mut unchanged_hash) = (BTreeSet::new(), ContentHash::default());
+        self.free = self.inspector.free_pages(version)?;
         let pages = match self.version.replace((version, shape)) {
             Some((later, later_shape)) => {
                 let changed = self.inspector.changed(version, later)?;
@@ -296,7 +320,8 @@ impl Content {
                         "version {writer} wrote page {page}, and does not list it"
                     )));
                 }
-                read_pages(&mut self.inspector, &changed, (later, later_shape), |number, written, page| {
+                let hashed = &changed & &self.pages;
+                read_pages(&mut self.inspector, &hashed, (later, later_shape), |number, written, page| {
                     let hash = ContentHash::of_page(number, page);
                     self.hash.remove(&hash);
                     self.pages.remove(number.0);
@@ -306,9 +331,11 @@ impl Content {
                         unchanged_hash.add(&hash);
                     }
                 })?;
-                changed
+                // A few bytes can add a billion free pages, and each would take a round trip.
+                let sample: PageSet = (&changed & &self.free).iter().take(FREE_PAGES_TO_READ).collect();
+                (changed - &self.free) | sample
             }
-            None => pages_above(0, shape.page_count) - self.inspector.free_pages(version)?,
+            None => pages_above(0, shape.page_count) - &self.free,
         };
         read_pages(&mut self.inspector, &pages, (version, shape), |number, written, page| {
             let hash = ContentHash::of_page(number, page);
@@ -328,9 +355,9 @@ impl Content {
     }
 
     /// An export blanks the free pages, and `diff` passes over them.
-    fn check_free_pages(&mut self, version: Version, shape: Shape) -> Result<(), Error> {
+    fn check_free_pages(&self, version: Version, shape: Shape) -> Result<(), Error> {
         let unused = pages_above(0, shape.page_count) - &self.pages;
-        let mut disputed = unused ^ self.inspector.free_pages(version)?;
+        let mut disputed = unused ^ &self.free;
         disputed.remove(shape.page_size.lock_page().0);
         match disputed.min() {
             Some(page) => {

@@ -93,7 +93,7 @@ pub enum Request {
         /// The id to whose folder its packs were uploaded, unless they stay in place.
         copied_to: Option<DatabaseId>,
     },
-    /// Puts a database that was adopted, or whose name was lost, in the catalog.
+    /// Puts a database that was adopted, or whose name was lost, in the catalog. A checkpoint that was lost is stored again.
     Publish(DatabaseId),
     /// Lets the packs of a fenced id be deleted once nothing here needs them.
     Release(DatabaseId),
@@ -121,6 +121,13 @@ pub enum Request {
         /// The part.
         content: Bytes,
     },
+}
+
+impl Request {
+    /// Whether it follows from a choice of which history is to come back.
+    pub fn takes_over(&self) -> bool {
+        matches!(self, Self::Fence(_) | Self::Reserve { .. } | Self::Adopt { .. })
+    }
 }
 
 /// What those requests return.

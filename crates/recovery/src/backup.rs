@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pagefold_client::Listing;
+use pagefold_client::{Listing, Partial};
 use pagefold_format::{DatabaseId, words};
 use pagefold_history::{Checkpoint, Copies, Damage, Folder, Has, LayerFolder, Now, Supply, Watermark};
 use pagefold_protocol::recovery::{Request, State};
@@ -80,7 +80,9 @@ pub async fn backup(
             sleep(WAIT_FOR_LOCK).await;
         }
         let before = Survey::of(to).await?;
-        let is_own = cluster.list(lock::FOLDER).await?.iter().any(|it| it.name == lock.name());
+        // That needs every cell, and a place that is a backup already has been through it.
+        let is_own =
+            !before.is_backup() && cluster.list(lock::FOLDER).await?.iter().any(|it| it.name == lock.name());
         if is_own || before.is_in_use() {
             return Err(Error::Refused(
                 "that is a cluster's pack store; a backup needs a place of its own".into(),
@@ -121,10 +123,13 @@ impl Pass<'_> {
     async fn run(&self) -> Result<(), Error> {
         // In this order, a name without a database is one that is lost, or has been dropped for some minutes.
         let names = self.cluster.call(|admin| admin.list()).await?;
-        let inventory = self.cluster.call(|admin| admin.inventory()).await?;
+        let Partial { found: inventory, down } = self.cluster.call(|admin| admin.inventory()).await?;
+        down.iter().for_each(|(group, why)| self.problem(format!("group {group} is not backed up: {why}")));
         let known: BTreeSet<_> = inventory.iter().map(|(listing, _)| listing.id).collect();
         let lost: Vec<_> = names.iter().filter(|listing| !known.contains(&listing.id)).collect();
-        lost.iter().for_each(|it| self.problem(format!("{} is lost; run `pagefold recover`", it.name)));
+        for listing in lost.iter().filter(|it| !down.iter().any(|(group, _)| *group == it.group)) {
+            self.problem(format!("{} is lost; run `pagefold recover`", listing.name));
+        }
         let is_kept = |state: &State| matches!(state, State::Live | State::Dropped { .. });
         let databases: Vec<_> = inventory.into_iter().filter(|(_, state)| is_kept(state)).collect();
         self.done.borrow_mut().databases = databases.len();
@@ -148,9 +153,12 @@ impl Pass<'_> {
             self.progress.finish_one();
         };
         stream::iter(&databases).for_each_concurrent(PARALLEL_DATABASES, back_up).await;
-        self.keep_the_rest(&databases.iter().map(|(listing, _)| listing.id).collect()).await?;
-        self.mend_shared().await?;
-        copy_shared(self.cluster, self.to).await?;
+        // These need every cell.
+        if down.is_empty() {
+            self.keep_the_rest(&databases.iter().map(|(listing, _)| listing.id).collect()).await?;
+            self.mend_shared().await?;
+            copy_shared(self.cluster, self.to).await?;
+        }
 
         let after = Survey::of(self.to).await?;
         for (id, name) in after.unreadable(false) {
@@ -221,7 +229,16 @@ impl Pass<'_> {
 
     /// A dropped database has no owner, and all of it is in its checkpoint.
     async fn copy_dropped(&self, id: DatabaseId) -> Result<(), Error> {
-        self.cluster.call(move |admin| admin.settle_drop(id)).await?;
+        let settled = self.cluster.call(move |admin| admin.settle_drop(id)).await;
+        // Even if it lacks some commits, the rest is worth having.
+        if let Ok(()) | Err(pagefold_client::Error::Damaged(_)) = settled {
+            let copied = self.copy_checkpoint_of_dropped(id).await;
+            return settled.map_err(Error::from).and(copied);
+        }
+        Ok(settled?)
+    }
+
+    async fn copy_checkpoint_of_dropped(&self, id: DatabaseId) -> Result<(), Error> {
         match self.in_cluster(id).await?.filter(|checkpoint| checkpoint.dropped().is_some()) {
             Some(tombstone)
                 if tombstone.is_tombstone() && self.before.tips(tombstone.origin()).is_empty() =>

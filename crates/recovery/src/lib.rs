@@ -52,7 +52,7 @@ pub struct Progress {
     databases: AtomicU64,
     done: AtomicU64,
     copied: AtomicU64,
-    is_asking: AtomicBool,
+    is_waiting: AtomicBool,
 }
 
 impl Progress {
@@ -66,9 +66,9 @@ impl Progress {
         self.copied.load(Relaxed)
     }
 
-    /// Whether it waits for the operator's answer, so that nothing else should be shown.
-    pub fn is_asking(&self) -> bool {
-        self.is_asking.load(Relaxed)
+    /// Whether it waits for the operator's answer or for an old cluster, so that there is no progress to show.
+    pub fn is_waiting(&self) -> bool {
+        self.is_waiting.load(Relaxed)
     }
 
     fn expect(&self, databases: usize) {

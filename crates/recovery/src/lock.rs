@@ -5,7 +5,7 @@
 //! for that of a killed run, going by the store's clock alone.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -46,13 +46,13 @@ pub struct Lock<'a> {
     activity: Activity,
     name: String,
     /// When the last renewal began, unless one came too late.
-    renewed: Cell<Option<Instant>>,
+    renewed: Cell<Option<(Instant, SystemTime)>>,
 }
 
 impl<'a> Lock<'a> {
     pub async fn take(store: &'a dyn PackStore, activity: Activity) -> Result<Self, Error> {
         let name = format!("{FOLDER}/{}-{:016x}", activity.name(), fastrand::u64(..));
-        let lock = Self { store, activity, name, renewed: Some(Instant::now()).into() };
+        let lock = Self { store, activity, name, renewed: Some((Instant::now(), SystemTime::now())).into() };
         lock.renew().await.map(|()| lock)
     }
 
@@ -61,7 +61,7 @@ impl<'a> Lock<'a> {
     }
 
     async fn renew(&self) -> Result<(), Error> {
-        let began = Instant::now();
+        let began = (Instant::now(), SystemTime::now());
         self.store.put(&self.name, Bytes::new()).await?;
         self.renewed.set(self.check().ok().map(|()| began));
         Ok(())
@@ -69,7 +69,10 @@ impl<'a> Lock<'a> {
 
     /// Fails if others may have taken this lock's holder for dead.
     pub fn check(&self) -> Result<(), Error> {
-        let is_fresh = self.renewed.get().is_some_and(|at| at.elapsed() < self.activity.term() / 2);
+        // The steady clock does not count a suspend, and others take a jump of the date for time that has passed.
+        let age =
+            |(steady, wall): (Instant, SystemTime)| steady.elapsed().max(wall.elapsed().unwrap_or_default());
+        let is_fresh = self.renewed.get().is_some_and(|at| age(at) < self.activity.term() / 2);
         is_fresh
             .then_some(())
             .ok_or(Error::Refused("the backup stood still for too long; run it again".into()))
@@ -88,6 +91,10 @@ impl<'a> Lock<'a> {
             if now.duration_since(lock.stored).is_ok_and(|age| age > activity.term()) {
                 self.store.delete(&lock.name).await?;
             } else {
+                if lock.stored > now + activity.term() {
+                    // The store's clock was ahead. Its term begins again, whether or not its holder is alive.
+                    self.store.put(&lock.name, Bytes::new()).await?;
+                }
                 is_opposed |= activity != self.activity;
             }
         }

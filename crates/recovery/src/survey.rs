@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Checkpoint, Folder, Found, Watermark};
-use pagefold_store::{PackError, PackStore};
+use pagefold_store::PackStore;
 
-use crate::Error;
 use crate::runs::Runs;
+use crate::{Error, lock};
 
 /// Tells a backup from a cluster's own pack store.
+const BACKUP_FOLDER: &str = "backup";
+/// The first thing that is put there.
 pub const BACKUP_MARKER: &str = "backup/README";
 /// No database has this id. A backup has a fence under it, since version 3's `backup` refuses a place with any fence.
 /// That command would keep only the last of a database's histories.
@@ -20,6 +22,8 @@ pub const SHUTS_OUT_VERSION_3: DatabaseId = DatabaseId(0);
 pub struct Survey {
     folders: BTreeMap<DatabaseId, (Folder, Found)>,
     watermarks: BTreeMap<DatabaseId, Vec<Watermark>>,
+    /// When each id's watermarks were last raised.
+    marked: BTreeMap<DatabaseId, Timestamp>,
     /// The ids that have packs, unless this is a backup: there they may belong to a copy that was interrupted.
     homes: Vec<DatabaseId>,
     /// The ids that a later one has replaced.
@@ -34,18 +38,22 @@ pub struct Survey {
 
 impl Survey {
     pub async fn of(store: &dyn PackStore) -> Result<Self, Error> {
-        let is_backup = match store.get_range(BACKUP_MARKER, 0..1).await {
-            Err(PackError::Missing(_)) => false,
-            marker => marker.map(|_| true)?,
-        };
+        // A run takes its lock before it knows what the place is. Any other sign will do, since any may be lost.
+        let is_backup = store.list(BACKUP_FOLDER).await?.iter().any(|it| !it.name.starts_with(lock::FOLDER))
+            || Folder::list(store, SHUTS_OUT_VERSION_3).await?.is_fenced();
         // The checkpoints come last, so that whatever the others mention has one.
         let folders = if is_backup { Vec::new() } else { store.folders().await? };
         let homes = folders.iter().filter_map(|folder| folder.parse().ok()).collect();
-        let watermarks = Watermark::read_all(store).await?;
+        let (mut watermarks, mut marked) = (BTreeMap::new(), BTreeMap::new());
+        for (id, all) in Watermark::read_all(store).await? {
+            marked
+                .extend(all.iter().map(|(it, stored)| it.through.max(*stored)).max().map(|time| (id, time)));
+            watermarks.insert(id, all.into_iter().map(|(it, _)| it).collect());
+        }
         let runs = if is_backup { Runs::read(store).await? } else { Runs::default() };
         let mut folders = Folder::read_all(store).await?;
         folders.remove(&SHUTS_OUT_VERSION_3);
-        let mut survey = Self { folders, watermarks, homes, is_backup, runs, ..Self::default() };
+        let mut survey = Self { folders, watermarks, marked, homes, is_backup, runs, ..Self::default() };
         let marks = survey.watermarks.values().flatten().map(|it| it.through);
         let times =
             survey.all().map(|it| it.through).chain(marks).chain(survey.runs.last().map(|it| it.began));
@@ -127,6 +135,12 @@ impl Survey {
         // Before runs were recorded, each that came to its end left watermarks.
         let is_finished = !self.is_backup || self.runs.has_complete() || !self.watermarks.is_empty();
         (!is_finished).then_some("the backup has no record that any run of it was completed")
+    }
+
+    /// The last time at which an id is known to have been in use, unless it has been dropped for good.
+    pub fn last_use(&self, id: DatabaseId) -> Option<Timestamp> {
+        let newest = self.newest_of(id).filter(|it| !it.is_tombstone())?;
+        Some(newest.last_change().max(self.marked.get(&id).copied().unwrap_or_default()))
     }
 
     pub fn watermarks(&self, id: DatabaseId) -> &[Watermark] {

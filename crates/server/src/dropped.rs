@@ -51,7 +51,15 @@ impl Node {
             recovery::Dropped::List { after } => return self.list_dropped(grant, after).await,
             recovery::Dropped::Settle(database) => {
                 let (group, ownership) = find(database).await?;
-                self.settle_drop(&group, ownership).await?;
+                let is_dropped =
+                    matches!(self.settle_drop(&group, ownership).await?.state, OwnershipState::Discarded(_));
+                if is_dropped && self.archive.has_unfolded_writes(database).await.map_err(refusal::of)? {
+                    return Err(Refusal::Damaged(
+                        "it was dropped while it could not be opened, so its last commits are in no pack. Repair and \
+                         undrop it, or drop it for good"
+                            .into(),
+                    ));
+                }
             }
             recovery::Dropped::Undo(database) => {
                 let (group, ownership) = find(database).await?;

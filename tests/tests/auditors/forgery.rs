@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
@@ -144,4 +144,19 @@ fn commits_that_a_recovery_brought_in_are_marked_in_forks_too() {
         }
     }
     assert_eq!(each(&json(&old, "log shop"), "recovered"), [Value::Null, Value::Null]);
+}
+
+#[test]
+fn verify_does_not_ask_for_free_pages_one_by_one() {
+    static ABSENT: AtomicU32 = AtomicU32::new(0);
+    let ports = Ports::claim();
+    let (pagefold, lie) = liar(&ports);
+    pagefold.open("shop").run("CREATE TABLE t AS SELECT zeroblob(4000000); DROP TABLE t; CREATE TABLE t(x)");
+    let digest = json(&pagefold, "log shop")[0]["digest"].as_str().unwrap().to_owned();
+    *lie.lock().unwrap() = |answer| {
+        let is_absent = matches!(answer, Answer::Transaction(transaction::Answer::Page(None)));
+        ABSENT.fetch_add(is_absent.into(), Ordering::Relaxed);
+    };
+    run(&pagefold, &format!("verify shop --all --digest {digest}"));
+    assert!(ABSENT.load(Ordering::Relaxed) < 100);
 }

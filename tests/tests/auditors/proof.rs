@@ -198,3 +198,20 @@ fn the_chain_the_authors_and_the_clusters_log_go_on_through_a_recovery() {
     assert_eq!(each(&json(&new, &format!("diff shop --from {version}"))["rows"], "change"), ["update"]);
     assert_eq!(json(&new, "log --cluster")[0]["action"], "recover");
 }
+
+#[test]
+fn all_of_a_history_passes_while_its_oldest_versions_are_expiring() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(n)");
+    run(&pagefold, "retention shop 2s");
+    let began = std::time::Instant::now();
+    while began.elapsed() < Duration::from_secs(2) {
+        db.run("INSERT INTO t VALUES (1)");
+        thread::sleep(Duration::from_millis(2));
+    }
+    let verify = format!("verify shop --all --digest {}", digest(&pagefold, "shop"));
+    while json(&pagefold, "info shop")["oldest_version"] != db.version() {
+        run(&pagefold, &verify);
+    }
+}

@@ -272,3 +272,15 @@ fn one_that_version_3_made_is_recovered_and_added_to() {
         [4, 2, 1]
     );
 }
+
+#[test]
+fn locks_that_were_left_while_the_date_was_ahead_run_out() {
+    let source = Pagefold::serve();
+    source.command(&BACKUP);
+    let lock = source.path("backup/backup/locks/copying-0");
+    fs::create_dir_all(lock.parent().unwrap()).unwrap();
+    let next_year = std::time::SystemTime::now() + Duration::from_secs(365 * 86_400);
+    fs::File::create(&lock).unwrap().set_modified(next_year).unwrap();
+    source.command(&BACKUP);
+    assert!(lock.metadata().unwrap().modified().unwrap() <= std::time::SystemTime::now());
+}

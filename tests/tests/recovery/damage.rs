@@ -247,3 +247,57 @@ fn a_pack_that_collection_wrote_after_the_backup_is_rebuilt_from_it() {
     pagefold.command(&["gc", "shop"]);
     repair_new_pack(&mut pagefold, flip);
 }
+
+#[test]
+fn a_database_whose_checkpoints_are_lost_with_its_packs_is_repaired() {
+    let mut pagefold = Pagefold::serve();
+    let record = Record::new(&pagefold, &["shop"]);
+    let last = record.add(&pagefold, "shop");
+    pagefold.command(&["backup", "--to", "backup"]);
+    pagefold.kill();
+    fs::remove_dir_all(packs_of(&pagefold)).unwrap();
+    pagefold.start();
+    recover(&pagefold, &["--from", "backup", "--only", "shop"]);
+    eventually("it could be opened", || attempt(&pagefold, &["verify", "shop"]).0);
+    record.check(&pagefold, "shop", "", &last.time);
+}
+
+#[test]
+fn a_backup_fails_while_a_dropped_database_has_commits_that_are_in_no_pack() {
+    let mut pagefold = Pagefold::serve();
+    let (record, back_up) = (Record::new(&pagefold, &["shop"]), ["backup", "--to", "backup"]);
+    pagefold.command(&back_up);
+    let last = record.add(&pagefold, "shop");
+    pagefold.kill();
+    packs_in(&packs_of(&pagefold)).iter().for_each(|pack| fs::remove_file(pack).unwrap());
+    pagefold.start();
+    pagefold.command(&["drop", "shop"]);
+    assert!(complaint(&pagefold, &back_up).contains("in no pack"));
+
+    recover(&pagefold, &["--from", "backup", "--only", "shop"]);
+    pagefold.command(&["undrop", "shop"]);
+    pagefold.command(&back_up);
+    record.check(&recovered(text(&pagefold.path("backup"))), "shop", "", &last.time);
+}
+
+#[test]
+fn free_pages_can_be_written_though_their_layer_is_lost() {
+    let source = Pagefold::serve();
+    let (db, backup) = (source.open("shop"), source.path("backup"));
+    db.run(
+        "CREATE TABLE junk AS SELECT randomblob(100000); CREATE TABLE t AS SELECT 0 AS x; DROP TABLE junk",
+    );
+    source.command(&["gc", "shop"]);
+    // Both pages in use are rewritten until they are stored whole.
+    for letter in 'a'..='l' {
+        let filling: String = std::iter::repeat_with(fastrand::alphanumeric).take(3000).collect();
+        db.run(&format!("CREATE VIEW {letter} AS SELECT '{filling}'; DROP VIEW {letter}"));
+        db.run("UPDATE t SET x = randomblob(3500)");
+    }
+    source.command(&["backup", "--to", text(&backup)]);
+    fs::remove_file(&packs_in(&backup)[0]).unwrap();
+    let new = Pagefold::serve();
+    complaint(&new, &["recover", "--from", text(&backup)]);
+    new.open("shop").run("VACUUM");
+    new.command(&["verify", "shop"]);
+}

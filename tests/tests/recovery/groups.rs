@@ -147,3 +147,25 @@ fn databases_that_shared_packs_and_come_back_in_different_groups_outlive_each_ot
         pagefold.command(&["verify", pair[1]]);
     }
 }
+
+#[test]
+fn a_group_that_is_down_keeps_no_other_from_being_backed_up_or_undropped() {
+    let folder = tempfile::tempdir().unwrap();
+    let pagefold = cluster(&folder);
+    let (record, backup) = (Record::new(&pagefold, &NAMES), pagefold.path("backup"));
+    let spared: Vec<_> =
+        NAMES.into_iter().filter(|it| json(&pagefold, &["info", it])["group"] == 0).collect();
+    let last = record.add(&pagefold, spared[0]);
+    pagefold.command(&["fork", spared[0], "trial"]);
+    pagefold.command(&["drop", "trial"]);
+    change_disks(&pagefold, 1, put_away);
+    std::thread::scope(|scope| {
+        scope.spawn(|| pagefold.command(&["undrop", "trial"]));
+        assert!(
+            complaint(&pagefold, &["backup", "--to", text(&backup)]).contains("group 1 is not backed up")
+        );
+    });
+    let new = Pagefold::serve();
+    recover(&new, &["--from", text(&backup), "--only", spared[0]]);
+    record.check(&new, spared[0], "", &last.time);
+}

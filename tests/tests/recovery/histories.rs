@@ -335,3 +335,57 @@ fn the_command_of_version_3_refuses_a_backup_that_may_have_two_histories() {
     assert_eq!(files(folder.path()), before);
     back_up(&source, backup);
 }
+
+#[test]
+fn the_command_of_version_3_recovers_nothing() {
+    let Some(old) = Release::earlier(ProtocolVersion::V3) else { return };
+    let (source, new, folder) = (Pagefold::serve(), Pagefold::serve(), tempfile::tempdir().unwrap());
+    add(&source, "first");
+    back_up(&source, text(folder.path()));
+    let result = new.client(&old.binary).args(["recover", "--from", text(folder.path())]).output().unwrap();
+    assert!(
+        !result.status.success() && String::from_utf8(result.stderr).unwrap().contains("upgrade the command")
+    );
+    assert!(names(&new, &[]).is_empty());
+}
+
+/// A server whose disk has been put back, and a backup that has a row which that has lost.
+fn gone_back() -> (Pagefold, tempfile::TempDir) {
+    let (mut source, folder) = (Pagefold::serve(), tempfile::tempdir().unwrap());
+    add(&source, "first");
+    let disk = copy_disk(&mut source);
+    add(&source, "lost");
+    back_up(&source, text(folder.path()));
+    restore_disk(&mut source, &disk);
+    (source, folder)
+}
+
+#[test]
+fn the_last_history_comes_back_beside_a_database_that_lacks_some_of_it() {
+    let (source, folder) = gone_back();
+    let last = ["--from", text(folder.path()), "--history", "last"];
+    let beside = recover(&source, &last).into_keys().next().expect("nothing came back");
+    assert_eq!(rows(&source, &beside), "first lost");
+    assert!(recover(&source, &last).is_empty());
+}
+
+#[test]
+fn a_backup_that_has_lost_its_readme_still_has_both_histories() {
+    let (source, folder) = gone_back();
+    add(&source, "anew");
+    back_up(&source, text(folder.path()));
+    fs::remove_file(folder.path().join("backup/README")).unwrap();
+    assert_eq!(choices(text(folder.path())), ["first anew", "first lost"]);
+}
+
+#[test]
+fn a_source_that_has_gone_back_is_another_history_however_often_it_is_backed_up_elsewhere() {
+    let (source, folder) = gone_back();
+    add(&source, "anew");
+    for _ in 0..17 {
+        shell(&source, "shop", "UPDATE t SET x = 'more' || random()").unwrap();
+        back_up(&source, "elsewhere");
+    }
+    collect_all(&source, "shop");
+    assert!(back_up(&source, text(folder.path())).contains("two histories"));
+}

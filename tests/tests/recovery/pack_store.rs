@@ -244,3 +244,12 @@ fn a_long_blame_goes_on_across_the_lost_versions() {
     let values = blame.as_array().unwrap().iter().map(|change| change["row"]["n"].as_u64().unwrap() as usize);
     assert!(values.eq((0..=2 * COMMITS).rev()));
 }
+
+#[test]
+fn an_old_cluster_that_is_alive_has_stopped_serving_a_database_once_it_is_recovered() {
+    let old = Pagefold::serve();
+    Record::new(&old, &["shop"]);
+    old.command(&["gc", "shop"]);
+    recover(&serve_on(&packs_of(&old)), &[]);
+    assert!(try_shell(&old, "shop", "INSERT INTO ledger VALUES (1, 1, 1)").is_err());
+}

@@ -23,7 +23,7 @@ fn the_time_of_a_lost_commit_is_refused_though_its_owners_clock_was_behind_the_l
     rack.clock.seconds_passed.store(3600, SeqCst);
     eventually("a watermark ran ahead", || {
         let watermarks = block_on(Watermark::read_all(&*rack.packs)).unwrap();
-        watermarks.values().flatten().any(|watermark| watermark.through > SystemClock.wall())
+        watermarks.values().flatten().any(|(watermark, _)| watermark.through > SystemClock.wall())
     });
     rack.clock = Arc::default();
     rack.add();

@@ -20,7 +20,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let [created, at, until] = [listing.created, at, until].map(output::time);
             json!({"name": listing.name, "id": listing.id.to_string(), "created": created, "dropped": at, "until": until})
         };
-        return args.format.rows(admin()?.list_dropped()?.into_iter().map(row).collect());
+        return args.format.rows(admin()?.list_dropped()?.whole()?.into_iter().map(row).collect());
     }
     let listings = admin()?.list()?.into_iter();
     let row = |db: pagefold_client::Listing| json!({"name": db.name, "created": output::time(db.created), "group": db.group});

@@ -1,5 +1,5 @@
 use anyhow::{Context, Result};
-use pagefold_client::{Admin, Error, Listing, Name};
+use pagefold_client::{Admin, DroppedDatabase, Error, Listing, Name, Partial};
 use pagefold_format::DatabaseId;
 
 use crate::options::admin;
@@ -23,7 +23,11 @@ pub struct Args {
 
 pub fn run(Args { name, id, replace }: Args) -> Result<()> {
     let admin = admin()?;
-    let dropped = find_dropped(&admin, &name, id)?;
+    let Partial { found, down } = admin.list_dropped()?;
+    output::warn(
+        &down.iter().map(|(group, why)| format!("group {group} was not searched: {why}")).collect::<Vec<_>>(),
+    );
+    let dropped = choose(found, &name, id)?;
     let mut replacements = if replace { REPLACEMENTS } else { 0 };
     while let Err(error) = admin.undrop(&dropped) {
         let is_taken = admin.info(name.as_str()).is_ok_and(|info| info.listing.id != dropped.id);
@@ -39,7 +43,10 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
 
 /// The dropped database with this name and id, or else the last of that name to be dropped.
 pub fn find_dropped(admin: &Admin, name: &Name, id: Option<DatabaseId>) -> Result<Listing> {
-    let mut all = admin.list_dropped()?;
+    choose(admin.list_dropped()?.whole()?, name, id)
+}
+
+fn choose(mut all: Vec<DroppedDatabase>, name: &Name, id: Option<DatabaseId>) -> Result<Listing> {
     all.retain(|it| it.listing.name == *name && id.is_none_or(|id| id == it.listing.id));
     let last = all.into_iter().max_by_key(|it| it.at).map(|it| it.listing);
     last.with_context(|| {

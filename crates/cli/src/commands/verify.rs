@@ -7,7 +7,7 @@ use pagefold_client::{Admin, At, Attested, Inspector, Name, ProtocolVersion};
 use pagefold_format::Timestamp;
 use pagefold_format::proof::Digest;
 use pagefold_inspect::action_log::{ActionLog, Coverage};
-use pagefold_inspect::proof::{Chain, check_chain, check_file, check_pages};
+use pagefold_inspect::proof::{Chain, Checked, check_chain, check_file, check_pages};
 
 use crate::options::{When, admin};
 use crate::output::{self, Format, print};
@@ -98,7 +98,10 @@ pub fn run(Args { name, cluster, file, digest, all, when }: Args) -> anyhow::Res
         print("The database's server has an earlier release, which cannot check the history's indexes.")?;
     }
     match versions_read {
-        Some(count) => print(format!("The pages of all {count} match their digests."))?,
+        Some(Checked { count, oldest: Some(last) }) if last > oldest => print(format!(
+            "The pages of the {count} from version {last} on match their digests. The others expired meanwhile."
+        ))?,
+        Some(Checked { count, .. }) => print(format!("The pages of all {count} match their digests."))?,
         None => print("The pages of the other versions were not read; --all checks those too.")?,
     }
     ensure!(unproved == 0, "{unproved} commits among those have no digest, because packs were damaged then");

@@ -91,6 +91,15 @@ impl Archive {
         Ok(!(self.placement)(id).scan(Keys::of(id).log_from(Version(0)), 1).await?.is_empty())
     }
 
+    /// The same, not counting a recovery's own commit.
+    pub async fn has_unfolded_writes(&self, id: DatabaseId) -> Result<bool, Error> {
+        let (store, keys) = ((self.placement)(id), Keys::of(id));
+        let manifest = Manifest::get(&*store, &keys).await?;
+        let recovered =
+            manifest.and_then(|it| it.extras.gaps.last().map(|gap| gap.resumes)).unwrap_or_default();
+        Ok(!store.scan(keys.log_from(recovered.next()), 1).await?.is_empty())
+    }
+
     /// Lists a database's checkpoints for its new owner, and fails if they are ahead of the commit store. A database
     /// that is being created does not wait for that.
     pub(crate) async fn checkpoints_to_go_on_from(
@@ -191,6 +200,19 @@ impl Archive {
         let checkpoint = self.current_checkpoint(id, label).await?;
         Folder::empty(id).store(&*self.packs.store, &checkpoint).await?;
         Ok(checkpoint)
+    }
+
+    /// Stores a current checkpoint, unless the pack store has one as new that can be read.
+    pub async fn store_if_lost(&self, checkpoint: &Checkpoint) -> Result<(), Error> {
+        let store = self.pack_store();
+        let mut folder = Folder::list(store, checkpoint.id).await?;
+        let newest = folder.read(store).await?.checkpoints.into_iter().next();
+        // An owner stores none for a manifest that has only a new time.
+        let is_same = |it: &Checkpoint| it.layer_ids().eq(checkpoint.layer_ids());
+        match newest.is_some_and(|it| it.sequence() >= checkpoint.sequence() || is_same(&it)) {
+            true => Ok(()),
+            false => folder.store(store, checkpoint).await,
+        }
     }
 
     /// A checkpoint of what the commit store has of a database, apart from its log.

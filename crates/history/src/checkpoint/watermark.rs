@@ -15,7 +15,7 @@ use pagefold_store::{PackEntry, PackError, PackStore};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::clock::micros;
+use crate::clock::{after, micros};
 use crate::{Error, keys};
 
 const ROOT: &str = "watermarks";
@@ -57,9 +57,7 @@ impl Watermark {
 
     /// Deletes those that were stored long ago.
     pub async fn forget_old(store: &dyn PackStore, now: Timestamp) -> Result<(), Error> {
-        let stored =
-            |object: &PackEntry| micros(object.stored.duration_since(UNIX_EPOCH).unwrap_or_default());
-        Self::delete_if(store, |object| stored(object) + micros(KEPT_FOR) < now.0).await
+        Self::delete_if(store, |object| after(stored(object), KEPT_FOR) < now).await
     }
 
     async fn delete_if(store: &dyn PackStore, is_old: impl Fn(&PackEntry) -> bool) -> Result<(), Error> {
@@ -71,11 +69,15 @@ impl Watermark {
         Ok(())
     }
 
-    /// All that can be read, by database. One that is damaged or gone only makes a recovery claim less.
-    pub async fn read_all(store: &dyn PackStore) -> Result<BTreeMap<DatabaseId, Vec<Self>>, Error> {
-        let read = async |PackEntry { name, size, .. }| match store.get_range(&name, 0..size).await {
-            Ok(bytes) if name.ends_with(&format!("/{:016x}", xxh3_64(&bytes))) => {
-                Ok(keys::decode::<Vec<Self>>(&bytes).unwrap_or_default())
+    /// All that can be read, by database, each with the time at which it was stored. One that is damaged or gone only
+    /// makes a recovery claim less.
+    pub async fn read_all(
+        store: &dyn PackStore,
+    ) -> Result<BTreeMap<DatabaseId, Vec<(Self, Timestamp)>>, Error> {
+        let read = async |object: PackEntry| match store.get_range(&object.name, 0..object.size).await {
+            Ok(bytes) if object.name.ends_with(&format!("/{:016x}", xxh3_64(&bytes))) => {
+                let watermarks = keys::decode::<Vec<Self>>(&bytes).unwrap_or_default();
+                Ok(watermarks.into_iter().map(|it| (it, stored(&object))).collect())
             }
             Ok(_) | Err(PackError::Missing(_)) => Ok(Vec::new()),
             Err(error) => Err(error),
@@ -84,8 +86,12 @@ impl Watermark {
         let reads: Vec<_> = listed.map(|object| read(object).boxed()).collect();
         let mut all = BTreeMap::<_, Vec<_>>::new();
         for watermark in stream::iter(reads).buffer_unordered(PARALLEL_READS).try_concat().await? {
-            all.entry(watermark.id).or_default().push(watermark);
+            all.entry(watermark.0.id).or_default().push(watermark);
         }
         Ok(all)
     }
+}
+
+fn stored(object: &PackEntry) -> Timestamp {
+    Timestamp(micros(object.stored.duration_since(UNIX_EPOCH).unwrap_or_default()))
 }

@@ -5,9 +5,11 @@
 
 mod plan;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_client::{Listing, Name};
@@ -16,7 +18,7 @@ use pagefold_history::{Checkpoint, Now, Supply};
 use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, Request, State};
 use pagefold_store::PackStore;
 use tokio::sync::Notify;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use self::plan::Plan;
 use crate::histories::{Source, Tip};
@@ -30,6 +32,8 @@ const PARALLEL_COPIES: usize = 16;
 /// not grow with the size. Beyond it, only their lengths are checked.
 const READ_IN_ALL: u64 = 2 << 30;
 const READ_OF_EACH: u64 = 64 << 20;
+/// A server looks for announcements every 5 s, and then for its databases' fences.
+const TO_HEAR_OF_A_FENCE: Duration = Duration::from_secs(10);
 
 /// Which of a database's histories to bring back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,6 +95,8 @@ struct Recovery<'a> {
     now: Now,
     progress: &'a Progress,
     report: RefCell<Report>,
+    /// When a cluster that may be alive will have stopped serving what is recovered here.
+    alone_from: Cell<Option<Instant>>,
 }
 
 /// The sources' tips of one database.
@@ -147,12 +153,13 @@ async fn survey_and_recover(
     let other = from.map(|store| Source { store, survey: &other_survey, is_own: false });
 
     // In this order, a database that is in the first and not in the second has lost its name or been dropped.
-    let inventory = cluster.call(|admin| admin.inventory()).await?;
+    let inventory = cluster.call(|admin| admin.inventory()?.whole()).await?;
     let names = cluster.call(|admin| admin.list()).await?;
     let named: BTreeMap<_, _> = names.into_iter().map(|listing| (listing.id, listing.name)).collect();
     let inventory = inventory.into_iter().map(|entry| (entry.0.id, entry)).collect();
     let now = cluster.now().await?;
-    let recovery = Recovery { cluster, options, own, inventory, now, progress, report: RefCell::default() };
+    let (report, alone_from) = Default::default();
+    let recovery = Recovery { cluster, options, own, inventory, now, progress, report, alone_from };
 
     let mut databases = BTreeMap::<DatabaseId, Tips>::new();
     for source in other.into_iter().chain([own]) {
@@ -247,12 +254,14 @@ impl Recovery<'_> {
             return Ok(());
         }
         self.confirm(&plans).await?;
+        let has_rival = self.has_rival(&plans);
         let clear = async |plan: &Plan| self.attempt(&plan.rescue.latest.label.name, self.clear(plan)).await;
         let cleared: Vec<_> = stream::iter(&plans).map(clear).buffered(PARALLEL_DATABASES).collect().await;
         let rescues: Vec<_> =
             plans.into_iter().zip(cleared).filter_map(|(plan, ok)| ok.and(Some(plan.rescue))).collect();
         if !self.options.dry_run {
             self.cluster.step(Request::Announce).await?;
+            self.alone_from.set(has_rival.then(|| Instant::now() + TO_HEAR_OF_A_FENCE));
         }
         self.progress.expect(rescues.len());
 
@@ -385,6 +394,11 @@ impl Recovery<'_> {
         if self.options.dry_run {
             self.note_recovered(self.inventory[&database].0.name.clone(), checkpoint);
             return Ok(());
+        }
+        if let Some(time) = self.alone_from.get() {
+            self.progress.is_waiting.store(true, Relaxed);
+            sleep_until(time).await;
+            self.progress.is_waiting.store(false, Relaxed);
         }
         let name = self.publish(database).await?;
         if name.as_str() != checkpoint.label.name {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pagefold_client::Listing;
-use pagefold_format::DatabaseId;
+use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Checkpoint, Damage, Folder, Supply};
 use pagefold_protocol::recovery::{Condition, Request, State};
 use pagefold_store::Objects;
@@ -72,8 +72,7 @@ impl Recovery<'_> {
             rescues.extend(Rescue::new(&history, &tips, is_destroyed, self.now).map(|it| (it, history)));
         }
         if self.options.histories.contains(&Choose::Last) {
-            let seen = |(_, history): &(_, History)| history.iter().map(|(_, tip)| tip.through).max();
-            rescues = rescues.into_iter().max_by_key(seen).into_iter().collect();
+            rescues = rescues.into_iter().max_by_key(|(_, history)| last_seen(history)).into_iter().collect();
         }
         if rescues.len() > 1 {
             let list: Vec<_> = rescues.iter().map(|(_, history)| describe(history[0].1)).collect();
@@ -128,6 +127,12 @@ impl Recovery<'_> {
             histories.iter().for_each(|history| self.warn_of_replaced(history));
             return Ok(histories);
         };
+        if let Some((_, other)) =
+            tips.iter().find(|(_, it)| self.options.names(it) && it.history() != named.history())
+        {
+            let (name, other) = (&named.label.name, describe(other));
+            self.note(format!("{name} comes back with one history at a time; run this again for {other}"));
+        }
         let mut history = vec![(source, named)];
         for tip in tips.iter().filter(|(_, it)| !it.is_tombstone() && !std::ptr::eq(*it, named)) {
             if tip.1.head().version <= named.head().version && named.includes(&**source.store, tip.1).await? {
@@ -154,64 +159,93 @@ impl Recovery<'_> {
 
     /// For a database that the cluster has: repairs it if asked to, and sees whether `others` have what it lacks.
     async fn plan_beside<'a>(&self, listing: &Listing, others: &Tips<'a>) -> Result<Vec<Plan<'a>>, Error> {
-        if !others.is_empty() && (self.options.verify || !self.options.only.is_empty()) {
+        let is_repair = self.options.verify || !self.options.only.is_empty();
+        if others.is_empty() {
+            return Ok(Vec::new());
+        }
+        let ours = match self.own.survey.newest_of(listing.id).filter(|_| !is_repair) {
+            Some(surveyed) => surveyed.clone(),
+            None => self.current(listing.id).await?,
+        };
+        if is_repair {
             self.repair(listing, others).await?;
         }
-        let mut plans = Vec::new();
-        let Some(ours) = self.own.survey.newest_of(listing.id) else { return Ok(plans) };
-        for &(source, tip) in others.iter().filter(|(_, tip)| self.options.names(tip)) {
-            // A recovery that is run again has brought the named history back already, in place or beside.
-            if ours.id != tip.id
-                && ours.was_recovered_at(tip.head().version)
-                && ours.includes(self.cluster, tip).await?
-            {
+        let (histories, mut plans) = (histories(others).await?, Vec::<Plan>::new());
+        let mut chosen: Tips = others.iter().filter(|(_, tip)| self.options.names(tip)).copied().collect();
+        let has_choice = !chosen.is_empty() || self.options.histories.contains(&Choose::Last);
+        let last =
+            histories.iter().max_by_key(|it| last_seen(it)).filter(|_| has_choice && chosen.is_empty());
+        for history in &histories {
+            let (_, tip) = history[0];
+            let is_beside = self.own.survey.ids_of(tip.history()).next().is_some();
+            if self.options.names(tip) || is_beside || ours.includes(self.cluster, tip).await? {
+                continue;
+            } else if last.is_some_and(|last| std::ptr::eq(last, history)) {
+                chosen.push(history[0]);
                 continue;
             }
-            let is_repeated = self.own.survey.ids_of(tip.history()).any(|id| {
-                self.inventory
-                    .get(&id)
-                    .is_some_and(|(_, state)| matches!(state, State::Live | State::Dropped { .. }))
-            });
-            let rescue = Rescue::new(&vec![(source, tip)], &[], false, self.now).filter(|_| !is_repeated);
-            if let Some(mut rescue) = rescue.filter(|_| plans.is_empty()) {
+            let lacking = format!(
+                "the cluster has {}, but not all that the source has. To have that beside it, choose {}",
+                listing.name,
+                describe(tip)
+            );
+            if has_choice { self.warn(lacking) } else { self.note(lacking) }
+        }
+        for (source, tip) in chosen {
+            let is_planned = plans.iter().any(|plan| plan.rescue.beside == Some(tip.history()));
+            if !is_planned
+                && !self.is_back(&ours, tip).await?
+                && let Some(mut rescue) = Rescue::new(&vec![(source, tip)], &[], false, self.now)
+            {
                 rescue.put_beside(tip.history());
                 plans.push(Plan { rescue, to_fence: BTreeSet::new(), to_purge: Vec::new() });
-            }
-        }
-        if self.options.histories.is_empty() {
-            for history in histories(others).await? {
-                let is_beside = self.own.survey.ids_of(history[0].1.history()).next().is_some();
-                if !is_beside && !ours.includes(self.cluster, history[0].1).await? {
-                    self.note(format!(
-                        "the cluster has {}, but not all that the source has. To have that beside it, choose {}",
-                        listing.name,
-                        describe(history[0].1)
-                    ));
-                }
             }
         }
         Ok(plans)
     }
 
+    /// Whether a recovery that is run again has brought a history back already, in the place of `ours` or beside it.
+    async fn is_back(&self, ours: &Checkpoint, tip: &Checkpoint) -> Result<bool, Error> {
+        let is_beside = self.own.survey.ids_of(tip.history()).any(|id| {
+            self.inventory
+                .get(&id)
+                .is_some_and(|(_, state)| matches!(state, State::Live | State::Dropped { .. }))
+        });
+        Ok(is_beside
+            || (ours.id != tip.id
+                && ours.was_recovered_at(tip.head().version)
+                && ours.includes(self.cluster, tip).await?))
+    }
+
+    /// The checkpoint of a database that the cluster has. A server stores it again if the pack store has lost it.
+    async fn current(&self, id: DatabaseId) -> Result<Checkpoint, Error> {
+        if !self.options.dry_run {
+            self.publish(id).await?;
+        }
+        self.stored(id).await?.ok_or(Error::Refused(format!(
+            "the cluster has it, but all in checkpoints/{id} is missing or damaged, so it can't be checked"
+        )))
+    }
+
+    async fn stored(&self, id: DatabaseId) -> Result<Option<Checkpoint>, Error> {
+        Ok(Folder::list(self.cluster, id).await?.read(self.cluster).await?.checkpoints.into_iter().next())
+    }
+
     /// Reads all of a database that the cluster has, and puts back the damaged packs that `others` have. That changes no
     /// version, so a hold has nothing against it.
     async fn repair(&self, Listing { id, name, .. }: &Listing, others: &Tips<'_>) -> Result<(), Error> {
-        let newest = async || {
-            let found = Folder::list(self.cluster, *id).await?.read(self.cluster).await?;
-            Ok::<_, Error>(found.checkpoints.into_iter().next())
-        };
         let checkpoints: Vec<_> = others.iter().map(|(_, tip)| *tip).collect();
         let copied = |bytes| self.progress.add_copied(bytes);
         let supply = Supply { store: &**others[0].0.store, checkpoints: &checkpoints, copied: &copied };
         for attempt in 1..=REPAIR_ATTEMPTS {
-            let Some(ours) = newest().await? else { break };
+            let Some(ours) = self.stored(*id).await? else { break };
             let filled = ours
                 .inspect(&self.cluster.mending(), u64::MAX, (!self.options.dry_run).then_some(supply))
                 .await;
             let is_clean = filled.as_ref().is_ok_and(|it| it.damage.is_empty());
             if !is_clean
                 && attempt < REPAIR_ATTEMPTS
-                && newest().await?.is_none_or(|it| it.sequence() != ours.sequence())
+                && self.stored(*id).await?.is_none_or(|it| it.sequence() != ours.sequence())
             {
                 continue;
             }
@@ -251,19 +285,23 @@ impl Recovery<'_> {
         Ok(false)
     }
 
+    /// How long ago another cluster was using an id, if it may be alive.
+    fn silence(&self, id: DatabaseId) -> Option<Duration> {
+        let seen = self.own.survey.last_use(id).filter(|_| !self.inventory.contains_key(&id))?;
+        Some(Duration::from_micros(self.now.earliest.0.saturating_sub(seen.0)))
+            .filter(|it| *it < SILENCE_OF_THE_DEAD)
+    }
+
+    /// Whether any of the databases is taken from a cluster that may be alive.
+    pub(super) fn has_rival(&self, plans: &[Plan<'_>]) -> bool {
+        plans.iter().flat_map(|plan| &plan.to_fence).any(|id| self.silence(*id).is_some())
+    }
+
     /// Fails unless the operator agrees, if there is one and some of the databases were in use a moment ago.
     pub(super) async fn confirm(&self, plans: &[Plan<'_>]) -> Result<(), Error> {
-        let last_seen = |id: &DatabaseId| {
-            let marks = self.own.survey.watermarks(*id).iter().map(|mark| mark.through);
-            let newest = self.own.survey.newest_of(*id).filter(|it| !it.is_tombstone())?;
-            let is_elsewhere = !self.inventory.contains_key(id) && !self.own.survey.folder(*id).is_fenced();
-            is_elsewhere.then(|| marks.fold(newest.last_change(), Ord::max))
-        };
-        let silence = |plan: &Plan| {
-            let seen = plan.to_fence.iter().filter_map(last_seen).max()?;
-            Some(Duration::from_micros(self.now.earliest.0.saturating_sub(seen.0)))
-                .filter(|it| *it < SILENCE_OF_THE_DEAD)
-        };
+        let is_unfenced = |id: &&DatabaseId| !self.own.survey.folder(**id).is_fenced();
+        let silence =
+            |plan: &Plan| plan.to_fence.iter().filter(is_unfenced).filter_map(|id| self.silence(*id)).min();
         let in_use: Vec<_> =
             plans.iter().filter_map(|it| Some((silence(it)?, &it.rescue.latest.label.name))).collect();
         let Some((silence, name)) = in_use.iter().min() else { return Ok(()) };
@@ -276,9 +314,9 @@ impl Recovery<'_> {
         if self.options.dry_run {
             self.warn(question);
         } else if let Some(confirm) = self.options.confirm {
-            self.progress.is_asking.store(true, Relaxed);
+            self.progress.is_waiting.store(true, Relaxed);
             let is_confirmed = tokio::task::spawn_blocking(move || confirm(&question)).await.unwrap_or(false);
-            self.progress.is_asking.store(false, Relaxed);
+            self.progress.is_waiting.store(false, Relaxed);
             is_confirmed.then_some(()).ok_or(Error::Refused("nothing was recovered".into()))?;
         }
         Ok(())
@@ -295,4 +333,8 @@ impl Recovery<'_> {
         }
         Ok(())
     }
+}
+
+fn last_seen(history: &History) -> Option<Timestamp> {
+    history.iter().map(|(_, tip)| tip.through).max()
 }

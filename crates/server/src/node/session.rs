@@ -126,6 +126,13 @@ impl ClientSession {
                     requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))
                 });
             }
+            (Request::Cluster(Cluster::Recovery(request)), _)
+                if version < ProtocolVersion::V4 && request.takes_over() =>
+            {
+                let why =
+                    "this `recover` is too old to tell a database's histories apart; upgrade the command";
+                reply.refuse(Refusal::Invalid(why.into()));
+            }
             (Request::Cluster(request), _) => self.start_chore(reply, async move |node, requester| {
                 node.answer(&requester, request).await.map(Answer::from)
             }),

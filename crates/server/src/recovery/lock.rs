@@ -39,6 +39,10 @@ impl<'a> Lock<'a> {
         objects.retain(|it| {
             !it.is_unfinished() && !now.duration_since(it.stored).is_ok_and(|age| age > LOCK_TERM)
         });
+        // The store's clock was ahead. Their term begins again, whether or not their cluster is alive.
+        for object in objects.iter().filter(|it| it.stored > now + LOCK_TERM) {
+            self.store.put(&object.name, Bytes::new()).await.map_err(later)?;
+        }
         let is_held = objects.iter().any(|it| it.name == held);
         objects.retain(|it| !it.name.starts_with(&self.name));
         if is_held || objects.is_empty() {

@@ -96,6 +96,10 @@ impl Node {
         let (after, mut databases) = (after.unwrap_or_default(), Vec::new());
         for group in self.groups.all().iter().filter(|group| group.number >= groups::number_of(after)) {
             let ownership_records = OwnershipRecord::key(group, after).following(MAX_ENTRIES).await;
+            if ownership_records.is_err() && group.number > after.group() {
+                // Whoever asks again from there knows which group is down, and may pass over it.
+                return Ok((databases, Some(group.database_id(0))));
+            }
             let ownership_records =
                 ownership_records.map_err(|why| Refusal::Later(format!("group {}: {why}", group.number)))?;
             let next = ownership_records.get(MAX_ENTRIES - 1).map(|ownership| ownership.listing.id);
@@ -133,6 +137,9 @@ impl Node {
     }
 
     async fn fence(&self, database: DatabaseId) -> Result<(), Refusal> {
+        if database == DatabaseId(0) {
+            return Err(Refusal::Invalid("only a backup has a fence under that id".into()));
+        }
         match self.examine(database).await? {
             Condition::Present => Err(Refusal::Invalid(format!("the database {database} is not lost"))),
             Condition::Destroyed => Ok(()),
@@ -279,6 +286,9 @@ impl Node {
             self.archive.current_checkpoint(database, ownership.label()).await.map_err(refusal::of)?;
         if self.listed(&listing.name).await?.is_some_and(|named| checkpoint.ancestors().contains(&named)) {
             self.take_from_lost(&listing.name, checkpoint.dropped().is_none().then_some(&listing)).await?;
+        }
+        if ownership.state != OwnershipState::Recovering {
+            self.archive.store_if_lost(&checkpoint).await.map_err(refusal::of)?;
         }
         match (&ownership.state, checkpoint.dropped()) {
             (OwnershipState::Recovering, Some(dropped)) => {
