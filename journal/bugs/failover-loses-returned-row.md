@@ -12,4 +12,5 @@ loose ids. It is not announced until the commits that it rests on are durable. O
 
 **Cost.** After a failover, writes stop for 3 s longer in a database that has just used `RETURNING` outside a transaction. That ends 2 to 3 s after the
 last such statement, or up to 10 s if they come and go. The first after a quiet spell waits for a write of the manifest, and a predicate lock may wait for one write
-of the log. The effect on throughput was not measured. No format changes. Both the extension and the servers need this release.
+of the log. With 60 such writers, two kills and a pause of the owner, the longest stops were 3.3 to 3.7 s and none of 60,769 rows was lost.
+0f4ad6b stopped for 0.3 to 0.7 s, and lost 125 of 66,514. The effect on throughput was not measured apart from that. No format changes. Both the extension and the servers need this release.

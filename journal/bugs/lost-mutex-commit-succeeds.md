@@ -6,6 +6,9 @@
 
 **Fix.** Such a transaction asks the owner whether it still has the lock. If not, it is busy unless its snapshot is still the newest version.
 
+**Still open.** After `BEGIN EXCLUSIVE` on a connection with attached databases, an unchanged one is not checked. SQLite tells it of the commit only once
+the others have been saved, and with two files it ignores the answer. Failing there was tried. `BEGIN IMMEDIATE` with `writers=one` is checked in time.
+
 **Test.** `a_holder_that_has_changed_nothing_is_told_if_another_has_committed_meanwhile`.
 
-**Cost.** One more round trip for a transaction that takes the lock and commits no change.
+**Cost.** Up to two more round trips for a transaction that takes the lock and commits no change.

@@ -233,7 +233,7 @@ impl Database {
         self.heed_tracker();
         self.machine.check()?;
         if !may_have_changes {
-            return self.connection.check_as_reader();
+            return self.connection.check_as_reader().and_then(|()| self.connection.check_lock());
         }
         self.connection
             .make_exclusive(false, &mut self.waiter)

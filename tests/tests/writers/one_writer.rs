@@ -241,9 +241,15 @@ fn others_go_on_without_a_holder_that_is_frozen_and_its_commit_then_fails() {
 #[test]
 fn a_holder_that_has_changed_nothing_is_told_if_another_has_committed_meanwhile() {
     let pagefold = bank("50ms");
-    for (work, other) in
-        [("", DEPOSIT), ("UPDATE accounts SET balance = balance;", DEPOSIT), ("", "BEGIN EXCLUSIVE; END")]
-    {
+    pagefold.open("audit").run("CREATE TABLE log(line)");
+    let beside_another = "COMMIT;\n.open file:db?vfs=pagefold&writers=one\n\
+        ATTACH 'file:audit?vfs=pagefold' AS audit; BEGIN IMMEDIATE;";
+    for (work, other) in [
+        ("", DEPOSIT),
+        ("UPDATE accounts SET balance = balance;", DEPOSIT),
+        (beside_another, DEPOSIT),
+        ("", "BEGIN EXCLUSIVE; END"),
+    ] {
         let holder = Frozen::after(&pagefold, &format!("BEGIN EXCLUSIVE; {work}"));
         let outcome = open_one(&pagefold).execute_batch(other);
         assert_eq!(holder.commits(), other != DEPOSIT, "{work}");

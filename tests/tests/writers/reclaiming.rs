@@ -204,6 +204,35 @@ fn rows_with_loose_ids_keep_their_predicate_locks_through_a_failover_and_a_reset
     rows_keep_their_predicate_locks("loose", 3);
 }
 
+#[test]
+fn a_predicate_lock_that_was_converted_before_a_failover_is_converted_again() {
+    let mut shop = Shop::new("exact");
+    let (db, neighbour) = (shop.open(), shop.practised());
+    let columns: Vec<_> = (0..300).map(|it| format!("c{it}")).collect();
+    db.run(&format!("CREATE TABLE wide(id INTEGER PRIMARY KEY, {})", columns.join(", ")));
+    let sql = format!("INSERT INTO wide VALUES (?1{}) RETURNING id", ", ?2".repeat(300));
+    let add =
+        move |db: &Connection, id, length| db.query_row(&sql, (id, vec![1u8; length]), |_| Ok(())).unwrap();
+    (1..6).for_each(|id| add(&db, id, 0));
+    let mut insert = neighbour.prepare(INSERT).unwrap();
+    let mut rows = insert.query(["neighbour"]).unwrap();
+    rows.next().unwrap().unwrap();
+
+    shop.relay.is_slow.store(true, SeqCst);
+    let adding = thread::spawn(move || {
+        add(&db, 100, 2000);
+        db.stat("converted_commits")
+    });
+    // Its pages take six seconds to send.
+    thread::sleep(Duration::from_secs(2));
+    shop.pagefold.kill();
+    shop.relay.is_slow.store(false, SeqCst);
+    shop.restart();
+    drop(rows);
+    assert_eq!(adding.join().unwrap(), 1);
+    assert_eq!(shop.open().number("SELECT max(id) + (SELECT count(*) FROM orders) FROM wide"), 106);
+}
+
 fn rows_keep_their_predicate_locks(ids: &str, count: usize) {
     let mut shop = Shop::new(ids);
     let holders: Vec<_> = (0..count).map(|_| shop.practised()).collect();
