@@ -1,6 +1,8 @@
 //! Cases in which validation by rows could give a wrong answer. Some were found by the serial replay. Each of the
 //! others fails if a rule that the replay seldom reaches is taken out: see `scripts/break-rules`.
 
+use std::time::Duration;
+
 use pagefold_tests::{Pagefold, Sql, is_busy, retry};
 use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
@@ -547,4 +549,64 @@ fn a_rollback_that_fits_two_places_in_one_snapshot_commits_at_once_as_pages() {
         assert_eq!(other.number("SELECT sum(t.n * u.n) FROM t, u"), 4);
         assert_eq!(db.stat("row_commits"), row_commits);
     }
+}
+
+/// How long this thread has run for. Other work on the machine hardly adds to that.
+fn thread_time() -> Duration {
+    let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+    let ticks: u64 = stat.rsplit(')').next().unwrap().split_whitespace().nth(11).unwrap().parse().unwrap();
+    Duration::from_millis(10 * ticks)
+}
+
+#[test]
+fn a_statement_with_few_rows_and_many_pages_is_saved_in_linear_time() {
+    const ROW: &str = "(zeroblob(1000000))";
+    for key in ["INTEGER PRIMARY KEY", "INTEGER PRIMARY KEY AUTOINCREMENT"] {
+        let (pagefold, db, other) = two_writers(&format!(
+            "PRAGMA page_size = 512; CREATE TABLE t(id {key}, v); INSERT INTO t VALUES (1, 0)"
+        ));
+        // The ids that are given back leave a gap, so that the statement starts with a mark.
+        pagefold.command(&["set", "db", "ids", "loose"]);
+        db.run("BEGIN IMMEDIATE; INSERT INTO t(v) VALUES (0); ROLLBACK");
+        let count = if key.ends_with("KEY") { 200 } else { 10 };
+        let began = thread_time();
+        db.run(&format!("INSERT INTO t(v) VALUES {}", vec![ROW; count].join(", ")));
+        assert!(thread_time() - began < Duration::from_secs(30));
+        assert_eq!(other.number("SELECT count(*) - 1 FROM t"), count as i64);
+        assert_eq!(other.number("SELECT max(id) FROM t"), db.last_insert_rowid());
+    }
+}
+
+#[test]
+fn a_writer_that_reads_large_values_does_not_keep_them_and_is_still_validated() {
+    const PROGRAM: &str = r#"
+import sqlite3, sys
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(sys.argv[1])
+db, other = (sqlite3.connect("file:db?vfs=pagefold", uri=True, isolation_level=None) for _ in range(2))
+db.executescript("SELECT * FROM sqlite_schema; BEGIN IMMEDIATE; ROLLBACK")
+peak = lambda: next(int(line.split()[1]) >> 10 for line in open("/proc/self/status") if "VmHWM" in line)
+db.execute("BEGIN IMMEDIATE")
+before = peak()
+db.execute("SELECT max(hex(substr(v, -1))) FROM t WHERE id <= 50").fetchall()
+for id in range(51, 101):
+    db.execute("SELECT v FROM t WHERE id = ?", [id]).fetchall()
+assert peak() - before < 120, peak() - before
+db.execute("UPDATE u SET n = 1")
+with other.blobopen("t", "v", 50) as blob:
+    blob[1000000] = 1
+try:
+    db.execute("COMMIT")
+    sys.exit("it should have lost")
+except sqlite3.OperationalError as error:
+    assert error.sqlite_errorcode == sqlite3.SQLITE_BUSY
+"#;
+    let (pagefold, _, _) = two_writers(&format!(
+        "{LONG_ROW}; REPLACE INTO t {} SELECT i, zeroblob(2000000) FROM n",
+        crate::up_to(100)
+    ));
+    let mut python = pagefold.client("/usr/bin/python3");
+    python.env("PAGEFOLD_CACHE", "8MB").args(["-c", PROGRAM]).arg(pagefold_tests::extension());
+    pagefold_tests::output(&mut python);
 }

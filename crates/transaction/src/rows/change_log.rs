@@ -10,7 +10,7 @@
 use foldhash::HashMap;
 use pagefold_bytecode::Read;
 use pagefold_format::tree::{Action, Change, Projection};
-use pagefold_format::{Page, PageNo};
+use pagefold_format::{Page, PageNo, PageSet};
 
 /// Each page that a statement has written, with the content that SQLite had been given. A new page had none.
 pub type BeforeImages = Vec<(PageNo, Option<Page>)>;
@@ -23,6 +23,9 @@ pub struct ChangeLog {
     changes: Vec<Change>,
     /// Statements that have been undone stay, since their pages stay in the journal.
     statements: Vec<Entry>,
+    /// The pages of which they have an image with content, and how many such images there are.
+    journaled: PageSet,
+    image_count: usize,
 }
 
 struct Entry {
@@ -74,6 +77,11 @@ impl ChangeLog {
         self.statements.len()
     }
 
+    /// How many pages it keeps in memory.
+    pub fn image_count(&self) -> usize {
+        self.image_count
+    }
+
     /// Whether SQLite's free list may name a page, which a later snapshot might be using.
     pub fn has_freed(&self) -> bool {
         self.statements.iter().any(|statement| statement.has_freed)
@@ -82,6 +90,10 @@ impl ChangeLog {
     /// Adds a statement that has written pages.
     pub fn push(&mut self, changes: Vec<Change>, images: BeforeImages, generation: u32, has_freed: bool) {
         assert!(self.statements.last().is_none_or(|last| last.generation <= generation));
+        for (number, _) in images.iter().filter(|(_, image)| image.is_some()) {
+            self.journaled.insert(number.0);
+            self.image_count += 1;
+        }
         self.statements.push(Entry {
             start: self.changes.len(),
             images,
@@ -94,6 +106,9 @@ impl ChangeLog {
 
     /// The oldest generation from which the journal holds this content of a page, if it holds it at all.
     pub fn generation_of(&self, number: PageNo, content: &Page) -> Option<u32> {
+        if !self.journaled.contains(number.0) {
+            return None;
+        }
         let is_it =
             |(other, image): &(PageNo, Option<Page>)| *other == number && image.as_ref() == Some(content);
         self.statements.iter().find(|statement| statement.images.iter().any(is_it)).map(|it| it.generation)

@@ -59,6 +59,8 @@ pub struct RowTransaction {
     has_ordinary_reads: bool,
     is_predicate_locked: bool,
     base: BasePages,
+    /// Whether a page that a statement has read is missing from those, for lack of room.
+    has_dropped_pages: bool,
     ranges: Vec<(u64, RangeRead)>,
     rows_left: usize,
 
@@ -82,6 +84,10 @@ struct SqliteCache {
     /// The pages that SQLite has read since then. Once the transaction goes as pages, this only grows.
     given: PageSet,
 }
+
+/// A transaction that keeps more pages than this for its rows, or one statement of which writes more, goes as pages.
+const MOST_KEPT_PAGES: usize = 8192;
+const MOST_KEPT_BYTES: usize = 32 << 20;
 
 const _: () = assert!(MOST_CHANGED_BYTES + (64 << 10) < pagefold_bytecode::LONGEST_MERGED_ROW);
 
@@ -130,6 +136,7 @@ impl RowTransaction {
             is_predicate_locked: false,
 
             base: BasePages::default(),
+            has_dropped_pages: false,
             ranges: Vec::new(),
             rows_left: MOST_ROWS,
 
@@ -360,6 +367,8 @@ impl RowTransaction {
         context: &mut dyn Context,
         steps: Option<u32>,
     ) -> Result<(), FallbackReason> {
+        let is_oversized = self.is_oversized(file);
+        self.running.iter_mut().filter(|_| is_oversized).for_each(|scope| scope.forget_rows());
         let Some(scope) = &self.running else { return Ok(()) };
         let is_as_foretold =
             !file.status.is_paged() && steps.is_none_or(|steps| scope.access_set.allows_steps(steps));
@@ -406,10 +415,18 @@ impl RowTransaction {
         let is_too_long =
             changes.len().max(self.log.statement_count()) > MOST_RANGES || bytes > MOST_CHANGED_BYTES;
         // A predicate lock has not kept the snapshot's pages as they were. It will be converted instead.
-        if is_too_long && !self.is_predicate_locked {
+        if is_oversized || is_too_long && !self.is_predicate_locked {
             self.go_as_pages(file, context);
         }
         Ok(())
+    }
+
+    /// Whether following its rows any further would take too much memory. A predicate lock has its own limit.
+    fn is_oversized(&self, file: &FileState) -> bool {
+        let written = self.running.as_ref().map_or(0, |scope| scope.pages.written_count());
+        let kept = self.base.count() + self.log.image_count() + written;
+        let most = MOST_KEPT_PAGES.min(MOST_KEPT_BYTES / file.write_set.block_size.bytes());
+        !self.is_predicate_locked && (kept > most || self.has_dropped_pages)
     }
 
     /// Rule 3. Ranges speak only for the pages that the dry run went through.
@@ -422,11 +439,16 @@ impl RowTransaction {
         let is_unvisited =
             |number: &PageNo| !scope.visited.contains(number.0) && !scope.pages.was_written(*number);
         for number in scope.pages.all().iter().copied().filter(is_unvisited) {
-            if !file.read_set.reads().contains(number.0) {
+            let (is_read, is_own) = (
+                file.read_set.reads().contains(number.0),
+                file.write_set.blocks.numbers().contains(number.0),
+            );
+            if !is_read {
                 context.observe(Event::UnvisitedPage);
             }
-            match self.base.get(number).filter(|_| !file.write_set.blocks.numbers().contains(number.0)) {
+            match self.base.get(number).filter(|_| !is_own) {
                 Some(page) => file.read_set.add(number, page),
+                None if is_read && !is_own => {}
                 None => self.depend_on_sources(file),
             }
         }
@@ -529,7 +551,8 @@ impl RowTransaction {
         context: &mut dyn Context,
         number: PageNo,
     ) -> Result<Option<Page>, Error> {
-        if self.base.get(number).is_none() {
+        let was_kept = self.base.get(number).is_some();
+        if !was_kept {
             context.prefetch(file, number)?;
         }
         let Some(page) =
@@ -553,6 +576,11 @@ impl RowTransaction {
         }
         if is_beyond_cells {
             file.read_set.add(number, &page);
+            // The dry run bounds the leaves that a statement reads, but not its overflow pages.
+            if !was_kept && self.is_oversized(file) {
+                self.base.remove(number);
+                self.has_dropped_pages = true;
+            }
         }
         context.observe(Event::ReadForRows(number, &page));
         Ok(Some(page))

@@ -80,6 +80,10 @@ impl<'a> Planner<'a> {
         context: &mut dyn Context,
     ) -> Result<Self, FallbackReason> {
         rows.check_readable(file, context)?;
+        // Dry runs leave pages behind even if their statements then fall back.
+        if rows.running.is_none() && rows.is_oversized(file) {
+            rows.go_as_pages(file, context);
+        }
         // The cache flush before this statement may have been the first sign that an ordinary one has written.
         if file.status.is_paged() || rows.cache.has_pages || rows.running.is_some() {
             return Err(FallbackReason::Lost);

@@ -20,6 +20,14 @@ impl BasePages {
         self.0.extend(pages.into_iter().map(|(number, written, page)| (number, (written, page))));
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn remove(&mut self, number: PageNo) {
+        self.0.remove(&number);
+    }
+
     pub fn numbers(&self) -> impl Iterator<Item = PageNo> {
         self.0.keys().copied()
     }

@@ -37,9 +37,9 @@ pub struct StatementScope {
 #[derive(Default)]
 pub struct UsedPages {
     all: Vec<PageNo>,
-    /// A bit for each, by the low bits of its number. Every child of every page on a way down is looked for here.
-    filter: [u64; 32],
+    numbers: PageSet,
     written: BeforeImages,
+    written_numbers: PageSet,
 }
 
 /// The rows that a statement has changed.
@@ -53,9 +53,8 @@ pub struct Effect {
 
 impl UsedPages {
     pub fn note_read(&mut self, number: PageNo) {
-        if !self.contains(number) {
+        if self.numbers.insert(number.0) {
             self.all.push(number);
-            self.filter[number.0 as usize / 64 % 32] |= 1 << (number.0 % 64);
         }
     }
 
@@ -63,10 +62,11 @@ impl UsedPages {
     pub fn note_write(&mut self, number: PageNo, before: Option<Page>) {
         self.note_read(number);
         self.written.push((number, before));
+        self.written_numbers.insert(number.0);
     }
 
     pub fn was_written(&self, number: PageNo) -> bool {
-        self.written.iter().any(|(other, _)| *other == number)
+        self.written_numbers.contains(number.0)
     }
 
     pub fn into_before_images(self) -> BeforeImages {
@@ -77,12 +77,16 @@ impl UsedPages {
         &self.all
     }
 
+    pub fn written_count(&self) -> usize {
+        self.written.len()
+    }
+
     pub fn has_writes(&self) -> bool {
         !self.written.is_empty()
     }
 
     fn contains(&self, number: PageNo) -> bool {
-        self.filter[number.0 as usize / 64 % 32] & 1 << (number.0 % 64) != 0 && self.all.contains(&number)
+        self.numbers.contains(number.0)
     }
 }
 
@@ -90,6 +94,12 @@ impl StatementScope {
     /// Whether it is being shown a row that does not exist.
     pub fn has_row_mark(&self) -> bool {
         self.cleanup.iter().any(|mark| mark.action == Action::Delete)
+    }
+
+    /// Leaves the rows that it has changed unlisted, for a transaction that is to go as pages. Only its sequences are
+    /// still compared, since their marks have to be taken out.
+    pub fn forget_rows(&mut self) {
+        self.written_trees.retain(|tree| Some(tree.root) == self.sequence_root);
     }
 
     /// Tells whether a write that gives rows has had its connection to itself until it ended.
