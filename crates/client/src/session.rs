@@ -79,6 +79,8 @@ pub struct ClientSession {
     pub retries_by_pages: bool,
     /// Whether the next transaction needs the file's true length and free list.
     pub wants_exact_view: bool,
+    /// Whether it needs the newest version, whatever staleness a reader would accept.
+    pub wants_newest: bool,
     pub retry_state: RetryState,
     pub fallbacks: Fallbacks,
     pub stats: Stats,
@@ -99,6 +101,7 @@ impl ClientSession {
             statement_prefetcher: StatementPrefetcher::default(),
             retries_by_pages: false,
             wants_exact_view: false,
+            wants_newest: false,
             retry_state: RetryState::default(),
             fallbacks: Fallbacks::default(),
             stats: Stats::default(),

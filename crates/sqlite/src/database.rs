@@ -74,6 +74,8 @@ pub struct Database {
     wants_exclusive: bool,
     /// Whether a commit behind a local file has failed to get it, so that later ones should ask as they begin to write.
     locks_early: bool,
+    /// The write for which the snapshot was taken, with its count of opcodes, until it has asked for its lock.
+    taken_for: Option<(usize, u32)>,
     /// The process that began writing. After a `fork` two have the writes, and only one may commit them.
     writer: u32,
     /// Whether this file may have been set to `journal_mode=OFF`.
@@ -107,6 +109,7 @@ impl Database {
             is_joined: false,
             wants_exclusive: false,
             locks_early: false,
+            taken_for: None,
             writer: 0,
             may_lack_journal: false,
             has_new_page_size: false,
@@ -290,6 +293,10 @@ impl Database {
             }
         }
         self.reads = (purpose != Purpose::Bulk).then_some(0);
+        self.taken_for = self.writing_step();
+        if self.taken_for.is_some() {
+            self.connection.want_newest();
+        }
 
         self.waiter.renew();
         let asked = Instant::now();
@@ -368,6 +375,9 @@ impl Database {
             }
         }
         self.connection.begin_write()?;
+        if self.taken_for.take().is_some_and(|step| Some(step) == self.writing_step()) {
+            self.connection.note_current();
+        }
         host.inspect(|host| self.machine.note_write_start(host));
         if host.is_some_and(|host| host.only_writer().is_some()) {
             // It has started, so the application has allowed writes, be it by a pragma that another file was shown.
@@ -380,6 +390,11 @@ impl Database {
         (self.writer, self.unanswered) = (process::id(), reserver);
         self.look_for_bulk();
         Ok(())
+    }
+
+    /// Tells one call of `sqlite3_step` on a write from any other. SQLite adds to the count of opcodes as it returns.
+    fn writing_step(&self) -> Option<(usize, u32)> {
+        self.host.as_ref()?.only_writer().map(|it| (it.id(), it.steps()))
     }
 
     /// Tells the client once that statement has given a row. SQLite adds to its count only as a step returns.

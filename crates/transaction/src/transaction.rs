@@ -2,7 +2,7 @@
 
 use pagefold_format::{Page, PageNo, PageSet, Version};
 use pagefold_protocol::rows::{PredicateLock, ValidationMode};
-use pagefold_protocol::transaction::{Position, Snapshot};
+use pagefold_protocol::transaction::{AbortReason, Position, Snapshot};
 
 use crate::post_commit::PostCommitCursor;
 use crate::status::Mode;
@@ -435,6 +435,26 @@ impl Transaction {
     /// Fails if a transaction that has written no page has still seen what its snapshot does not hold.
     pub fn check_as_reader(&mut self, context: &mut dyn Context) -> Result<(), Error> {
         self.rows_mut().map_or(Ok(()), |(rows, file)| rows.check_as_reader(file, context))
+    }
+
+    /// Fails unless all that it has read is the same in the `newest` version. `changed` has the pages that have been
+    /// written since its snapshot, if they are known.
+    pub fn check_reads(
+        &mut self,
+        newest: Snapshot,
+        changed: Option<&PageSet>,
+        context: &mut dyn Context,
+    ) -> Result<(), Error> {
+        self.abandon_statement(context);
+        let stale = match changed.map(|changed| (changed & self.file.read_set.reads()).min()) {
+            None => Some(AbortReason::SnapshotTooOld),
+            Some(Some(page)) => Some(AbortReason::Stale(PageNo(page))),
+            Some(None) => self
+                .rows()
+                .map_or(Ok(None), |rows| rows.first_stale_tree(newest, context))?
+                .map(AbortReason::Stale),
+        };
+        stale.map_or(Ok(()), |reason| Err(self.file.refusal(reason, context)))
     }
 
     /// Whether SQLite's cache may hold rows that never were. A write could use them without coming to the file.

@@ -65,3 +65,22 @@ fn whatever_comes_first_after_opening_is_fresh_by_default() {
     Backup::new(&source, &mut copy).unwrap().step(-1).unwrap();
     assert_eq!(copy.number(SUM), 2);
 }
+
+#[test]
+fn a_write_of_what_a_stale_snapshot_holds_is_not_lost() {
+    const RESET: &str = "UPDATE t SET n = 2";
+    let pagefold = Pagefold::serve();
+    fill(&pagefold.open("db"), "t", 1);
+    let db = stranger(&pagefold, 1, "&staleness=1h");
+    db.run("CREATE TEMP TABLE scratch(x)");
+    let make_stale = || {
+        assert_eq!(db.number(SUM), 2);
+        in_another_process(&pagefold, "UPDATE t SET n = 3");
+    };
+    make_stale();
+    db.run(RESET);
+    assert_eq!(pagefold.open("db").number(SUM), 2);
+    make_stale();
+    retry(&db, || db.execute_batch(&format!("BEGIN; {SUM}; {RESET}; COMMIT")));
+    assert_eq!(pagefold.open("db").number(SUM), 2);
+}

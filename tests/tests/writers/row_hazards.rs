@@ -610,3 +610,41 @@ except sqlite3.OperationalError as error:
     python.env("PAGEFOLD_CACHE", "8MB").args(["-c", PROGRAM]).arg(pagefold_tests::extension());
     pagefold_tests::output(&mut python);
 }
+
+#[test]
+fn a_write_that_changes_nothing_beside_an_older_cursor_is_validated() {
+    const SAME: &str = "UPDATE t SET n = 0 WHERE id = 1";
+    let there_and_back = format!("BEGIN IMMEDIATE; UPDATE t SET n = 1 WHERE id = 1; {SAME}; COMMIT");
+    for work in [SAME, &format!("BEGIN IMMEDIATE; {SAME}; COMMIT"), &there_and_back] {
+        for (table, is_stale) in [("t", true), ("u", false)] {
+            let (_pagefold, db, other) = two_writers(COUNTERS);
+            let (commits, mut query) = (db.stat("commits"), db.prepare("SELECT * FROM t").unwrap());
+            let mut rows = query.query([]).unwrap();
+            rows.next().unwrap();
+            other.run(&format!("UPDATE {table} SET n = 7 WHERE id = 1"));
+            assert_eq!(
+                db.execute_batch(work).map_err(|error| is_busy(&error)),
+                if is_stale { Err(true) } else { Ok(()) }
+            );
+            assert_eq!(db.stat("commits"), commits, "it has made a version");
+        }
+    }
+}
+
+#[test]
+fn a_write_that_changes_nothing_after_a_read_is_validated_by_its_rows() {
+    for (id, is_stale) in [(1, true), (2, false)] {
+        let (_pagefold, db, other) = two_writers(COUNTERS);
+        let work = |n| format!("UPDATE t SET n = {n} WHERE id = 1");
+        // The process learns that this read leads to a write.
+        (0..4)
+            .rev()
+            .for_each(|n| db.run(&format!("BEGIN; SELECT n FROM u WHERE id = 1; {}; COMMIT", work(n))));
+        db.run(&format!("BEGIN; SELECT n FROM u WHERE id = 1; {}", work(0)));
+        other.run(&format!("UPDATE t SET n = 7 WHERE id = {id}"));
+        assert_eq!(
+            db.execute_batch("COMMIT").map_err(|error| is_busy(&error)),
+            if is_stale { Err(true) } else { Ok(()) }
+        );
+    }
+}

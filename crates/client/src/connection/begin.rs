@@ -26,6 +26,18 @@ impl Connection {
         self.staleness = staleness;
     }
 
+    /// Has the next snapshot be the newest, since it is for a write.
+    pub fn want_newest(&mut self) {
+        self.session.wants_newest = true;
+    }
+
+    /// Tells that the write which is beginning has itself taken such a snapshot, just now.
+    pub fn note_current(&mut self) {
+        if let Some((_, context)) = self.active() {
+            context.reservation.is_current = true;
+        }
+    }
+
     /// Takes a snapshot.
     pub fn begin(&mut self, purpose: Purpose, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
         self.follow_fork()?;
@@ -36,7 +48,8 @@ impl Connection {
             return Ok(());
         }
         let (purpose, writer_hints) = self.standing_for(purpose);
-        if writer_hints.is_none()
+        if !std::mem::take(&mut self.session.wants_newest)
+            && writer_hints.is_none()
             && !self.staleness.is_zero()
             && !self.is_unproven
             && let Some((snapshot, epoch)) =

@@ -54,9 +54,11 @@ impl Connection {
         self.active().map_or(Ok(()), |(transaction, mut context)| transaction.check_readable(&mut context))
     }
 
-    /// Fails if a transaction that has written no page has still seen what its snapshot does not hold.
+    /// Fails if a write that has changed no page has seen what its snapshot does not hold, or rests on too old a one.
     pub fn check_as_reader(&mut self) -> Result<(), Error> {
-        self.active().map_or(Ok(()), |(transaction, mut context)| transaction.check_as_reader(&mut context))
+        self.follow_fork()?;
+        let Some((transaction, mut context)) = self.active() else { return Ok(()) };
+        context.check_unchanging(transaction).inspect_err(|error| context.note_failure(transaction, error))
     }
 
     /// Whether SQLite's cache may hold rows that never were. A write could use them without coming to the file.

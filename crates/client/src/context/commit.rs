@@ -13,7 +13,7 @@ use pagefold_transaction::{Conversion, FileState, PageSource, Parcel, Plan, Save
 
 use super::TransactionContext;
 use crate::net::{Deadline, Outcome};
-use crate::{BusyHandler, Error, cache};
+use crate::{At, BusyHandler, Error, cache};
 
 impl TransactionContext<'_> {
     /// Carries out a plan.
@@ -29,8 +29,7 @@ impl TransactionContext<'_> {
             false => self.deliver(transaction, &mut plan, busy_handler)?,
         };
         let Some(saved) = saved else {
-            // It changed nothing, so it is as good as a reader of its snapshot.
-            transaction.check_as_reader(self)?;
+            self.check_unchanging(transaction)?;
             if !is_predicate_locked {
                 self.check_lock(transaction)?;
             }
@@ -59,6 +58,33 @@ impl TransactionContext<'_> {
             return Ok(());
         }
         Err(transaction.file().refusal(AbortReason::LockLost, self))
+    }
+
+    /// Fails unless a write that has changed nothing is as good as a reader.
+    ///
+    /// It may have set a row to what an old snapshot holds, and so owe a change to the newest version. So it is validated,
+    /// unless its snapshot was taken for it. An empty commit would do that too, but would make a version.
+    pub fn check_unchanging(&mut self, transaction: &mut Transaction) -> Result<(), Error> {
+        if transaction.file().is_writing() && !self.reservation.is_current && !self.reservation.is_held {
+            self.check_reads(transaction).inspect_err(|_| self.session.wants_newest = true)?;
+            self.reservation.is_current = true;
+        }
+        transaction.check_as_reader(self)
+    }
+
+    fn check_reads(&mut self, transaction: &mut Transaction) -> Result<(), Error> {
+        transaction.file().status().check()?;
+        let seen = Some(transaction.file().snapshot().version);
+        let request = Request::Begin { at: At::Latest, seen, writer_hints: None, lookups: Vec::new() };
+        let Answer::Begun { snapshot, changes, .. } = self.session.remote.ask(&request)? else {
+            return Err(Error::unexpected_answer());
+        };
+        if Some(snapshot.version) == seen {
+            return Ok(());
+        }
+        let pages = changes.pages.iter().chain(changes.patches.iter().map(|patch| &patch.page));
+        let changed: Option<PageSet> = (changes.from == seen).then(|| pages.map(|page| page.0).collect());
+        transaction.check_reads(snapshot, changed.as_ref(), self)
     }
 
     /// Has the owner save a plan of changes to rows, be it as pages: see [`Conversion`].

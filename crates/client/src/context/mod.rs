@@ -20,6 +20,8 @@ use crate::{BusyHandler, Error};
 pub struct Reservation {
     /// Whether it has the exclusive lock, or a predicate lock.
     pub is_held: bool,
+    /// Whether the owner has found its reads current since its write began, or has given it its snapshot for that write.
+    pub is_current: bool,
     /// Whether its commit must fail if it has lost the lock to another writer.
     pub is_insisted_on: bool,
     /// What the owner said as it granted the lock.

@@ -34,12 +34,13 @@ use std::cell::RefCell;
 use pagefold_bytecode::{Read, Unsupported};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::header::Header;
-use pagefold_format::tree::{Action, BTree, Change, KeyRange, Pages};
+use pagefold_format::tree::{self, Action, BTree, Change, KeyRange, Pages, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::{
     MOST_BOUND_BYTES, MOST_CHANGED_BYTES, MOST_RANGES, MOST_ROWS, RangeRead, Rows, ValidationMode,
 };
+use pagefold_protocol::transaction::Snapshot;
 
 use self::change_log::{ChangeLog, Playback};
 use self::check::Written;
@@ -217,6 +218,27 @@ impl RowTransaction {
             file.status.degrade(Mode::Uncommittable(COUNTS_ON_OTHERS));
         }
         self.check_committable(file, context)
+    }
+
+    /// The root of a tree in which a later version has other rows than it has read.
+    pub(crate) fn first_stale_tree(
+        &self,
+        later: Snapshot,
+        context: &mut dyn Context,
+    ) -> Result<Option<PageNo>, Error> {
+        let (mut failure, mut rows_left) = (None, MOST_ROWS);
+        let mut pages = WorkBudget::UNLIMITED.on(|number| {
+            let found = match context.cached(later.version, number) {
+                None => context.fetch(later, number).map_err(|error| failure = Some(error)).ok().flatten(),
+                found => found,
+            };
+            found.map(|(_, page)| page).ok_or(tree::Error::Missing(number))
+        });
+        let stale = self.ranges.iter().map(|(_, read)| read).find(|read| {
+            read.tree.digest(&read.range, &read.projection, &mut rows_left, &mut pages) != Ok(read.digest)
+        });
+        drop(pages);
+        failure.map_or(Ok(stale.map(|read| read.tree.root)), Err)
     }
 
     /// What its commit carries, given the header that SQLite has written. Changes have then been checked.
