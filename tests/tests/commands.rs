@@ -117,6 +117,8 @@ fn import_turns_auto_vacuum_off_in_the_copy_alone() {
     assert!(files_of(&pagefold.path("file")) == before);
     assert_same_rows(&original, &pagefold.open("shop"));
     assert_eq!(pagefold.open("shop").number("PRAGMA auto_vacuum"), 0);
+    pagefold.open("shop").run("CREATE TABLE gone AS SELECT zeroblob(100000); DROP TABLE gone");
+    assert_eq!(pagefold.open("shop").number("PRAGMA freelist_count"), 0);
 }
 
 #[test]

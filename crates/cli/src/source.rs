@@ -1,7 +1,7 @@
 //! A user's SQLite file, made ready to import without changing it or anything beside it.
 
 use std::fs::{self, File, OpenOptions, Permissions};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -120,6 +120,9 @@ impl Source {
                 .context("cannot turn auto_vacuum off; run `PRAGMA auto_vacuum = NONE; VACUUM INTO 'copy'` and import that")?;
             drop(db);
             fs::rename(vacuumed, &self.path)?;
+            let mut start = start_of(&self.path)?;
+            header::set_hides_free_pages(&mut start, true);
+            OpenOptions::new().write(true).open(&self.path)?.write_all(&start)?;
         }
         Ok(())
     }

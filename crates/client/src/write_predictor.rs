@@ -1,6 +1,7 @@
 //! Guessing whether a transaction will write, and how much help it needs. A wrong guess costs only time.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -52,7 +53,11 @@ impl Purpose {
 
 /// For each statement that has followed a plain `BEGIN` in this process, how often a write came after it.
 #[derive(Default)]
-pub struct WritePredictor(Mutex<HashMap<u64, WriteStats>>);
+pub struct WritePredictor {
+    statements: Mutex<HashMap<u64, WriteStats>>,
+    /// Whether the process has ever meant to write.
+    has_written: AtomicBool,
+}
 
 #[derive(Default)]
 struct WriteStats {
@@ -63,27 +68,47 @@ struct WriteStats {
     was_overtaken: bool,
     /// Whether any has ended without a write.
     has_only_read: bool,
+    /// Whether any such has been refused the file's true length.
+    inspects: bool,
 }
 
 impl WritePredictor {
     fn write_share(&self, statement: u64) -> f32 {
-        lock(&self.0).get(&statement).map_or(0.0, |prediction| prediction.share)
+        lock(&self.statements).get(&statement).map_or(0.0, |prediction| prediction.share)
     }
 
     /// Whether a transaction that begins so would probably fail at its first write, if it did not wait its turn first.
     /// Readers must not wait, so one of those is enough to say no for good.
     pub fn is_likely_overtaken(&self, statement: u64) -> bool {
-        lock(&self.0).get(&statement).is_some_and(|stats| stats.was_overtaken && !stats.has_only_read)
+        lock(&self.statements)
+            .get(&statement)
+            .is_some_and(|stats| stats.was_overtaken && !stats.has_only_read)
+    }
+
+    /// Whether a transaction that begins so is more likely to back the file up or to check it than to write.
+    pub fn may_inspect(&self, statement: u64) -> bool {
+        !self.has_written.load(Relaxed)
+            || lock(&self.statements).get(&statement).is_some_and(|it| it.inspects)
+    }
+
+    pub fn note_write(&self) {
+        self.has_written.store(true, Relaxed);
+    }
+
+    /// A transaction that only read has needed the file's true length.
+    pub fn learn_of_inspection(&self, statement: u64) {
+        lock(&self.statements).entry(statement).and_modify(|stats| stats.inspects = true);
     }
 
     /// A transaction meant to write, but did not get the lock.
     pub fn learn_refused(&self, statement: u64, was_overtaken: bool) {
+        self.note_write();
         self.learn(statement, true);
-        lock(&self.0).entry(statement).and_modify(|stats| stats.was_overtaken |= was_overtaken);
+        lock(&self.statements).entry(statement).and_modify(|stats| stats.was_overtaken |= was_overtaken);
     }
 
     pub fn learn(&self, statement: u64, wrote: bool) {
-        let mut shares = lock(&self.0);
+        let mut shares = lock(&self.statements);
         if shares.len() >= MOST_STATEMENTS {
             shares.clear();
         }

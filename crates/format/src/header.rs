@@ -16,6 +16,8 @@ const FREE_COUNT: usize = 36;
 const SCHEMA_COOKIE: usize = 40;
 const LARGEST_ROOT: usize = 52;
 pub(crate) const TEXT_ENCODING: usize = 56;
+/// The first of the bytes that SQLite reserves. It keeps them as they are, but for `VACUUM`.
+const HIDES_FREE_PAGES: usize = 72;
 const COUNTER_COPY: usize = 92;
 const WRITER_VERSION: usize = 96;
 
@@ -73,6 +75,16 @@ pub fn schema_cookie(page: &[u8]) -> Option<u32> {
 /// Whether the database's texts are in UTF-8, and its pages have no reserved bytes.
 pub fn is_plain(page: &[u8]) -> bool {
     page.get(RESERVED_BYTES) == Some(&0) && crate::integer::read_u32(page, TEXT_ENCODING) == Some(1)
+}
+
+/// Whether the database was made with `auto_vacuum`, so that the counts of its pages are to leave out the free ones.
+pub fn hides_free_pages(page: &[u8]) -> bool {
+    page.get(HIDES_FREE_PAGES) == Some(&1)
+}
+
+/// Changes that.
+pub fn set_hides_free_pages(page: &mut [u8], hides: bool) {
+    page[HIDES_FREE_PAGES] = hides.into();
 }
 
 /// Fills in the fields of page 1 that change with every commit or allocation.

@@ -14,6 +14,7 @@ use pagefold_client::{Connection, Error, Obstacle, Purpose, Writers};
 use pagefold_format::header::{self, Header};
 
 use crate::attached::{Mailbox, PADDED};
+use crate::auto_vacuum::AutoVacuum;
 use crate::busy_handler::Waiter;
 use crate::file::Contents;
 use crate::guards::Guards;
@@ -44,6 +45,12 @@ const LONGEST_OUTAGE: Duration = Duration::from_secs(600);
 /// The header's two bytes that ask for a write-ahead log (2) or a rollback journal (1).
 const JOURNAL_KIND: std::ops::Range<usize> = 18..20;
 
+/// The pragmas whose answers would be wrong in a padded file.
+pub const MEASURES: [&str; 4] = ["integrity_check", "quick_check", "page_count", "freelist_count"];
+
+/// Far more pages than any padding has.
+const PAGE_LIMIT_MARGIN: u64 = 1 << 16;
+
 /// A write transaction looks this often for a bulk statement that has begun inside it.
 const READS_BETWEEN_LOOKS: u32 = 32;
 
@@ -63,6 +70,9 @@ pub struct Database {
     pub hears_every_read: bool,
     pub guards: Guards,
     pub leftover: Leftover,
+    pub auto_vacuum: AutoVacuum,
+    /// What `max_page_count` has been set to.
+    pub page_limit: Option<u64>,
     mailbox: Mailbox,
     /// Whether any statement has been heard to start since the last commit.
     has_heard_start: bool,
@@ -103,6 +113,8 @@ impl Database {
             hears_every_read: false,
             guards: Guards::default(),
             leftover: Leftover::default(),
+            auto_vacuum: AutoVacuum::default(),
+            page_limit: None,
             mailbox: Mailbox::default(),
             has_heard_start: false,
             is_shared: false,
@@ -293,6 +305,9 @@ impl Database {
             }
         }
         self.reads = (purpose != Purpose::Bulk).then_some(0);
+        if purpose != Purpose::Read && self.may_measure_unseen() {
+            self.connection.want_exact_view();
+        }
         self.taken_for = self.writing_step();
         if self.taken_for.is_some() {
             self.connection.want_newest();
@@ -315,6 +330,19 @@ impl Database {
         self.needs_every_read |= self.connection.tracks_rows() && !self.hears_every_read;
         self.is_shared = false;
         Ok(())
+    }
+
+    /// Whether SQLite could take a padded file's length or free list for the true ones, where that can't be refused. A
+    /// file is shown a pragma only as it is prepared, and is told nothing of a limit that is reached.
+    fn may_measure_unseen(&self) -> bool {
+        let is_ready = |it: Statement<'_>| MEASURES.iter().any(|name| it.is_pragma(name)) && !it.is_expired();
+        self.is_near_page_limit() || self.host.is_some_and(|host| host.prepared().any(is_ready))
+    }
+
+    /// Whether the padding could be what takes the file past `max_page_count`. Many programs set that to its maximum.
+    pub fn is_near_page_limit(&self) -> bool {
+        self.page_limit
+            .is_some_and(|limit| limit < 2 * u64::from(self.connection.page_count()) + PAGE_LIMIT_MARGIN)
     }
 
     /// A statement that must not meet a conflict asks for a predicate lock if it can, and else for the whole database.
@@ -682,6 +710,19 @@ impl Database {
         self.may_lack_journal |= attached || "off".starts_with(mode);
     }
 
+    /// What to save in place of a page 1 that SQLite writes, if anything.
+    fn amend_first_page(&mut self, page: &[u8], header: Header) -> Option<Vec<u8>> {
+        let is_vacuum = |it: Statement<'_>| it.verb().is_some_and(|verb| sql::is_any(verb, &["vacuum"]));
+        let is_made_anew =
+            self.connection.page_count() == 0 || self.host.is_some_and(|host| host.running().any(is_vacuum));
+        let mut amended = self.auto_vacuum.amend(page, is_made_anew);
+        if header.wal {
+            // A backup from a file in WAL mode copies its header, and nobody could open the copy.
+            amended.get_or_insert_with(|| page.to_vec())[JOURNAL_KIND].fill(1);
+        }
+        amended
+    }
+
     /// Buffers a change to the file. `header` is what it leaves in page 1, if it touches that.
     fn change(
         &mut self,
@@ -766,6 +807,9 @@ impl Contents for Database {
         if offset < header::LENGTH as u64 {
             self.watch_page_size(&buffer[..found])?;
         }
+        if offset == 0 && buffer.len() > header::LENGTH {
+            self.auto_vacuum.note_first_page(buffer);
+        }
         if let Some(host) =
             self.host.filter(|_| offset == 0 && found > header::LENGTH && self.connection.tracks_rows())
         {
@@ -787,10 +831,7 @@ impl Contents for Database {
         let true_bytes = self.machine.unskew_cookie(bytes, offset);
         let bytes = true_bytes.as_deref().unwrap_or(bytes);
         let header = (offset < header::LENGTH as u64).then(|| Header::parse(bytes));
-        if header.flatten().is_some_and(|header| header.wal) {
-            // A backup from a file in WAL mode copies its header, and nobody could open the copy.
-            let mut page = bytes.to_vec();
-            page[JOURNAL_KIND].fill(1);
+        if let Some(page) = header.flatten().and_then(|header| self.amend_first_page(bytes, header)) {
             self.machine.distrust_cache();
             return self.change(header, |connection| connection.write(&page, offset));
         }

@@ -320,11 +320,17 @@ unsafe fn asks_page_size([_, name, value]: &[*mut c_char; 3]) -> bool {
 ///
 /// If the file answered the pragma instead, it would have a row, or a column with no name, and some drivers fail on each.
 /// So that is left for a process that keeps us out of SQLite's memory.
-unsafe fn turn_auto_vacuum_off([_, name, value]: &[*mut c_char; 3]) {
-    // SAFETY: both are C strings. The value is SQLite's own copy, which it has yet to read, and has room for a digit.
+unsafe fn ignore_auto_vacuum(file: *mut ffi::File, [_, name, value]: &[*mut c_char; 3]) {
+    // SAFETY: the file is open, and both are C strings. The value is SQLite's own copy, which it has yet to read, and has
+    // room for a digit.
     unsafe {
-        if lower_case(*name).as_deref() == Some("auto_vacuum")
-            && optional(*value).is_some_and(|it| !it.is_empty())
+        let (name, mode) = (lower_case(*name).unwrap_or_default(), lower_case(*value));
+        if let Some(mut database) = as_database(file).and_then(|cell| cell.try_lock().ok()) {
+            database.auto_vacuum.note_pragma(&name, mode.as_deref());
+        }
+        if name == "auto_vacuum"
+            && mode.is_some_and(|it| !it.is_empty())
+            && internals::is_allowed() == Ok(true)
         {
             value.copy_from(c"0".as_ptr(), 2);
         }
@@ -368,8 +374,8 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
         {
             return code;
         }
-        if operation == ffi::FCNTL_PRAGMA && internals::is_allowed() == Ok(true) {
-            turn_auto_vacuum_off(&*argument.cast());
+        if operation == ffi::FCNTL_PRAGMA {
+            ignore_auto_vacuum(file, &*argument.cast());
         }
         if operation == ffi::FCNTL_SYNC {
             return match enter(file, on_panic, Database::sync) {

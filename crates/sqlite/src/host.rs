@@ -13,7 +13,7 @@ use pagefold_format::Key;
 
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::internals::{Counters, ForeignCode, Internals, Listing};
+use crate::internals::{self, Counters, ForeignCode, Internals, Listing};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
 use crate::{exclusive, ffi, file, trace, values};
@@ -91,6 +91,18 @@ impl Host {
             let query = Query::prepare(self.api, self.db(), sql)?;
             Some(visit(Statement::new(self.api, query.raw())))
         }
+    }
+
+    /// Every statement of the connection, running or not.
+    pub fn prepared(&self) -> impl Iterator<Item = Statement<'_>> {
+        // SAFETY: the connection is open, and each statement comes from its own list.
+        let after =
+            |previous| Some(unsafe { self.api.next_stmt(self.db(), previous) }).filter(|raw| !raw.is_null());
+        iter::successors(after(null_mut()), move |&raw| after(raw)).map(|raw| Statement {
+            api: self.api,
+            raw,
+            _lifetime: PhantomData,
+        })
     }
 
     pub fn calculator(&self) -> Calculator {
@@ -195,6 +207,18 @@ impl Host {
     /// Runs a pragma in the same way. An error shows again in the connection's next read.
     pub fn run_pragma(&self, pragma: &str) -> c_int {
         self.run(|schema| format!("PRAGMA {schema}.{pragma}"))
+    }
+
+    /// The number that such a pragma gives.
+    pub fn pragma_number(&self, pragma: &str) -> Option<i64> {
+        let (statement, _) = self.prepare(|schema| format!("PRAGMA {schema}.{pragma}"));
+        // SAFETY: the statement is ours alone, and SQLite finalizes a null one.
+        unsafe {
+            let has_row = !statement.is_null() && self.api.step(statement) == ffi::ROW;
+            let number = has_row.then(|| self.api.column_int64(statement, 0));
+            self.api.finalize(statement);
+            number
+        }
     }
 
     /// Gives the result of one step of a statement, which is made from the quoted name of this file's database.
@@ -319,13 +343,7 @@ impl HostView for Host {
     }
 
     fn running(&self) -> impl Iterator<Item = Statement<'_>> {
-        // SAFETY: the connection is open, and each statement comes from its own list.
-        let after =
-            |previous| Some(unsafe { self.api.next_stmt(self.db(), previous) }).filter(|raw| !raw.is_null());
-        iter::successors(after(null_mut()), move |&raw| after(raw))
-            // SAFETY: as above.
-            .filter(|&raw| unsafe { self.api.stmt_busy(raw) != 0 })
-            .map(|raw| Statement { api: self.api, raw, _lifetime: PhantomData })
+        self.prepared().filter(|statement| statement.is_running())
     }
 
     fn has_other_writer(&self) -> bool {
@@ -417,6 +435,12 @@ impl Statement<'_> {
         while unsafe { self.api.step(self.raw) } == ffi::ROW {}
     }
 
+    /// Changes the integer in its first column, if that can be done. Only for the trace callback, as it hears of the row.
+    pub fn replace_number(self, change: impl FnOnce(i64) -> i64) -> Option<()> {
+        // SAFETY: the statement is at a row, and SQLite holds its connection's mutex.
+        unsafe { internals::replace_number(self.api, self.raw, change) }
+    }
+
     /// Whether it is known to be inside a trigger or a foreign key's action. That can only be asked while it is stepped.
     pub fn is_in_routine(self) -> bool {
         // SAFETY: the statement exists.
@@ -459,6 +483,10 @@ impl Statement<'_> {
 }
 
 impl Schema<'_> {
+    pub fn name(&self) -> &[u8] {
+        self.name.to_bytes()
+    }
+
     pub fn is_this_file(&self) -> bool {
         ptr::eq(self.file, self.host.file)
     }

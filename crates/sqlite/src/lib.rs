@@ -11,6 +11,7 @@ mod alias;
 #[allow(unsafe_code)]
 mod api;
 mod attached;
+mod auto_vacuum;
 mod busy_handler;
 mod database;
 #[cfg(test)]

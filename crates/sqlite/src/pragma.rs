@@ -4,7 +4,7 @@ use jiff::Timestamp;
 use pagefold_callbacks::{During, EXCLUSIVE_MODE_REFUSED, Failure, sql};
 use pagefold_format::Label;
 
-use crate::database::{Database, RESERVED};
+use crate::database::{Database, MEASURES, RESERVED};
 use crate::ffi;
 
 /// Sees a pragma being prepared, with its name in lower case. Returns its answer, or `None` to leave it to SQLite.
@@ -22,8 +22,13 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
     match (name, value) {
         ("cache_spill", Some(value)) => database.dry_runs.may_not_spill |= !is_on(value),
         ("query_only", Some(value)) => database.guards.note_query_only(is_on(value), is_ours),
+        ("max_page_count", Some(value)) => {
+            database.page_limit = value.parse().ok().filter(|limit| *limit > 0).or(database.page_limit)
+        }
         _ => {}
     }
+    let is_measure = MEASURES.contains(&name)
+        || name == "max_page_count" && value.is_some() && database.is_near_page_limit();
     match name {
         "page_count" => database.before_page_count()?,
         "integrity_check" | "quick_check" => database.before_inspection()?,
@@ -66,7 +71,7 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
             Ok(None)
         }
         // `sqlite3_serialize` asks for the count first. That is our one chance, as it ignores a failed read.
-        ("integrity_check" | "quick_check" | "page_count" | "freelist_count", _) => {
+        _ if is_measure => {
             connection.inspect().map(|()| None).map_err(|error| Failure::of(&error, During::Lock))
         }
         _ => Ok(None),

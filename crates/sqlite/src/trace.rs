@@ -12,7 +12,7 @@ use pagefold_callbacks::Event;
 use crate::api::Api;
 use crate::file::guard;
 use crate::host::{self, Statement};
-use crate::{ffi, file};
+use crate::{auto_vacuum, ffi, file};
 
 /// Has SQLite call [`listen`] on every connection that it opens from now on.
 pub fn listen_to_new_connections(api: Api) {
@@ -52,6 +52,11 @@ unsafe extern "C" fn on_trace(
         };
         for file in host::files(api, api.db_handle(raw)) {
             file::hear(file, event, Statement::new(api, raw));
+        }
+        if auto_vacuum::is_count(Statement::new(api, raw)) {
+            for database in host::files(api, api.db_handle(raw)).filter_map(|file| file::as_database(file)) {
+                auto_vacuum::hear(database, event, Statement::new(api, raw));
+            }
         }
         ffi::OK
     })

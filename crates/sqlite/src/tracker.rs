@@ -229,8 +229,7 @@ impl<'a> IdleFile<'a> {
             false => accounts.await_snapshot(&self.host, statement, run),
         }
         if statement.writes() && statement.returns_rows() && machine.tracker.has_run() {
-            dry_runs.hears_rows = true;
-            self.host.trace_rows(true);
+            dry_runs.hear_rows(&self.host);
         }
         Some(())
     }
@@ -332,6 +331,12 @@ impl DryRuns {
     /// Whether no setting, and no other file's transaction, stands in the way of a cache flush.
     fn may_flush_cache(&self, host: &Host) -> bool {
         !self.may_not_spill && host.idle_others().is_some()
+    }
+
+    /// Has the trace callback hear of each row, until the next statement starts. Only for that callback.
+    pub fn hear_rows(&mut self, host: &Host) {
+        self.hears_rows = true;
+        host.trace_rows(true);
     }
 
     /// SQLite is reading page 1 into a cache that it has just emptied.

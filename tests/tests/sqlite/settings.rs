@@ -167,6 +167,29 @@ fn auto_vacuum_is_accepted_and_has_no_effect() {
 }
 
 #[test]
+fn with_auto_vacuum_the_counts_leave_out_free_pages_on_every_connection() {
+    let pagefold = Pagefold::serve();
+    let counts = |db: &Connection| ["PRAGMA page_count", "PRAGMA freelist_count"].map(|it| db.number(it));
+    for mode in ["full", "incremental"] {
+        pagefold.open(mode).run(&format!("PRAGMA auto_vacuum = {mode}; CREATE TABLE t(v)"));
+        let mut db = pagefold.open(mode);
+        db.run("VACUUM; INSERT INTO t VALUES (zeroblob(100000)); BEGIN EXCLUSIVE; DELETE FROM t");
+        assert_eq!(counts(&db), [2, 0]);
+        db.run("COMMIT");
+        assert_eq!(counts(&pagefold.open(mode)), [2, 0]);
+        assert_eq!(db.number("SELECT * FROM pragma_page_count"), 2);
+        assert!(db.serialize(rusqlite::MAIN_DB).unwrap().len() > 100_000);
+        db.check();
+
+        db.run("PRAGMA auto_vacuum = NONE; VACUUM; INSERT INTO t VALUES (zeroblob(100000)); DELETE FROM t");
+        assert_eq!(counts(&pagefold.open(mode)), [26, 24]);
+        // As far as the header tells, an earlier release may have made this one.
+        db.run("PRAGMA incremental_vacuum");
+        assert_eq!(counts(&db), [2, 0]);
+    }
+}
+
+#[test]
 fn auto_vacuum_has_no_effect_in_a_process_that_keeps_the_extension_out_of_sqlites_memory() {
     let pagefold = Pagefold::serve();
     let mut shell = pagefold.client("sqlite3");

@@ -2,7 +2,8 @@
 
 use pagefold_tests::{Sql, code, connect, retry};
 use rusqlite::backup::{Backup, StepResult};
-use rusqlite::ffi::{SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT};
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_BUSY_SNAPSHOT, SQLITE_FULL};
+use rusqlite::types::Value;
 use rusqlite::{Connection, MAIN_DB, Result};
 
 use crate::{LONG_LEASE, bank, overlap, up_to};
@@ -130,4 +131,51 @@ fn a_backup_beside_a_cursor_that_was_left_open_across_a_commit_skips_no_page() {
     assert_eq!(code(back_up(&db)), SQLITE_BUSY_SNAPSHOT);
     drop(rows);
     back_up(&db).unwrap();
+}
+
+#[test]
+fn pragmas_that_were_prepared_earlier_measure_and_check_the_true_file() {
+    let pagefold = bank(LONG_LEASE);
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    other.run("CREATE TABLE gone AS SELECT zeroblob(100000); DROP TABLE gone");
+    for pragma in
+        ["PRAGMA page_count", "PRAGMA main.freelist_count", "PRAGMA integrity_check", "PRAGMA quick_check"]
+    {
+        let (truth, mut early): (Value, _) = (other.value(pragma), db.prepare(pragma).unwrap());
+        for _ in 0..2 {
+            overlap(&db, &other);
+        }
+        db.run("BEGIN IMMEDIATE");
+        assert_eq!(early.query_row([], |row| row.get(0)), Ok(truth), "{pragma}");
+        db.run("ROLLBACK");
+    }
+}
+
+#[test]
+fn padding_does_not_count_toward_a_limit_on_pages() {
+    let pagefold = bank(LONG_LEASE);
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    db.run("PRAGMA max_page_count = 200");
+    overlap(&db, &other);
+    db.run("BEGIN IMMEDIATE; INSERT INTO letters(body) VALUES (zeroblob(20000)); COMMIT");
+    assert_eq!(code(db.execute_batch("INSERT INTO letters(body) VALUES (zeroblob(1000000))")), SQLITE_FULL);
+}
+
+#[test]
+fn a_job_that_only_reads_is_shown_the_true_file_among_writers() {
+    let pagefold = bank(LONG_LEASE);
+    let (writer, other) = (pagefold.open("db"), pagefold.open("db"));
+    // Another spelling of the address is as good as another process.
+    let open = || connect(&format!("{}/&writers=one", pagefold.uri("db"))).unwrap();
+    let job = |query: &str| {
+        overlap(&writer, &other);
+        let db = open();
+        db.run(&format!("BEGIN; {query}"));
+        back_up(&db).and_then(|()| db.execute_batch("PRAGMA page_count")).map(|()| db.check())
+    };
+    job("SELECT * FROM accounts").unwrap();
+
+    // A process that writes too may have to learn that first, but not on the same connection.
+    open().run("INSERT INTO letters(body) VALUES ('')");
+    job("SELECT * FROM letters").or_else(|_| job("SELECT * FROM letters")).unwrap();
 }

@@ -119,7 +119,10 @@ impl Connection {
             {
                 (purpose, Some(ALONE))
             }
-            (Writers::One, Purpose::Unsure { .. }) => (purpose, Some(TENTATIVE)),
+            (Writers::One, Purpose::Unsure { statement }) => {
+                self.session.wants_exact_view |= self.session.process.write_predictor.may_inspect(statement);
+                (purpose, Some(TENTATIVE))
+            }
             (Writers::One, _) => (Purpose::LOCKED, Some(WriterHints::default())),
         };
         (purpose, writer_hints.filter(|_| !self.read_only))

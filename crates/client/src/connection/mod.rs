@@ -171,6 +171,9 @@ impl Connection {
         if context.session.process.is_current() {
             if let Some(Purpose::Unsure { statement }) = context.advice.purpose {
                 context.session.process.write_predictor.learn(statement, file.is_writing());
+                if context.session.wants_exact_view && !file.is_writing() {
+                    context.session.process.write_predictor.learn_of_inspection(statement);
+                }
             }
             context.study(file);
             if let Some(rows) =
@@ -229,6 +232,7 @@ impl Connection {
         let (transaction, context) = self.require_active()?;
         let is_first = !transaction.file().is_writing();
         transaction.begin_write()?;
+        context.session.process.write_predictor.note_write();
         context.advice.turn.is_large |= is_first && context.session.retry_state.needs_protection();
         Ok(())
     }
@@ -321,6 +325,16 @@ impl Connection {
     /// The version that this connection last read or committed.
     pub fn version(&self) -> Version {
         self.latest().version
+    }
+
+    /// How many pages that version has.
+    pub fn page_count(&self) -> u32 {
+        self.latest().shape.page_count
+    }
+
+    /// How many of those are free.
+    pub fn free_count(&self) -> u32 {
+        self.latest().shape.free_count
     }
 
     /// When that version was committed.

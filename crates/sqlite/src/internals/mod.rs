@@ -7,11 +7,13 @@
 //!   megabyte of a blob.
 //! - A setter for a connection's `changes` and `total_changes` (`counters`). A statement that is run again must count once.
 //! - Whether a connection has a pre-update hook (`preupdate`).
+//! - A way to change the number that a pragma gives (`answer`).
 //!
 //! `structs` declares the fields that are read. None is believed until `proof` has held it against the public functions,
 //! in a scratch connection of the same SQLite. If that fails, or [`SWITCH`] says so, whatever needs it is done without.
 //! journal/own-instructions.md has the reasons, and the alternatives.
 
+mod answer;
 mod counters;
 mod preupdate;
 mod program;
@@ -24,6 +26,7 @@ use std::sync::OnceLock;
 
 use pagefold_client::Obstacle;
 
+pub use self::answer::replace_number;
 pub use self::counters::Counters;
 pub use self::program::{ForeignCode, Layout, Listing};
 #[cfg(test)]
