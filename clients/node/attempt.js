@@ -45,10 +45,13 @@ class Attempt {
     return current.run([this, ...party()], work);
   }
 
-  canRepeat() {
+  mayHaveSaved() {
     // What was saved outside any attempt may have been saved for this one, by a queue.
-    const mayHaveSaved = [...this.connections].some((connection) => connection.lastStrayCommit >= this.began);
-    return !this.hasEffects && !mayHaveSaved && this.isAllowedAgain();
+    return this.hasEffects || [...this.connections].some((connection) => connection.lastStrayCommit >= this.began);
+  }
+
+  canRepeat() {
+    return !this.mayHaveSaved() && this.isAllowedAgain();
   }
 
   // Gives a failed attempt up for another, if that is safe. What it has started may be shared, as a timer that saves

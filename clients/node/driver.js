@@ -28,6 +28,8 @@ class Connection {
   owedRollbacks = new WeakSet();
   // When code that is part of no attempt last saved something.
   lastStrayCommit = -Infinity;
+  // Code that can't wait has met a request's transaction here. So those take the lock, and can be joined as on a local file.
+  isShared = false;
 
   constructor(db) {
     this.db = db;
@@ -91,23 +93,34 @@ class Connection {
       throw refusal();
     }
     if (!isAnothers || this.transaction.isLost) return;
-    if (this.mustWait()) throw busy("the connection is in another request's transaction");
+    if (this.mustWait(kind)) throw busy("the connection is in another request's transaction");
     // Their work is now saved or lost together. To repeat one would double it, or hide that the other's is gone.
     markEffects([...this.transaction.attempts, ...lineage()]);
   }
 
-  // Whether to stay out of another's transaction: it will be rolled back, or it may be and this work can be repeated later.
-  mustWait() {
+  // Whether to stay out of another's transaction: it will be rolled back, or it may lose after this work has been answered.
+  mustWait(kind) {
     const [{ attempts }, [attempt]] = [this.transaction, underWay()];
     if (attempts.some((it) => it.isAbandoned)) return true;
     const isAnotherRequests = attempts.some((it) => !it.isOver) && !attempts.some((it) => lineage().includes(it));
-    return isAnotherRequests && this.canLose() && attempt?.canRepeat();
+    if (!isAnotherRequests || !this.canLose()) return false;
+    return attempt?.canRepeat() || this.turnAway(kind);
+  }
+
+  // Whether to refuse a statement of code that will not be repeated. The transaction's own end may come from a queue or an event.
+  turnAway(kind) {
+    // TypeORM answers a refused SAVEPOINT with a ROLLBACK, which would end the other's transaction.
+    if (kind === "rollback" || kind === "rollbackTo") return this.transaction.hasRefusedSavepoint;
+    if (kind === "commit") return false;
+    this.transaction.hasRefusedSavepoint ||= kind === "savepoint";
+    this.isShared = true;
+    return true;
   }
 
   // Work that can no longer be repeated must not lose.
   withLock(kind, sql) {
     const [attempt] = underWay();
-    const mustLock = kind === "begin" && (attempt?.hasEffects || attempt?.takesLock);
+    const mustLock = kind === "begin" && attempt && (attempt.mayHaveSaved() || attempt.takesLock || this.isShared);
     return mustLock && /^[\s\w]*;?\s*$/.test(sql) ? "BEGIN EXCLUSIVE" : sql;
   }
 

@@ -52,6 +52,8 @@ class Attempt:
         self.has_lost = False
         #: It has done something, or may have, that must not be done twice.
         self.has_effects = False
+        #: How many such things.
+        self.effects = 0
         #: It has called `note_effects`.
         self.has_said_so = False
         self.is_restarting = self.is_over = False
@@ -97,7 +99,7 @@ def current():
 
 def must_lock():
     """Work that can no longer be repeated must not lose, or it would be left half done."""
-    return (attempt := current()) is not None and (attempt.has_effects or bool(attempt.to_lock))
+    return (attempt := current()) is not None and (attempt.may_have_saved() or bool(attempt.to_lock))
 
 
 class Transaction:
@@ -157,6 +159,7 @@ def prepare_effect(db=None, matters=Transaction.may_write):
 def mark_effects():
     for attempt in _under_way():
         attempt.has_effects = True
+        attempt.effects += 1
 
 
 def note_effects():

@@ -2,6 +2,8 @@
 
 import re
 import sqlite3
+import sys
+import traceback
 from contextlib import contextmanager, nullcontext
 
 from . import _attempt
@@ -13,6 +15,10 @@ _BEGINS_ON_A_FILE = re.compile(_COMMENTS + r"(INSERT|UPDATE|DELETE|REPLACE|SAVEP
 # Each connection's `Transaction`.
 transactions = {}
 
+# The places in the program where a transaction has begun with a read after its request's first effect, and gone on to write.
+_writers = set()
+_MOST_WRITERS = 10_000
+
 
 class Transaction(_attempt.Transaction):
     def __init__(self, db):
@@ -20,6 +26,8 @@ class Transaction(_attempt.Transaction):
         self.is_empty = True
         #: On a local file there would be no transaction yet.
         self.is_early = True
+        #: Where it began, if that was after an effect and without the lock, and how many effects there had been.
+        self.place = self.effects = None
 
     def prepare(self, sql):
         if self.is_early and _SETS_FOREIGN_KEYS.match(sql):
@@ -30,6 +38,8 @@ class Transaction(_attempt.Transaction):
         self.is_empty = False
         self.is_early &= not _BEGINS_ON_A_FILE.match(sql)
         self.note_statement(sql)
+        if self.place is not None and self.has_written():
+            self._learn()
         return nullcontext()
 
     def _must_lock(self, sql):
@@ -38,7 +48,17 @@ class Transaction(_attempt.Transaction):
         # Not for any read, since a session reads its objects again after each commit.
         attempt = _attempt.current()
         is_asked = attempt.has_said_so or (attempt.to_lock and _attempt.database_of(self.db) in attempt.to_lock)
-        return is_asked or self.is_block or _attempt.is_write(sql)
+        if is_asked or self.is_block or _attempt.is_write(sql):
+            return True
+        self.place, self.effects = _place(sql), attempt.effects
+        return self.place in _writers
+
+    def _learn(self):
+        """Has the next transaction from its place take the lock, unless that would keep out the request's own second connection."""
+        attempt = _attempt.current()
+        if attempt and attempt.effects == self.effects and len(_writers) < _MOST_WRITERS:
+            _writers.add(self.place)
+        self.place = None
 
     @contextmanager
     def _outside(self):
@@ -64,6 +84,17 @@ class Transaction(_attempt.Transaction):
                 sqlite3.Cursor(self.db).execute("BEGIN")
 
 
+def _place(sql):
+    """Stands for a statement and the program's calls that led to it. SQLAlchemy's own differ once it has compiled that."""
+    calls = traceback.walk_stack(sys._getframe())
+    own = ((frame.f_code.co_filename, line) for frame, line in calls if not _is_sqlalchemys(frame))
+    return hash((sql, *own))
+
+
+def _is_sqlalchemys(frame):
+    return str(frame.f_globals.get("__name__")).startswith("sqlalchemy.")
+
+
 class _Cursor(sqlite3.Cursor):
     """A program can also go past SQLAlchemy, to the driver's own connection."""
 
@@ -74,6 +105,10 @@ class _Cursor(sqlite3.Cursor):
     def executemany(self, sql, parameters, /):
         with watch_batch(self.connection, sql):
             return super().executemany(sql, parameters)
+
+    def executescript(self, script, /):
+        _attempt.note_write(self.connection)
+        return super().executescript(script)
 
 
 class Connection(sqlite3.Connection):
@@ -86,10 +121,25 @@ class Connection(sqlite3.Connection):
     def executemany(self, sql, parameters, /):
         return self.cursor().executemany(sql, parameters)
 
+    def executescript(self, script, /):
+        return self.cursor().executescript(script)
 
-def plain(cursor):
-    """The dialect watches a statement itself, since a program may bring its own kind of connection."""
-    return super(_Cursor, cursor) if isinstance(cursor, _Cursor) else cursor
+    def commit(self):
+        with _attempt.watch_commit(self, has_written(self)):
+            super().commit()
+
+    def __exit__(self, kind, *more):
+        with nullcontext() if kind else _attempt.watch_commit(self, has_written(self)):
+            return super().__exit__(kind, *more)
+
+
+def plain(it):
+    """A cursor or a connection that watches nothing. The dialect does that, since a program may bring its own kind."""
+    return next((super(kind, it) for kind in (_Cursor, Connection) if isinstance(it, kind)), it)
+
+
+def has_written(db):
+    return transactions[db].has_written() if db in transactions else db.in_transaction
 
 
 def begin(db):
@@ -103,11 +153,11 @@ def end(db):
         transaction.end()
 
 
-def commit(db, has_written):
+def commit(db, is_writer):
     # SQLite keeps a refused transaction open, but SQLAlchemy takes it for ended and pools it.
     try:
-        with _attempt.watch_commit(db, has_written):
-            db.commit()
+        with _attempt.watch_commit(db, is_writer):
+            plain(db).commit()
     except (sqlite3.Error, _attempt.Restart):
         db.rollback()
         raise

@@ -47,7 +47,7 @@ class Dialect(SQLiteDialect_pysqlite):
 
     def do_commit(self, connection):
         db = _unwrap(connection)
-        has_written = _early.transactions[db].has_written() if db in _early.transactions else db.in_transaction
+        has_written = _early.has_written(db)
         _early.end(db)
         _early.commit(db, has_written)
 

@@ -280,12 +280,24 @@ class Django(Case):
 
     def test_a_request_is_not_served_again_if_a_thread_may_have_saved_something_for_it(self):
         def view(request):
-            pool.submit(execute, "INSERT INTO log VALUES (1)").result()
-            self.work()
+            with transaction.atomic():
+                pool.submit(execute, "INSERT INTO log VALUES (1)").result()
+                self.work()
 
         with ThreadPoolExecutor(1) as pool:
             self.assertEqual(self.serve(view).status_code, 500)
         self.assert_ended(10, attempts=1, lines=1)
+
+    def test_a_request_takes_the_lock_once_a_thread_may_have_saved_something_for_it(self):
+        def view(request):
+            pool.submit(execute, "INSERT INTO log VALUES (1)").result()
+            with transaction.atomic():
+                self.add_one_under_the_lock(execute)
+            return HttpResponse()
+
+        with ThreadPoolExecutor(1) as pool:
+            self.assertEqual(self.serve(view).status_code, 200)
+        self.assert_ended(1, attempts=1, lines=1)
 
     def test_a_busy_error_after_a_commit_is_reported(self):
         def view(request):
@@ -319,6 +331,11 @@ class Django(Case):
 
 class SQLAlchemy(Case):
     engine = sqlalchemy.create_engine("sqlite+pagefold:///requests")
+
+    def setUp(self):
+        super().setUp()
+        # Each case stands for a new process, which has yet to learn which reads lead to writes.
+        pagefold._early._writers.clear()
 
     def work(self):
         with self.engine.connect() as db:
@@ -407,6 +424,50 @@ class SQLAlchemy(Case):
             self.setUp()
             self.assertEqual((self.serve(work=work)[0], payments()), ("200 OK", 1))
             self.assert_ended(1, attempts=1)
+
+    def test_a_commit_on_the_drivers_own_connection_is_not_repeated(self):
+        insert = "INSERT INTO log VALUES (1)"
+
+        def in_block(db):
+            with db:
+                db.execute(insert)
+
+        def save(way):
+            with contextlib.closing(self.engine.raw_connection()) as pooled:
+                way(pooled.driver_connection)
+
+        for way in lambda db: (db.cursor().execute(insert), db.commit()), lambda db: db.executescript(insert), in_block:
+            self.setUp()
+            self.serve(lambda: save(way))
+            self.assert_ended(10, attempts=1, lines=1)
+
+    def test_a_read_after_a_commit_takes_the_lock_once_it_has_been_seen_to_lead_to_a_write(self):
+        def work(then):
+            with Session(self.engine) as session:
+                session.execute(sqlalchemy.text("INSERT INTO log VALUES (1)"))
+                session.commit()
+                then(session.connection().exec_driver_sql)
+                session.commit()
+
+        def add_one(execute):
+            [(n,)] = execute("SELECT n FROM counter").fetchall()
+            if n:
+                self.assertRaises(sqlite3.OperationalError, hasty.execute, "UPDATE counter SET n = 10")
+            execute(f"UPDATE counter SET n = {n + 1}")
+
+        def only_read(execute):
+            execute("SELECT n FROM counter").fetchall()
+            rival.execute("UPDATE counter SET n = n + 10")
+
+        def with_second_connection(execute):
+            execute("SELECT n FROM counter").fetchall()
+            with self.engine.begin() as db:
+                db.exec_driver_sql("INSERT INTO log VALUES (1)")
+            execute("UPDATE counter SET n = n + 100")
+
+        for then in [add_one, only_read, with_second_connection] * 2:
+            self.assertEqual(self.serve(work=lambda: work(then))[0], "200 OK")
+        self.assert_ended(222, attempts=0, lines=8)
 
     def test_reading_after_a_commit_takes_no_lock(self):
         def work():

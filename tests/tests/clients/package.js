@@ -158,15 +158,48 @@ test("a request waits for another's transaction on its connection, and is not lo
   assert.deepEqual([count(), lines()], [21, 1]);
 });
 
-test("a handler is not run again if the write of one that could not wait was lost with its own", async () => {
-  for (const otherRequest of [pagefold.retry(() => (pagefold.noteEffects(), insertLine())), insertLine]) {
+test("a write that can't wait is never lost with another request's transaction", async () => {
+  const afterAnEffect = (work) => pagefold.retry(() => (pagefold.noteEffects(), work()))();
+  for (const otherRequest of [afterAnEffect, async (work) => work()]) {
+    db.exec("UPDATE counter SET n = 0; DELETE FROM log");
+    const shared = new Database("counter.db", { timeout: 60_000 });
+    const insert = () => shared.exec("INSERT INTO log VALUES (1)");
+    const addOne = pagefold.retry(async (meanwhile) => {
+      shared.exec("BEGIN");
+      const n = count(shared);
+      await meanwhile();
+      shared.prepare("UPDATE counter SET n = ?").run(n + 1);
+      shared.exec("COMMIT");
+    });
+
     attempts = 0;
-    const joined = gate();
-    const outcome = pagefold.retry(() => byHand(async () => (addOneAndLoseTwice(), await joined)))();
-    await otherRequest();
+    const [refused, joined] = [gate(), gate()];
+    const first = addOne(() => attempts++ || (interfere(), refused));
+    // The last two are how TypeORM begins a transaction inside another, and gives it up.
+    for (const work of [insert, () => shared.exec("SAVEPOINT inner"), () => shared.exec("ROLLBACK")]) {
+      await assert.rejects(otherRequest(work), pagefold.isBusy);
+    }
+    refused.open();
+    await first;
+    assert.deepEqual([count(), lines()], [11, 0]);
+
+    const second = addOne(() => joined);
+    await otherRequest(insert);
+    assert.throws(() => hasty.exec("UPDATE counter SET n = 0"), pagefold.isBusy);
     joined.open();
-    await assert.rejects(outcome, pagefold.isBusy);
+    await second;
+    assert.deepEqual([count(), lines()], [12, 1]);
+
+    // What has joined is rolled back with the rest, so a repeat would hide its loss.
+    attempts = 0;
+    const busy = Object.assign(new Error(), { code: "SQLITE_BUSY" });
+    const failure = gate();
+    const third = addOne(() => (attempts++, failure.then(() => (shared.exec("ROLLBACK"), Promise.reject(busy)))));
+    await otherRequest(insert);
+    failure.open();
+    await assert.rejects(third, busy);
     assert.equal(attempts, 1);
+    shared.close();
   }
 });
 
@@ -187,8 +220,26 @@ test("a driver's ROLLBACK after a lost COMMIT succeeds, and ends nobody else's t
 });
 
 test("a handler is not run again if a queue may have saved something for it", async () => {
-  await assert.rejects(pagefold.retry(() => (outside(insertLine), addOneAndLoseTwice()))(), pagefold.isBusy);
+  const handler = () => {
+    try {
+      addOneAndLoseTwice();
+    } finally {
+      outside(insertLine);
+    }
+  };
+  await assert.rejects(pagefold.retry(handler)(), pagefold.isBusy);
   assert.deepEqual([lines(), attempts], [1, 1]);
+});
+
+test("nor is it then left half done", async () => {
+  await pagefold.retry(() => {
+    outside(insertLine);
+    db.transaction(() => {
+      assert.throws(() => outside(() => hasty.exec("UPDATE counter SET n = 10")), pagefold.isBusy);
+      db.exec("UPDATE counter SET n = n + 1");
+    })();
+  })();
+  assert.deepEqual([count(), lines()], [1, 1]);
 });
 
 test("a handler whose first effect comes inside a transaction is not left half done", async () => {
