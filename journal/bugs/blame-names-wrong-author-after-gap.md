@@ -4,7 +4,8 @@
 
 **Cause.** `blame` never asked for the gaps.
 
-**Fix.** An entry at the end of one names nobody, and says why.
+**Fix.** An entry at the end of one names nobody, and says why. Each stretch between gaps is followed by itself, since a page can bear a
+lost version. Without that, `blame` failed if the schema or a large value had changed in the interval, or the row's page had not changed since.
 
 **Test.** `nobody_is_blamed_for_what_changed_in_a_lost_interval`.
 

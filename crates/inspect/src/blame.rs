@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::thread;
 
-use pagefold_client::{At, Attested, Inspector, Trace};
+use pagefold_client::{At, Attested, Gap, Inspector, Trace};
 use pagefold_format::collation::{Collation, Column, Encoding};
 use pagefold_format::search::{Cell, Datum};
 use pagefold_format::{PageSet, Version};
@@ -69,11 +69,12 @@ pub fn blame(
     let (newest, oldest) = (inspector.locate(until)?.version, inspector.info().oldest);
     let oldest = oldest.min(newest);
     inspector.pin_snapshot(oldest);
+    let gaps = inspector.gaps()?;
     let mut reader = Reader::open(inspector, newest)?;
     let mut walk = |is_text, limit| {
         let (name, states, other_reading) = (table, Vec::new(), OtherReading::None);
         let mut walk = Walk { reader: &mut reader, name, key, is_text, other_reading, limit, states };
-        walk.run(oldest..=newest)?;
+        walk.run(oldest..=newest, &gaps)?;
         walk.states.pop_if(|(since, row)| row.is_none() && *since == oldest);
         Ok::<_, Error>((walk.states, walk.other_reading))
     };
@@ -92,7 +93,6 @@ pub fn blame(
     states.truncate(limit);
     let commits = reader.inspector.commits(&states.iter().map(|(since, _)| *since).collect::<Vec<_>>())?;
     let last_recovered = reader.inspector.last_recovered()?;
-    let gaps = reader.inspector.gaps()?;
     let change = |((since, row), commit)| Change {
         commit,
         row,
@@ -127,13 +127,16 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
-    fn run(&mut self, versions: RangeInclusive<Version>) -> Result<(), Error> {
+    fn run(&mut self, versions: RangeInclusive<Version>, gaps: &[Gap]) -> Result<(), Error> {
         let (mut next, mut is_known, mut excuse) = (Some(*versions.end()), false, None);
         // The state after the last that is wanted must be complete too, to tell a change from the row's absence.
         while let Some(newest) = next.filter(|next| next >= versions.start() && !self.has_enough()) {
             self.reader.reopen(newest)?;
             let schema = Schema::read(self.reader)?;
+            // A page can bear a version that was lost, and none of those can be read. So a gap is stepped over.
+            let gap = gaps.iter().rfind(|gap| gap.resumes <= newest);
             let oldest = self.reader.unchanged_since().max(*versions.start());
+            let oldest = gap.map_or(oldest, |gap| oldest.max(gap.resumes));
             match schema.table(self.name)? {
                 // Under an older key there is no telling which row is meant.
                 Some(table) if is_known && table.key_names().len() != self.key.len() => {
@@ -155,7 +158,8 @@ impl Walk<'_> {
                     self.note(oldest, None);
                 }
             }
-            next = oldest.0.checked_sub(1).map(Version);
+            let before_gap = gap.filter(|gap| gap.resumes == oldest).map(|gap| gap.after);
+            next = before_gap.or(oldest.0.checked_sub(1).map(Version));
         }
         excuse.filter(|_| !is_known).map_or(Ok(()), |excuse| Err(Error::Unanswerable(excuse)))
     }

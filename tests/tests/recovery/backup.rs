@@ -156,23 +156,41 @@ fn neither_a_drop_nor_a_shortened_window_reaches_it() {
 
 #[test]
 fn nobody_is_blamed_for_what_changed_in_a_lost_interval() {
+    // A database, what else happens in the interval, and the first commit after it.
+    let cases = [
+        ("near", "", "UPDATE t SET v = 6 WHERE id = 2"),
+        ("far", "", "INSERT INTO garbage VALUES (1)"),
+        ("altered", "CREATE TABLE brief(v); DROP TABLE brief", "UPDATE t SET v = 6 WHERE id = 2"),
+    ];
     let source = Pagefold::serve();
-    let db = source.open("shop");
-    db.run("CREATE TABLE garbage(v)");
-    db.run("PRAGMA pagefold_note = 'first'; CREATE TABLE t(id INTEGER PRIMARY KEY, v); INSERT INTO t VALUES (1, 5), (2, 5)");
+    for (name, ..) in cases {
+        let db = source.open(name);
+        db.run("CREATE TABLE garbage(v)");
+        db.run("PRAGMA pagefold_note = 'first'; CREATE TABLE t(id INTEGER PRIMARY KEY, v); INSERT INTO t VALUES (1, 5), (2, 5)");
+    }
     source.command(&BACKUP);
-    source.command(&["retention", "shop", "1s"]);
-    db.run("UPDATE t SET v = 1 WHERE id = 1; INSERT INTO garbage VALUES (randomblob(200000)); DELETE FROM garbage");
-    db.run("PRAGMA pagefold_note = 'innocent'; UPDATE t SET v = 6 WHERE id = 2");
-    let last = db.version();
-    eventually("the source collected", || {
-        source.command(&["gc", "shop"]);
-        json(&source, &["info", "shop"])["oldest_version"] == last
-    });
+    for (name, lost, innocent) in cases {
+        let db = source.open(name);
+        source.command(&["retention", name, "1s"]);
+        db.run(&format!("UPDATE t SET v = 1 WHERE id = 1; {lost}"));
+        db.run("INSERT INTO garbage VALUES (randomblob(200000)); DELETE FROM garbage");
+        db.run(&format!("PRAGMA pagefold_note = 'innocent'; {innocent}"));
+    }
+    let collect = |name| {
+        let last = source.open(name).version();
+        eventually("the source collected", || {
+            source.command(&["gc", name]);
+            json(&source, &["info", name])["oldest_version"] == last
+        });
+    };
+    thread::scope(|scope| cases.map(|(name, ..)| drop(scope.spawn(move || collect(name)))));
     source.command(&BACKUP);
-    let changes = json(&restored(&source).0, &["blame", "shop", "t", "1"]);
-    assert!(changes[0]["note"].is_null() && changes[0]["earlier_commits_lost"] == true, "{changes}");
-    assert_eq!(changes[1]["note"], "first");
+    let (new, _) = restored(&source);
+    for (name, ..) in cases {
+        let changes = json(&new, &["blame", name, "t", "1"]);
+        assert!(changes[0]["note"].is_null() && changes[0]["earlier_commits_lost"] == true, "{changes}");
+        assert_eq!(changes[1]["note"], "first");
+    }
 }
 
 #[test]
