@@ -9,6 +9,7 @@ reset, and another writer's row got that id.
 loose ids. It is not announced until the commits that it rests on are durable. One that had been converted is converted again.
 
 **Test.** In `writers/reclaiming.rs`: `a_row_that_is_out_under_the_lock_outlasts_a_failover`, and the two tests of predicate locks, with exact and loose ids.
+`a_commit_that_an_outage_fails_at_its_reset_fails_the_next_use` counted on this bug to lose its row. Its writer now sleeps through the failover, and it asserts the same.
 
 **Cost.** After a failover, writes stop for 3 s longer in a database that has just used `RETURNING` outside a transaction. That ends 2 to 3 s after the
 last such statement, or up to 10 s if they come and go. The first after a quiet spell waits for a write of the manifest, and a predicate lock may wait for one write

@@ -1,5 +1,7 @@
 //! What the application was told had succeeded is saved, or a later call fails in a way that drivers report.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::thread;
 use std::time::Duration;
 
@@ -8,6 +10,7 @@ use rusqlite::backup::{Backup, StepResult};
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR_LOCK};
 use rusqlite::trace::{TraceEvent, TraceEventCodes};
 use rusqlite::{Connection, MAIN_DB};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{add, count, counter, why};
 
@@ -113,18 +116,34 @@ fn returning_beside_a_stale_cursor_is_busy_before_it_gives_a_row() {
 
 #[test]
 fn a_commit_that_an_outage_fails_at_its_reset_fails_the_next_use() {
-    let (mut pagefold, db, _) = counter();
-    let mut update = db.prepare("UPDATE counter SET n = n + 1 RETURNING n").unwrap();
-    let mut rows = update.query([]).unwrap();
-    rows.next().unwrap();
-    // The next owner knows nothing of this writer, and lets another go first.
+    const SCRIPT: &str = "
+import sqlite3, sys
+loader = sqlite3.connect(':memory:'); loader.enable_load_extension(True); loader.load_extension(sys.argv[1])
+db = sqlite3.connect(sys.argv[2], uri=True, isolation_level=None)
+rows = db.execute('UPDATE counter SET n = n + 1 RETURNING n')
+print('given', flush=True); sys.stdin.read()
+rows.close()
+try: db.execute('SELECT n FROM counter'); print('nothing failed')
+except sqlite3.Error as error: print(error.sqlite_errorcode)
+print(db.execute('PRAGMA pagefold_error').fetchone()[0])
+print(db.execute('SELECT n FROM counter').fetchone()[0])";
+    let (mut pagefold, ..) = counter();
+    let mut python = pagefold.client("/usr/bin/python3");
+    python.args(["-c", SCRIPT]).arg(pagefold_tests::extension()).arg(pagefold.uri("db"));
+    let mut writer = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(writer.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(lines.next().unwrap(), "given");
+    // It sleeps through the next owner's grace period, and so another goes first.
+    kill_process(Pid::from_child(&writer), Signal::STOP).unwrap();
     pagefold.kill();
     pagefold.start();
     add(&pagefold.open("db"), 10);
-    drop(rows);
-    assert_eq!(code(db.execute_batch("SELECT n FROM counter")), SQLITE_IOERR_LOCK);
-    assert!(why(&db).contains("reset"), "{}", why(&db));
-    assert_eq!(count(&db), 10);
+    kill_process(Pid::from_child(&writer), Signal::CONT).unwrap();
+    assert!(writer.wait().unwrap().success());
+    let [code, why, count] = [(); 3].map(|()| lines.next().unwrap());
+    assert_eq!(code, SQLITE_IOERR_LOCK.to_string());
+    assert!(why.contains("reset"), "{why}");
+    assert_eq!(count, "10");
 }
 
 #[test]
