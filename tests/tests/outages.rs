@@ -146,9 +146,8 @@ fn a_full_text_index_that_cannot_read_at_commit_leaves_the_transaction_open() {
     assert!(db.total_changes() < changes + 50, "the merge did not fail");
 }
 
-#[test]
-fn a_server_whose_disk_fills_refuses_commits_serves_reads_and_recovers() {
-    // The test runs itself again, in a namespace in which it can have a small disk.
+/// Runs the test again, in a namespace in which it can have a small disk. Says whether this is that run.
+fn is_on_small_disk() -> bool {
     const INSIDE: &str = "PAGEFOLD_TEST_SMALL_DISK";
     if env::var_os(INSIDE).is_none() {
         let unshare = || {
@@ -157,7 +156,8 @@ fn a_server_whose_disk_fills_refuses_commits_serves_reads_and_recovers() {
             command
         };
         if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
-            return pagefold_tests::skip("this machine allows no mount namespace");
+            pagefold_tests::skip("this machine allows no mount namespace");
+            return false;
         }
         binary();
         let disk = tempfile::tempdir().unwrap();
@@ -165,6 +165,14 @@ fn a_server_whose_disk_fills_refuses_commits_serves_reads_and_recovers() {
         let mut again = unshare();
         again.args(["sh", "-c", script]).arg(env::current_exe().unwrap()).args(thread::current().name());
         assert!(output(again.env(INSIDE, "1").env("TMPDIR", disk.path())).contains("1 passed"));
+        return false;
+    }
+    true
+}
+
+#[test]
+fn a_server_whose_disk_fills_refuses_commits_serves_reads_and_recovers() {
+    if !is_on_small_disk() {
         return;
     }
     let pagefold = Pagefold::serve();
@@ -183,4 +191,23 @@ fn a_server_whose_disk_fills_refuses_commits_serves_reads_and_recovers() {
 
     ballast.set_len(0).unwrap();
     check_recovery(pagefold, db, saved);
+}
+
+#[test]
+fn no_commit_of_any_size_takes_the_reserve_of_the_disk() {
+    if !is_on_small_disk() {
+        return;
+    }
+    let pagefold = Pagefold::serve();
+    let [db, other] = ["shop", "other"].map(|name| pagefold.open(name));
+    [&db, &other].iter().for_each(|db| db.run("CREATE TABLE t(body)"));
+    let mut ballast = fs::File::create(pagefold.path("ballast")).unwrap();
+    io::copy(&mut io::Read::take(io::repeat(1), 160 << 20), &mut ballast).unwrap();
+    let insert = |size| db.execute("INSERT INTO t VALUES (randomblob(?))", [size]);
+    assert!(is_busy(&insert(60_000_000).unwrap_err()));
+    assert!((0..100).any(|_| insert(1_000_000).is_err_and(|error| is_busy(&error))));
+    let disk = rustix::fs::statvfs(pagefold.data()).unwrap();
+    assert!(disk.f_bavail * disk.f_frsize > 4 << 20);
+    assert_eq!(other.number("SELECT count(*) FROM t"), 0);
+    pagefold.command(&["drop", "shop", "--forever", "--yes"]);
 }

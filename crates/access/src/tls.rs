@@ -70,24 +70,16 @@ impl Trust {
         Ok(Self(Arc::new(config.with_no_client_auth())))
     }
 
-    /// Shakes hands with the server at `host:port`, over a socket whose reads time out.
-    pub fn connect(&self, address: &str, socket: &mut TcpStream, deadline: Instant) -> io::Result<Session> {
+    /// Starts to shake hands with the server at `host:port`.
+    pub fn connect(&self, address: &str) -> io::Result<Session> {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
         let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        let mut connection = ClientConnection::new(self.0.clone(), name).map_err(io::Error::other)?;
-        while connection.is_handshaking() {
-            match connection.complete_io(&mut Interruptible(socket)) {
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
-                _ if Instant::now() > deadline => return Err(io::ErrorKind::TimedOut.into()),
-                _ => {}
-            }
-        }
-        Ok(Session::new(connection.into()))
+        Ok(Session::new(ClientConnection::new(self.0.clone(), name).map_err(io::Error::other)?.into()))
     }
 }
 
 /// Reports a signal as a timeout. rustls would otherwise read again by itself, for as long as a timer keeps firing.
-struct Interruptible<'a>(&'a mut TcpStream);
+struct Interruptible<'a>(&'a TcpStream);
 
 impl Interruptible<'_> {
     fn as_timeout(error: io::Error) -> io::Error {
@@ -122,6 +114,18 @@ fn only_tls13<Side: ConfigSide>(
 pub struct Session(Connection);
 
 impl Session {
+    /// Goes on with a client's handshake, over a socket whose reads time out. Says whether it was done by the deadline.
+    pub fn shake_hands(&mut self, socket: &TcpStream, deadline: Instant) -> io::Result<bool> {
+        while self.0.is_handshaking() {
+            match self.0.complete_io(&mut Interruptible(socket)) {
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
+                _ if Instant::now() > deadline => break,
+                _ => {}
+            }
+        }
+        Ok(!self.0.is_handshaking())
+    }
+
     fn new(mut connection: Connection) -> Self {
         // Its callers take all that it has after every call, and bound that themselves.
         connection.set_buffer_limit(None);

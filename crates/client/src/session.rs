@@ -24,6 +24,7 @@ use crate::{Error, Stats};
 
 /// An answer that comes this soon doesn't trouble the application's busy handler.
 const GRACE: Duration = Duration::from_millis(40);
+const GIVE_UP_EVERY: Duration = Duration::from_millis(250);
 /// How long a concurrent writer polls for an answer before it sleeps, if answers can come that soon.
 const STAY_AWAKE: Duration = Duration::from_micros(200);
 
@@ -223,6 +224,7 @@ impl ClientSession {
             Ok(call) => call,
             Err(error) => return Outcome::Failed(error),
         };
+        deadline.begin_work();
         let sent = Instant::now();
         // Others may be queueing behind this writer, and going to sleep costs as much as a nearby server does.
         let is_prompt = matches!(
@@ -234,7 +236,13 @@ impl ClientSession {
         }
         // When to ask the busy handler for more time, unless that has run out.
         let mut allowed = Some(sent + GRACE);
+        let mut next_give_up = sent;
         loop {
+            // An owner that is still reading or storing pages for the request ignores this, so it is said again.
+            if allowed.is_none() && next_give_up <= Instant::now() {
+                self.remote.tell(&Request::GiveUp);
+                next_give_up = Instant::now() + GIVE_UP_EVERY;
+            }
             // Every call of the busy handler, which may sleep for any time, is followed by a look for the answer.
             let is_overdue = allowed.is_some_and(|until| until <= Instant::now());
             if is_overdue {
@@ -260,9 +268,6 @@ impl ClientSession {
             let asked = Instant::now();
             if until <= asked {
                 allowed = busy_handler.more().map(|more| until + asked.elapsed() + more);
-                if allowed.is_none() {
-                    self.remote.tell(&Request::GiveUp);
-                }
             }
             deadline.skip();
         }

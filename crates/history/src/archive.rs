@@ -1,5 +1,6 @@
 //! What all of a server's histories share, and how one is taken over.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -50,6 +51,8 @@ pub struct Options {
     pub cache_bytes: u64,
     /// Where to keep copies of the packs that are read.
     pub disk: Option<Arc<DiskCache>>,
+    /// The folder of the commit store, if that is on this machine. Commits must leave room on its disk.
+    pub commits_folder: Option<PathBuf>,
     /// A memtable is folded once it is this large. It bounds what a takeover has to replay.
     pub fold_bytes: u64,
     /// A smaller memtable is folded after this long at most, and three quarters of it at least. It bounds what a
@@ -74,6 +77,7 @@ impl Default for Options {
         Self {
             cache_bytes: 1 << 30,
             disk: None,
+            commits_folder: None,
             fold_bytes: 16 << 20,
             fold_after: Duration::from_secs(45),
             log_bytes: 384 << 20,

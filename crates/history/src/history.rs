@@ -7,7 +7,7 @@ use arc_swap::ArcSwap;
 use pagefold_format::{
     DatabaseId, Epoch, Page, PageNo, PageSet, PageSize, Shape, Version, pages_above, truncate_set,
 };
-use pagefold_store::CommitStore;
+use pagefold_store::{CommitStore, space};
 use parking_lot::{Mutex, RwLock};
 
 use crate::cache::{CacheGeneration, PageCache};
@@ -122,6 +122,15 @@ impl History {
         let segment = if is_staged { self.archive.segment_weight() } else { 0 };
         let weight = bytes + segment + u64::from(new_pages) / UNWRITTEN_PAGES_IN_A_BYTE;
         self.archive.reserve(self.state.read().unfolded, weight)
+    }
+
+    /// Fails if the commit store is on this machine's disk, and that is too full for commits of any size.
+    pub fn check_disk(&self) -> Result<(), String> {
+        self.archive
+            .options
+            .commits_folder
+            .as_deref()
+            .map_or(Ok(()), |folder| space::check(folder, space::LEFT_BY_COMMITS))
     }
 
     /// No page of this version is larger. It takes no I/O.

@@ -495,15 +495,16 @@ impl<T, C> Sequencer<T, C> {
 
     /// Has the waiting requests that fit a description give up.
     pub fn turn_away(&mut self, fits: impl Fn(&Request<C>) -> bool, now: Instant) {
-        let ids: Vec<_> =
-            self.waiting.iter().filter(|(_, (request, _))| fits(request)).map(|(id, _)| *id).collect();
-        ids.into_iter().for_each(|id| self.withdraw(id, now));
+        self.find_waiting(fits).into_iter().for_each(|id| self.withdraw(id, now));
     }
 
-    /// Has all requests give up that wait without a reservation.
-    pub fn make_way_for_holders(&mut self, now: Instant) {
-        let ids: Vec<_> = self.waiting.keys().copied().collect();
-        ids.into_iter().for_each(|id| self.give_up(id, now));
+    /// The same, but the holders of reservations are spared.
+    pub fn give_up_if(&mut self, fits: impl Fn(&Request<C>) -> bool, now: Instant) {
+        self.find_waiting(fits).into_iter().for_each(|id| self.give_up(id, now));
+    }
+
+    fn find_waiting(&self, fits: impl Fn(&Request<C>) -> bool) -> Vec<WriterId> {
+        self.waiting.iter().filter(|(_, (request, _))| fits(request)).map(|(id, _)| *id).collect()
     }
 
     /// A writer has finished without a commit, and perhaps blames a tree for that.
@@ -581,6 +582,19 @@ impl<T, C> Sequencer<T, C> {
     /// Gives back memory, for a database that has been idle a while.
     pub fn shrink(&mut self) {
         self.validator.trim(IDLE_MEMORY);
+    }
+
+    /// About how much memory its clients have made it keep, apart from their requests.
+    pub fn kept_bytes(&self) -> usize {
+        self.validator.loose_id_bytes() + self.scheduler.bytes()
+    }
+
+    /// Gives back as much of that as it can. It may cost some writers an attempt.
+    pub fn shed(&mut self) {
+        self.validator.forget_loose_ids();
+        self.scheduler.shed();
+        self.waiting.shrink_to_fit();
+        self.decided.shrink_to_fit();
     }
 
     /// The interior pages that writers should lock before they read them.

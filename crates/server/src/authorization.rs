@@ -1,6 +1,8 @@
 //! What one connection is allowed to do, and what each request needs.
 
+use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagefold_access::tls::Identity;
 use pagefold_access::{Access, Grant, Keyring, Quota, Scope};
@@ -9,10 +11,16 @@ use pagefold_history::{Clock, SystemClock};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::{Name, Refusal, Token, transaction};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::budget::Budget;
 use crate::limits::Limits;
 use crate::tenant::{Tenant, Tenants};
+
+/// A wait for a token to expire is no longer than this at a time, since the time of day can jump.
+const LOOK_AT_CLOCK_EVERY: Duration = Duration::from_secs(10);
+/// A token that has less time left than this gets no reservation. Its statement could hand out rows, and then not commit.
+const LEAST_FOR_A_RESERVATION: Duration = Duration::from_secs(2);
 
 /// How a server guards itself. The keys can change while it runs. The default lets anyone in.
 #[derive(Clone, Default)]
@@ -93,7 +101,7 @@ impl Authorization {
             if keyring.has_changed().unwrap_or(false) {
                 self.verify();
             }
-            if self.grant.as_ref().is_ok_and(|grant| grant.expires <= SystemClock.wall().0 / 1_000_000) {
+            if self.grant.as_ref().is_ok_and(|grant| time_left(grant).is_zero()) {
                 self.grant = Err(denied("the token has expired; ask for a new one"));
             }
         }
@@ -105,6 +113,38 @@ impl Authorization {
             (self.budget, self.limits) = (self.tenant.budget.clone(), self.limits.for_grant(grant));
         }
         Ok(grant)
+    }
+
+    /// Returns once the present grant has expired or been revoked, whether or not the client says anything.
+    pub fn end_of_grant(&self) -> impl Future<Output = ()> + use<> {
+        let (keyring, token, grant) = (self.keyring.clone(), self.token.clone(), self.grant.clone());
+        async move {
+            let (Some(mut keyring), Some(token)) = (keyring, token) else { return pending().await };
+            let Ok(grant) = grant else { return };
+            while let left = time_left(&grant).min(LOOK_AT_CLOCK_EVERY)
+                && !left.is_zero()
+            {
+                match timeout(left, keyring.changed()).await {
+                    Ok(Ok(())) if keyring.borrow().verify(&token.0).is_err() => return,
+                    Ok(Err(_)) => tokio::time::sleep(left).await,
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Takes the connection out of its tenant, now that its grant has ended.
+    pub fn leave_tenant(&mut self, tenants: &Tenants) {
+        (self.tenant, self.budget) =
+            (tenants.unauthenticated_peers.clone(), Tenants::unauthenticated_budget());
+        self.is_unauthenticated = true;
+        self.verify();
+        _ = self.grant(tenants);
+    }
+
+    /// Why the token that it has shown is no good, if it is not.
+    pub fn denial(&self) -> Option<Refusal> {
+        self.grant.clone().err().filter(|_| self.token.is_some())
     }
 
     /// As of the last call of [`Authorization::grant`].
@@ -132,6 +172,18 @@ pub fn allow(grant: &Grant, name: &Name, needed: Access) -> Result<(), Refusal> 
         )));
     }
     Ok(())
+}
+
+/// Fails if `grant` would not last until a reservation's holder has committed.
+pub fn allow_reservation(grant: &Grant) -> Result<(), Refusal> {
+    if time_left(grant) < LEAST_FOR_A_RESERVATION {
+        return Err(denied("the token is about to expire; ask for a new one"));
+    }
+    Ok(())
+}
+
+fn time_left(grant: &Grant) -> Duration {
+    Duration::from_secs(grant.expires).saturating_sub(Duration::from_micros(SystemClock.wall().0))
 }
 
 pub fn subject_of(grant: &Grant) -> Option<Label> {

@@ -10,6 +10,8 @@ use pagefold_protocol::Refusal;
 
 /// One part in this many of a writers' budget is its reserve.
 const RESERVE_PARTS: usize = 8;
+/// Owners may keep one part in this many besides.
+const KEPT_PARTS: usize = 4;
 
 /// A limit on bytes, which may be part of a larger one.
 pub struct Budget {
@@ -25,6 +27,8 @@ struct ForWriters {
     waiting: Arc<Budget>,
     /// More room, for those who have a lock.
     reserve: Arc<Budget>,
+    /// For what owners keep between their requests: locks, ids, and what is known of the writers and their trees.
+    kept: Arc<Budget>,
 }
 
 impl Budget {
@@ -35,13 +39,18 @@ impl Budget {
     /// A budget of `limit` bytes in all, part of which is its reserve.
     pub fn for_writers(limit: usize, parent: Option<Arc<Self>>) -> Arc<Self> {
         let reserve = Self::new(limit / RESERVE_PARTS, parent.as_ref().and_then(|it| it.reserve()).cloned());
+        let kept = Self::new(limit / KEPT_PARTS, parent.as_ref().and_then(|it| it.kept()).cloned());
         let limit = limit - reserve.limit;
-        let writers = Some(ForWriters { waiting: Self::new(limit / 2, None), reserve });
+        let writers = Some(ForWriters { waiting: Self::new(limit / 2, None), reserve, kept });
         Arc::new(Self { limit, used: AtomicUsize::new(0), parent, writers })
     }
 
     pub fn reserve(&self) -> Option<&Arc<Self>> {
         self.writers.as_ref().map(|it| &it.reserve)
+    }
+
+    pub fn kept(&self) -> Option<&Arc<Self>> {
+        self.writers.as_ref().map(|it| &it.kept)
     }
 
     /// As [`Budget::charge`], but if there is no room and the client `is_holder` of a lock, it draws on the reserve.
@@ -63,7 +72,8 @@ impl Budget {
     }
 
     pub fn used(&self) -> usize {
-        self.used.load(Relaxed) + self.reserve().map_or(0, |it| it.used.load(Relaxed))
+        self.used.load(Relaxed)
+            + self.reserve().into_iter().chain(self.kept()).map(|it| it.used()).sum::<usize>()
     }
 
     fn and_parents(&self) -> impl Iterator<Item = &Self> {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pagefold_access::Grant;
 use pagefold_format::Author;
 use pagefold_history::Reservation;
 use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, admin, frame, transaction};
@@ -44,6 +45,8 @@ pub struct Reply {
     pub permit: Option<WorkPermit>,
     /// Where its time counts, if it is a step of a transaction.
     pub throttle: Option<Arc<Throttle>>,
+    /// If it is for a reservation, what must last until that has been used.
+    pub grant: Option<Arc<Grant>>,
     /// Who is asking, for the commit that the request may make.
     pub author: Author,
     /// And, for a commit, its room in the log.
@@ -60,6 +63,7 @@ impl Reply {
             answer_bytes: 0,
             permit: None,
             throttle: None,
+            grant: None,
             reservation: None,
             author: Author::default(),
         }

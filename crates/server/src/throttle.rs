@@ -90,6 +90,14 @@ impl Throttle {
     }
 }
 
+/// Lets other tasks run, for as long as a tenant has to wait.
+pub async fn give_way(throttle: Option<&Throttle>) {
+    tokio::task::yield_now().await;
+    if let Some(throttle) = throttle {
+        throttle.wait().await;
+    }
+}
+
 /// Does some work, and counts it if there is a throttle.
 pub fn measure<T>(throttle: Option<&Throttle>, work: impl FnOnce() -> T) -> T {
     let (watch, result) = (throttle.map(|_| Stopwatch::start()), work());

@@ -10,14 +10,11 @@ use bytes::Bytes;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::commit::{CommitStore, Op, StoreError, Write, check_writes};
-use crate::files;
+use crate::{files, space};
 
 const ENTRIES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("entries");
 const CACHE_BYTES: usize = 32 << 20;
 
-/// A disk that fills in the middle of a write leaves its outcome in doubt, and deleting takes space
-/// too. So writes that add data are refused a little earlier.
-const RESERVED_BYTES: u64 = 16 << 20;
 /// Writes this small may use the reserve: they renew the leases without which reads would stop too.
 const SMALL_WRITE_BYTES: usize = 512;
 
@@ -97,13 +94,8 @@ impl StoreFile {
         if !writes.iter().any(adds_data) {
             return Ok(());
         }
-        let needed = RESERVED_BYTES + 2 * writes.iter().map(Write::bytes).sum::<usize>() as u64;
-        match rustix::fs::statvfs(&self.folder) {
-            Ok(disk) if disk.f_bavail.saturating_mul(disk.f_frsize) < needed => Err(StoreError::Refused(
-                format!("the disk is full; free some space at {}", self.folder.display()),
-            )),
-            _ => Ok(()),
-        }
+        let needed = space::LEFT_BY_COMMITS + 2 * writes.iter().map(Write::bytes).sum::<usize>() as u64;
+        space::check(&self.folder, needed).map_err(StoreError::Refused)
     }
 }
 

@@ -16,6 +16,7 @@ mod folder;
 mod memory;
 mod objects;
 mod pack;
+pub mod space;
 
 pub use cells::{ANNOUNCEMENTS, Cells};
 pub use checksummed::Checksummed;

@@ -20,9 +20,15 @@ use crate::endpoints::Endpoints;
 use crate::files;
 use crate::folder::Folder;
 use crate::pack::{PackEntry, PackError, PackStore};
+use crate::space;
 
 /// What S3 and `object_store` call a range that begins past the end. The crate has no kind of error for it.
 const PAST_THE_END: [&str; 2] = ["InvalidRange", "StartTooLarge"];
+
+/// Checkpoints, tombstones and the like are no larger than this. They may use the disk's reserve.
+const SMALL_PACK_BYTES: usize = 16 << 10;
+/// More than all the puts that can be under way at once.
+const PLENTY_BYTES: u64 = 1 << 30;
 
 /// Packs in a folder, in an S3 bucket or in memory.
 #[derive(Debug)]
@@ -30,6 +36,8 @@ pub struct Objects {
     endpoints: Arc<Endpoints>,
     /// `object_store` hides the file of a put that a crash cut short, so a folder is listed and emptied here.
     folder: Option<Folder>,
+    /// On a disk that is nearly full, packs are put one at a time, or each would count on the same room.
+    near_the_end: tokio::sync::Mutex<()>,
 }
 
 impl Objects {
@@ -61,12 +69,17 @@ impl Objects {
         Ok(Self {
             endpoints: Endpoints::new(vec![Box::new(store.with_fsync(true))], ""),
             folder: Some(Folder(folder.into())),
+            near_the_end: Default::default(),
         })
     }
 
     /// Keeps packs for as long as the process lasts, for tests and simulations.
     pub fn memory() -> Self {
-        Self { endpoints: Endpoints::new(vec![Box::new(InMemory::new())], ""), folder: None }
+        Self {
+            endpoints: Endpoints::new(vec![Box::new(InMemory::new())], ""),
+            folder: None,
+            near_the_end: Default::default(),
+        }
     }
 
     fn s3(url: &Url) -> Result<Self, PackError> {
@@ -98,7 +111,11 @@ impl Objects {
         };
         let stores = endpoints.into_iter().map(open).collect::<Result<_, PackError>>()?;
         // A 404 alone may be about the bucket, or come from something that is no S3 at all.
-        Ok(Self { endpoints: Endpoints::new(stores, "NoSuchKey"), folder: None })
+        Ok(Self {
+            endpoints: Endpoints::new(stores, "NoSuchKey"),
+            folder: None,
+            near_the_end: Default::default(),
+        })
     }
 
     fn failed(&self, name: &str, error: object_store::Error) -> PackError {
@@ -109,7 +126,13 @@ impl Objects {
 #[async_trait]
 impl PackStore for Objects {
     async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
-        let path = Path::from(name);
+        let (path, mut _turn) = (Path::from(name), None);
+        if let Some(folder) = self.folder.as_ref().filter(|_| content.len() > SMALL_PACK_BYTES) {
+            if space::check(&folder.0, PLENTY_BYTES).is_err() {
+                _turn = Some(self.near_the_end.lock().await);
+            }
+            space::check(&folder.0, space::LEFT_BY_PACKS + content.len() as u64).map_err(unavailable)?;
+        }
         self.endpoints
             .call(|store| store.put(&path, content.clone().into()))
             .await

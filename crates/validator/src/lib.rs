@@ -150,6 +150,16 @@ impl Validator {
         self.recent.trim(pages, self.saved);
     }
 
+    /// About how much memory the open allocations of loose ids take.
+    pub fn loose_id_bytes(&self) -> usize {
+        self.loose_ids.bytes()
+    }
+
+    /// Closes them all, which costs an attempt to each holder that has no predicate lock.
+    pub fn forget_loose_ids(&mut self) {
+        self.loose_ids = LooseIds::default();
+    }
+
     /// Whether a commit after `version` changed the page. For scheduling: it looks back only so far.
     pub fn lately_changed(&self, page: PageNo, version: Version) -> bool {
         self.recent.changed_after(page, version)

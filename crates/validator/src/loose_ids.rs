@@ -31,6 +31,10 @@ const MARGIN_GROWTH: u32 = 4;
 const WIDEST_MARGIN: u32 = 1024;
 const MARGIN_HALF_LIFE: u32 = 64;
 
+/// A table with its name and the first node of its map, and a further entry there.
+const TABLE_BYTES: usize = 1024;
+const OPEN_BYTES: usize = 64;
+
 /// The open allocations of all tables, by their roots.
 ///
 /// A request that was planned before a change of the schema may name the wrong sequence for a root. It is then about a
@@ -145,6 +149,11 @@ impl LooseIds {
         for Change { tree, rowid, .. } in changes.iter().filter(|change| change.action == Action::Insert) {
             self.tables.get_mut(&tree.root).into_iter().flatten().for_each(|it| it.close(*rowid..=*rowid));
         }
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        self.tables.values().flatten().map(|table| TABLE_BYTES + table.open.len() * OPEN_BYTES).sum()
     }
 
     /// Whether it is time for [`LooseIds::forget_old`].

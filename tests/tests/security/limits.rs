@@ -3,11 +3,14 @@
 use std::thread;
 
 use pagefold_protocol::admin::Cluster;
+use pagefold_protocol::rows::{PredicateLock, Rows};
+use pagefold_protocol::transaction::{Answer as Reply, Request as Step};
 use pagefold_protocol::{Refusal, Request};
 use pagefold_tests::*;
 use rusqlite::Connection;
 
 use crate::guarded::{Guarded, Keys};
+use crate::lines::Writers;
 use crate::raw::Raw;
 
 fn token_with(keys: &Keys, limit: &str) -> String {
@@ -173,4 +176,22 @@ fn racing_through_several_servers_does_not_pass_that_limit() {
     thread::scope(|scope| (0..6).for_each(|racer| drop(scope.spawn(move || race(racer)))));
     let listed = output(cluster.client(binary()).env("PAGEFOLD_TOKEN", &token).args(["list", "--json"]));
     assert_eq!(listed.matches("ours/").count(), LIMIT);
+}
+
+#[test]
+fn the_margin_of_a_predicate_lock_is_given_once() {
+    let server = Guarded::start_with(&["--max-database-size=1MiB", "--turn-lease=60s"]);
+    let mut writer = Writers::connect(&server, &server.keys.token("ours/*", "write"));
+    let mut grows = || {
+        let (snapshot, reads) = (writer.snapshot.version, [1].into());
+        let wanted = PredicateLock { snapshot, reads, rows: Rows::default(), writes: Vec::new() };
+        writer.ask(Step::PredicateLock(wanted.into())).unwrap();
+        let mut commit = writer.commit(0);
+        (commit.footprint.reads, commit.footprint.exact) = ([1].into(), true);
+        commit.footprint.page_count += 4000;
+        let Ok(Reply::Saved { snapshot, .. }) = writer.ask(Step::Commit(commit)) else { return false };
+        writer.snapshot = snapshot;
+        true
+    };
+    assert_eq!([grows(), grows()], [true, false]);
 }

@@ -6,7 +6,7 @@ use pagefold_format::row::Value;
 use pagefold_format::tree::{Action, BTree, Bound, Change, KeyRange, Projection};
 use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, PageNo};
 use pagefold_protocol::rows::{
-    Acquire, AllocationKind, Counter, IdRequest, LockMode, Need, Needs, RangeRead, Rows,
+    Acquire, AllocationKind, Counter, IdRequest, LockMode, MaxRowid, Need, Needs, RangeRead, Rows,
 };
 use pagefold_protocol::transaction::{
     AdvisoryLock, Answer as Reply, Commit, Footprint, Position, Request as Step, Route, Snapshot, Want,
@@ -26,7 +26,7 @@ pub struct Writers {
     pub client: Raw,
     pub database: DatabaseId,
     pub snapshot: Snapshot,
-    epoch: Epoch,
+    pub epoch: Epoch,
 }
 
 impl Writers {
@@ -192,7 +192,7 @@ pub fn charged(server: &Guarded) -> u64 {
     bytes.parse::<f64>().unwrap() as u64 >> 20
 }
 
-fn start_with_metrics() -> (Guarded, String) {
+pub fn start_with_metrics() -> (Guarded, String) {
     let server = Guarded::start_with(&["--turn-lease=60s", "--metrics=+1"]);
     let token = server.keys.token("ours/*", "write");
     (server, token)
@@ -233,7 +233,8 @@ fn commits_that_wait_for_ids_keep_no_room_in_the_log() {
     holder.ask(take_an_id.clone()).unwrap();
     // A sixteenth of a byte is reserved for each page by which a commit says that the file grows.
     let large = [200, 100, 32, 16, 8, 4, 2].map(|megabytes| megabytes << 20);
-    let sizes: Vec<u32> = [&large[..], &[1400 << 10; 24], &[256 << 10; 8], &[8 << 10; 64]].concat();
+    let sizes: Vec<u32> =
+        [&large[..], &[1400 << 10; 24], &[256 << 10; 8], &[8 << 10; 64], &[512; 32]].concat();
     for writer in 1..=sizes.len() as u32 {
         line.send(writer, take_an_id.clone());
         line.receive().unwrap();
@@ -322,4 +323,26 @@ fn a_read_token_leaves_room_for_writers() {
     let (server, token) = start_with_metrics();
     let _hoard = hoard(&server, &server.keys.token("ours/*", "read"), 512);
     server.open("ours/shop", &token).unwrap().run("INSERT INTO t VALUES (randomblob(5000000))");
+}
+
+#[test]
+fn a_commit_that_waits_cannot_use_loose_ids_once_they_have_been_made_exact() {
+    let (server, token) = start_with_metrics();
+    let admin = server.keys.token("ours/*", "admin");
+    server.command(&admin, "set ours/shop ids loose").unwrap();
+    let [mut holder, mut writer] = [(); 2].map(|()| Writers::connect(&server, &token));
+    let acquired = writer.ask(writer.acquire(next_id(AllocationKind::Loose), Vec::new()));
+    let Ok(Reply::Acquired { grant, .. }) = acquired else { panic!("{acquired:?}") };
+    writer
+        .client
+        .send(0, &Request::Transaction(writer.database, Handle(0), Step::End { blamed: None }))
+        .unwrap();
+    holder.ask(lock()).unwrap();
+    let max_rowids = vec![MaxRowid::Loose(Counter { table: TABLE, sequence: None }, grant.allocations[0])];
+    writer.send(0, Step::CommitRows(writer.commit(0), Rows { max_rowids, ..Rows::default() }));
+    writer.assert_all_wait();
+    server.command(&admin, "set ours/shop ids exact").unwrap();
+    drop(holder);
+    let answer = writer.receive();
+    assert!(matches!(answer, Ok(Reply::Lost(_))), "{answer:?}");
 }

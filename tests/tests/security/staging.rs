@@ -1,11 +1,13 @@
 //! Staged pages are hashed against their snapshot before they are validated, so the commit has to agree with that.
 
-use pagefold_format::{CommitId, PageNo, PageSet};
+use pagefold_format::{CommitId, PageNo, PageSet, PageSize};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::transaction::{Answer as Reply, Batch, Commit, Footprint, Request as Step};
 use pagefold_protocol::{Answer, At, Handle, Refusal, Request};
 use pagefold_tests::{Pagefold, Sql};
 
+use crate::guarded::Guarded;
+use crate::lines::Writers;
 use crate::raw::Raw;
 
 /// Stages one page of a file of five, has `meanwhile` committed, and then commits with a footprint that `forge` alters.
@@ -40,4 +42,36 @@ fn a_staged_commit_cannot_give_a_shorter_length_without_shortening_the_file() {
 #[test]
 fn a_staged_page_that_had_content_in_the_snapshot_is_not_new_though_it_has_been_freed_since() {
     keeps_its_checksum(4, "DELETE FROM t", |footprint| footprint.allocated = PageSet::from([4]));
+}
+
+#[test]
+fn a_commit_that_changes_the_page_size_must_be_staged() {
+    let server = Guarded::start();
+    let mut writer = Writers::connect(&server, &server.keys.token("ours/*", "write"));
+    let mut commit = writer.commit(0);
+    let page_size = PageSize::new(1024).unwrap();
+    commit.footprint = Footprint { page_size, exact: true, reshapes: true, ..commit.footprint };
+    let outcome = writer.ask(Step::Commit(commit));
+    assert!(matches!(outcome, Err(Refusal::Invalid(_))), "{outcome:?}");
+}
+
+#[test]
+fn uploads_that_are_never_committed_count_against_the_limits_on_size() {
+    let server = Guarded::start_with(&["--max-database-size=1MiB", "--max-history-size=1MiB"]);
+    let mut writer = Writers::connect(&server, &server.keys.token("ours/*", "write"));
+    let (snapshot, page_size) = (writer.snapshot.version, PageSize::LARGEST);
+    let mut stage = |number: u32| {
+        let pages =
+            (1..=14).map(|page| (PageNo(14 * number + page), Some(vec![7; page_size.bytes()].into())));
+        writer.ask(Step::Stage(Batch {
+            attempt: CommitId(1),
+            number,
+            snapshot,
+            page_size,
+            pages: pages.collect(),
+        }))
+    };
+    stage(0).unwrap();
+    assert!(matches!(stage(1), Err(Refusal::Invalid(_))));
+    assert!((0..500).any(|_| stage(0).is_err()), "it may start again without end");
 }

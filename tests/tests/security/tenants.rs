@@ -5,12 +5,14 @@ use std::net::TcpStream;
 
 use pagefold_format::{CommitId, DatabaseId, Delta, PageNo, PageSize, Version, pages_above};
 use pagefold_protocol::admin::Manage;
+use pagefold_protocol::rows::{Acquire, AllocationKind, Counter, IdRequest, Needs};
 use pagefold_protocol::transaction::{Answer as Reply, Batch, Commit, Footprint, Request as Step};
 use pagefold_protocol::{Answer, At, Handle, Refusal, Request, Response};
 use pagefold_tests::*;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
-use crate::guarded::Guarded;
+use crate::guarded::{Guarded, eventually};
+use crate::lines::charged;
 use crate::raw::Raw;
 
 /// The holder of a write token, with an empty database.
@@ -21,10 +23,13 @@ struct Attacker {
 
 impl Attacker {
     fn new(server: &Guarded) -> Self {
-        let token = server.keys.token("ours/*", "write");
-        server.open("ours/evil", &token).unwrap();
-        let mut client = Raw::connect(&server.pagefold, Some(&token));
-        Self { database: client.id_of("ours/evil"), client }
+        Self::of(server, &server.keys.token("ours/*", "write"), "ours/evil")
+    }
+
+    fn of(server: &Guarded, token: &str, name: &str) -> Self {
+        server.open(name, token).unwrap();
+        let mut client = Raw::connect(&server.pagefold, Some(token));
+        Self { database: client.id_of(name), client }
     }
 
     /// Sends a request until it is not put off.
@@ -265,4 +270,64 @@ fn a_crowd_of_unauthenticated_peers_keeps_no_client_out() {
         (0..count).map(|_| TcpStream::connect(("127.0.0.1", server.pagefold.port())).unwrap()).collect();
     Raw::connect(&server.pagefold, Some(&token)).id_of("ours/shop");
     early.id_of("ours/shop");
+}
+
+#[test]
+fn a_server_takes_only_so_many_huge_empty_files() {
+    let server = Guarded::start_with(&["--max-database-size=2TiB"]);
+    let token = server.keys.token("ours/*", "write");
+    let is_refused = |number| {
+        let mut attacker = Attacker::of(&server, &token, &format!("ours/{number}"));
+        let commit = attacker.draft(512, 1 << 31);
+        matches!(attacker.step(Step::Commit(commit)), Err(Refusal::Invalid(_)))
+    };
+    assert!((0..100).position(is_refused) > Some(0));
+    server
+        .open("theirs/shop", &server.keys.token("theirs/*", "write"))
+        .unwrap()
+        .run("INSERT INTO t VALUES (zeroblob(5000000))");
+}
+
+/// A statement that asks for loose ids in some tables.
+fn loose_ids(snapshot: Version, tables: impl Iterator<Item = u32>) -> Step {
+    let request = |table| {
+        let counter = Counter { table: PageNo(table), sequence: None };
+        IdRequest { counter, count: Some(1), kind: AllocationKind::Loose }
+    };
+    let needs = Needs { ids: tables.map(request).collect(), ..Needs::default() };
+    let (reads, ranges, changed) = ([1].into(), Vec::new(), Vec::new());
+    Step::Acquire(
+        Acquire { needs, snapshot, seen: None, reads, ranges, changed, ceiling: u32::MAX, losses: 0 }.into(),
+    )
+}
+
+#[test]
+fn loose_ids_count_against_their_tenant_until_the_database_is_idle() {
+    let server = Guarded::start_with(&["--metrics=+1"]);
+    let mut attacker = Attacker::new(&server);
+    attacker.fill(&vec![[&[13, 0, 0, 0, 0, 2][..], &[0; 506]].concat(); 4096]);
+    for first in (2..4080).step_by(16) {
+        attacker.draft(512, 0);
+        attacker.step(loose_ids(Version(1), first..first + 16)).unwrap();
+    }
+    eventually(|| {
+        attacker.draft(512, 0);
+        charged(&server) >= 3
+    });
+    drop(attacker);
+    eventually(|| charged(&server) == 0);
+}
+
+#[test]
+fn idle_writers_count_against_their_tenant() {
+    let server = Guarded::start_with(&["--metrics=+1", "--turn-lease=60s"]);
+    let mut attacker = Attacker::new(&server);
+    for handle in 1..8000 {
+        let enrol = Request::Transaction(attacker.database, Handle(handle), loose_ids(Version(0), 0..0));
+        attacker.client.send(0, &enrol).unwrap();
+    }
+    attacker.draft(512, 0);
+    eventually(|| charged(&server) >= 3);
+    drop(attacker);
+    eventually(|| charged(&server) == 0);
 }

@@ -1,9 +1,10 @@
 //! TLS between SQLite and a server.
 
-use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use pagefold_protocol::frame;
 use pagefold_tests::*;
@@ -103,4 +104,34 @@ fn a_cluster_passes_its_guard_on_to_every_server() {
     let pagefold = Pagefold::cluster(&options.iter().map(String::as_str).collect::<Vec<_>>());
     eventually(|| attempt(&mut client(&pagefold, &keys, "server.pem", "status")).is_ok());
     assert!(attempt(client(&pagefold, &keys, "server.pem", "list").env_remove("PAGEFOLD_TOKEN")).is_err());
+}
+
+#[test]
+fn a_process_makes_one_handshake_for_all_its_threads_and_waits_for_a_slow_one() {
+    let keys = Keys::new();
+    let pagefold = serve(&keys, "127.0.0.1");
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let script = "import sqlite3, sys
+from concurrent.futures import ThreadPoolExecutor
+loader = sqlite3.connect(':memory:'); loader.enable_load_extension(True); loader.load_extension(sys.argv[1])
+read = lambda _: sqlite3.connect('file:shop?vfs=pagefold', uri=True).execute('PRAGMA user_version').fetchall()
+list(ThreadPoolExecutor(8).map(read, range(8)))";
+    let mut python = pagefold.client("/usr/bin/python3");
+    python
+        .args(["-c", script])
+        .arg(extension())
+        .env("PAGEFOLD_URL", format!("pagefolds://{}", relay.local_addr().unwrap()));
+    python.env("PAGEFOLD_TOKEN", keys.token("*", "admin")).env("PAGEFOLD_CA", keys.path("server.pem"));
+    let mut python = python.spawn().unwrap();
+    let (client, _) = relay.accept().unwrap();
+    // Longer than a caller waits at a time, and than a new process tries an address where nothing listens.
+    thread::sleep(Duration::from_millis(2500));
+    relay.set_nonblocking(true).unwrap();
+    let is_alone = relay.accept().is_err();
+    let server = TcpStream::connect(("127.0.0.1", pagefold.port())).unwrap();
+    for (from, to) in [(&client, &server), (&server, &client)] {
+        let [mut from, mut to] = [from, to].map(|it| it.try_clone().unwrap());
+        thread::spawn(move || io::copy(&mut from, &mut to));
+    }
+    assert!(python.wait().unwrap().success() && is_alone);
 }

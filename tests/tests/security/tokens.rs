@@ -1,11 +1,14 @@
 //! What each kind of token allows, through SQLite and the command.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
+use pagefold_protocol::Refusal;
 use pagefold_tests::*;
 use rusqlite::ffi::{SQLITE_AUTH, SQLITE_CANTOPEN, SQLITE_READONLY};
 
 use crate::guarded::{Guarded, Keys, attempt, eventually};
+use crate::lines::{Writers, lock};
 
 const COUNT: &str = "SELECT count(*) FROM t";
 
@@ -181,4 +184,41 @@ fn a_token_in_place_of_the_url_is_not_repeated() {
             attempt(server.pagefold.client(binary()).env("PAGEFOLD_URL", url).arg("list")).unwrap_err();
         assert!(!complaint.contains(&token), "{complaint}");
     }
+}
+
+#[test]
+fn a_revoked_token_loses_its_lock_and_its_connections_and_is_told_why() {
+    let server = Guarded::start_with(&["--turn-lease=60s"]);
+    let stolen = server.keys.token("ours/*", "write");
+    let open = [10, 600_000].map(|size| {
+        let db = server.open("ours/shop", &stolen).unwrap();
+        db.run(&format!("BEGIN; INSERT INTO t VALUES (randomblob({size}))"));
+        db
+    });
+    let mut holder = Writers::connect(&server, &stolen);
+    holder.ask(lock()).unwrap();
+    fs::write(server.keys.path("trusted"), server.keys.generate("second")).unwrap();
+    let good = server.keys.sign("second", &["--database=*", "--access=write"]);
+    eventually(|| server.open("ours/shop", &good).is_ok_and(|db| db.execute_batch("DELETE FROM t").is_ok()));
+    assert!(holder.client.is_closed_on());
+    // The other connection is closed at the same time. A commit that crosses that on its way has an unknown outcome.
+    std::thread::sleep(Duration::from_secs(2));
+    open.iter().for_each(|db| assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_AUTH));
+}
+
+#[test]
+fn a_token_that_is_about_to_expire_gets_no_lock() {
+    let server = Guarded::start();
+    let token = server.keys.sign("first", &["--database=*", "--access=write", "--expires=15s"]);
+    let mut writer = Writers::connect(&server, &token);
+    let (mut asked, mut last_granted) = (SystemTime::now(), SystemTime::UNIX_EPOCH);
+    eventually(|| {
+        let answer = writer.ask(lock());
+        if answer.is_ok() {
+            (last_granted, asked) = (asked, SystemTime::now());
+        }
+        matches!(answer, Err(Refusal::Denied(_)))
+    });
+    eventually(|| server.command(&token, "list").is_err());
+    assert!(last_granted.elapsed().unwrap() > Duration::from_millis(1500));
 }

@@ -13,6 +13,7 @@ mod names;
 mod overload;
 mod rack;
 mod settings;
+mod slow_packs;
 mod snapshots;
 mod starting;
 mod supervision;

@@ -131,6 +131,7 @@ impl Args {
             cache_bytes: self.cache.as_u64(),
             replay_bytes: self.replay_memory.as_u64(),
             disk: self.open_disk_cache(),
+            commits_folder: self.etcd.is_empty().then(|| self.data.join("commits")),
             ..Options::default()
         };
         let security = self.security.load(self.listen)?;

@@ -15,6 +15,9 @@ use super::TransactionContext;
 use crate::net::{Deadline, Outcome};
 use crate::{At, BusyHandler, Error, cache};
 
+/// An owner reads all that a commit cuts off the file before it answers. It gets the usual time for each so many bytes.
+const CUT_OFF_PART_BYTES: u64 = 4 << 20;
+
 impl TransactionContext<'_> {
     /// Carries out a plan.
     pub fn save(
@@ -173,6 +176,7 @@ impl TransactionContext<'_> {
         parcel: &Parcel,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Outcome, Error> {
+        self.session.remote.notice_hang_up();
         let id = self.session.process.commit_id();
         let batches = match self.stage(file, id, plan, &parcel.staged) {
             Ok(batches) => batches,
@@ -194,7 +198,9 @@ impl TransactionContext<'_> {
             true => Request::Commit(commit),
             false => Request::CommitRows(commit, plan.rows().clone()),
         };
-        let mut deadline = self.session.process.network.deadline();
+        let network = &self.session.process.network;
+        let mut deadline =
+            network.deadline().with_work(network.timeout.saturating_mul(parts_cut_off(file, plan)));
         let outcome = self.session.await_once(&request, !file.view().is_exact(), busy_handler, &mut deadline);
         self.advice.turn.note_answer();
         match outcome {
@@ -282,4 +288,11 @@ impl TransactionContext<'_> {
             session.retry_state.lost(purpose, advice.turn.is_large);
         }
     }
+}
+
+fn parts_cut_off(file: &FileState, plan: &Plan) -> u32 {
+    let shape = file.snapshot().shape;
+    let pages = shape.page_count.saturating_sub(plan.footprint().page_count);
+    let pages = if plan.footprint().reshapes { u64::from(pages) } else { 0 };
+    (pages * shape.page_size.bytes() as u64 / CUT_OFF_PART_BYTES) as u32
 }

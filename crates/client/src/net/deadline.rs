@@ -16,13 +16,25 @@ pub struct Deadline {
     left: Duration,
     checked: Instant,
     pause: Duration,
+    /// What is added once the request has reached its owner.
+    work: Duration,
     /// Why the previous try failed. That says more than a last one which the deadline cut short.
     cause: Option<String>,
 }
 
 impl Deadline {
     pub fn after(left: Duration) -> Self {
-        Self { left, checked: Instant::now(), pause: Duration::ZERO, cause: None }
+        Self { left, checked: Instant::now(), pause: Duration::ZERO, work: Duration::ZERO, cause: None }
+    }
+
+    /// The same for a request that may take its owner this much longer. Finding the owner may not.
+    pub fn with_work(self, work: Duration) -> Self {
+        Self { work, ..self }
+    }
+
+    /// Notes that the request has been sent.
+    pub fn begin_work(&mut self) {
+        self.left = self.left.saturating_add(std::mem::take(&mut self.work));
     }
 
     /// Brings the deadline forward.

@@ -13,7 +13,7 @@ use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
 use pagefold_protocol::{ProtocolVersion, Refusal, Response};
 use serde::Serialize;
 
-use super::wire::{Credentials, Wire};
+use super::wire::{Credentials, Handshake, Wire};
 use crate::lock;
 
 const MOST_PENDING_READS: usize = 64;
@@ -51,8 +51,12 @@ struct Slot {
 }
 
 impl Link {
-    pub fn connect(address: &str, credentials: &Credentials) -> Result<Self, String> {
-        let (wire, decoder) = Wire::open(address, credentials)
+    pub fn connect(
+        address: &str,
+        credentials: &Credentials,
+        unfinished: &mut Option<Handshake>,
+    ) -> Result<Self, String> {
+        let (wire, decoder) = Wire::open(address, credentials, unfinished)
             .map_err(|error| format!("cannot connect to {address}: {error}"))?;
         let decoder = Some(decoder);
         let state = State {

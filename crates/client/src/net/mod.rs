@@ -7,6 +7,7 @@ mod background;
 mod call;
 mod contact;
 mod deadline;
+mod dial;
 mod heartbeat;
 mod link;
 mod network;

@@ -12,6 +12,7 @@ use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request,
 
 use super::call::{Call, Progress};
 use super::contact::Contact;
+use super::dial::Dial;
 use super::heartbeat::Heartbeat;
 use super::link::Link;
 use super::pins::OpenSnapshots;
@@ -34,7 +35,7 @@ pub struct Network {
     pub(super) open_snapshots: OpenSnapshots,
     pub(super) heartbeat: Heartbeat,
     credentials: Credentials,
-    links: Mutex<HashMap<String, Arc<Link>>>,
+    dials: Mutex<HashMap<String, Arc<Dial>>>,
     servers: Mutex<Servers>,
     routes: Mutex<HashMap<Name, Arc<Route>>>,
     handles: AtomicU32,
@@ -64,7 +65,7 @@ impl Network {
             open_snapshots: OpenSnapshots::new(network.clone()),
             heartbeat: Heartbeat::default(),
             credentials,
-            links: Mutex::default(),
+            dials: Mutex::default(),
             servers: Mutex::new(Servers { seeds, queue, suspects: HashMap::new() }),
             routes: Mutex::default(),
             handles: AtomicU32::new(first_handle()),
@@ -116,7 +117,11 @@ impl Network {
         deadline: &mut Deadline,
         meanwhile: impl Fn(),
     ) -> Result<Response, String> {
-        let link = self.link(address).inspect_err(|_| self.hurry_if_unreached(deadline))?;
+        let link = self.link(address).inspect_err(|_| {
+            if !self.dial(address).is_slow() {
+                self.hurry_if_unreached(deadline);
+            }
+        })?;
         if request.since() > ProtocolVersion::V2
             && request.since() > Call::version_of(&link).inspect_err(|_| self.suspect(address))?
         {
@@ -195,13 +200,15 @@ impl Network {
 
     /// The link to a server, connected afresh if need be.
     pub(super) fn link(&self, address: &str) -> Result<Arc<Link>, String> {
-        if let Some(link) = lock(&self.links).get(address).filter(|link| !link.is_broken()) {
-            return Ok(link.clone());
-        }
-        let link = Link::connect(address, &self.credentials).inspect_err(|_| self.suspect(address))?;
-        let mut links = lock(&self.links);
-        links.retain(|_, link| !link.is_broken());
-        Ok(links.entry(address.into()).or_insert_with(|| Arc::new(link)).clone())
+        self.dial(address).link(address, &self.credentials).inspect_err(|_| self.suspect(address))
+    }
+
+    fn dial(&self, address: &str) -> Arc<Dial> {
+        let mut dials = lock(&self.dials);
+        dials.get(address).cloned().unwrap_or_else(|| {
+            dials.retain(|_, dial| !dial.is_idle());
+            dials.entry(address.into()).or_default().clone()
+        })
     }
 
     /// The server that has gone longest without failing.

@@ -185,6 +185,11 @@ impl Remote {
         self.send_any(&request, deadline)
     }
 
+    /// Finds out whether the owner has closed the link. A commit that was sent over it would have an unknown outcome.
+    pub fn notice_hang_up(&self) {
+        self.route.current().inspect(|link| link.read_pending());
+    }
+
     /// Waits for a request that was sent, until the deadline.
     pub fn answer(&mut self, call: Call, deadline: &mut Deadline) -> Outcome {
         self.finish(Ok(call), deadline).of_transaction()

@@ -17,7 +17,10 @@ use crate::{Error, Settings, lock};
 /// The longest that one read blocks. It is fixed, because changing it would cost a system call.
 const READ_SLICE: Duration = Duration::from_millis(40);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(700);
+/// How long a caller waits for a handshake at a time, before it may turn to another server.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A server closes a connection that has shown no token for a little longer than this.
+const LONGEST_HANDSHAKE: Duration = Duration::from_secs(8);
 /// The same for one write.
 const WRITE_SLICE: Duration = Duration::from_millis(150);
 /// How long a server may take no bytes at all.
@@ -37,6 +40,28 @@ impl Credentials {
     }
 }
 
+/// A new socket, and how far its TLS has come.
+pub struct Handshake {
+    socket: Socket,
+    session: Option<Session>,
+    began: Instant,
+}
+
+impl Handshake {
+    fn start(address: &str, credentials: &Credentials) -> io::Result<Self> {
+        let socket = Socket::new(connect(address)?)?;
+        let session = credentials.trust.as_ref().map(|trust| trust.connect(address)).transpose()?;
+        Ok(Self { socket, session, began: Instant::now() })
+    }
+
+    fn finish_by(&mut self, deadline: Instant) -> io::Result<bool> {
+        let Some(session) = &mut self.session else { return Ok(true) };
+        session.shake_hands(self.socket.get()?, deadline).map_err(|error| {
+            io::Error::other(format!("TLS failed: {error}; check PAGEFOLD_CA, and that the server uses TLS"))
+        })
+    }
+}
+
 /// One thread may read while others write.
 pub struct Wire {
     socket: Socket,
@@ -45,15 +70,23 @@ pub struct Wire {
 }
 
 impl Wire {
-    /// Connects, and returns the decoder to read with.
-    pub fn open(address: &str, credentials: &Credentials) -> io::Result<(Self, Decoder)> {
-        let mut socket = connect(address)?;
+    /// Connects, and returns the decoder to read with. A handshake that is slow is left in `unfinished`, and the next
+    /// call goes on with it. To start again would cost the server as much again, and lose the place in its line.
+    pub fn open(
+        address: &str,
+        credentials: &Credentials,
+        unfinished: &mut Option<Handshake>,
+    ) -> io::Result<(Self, Decoder)> {
+        let mut handshake = match unfinished.take().filter(|it| it.began.elapsed() < LONGEST_HANDSHAKE) {
+            Some(handshake) => handshake,
+            None => Handshake::start(address, credentials)?,
+        };
         let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
-        let shake_hands = |trust: &Trust| trust.connect(address, &mut socket, deadline).map(Mutex::new);
-        let session = credentials.trust.as_ref().map(shake_hands).transpose().map_err(|error| {
-            io::Error::other(format!("TLS failed: {error}; check PAGEFOLD_CA, and that the server uses TLS"))
-        })?;
-        let socket = Socket::new(socket)?;
+        if !handshake.finish_by(deadline)? {
+            *unfinished = Some(handshake);
+            return Err(io::Error::other("the server is slow to shake hands"));
+        }
+        let (socket, session) = (handshake.socket, handshake.session.map(Mutex::new));
         let (wire, mut decoder) = (Self { socket, session, writing: Mutex::new(()) }, Decoder::default());
         wire.write(&frame::GREETING, &|| false)?;
         if let Some(token) = &credentials.token {

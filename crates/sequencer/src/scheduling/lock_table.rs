@@ -325,6 +325,10 @@ impl LockTable {
         !self.queues.contains_key(&resource)
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes + self.queues.capacity() * size_of::<(Resource, Vec<Entry>)>()
+    }
+
     /// All who have an entry.
     pub fn writers(&self) -> impl Iterator<Item = WriterId> {
         self.writers.keys().copied()

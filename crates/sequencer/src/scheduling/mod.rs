@@ -57,6 +57,8 @@ use pagefold_validator::WriterId;
 
 /// A client chooses its handles, and some of the work for each writer grows with their number.
 const MOST_WRITERS: usize = 8192;
+/// About what a writer, a class or a line for ids takes.
+const ITEM_BYTES: usize = 512;
 
 /// What a scheduler is doing at one moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -314,6 +316,21 @@ impl Scheduler {
     pub fn forget_tables(&mut self, now: Instant) {
         self.allocations.forget_lines();
         self.wake_nudged(now);
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let items = self.writers.capacity() + self.concurrency_limits.len() + self.allocations.table_count();
+        items * ITEM_BYTES + self.trees.bytes() + self.locks.bytes()
+    }
+
+    /// Gives back most of that memory, unless somebody is writing.
+    pub fn shed(&mut self) {
+        if self.is_idle() {
+            (self.writers, self.ready, self.locks, self.at_log) = Default::default();
+            (self.concurrency_limits, self.allocations) = Default::default();
+            self.trees.shrink();
+        }
     }
 
     /// Notes the tree that a client blames for a conflict.

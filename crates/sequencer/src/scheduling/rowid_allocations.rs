@@ -74,6 +74,10 @@ pub enum Obstacle {
 }
 
 impl RowidAllocations {
+    pub fn table_count(&self) -> usize {
+        self.lines.len()
+    }
+
     /// One who is ahead of a writer in another line, and has no allocation in this table yet.
     pub fn ahead_and_yet_to_take(&self, writer: WriterId, table: PageNo) -> Option<WriterId> {
         let mut ahead = self.tables_of(writer).filter_map(|other| self.lines.get(&other)?.ahead_of(writer));

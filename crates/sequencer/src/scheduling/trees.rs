@@ -1,5 +1,6 @@
 //! What has been seen of each table and index.
 
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -13,6 +14,7 @@ use super::tuning::page_locks::{WRITTEN_MEMORY, WRITTEN_SHARE};
 use super::tuning::rows::{CONFLICTS_IN_LINE, COSTLY_READS, UPGRADES};
 
 const MOST_TREES: usize = 4096;
+const MOST_WHILE_IDLE: usize = 200;
 /// Each commit goes through all of these, and each writer is told of them.
 const MOST_BLAMED: usize = 64;
 
@@ -117,6 +119,20 @@ impl Trees {
 
     pub fn lost(&mut self, root: PageNo) {
         self.update(root, |seen| seen.report.conflicts += 1);
+    }
+
+    /// Forgets all but those that have cost their writers most.
+    pub fn shrink(&mut self) {
+        let mut seen: Vec<_> = std::mem::take(&mut self.seen).into_iter().collect();
+        seen.sort_unstable_by_key(|(root, Seen { report, .. })| {
+            (Reverse(report.waits + report.conflicts), *root)
+        });
+        seen.truncate(MOST_WHILE_IDLE);
+        self.seen.extend(seen);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.seen.capacity() * size_of::<(PageNo, Seen)>()
     }
 
     pub fn report(&self) -> Vec<TreeReport> {

@@ -14,7 +14,7 @@ use std::time::Duration;
 use pagefold_access::tls;
 use pagefold_protocol::frame::{self, Decoder};
 use pagefold_protocol::{Answer, ProtocolVersion, Response};
-use rustix::net::sockopt;
+use rustix::net::{RecvFlags, recv, sockopt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -192,17 +192,41 @@ impl Inbox<'_> {
                 self.socket.peek(&mut first).await?;
                 look_for_watcher(first, node);
             }
-            while self.client_session.authorization.is_unauthenticated() {
-                if !self.handle_one().await? {
-                    self.receive().await?;
-                }
-            }
-            Ok(())
+            self.await_grant().await
         };
         as_unauthenticated(&mut unauthenticated_peer, introduction).await?;
         drop(unauthenticated_peer);
-        self.tenant = self.client_session.authorization.tenant.clone();
+        loop {
+            let end_of_grant = self.client_session.authorization.end_of_grant();
+            tokio::select! {
+                biased;
+                () = end_of_grant => self.client_session.expel(),
+                result = self.serve_requests() => return result,
+            }
+            // It stays for as long as a stranger may, so that requests which are on their way are told why they fail.
+            timeout(UNAUTHENTICATED_STAY, self.await_grant()).await??;
+        }
+    }
+
+    /// Refuses requests until the connection has a good token.
+    async fn await_grant(&mut self) -> io::Result<()> {
+        self.follow_authorization();
+        while self.client_session.authorization.is_unauthenticated() {
+            if !self.handle_one().await? {
+                self.receive().await?;
+            }
+        }
+        self.follow_authorization();
+        Ok(())
+    }
+
+    /// Has the connection use the time and the memory of the tenant that it now belongs to.
+    fn follow_authorization(&mut self) {
+        (self.tenant, self.large_frame) = (self.client_session.authorization.tenant.clone(), None);
         self.outbox.charge_to(self.client_session.authorization.budget.clone());
+    }
+
+    async fn serve_requests(&mut self) -> io::Result<()> {
         loop {
             for count in 1.. {
                 if !self.handle_one().await? {
@@ -234,6 +258,10 @@ impl Inbox<'_> {
             Some(ciphertext) => {
                 let slice =
                     await_slice(&self.tenant, self.reactor, self.outbox, self.decoder.version()).await;
+                // A handshake is dear, and after a stall most of those that wait have been given up.
+                if self.decoder.version().is_none() && has_hung_up(&self.socket) {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
                 let opened = self.outbox.open(&ciphertext[..count], &mut self.decoder);
                 slice.end().await;
                 opened?;
@@ -266,8 +294,12 @@ impl Inbox<'_> {
     }
 
     /// Turns down the request that is arriving. A writer's connection stays, since all of its process's locks go with it.
+    /// So does one that should be told that its token is no good.
     fn refuse_frame(&mut self) -> io::Result<()> {
-        self.client_session.authorization.budget.reserve().ok_or_else(no_room)?;
+        let authorization = &self.client_session.authorization;
+        if authorization.budget.reserve().is_none() && authorization.denial().is_none() {
+            return Err(no_room());
+        }
         let id = self.decoder.skip().ok_or_else(no_room)?;
         self.client_session.refuse_unread(id, self.decoder.version().unwrap_or(ProtocolVersion::V2));
         Ok(())
@@ -310,6 +342,10 @@ async fn await_slice<'a>(
             outbox.send(sign.expect("it fits in a frame"));
         }
     }
+}
+
+fn has_hung_up(socket: &OwnedReadHalf) -> bool {
+    matches!(recv(socket.as_ref(), &mut [0; 1], RecvFlags::DONTWAIT | RecvFlags::PEEK), Ok((0, _)))
 }
 
 fn no_room() -> io::Error {

@@ -1,5 +1,6 @@
 //! A page server without its sockets: the databases that it owns, and its chores.
 
+mod gaps;
 mod session;
 
 use std::cmp::Reverse;
@@ -17,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use self::gaps::Gaps;
 pub use self::session::ClientSession;
 use crate::actions::Actions;
 use crate::groups::{Group, Groups};
@@ -53,6 +55,7 @@ pub struct Node {
     pub backlog: Arc<Backlog>,
     pub takeovers: SingleFlight<DatabaseId, Result<bool, Refusal>>,
     pub seeding: SingleFlight<(), Result<(), Refusal>>,
+    gaps: Gaps,
     oldest_running: OldestRunning,
     table: Mutex<Table>,
     /// Tells of a new entry in the table.
@@ -141,6 +144,7 @@ impl Node {
             backlog: Arc::default(),
             takeovers: SingleFlight::default(),
             seeding: SingleFlight::default(),
+            gaps: Gaps::default(),
             oldest_running: OldestRunning::default(),
             table: Mutex::default(),
             gained: Notify::new(),
@@ -310,6 +314,7 @@ impl Node {
         loop {
             sleep(Duration::from_secs(1)).await;
             self.allow_short_terms_if_useful();
+            self.gaps.recount(&self.owners());
             let owner_entries = self.owner_entries();
             let asked: Vec<_> = owner_entries
                 .iter()

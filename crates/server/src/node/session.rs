@@ -18,6 +18,7 @@ use crate::authorization::{Authorization, Requester, Security, allow, needed_to_
 use crate::overload::{AdmissionQueue, Arrival, may_wait_for_writers};
 use crate::owner::Owner;
 use crate::reply::{Caller, Peer, PeerId, Reply};
+use crate::throttle::{give_way, measure};
 use crate::{actions, budget, refusal};
 
 /// The most requests that one process may have waiting.
@@ -31,6 +32,7 @@ const WAITING_BYTES: usize = 32 << 10;
 const WAITER_BYTES: usize = 4 << 10;
 /// Telling a connection's owners that it is alive takes each one's lock, so it is done no more often than this.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
+const LEAVING_SLICE: Duration = Duration::from_millis(1);
 
 /// A connected client. Dropping it tells the owners that it has gone.
 pub struct ClientSession {
@@ -94,14 +96,8 @@ impl ClientSession {
                 let (owner, share, caller) =
                     (owner_entry.owner.clone(), owner_entry.share.clone(), Caller { peer, handle });
                 reply.throttle = self.authorization.tenant.throttle.clone();
-                self.pass_on(Arrival {
-                    owner,
-                    share,
-                    caller,
-                    limits: self.authorization.limits,
-                    request,
-                    reply,
-                });
+                let limits = self.node.gaps.restrict(self.authorization.limits, &owner, &request);
+                self.pass_on(Arrival { owner, share, caller, limits, request, reply });
             }
             (Request::Pin(_, handle, snapshot), Some(owner_entry)) => {
                 // An owner whose clients only read old snapshots must still find out if it is deposed.
@@ -169,7 +165,34 @@ impl ClientSession {
 
     /// Refuses a request that there was no memory to read.
     pub fn refuse_unread(&self, id: u32, version: ProtocolVersion) {
-        Reply::new(self.peer.clone(), id, version).refuse(budget::exhausted());
+        Reply::new(self.peer.clone(), id, version)
+            .refuse(self.authorization.denial().unwrap_or_else(budget::exhausted));
+    }
+
+    /// Ends all that the client has under way, and its locks, since its grant has ended.
+    pub fn expel(&mut self) {
+        self.leave_owners(true);
+        self.authorization.leave_tenant(&self.node.tenants);
+    }
+
+    /// Tells the owners that it has gone. A client can have thousands of writers with each, so what takes more than a
+    /// moment is left to a task, in its tenant's time.
+    fn leave_owners(&mut self, has_closed: bool) {
+        self.admission_queue.withdraw(|caller| caller.peer == self.id);
+        let (peer, throttle, began) = (self.id, self.authorization.tenant.throttle.clone(), Instant::now());
+        let mut left = std::mem::take(&mut self.owner_entries).into_values().filter_map(|it| it.upgrade());
+        while began.elapsed() < LEAVING_SLICE {
+            let Some(entry) = left.next() else { return };
+            measure(throttle.as_deref(), || entry.owner.disconnected(peer, has_closed));
+        }
+        // There is none if the server is stopping.
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        runtime.spawn(async move {
+            for entry in left {
+                give_way(throttle.as_deref()).await;
+                measure(throttle.as_deref(), || entry.owner.disconnected(peer, has_closed));
+            }
+        });
     }
 
     /// Takes the note off a request and puts it on the reply, where the commit will find it.
@@ -217,6 +240,7 @@ impl ClientSession {
         length: usize,
         reply: &mut Reply,
     ) -> Result<Option<Arc<OwnerEntry>>, Refusal> {
+        use transaction::Request::{Lock, PredicateLock};
         let (database, needed) = match request {
             Request::Authenticate(_) => return Ok(None),
             Request::Transaction(database, _, request) | Request::Noted(database, _, _, request) => {
@@ -231,6 +255,9 @@ impl ClientSession {
         let grant = self.authorization.grant(&self.node.tenants)?;
         if let Some(owner_entry) = &owner_entry {
             allow(grant, &owner_entry.owner.ownership().listing.name, needed)?;
+            if let Request::Transaction(_, _, Lock { .. } | PredicateLock(_)) = request {
+                reply.grant = Some(grant.clone());
+            }
             if needs_the_present(request) {
                 owner_entry.owner.history().unless_superseded().map_err(refusal::of)?;
             }
@@ -341,10 +368,6 @@ fn cost(owner: Option<&Owner>, request: &Request) -> usize {
 
 impl Drop for ClientSession {
     fn drop(&mut self) {
-        self.admission_queue.withdraw(|caller| caller.peer == self.id);
-        self.owner_entries
-            .values()
-            .filter_map(Weak::upgrade)
-            .for_each(|owner_entry| owner_entry.owner.disconnected(self.id, self.has_closed));
+        self.leave_owners(self.has_closed);
     }
 }

@@ -4,6 +4,7 @@
 //! begin in a round. That costs nothing, as the next round starts at once, but it keeps rounds short: the queue
 //! is here, where it can be fair and can be cut, and not in the sockets, where it would delay every request.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -85,5 +86,7 @@ fn may_enter(arrival: &Arrival) -> bool {
 
 /// Begins a transaction that has waited. Its connection has moved on, so the time is counted here.
 fn let_in(arrival: Arrival) {
-    measure(arrival.reply.throttle.clone().as_deref(), || arrival.proceed());
+    let proceed = || measure(arrival.reply.throttle.clone().as_deref(), || arrival.proceed());
+    // A panic must not end the queue for everybody. Dropping the reply tells its own client.
+    _ = catch_unwind(AssertUnwindSafe(proceed));
 }

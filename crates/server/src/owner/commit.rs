@@ -20,6 +20,9 @@ use crate::reply::{PeerId, Reply};
 /// Rather than remember more barred ids than this, an owner stops. The next epoch bars them all.
 const MAX_BARRED: usize = 10_000;
 
+/// What a commit takes in the log apart from its changes: its own fields, its author and its note.
+const RECORD_BYTES: usize = 1024;
+
 /// A process that commits again this soon is probably waiting for each commit in order to make the next.
 const BACK_TO_BACK: Duration = Duration::from_millis(25);
 
@@ -107,8 +110,9 @@ impl Owner {
                 .push((number, if before.is_some() { Change::Delta(delta) } else { Change::Image(delta) }));
             images.push((number, after));
         }
-        if staged.is_none() {
-            changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free)));
+        match &staged {
+            Some(staged) => state.unsaved_uploads.note_saved(staged, shape.page_size),
+            None => changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free))),
         }
         let commit = Commit { version, time: self.history.stamp(version), id, shape, checksum };
         let author = waiter.reply.author.clone();
@@ -130,7 +134,7 @@ impl Owner {
         while bytes < MAX_WRITE_BYTES / 8
             && let Some((record, its_images)) = state.unsaved.records.pop_front()
         {
-            bytes += record.changes.iter().map(|(_, change)| change.weight()).sum::<usize>();
+            bytes += RECORD_BYTES + record.changes.iter().map(|(_, change)| change.weight()).sum::<usize>();
             records.push(record);
             images.push(its_images);
         }

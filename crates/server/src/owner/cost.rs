@@ -113,7 +113,7 @@ impl Owner {
     }
 
     /// The most pages that a commit adds to the file. A new page size replaces them all.
-    pub(super) fn growth(&self, Footprint { allocated, page_size, page_count, .. }: &Footprint) -> u32 {
+    pub fn growth(&self, Footprint { allocated, page_size, page_count, .. }: &Footprint) -> u32 {
         let shape = self.history.head().shape;
         let kept = if *page_size == shape.page_size { shape.page_count } else { 0 };
         allocated.max().unwrap_or(0).max(*page_count).saturating_sub(kept)

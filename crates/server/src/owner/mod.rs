@@ -7,6 +7,7 @@ mod activity;
 mod change_feed;
 mod commit;
 mod cost;
+mod kept;
 mod lock_recovery;
 mod lookup;
 mod prefetch;
@@ -38,6 +39,7 @@ use tokio::sync::Notify;
 use self::change_feed::ChangeFeed;
 use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
+use self::kept::KeptMemory;
 use self::lock_recovery::LockRecovery;
 use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
@@ -96,6 +98,7 @@ struct State {
     /// Whether new writers are asked to wait for the next owner.
     is_closing: bool,
     sequencer: Sequencer<Waiter, Cargo>,
+    kept: KeptMemory,
     holder_throttles: HolderThrottles,
     lock_recovery: LockRecovery,
     /// Whether a task is letting the sequencer's leases run out.
@@ -113,6 +116,7 @@ struct State {
     barred: HashSet<CommitId>,
     validation: ValidationReport,
     uploads: HashMap<Caller, stage::Upload>,
+    unsaved_uploads: stage::UnsavedUploads,
 }
 
 /// How all of a server's owners have their writers take turns.
@@ -155,6 +159,7 @@ impl Owner {
             phase: Phase::Serving,
             is_closing: false,
             sequencer,
+            kept: KeptMemory::default(),
             holder_throttles: HolderThrottles::default(),
             lock_recovery: LockRecovery::new(history.lock_generation(), head.version, now()),
             is_ticking: false,
@@ -166,6 +171,7 @@ impl Owner {
             barred: HashSet::new(),
             validation: ValidationReport::default(),
             uploads: HashMap::new(),
+            unsaved_uploads: Default::default(),
         }));
         let settings = SettingsCache::of(&history);
         if settings.is_loose_only_with_sequences() {
@@ -211,17 +217,29 @@ impl Owner {
     }
 
     /// Changes a setting durably, and obeys it from then on.
-    pub async fn set(&self, setting: Setting) -> Result<(), Refusal> {
+    pub async fn set(self: &Arc<Self>, setting: Setting) -> Result<(), Refusal> {
         if setting == Setting::Ids(Ids::Loose) && self.upgrade.is_complete(ProtocolVersion::V4) {
             self.store_setting(LOOSE_IN_EVERY_TABLE).await?;
         }
         self.store_setting(setting.words()).await
     }
 
-    async fn store_setting(&self, (name, value): (&str, &str)) -> Result<(), Refusal> {
+    async fn store_setting(self: &Arc<Self>, (name, value): (&str, &str)) -> Result<(), Refusal> {
         let stored = self.history.set_setting(name, value).await;
         self.settings.refresh(&self.history);
+        self.turn_away_lapsed();
         stored.map_err(|error| self.failed(error))
+    }
+
+    /// Has the waiting commits lose that count on a setting which no longer holds.
+    fn turn_away_lapsed(self: &Arc<Self>) {
+        let has_lapsed = |request: &pagefold_sequencer::Request<Cargo>| {
+            matches!(request, pagefold_sequencer::Request::Commit(proposal, _)
+                if self.first_lapsed(&proposal.rows, ProtocolVersion::CURRENT).is_some())
+        };
+        let mut state = self.state.lock();
+        state.sequencer.give_up_if(has_lapsed, now());
+        self.proceed(state);
     }
 
     /// Carries out a request, or starts to. It does not wait.
@@ -335,7 +353,8 @@ impl Owner {
         self.sweep_submissions();
         let mut state = self.state.lock();
         self.tick_lock_recovery(&mut state);
-        let State { uploads, sequencer, holder_throttles, .. } = &mut *state;
+        state.unsaved_uploads.tick();
+        let State { uploads, sequencer, kept, holder_throttles, .. } = &mut *state;
         let mut pins = self.pins.lock();
         holder_throttles.excuse(sequencer);
         pins.tick();
@@ -348,6 +367,7 @@ impl Owner {
             self.change_feed.shrink();
             self.submissions.shrink();
         }
+        kept.settle(sequencer, pins.is_empty() && sequencer.is_idle());
         uploads.retain(|caller, _| pins.holds(caller));
     }
 

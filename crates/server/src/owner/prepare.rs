@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_format::{Checksum, PageNo, PageSet};
+use pagefold_format::{Checksum, PageNo, PageSet, Shape};
 use pagefold_history::{Pressure, Staged, Stored, offload};
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, MaxRowid, RowidAllocation, Rows};
 use pagefold_protocol::transaction::{AbortReason, Answer, BATCH_BYTES, BATCH_PAGES, Commit};
@@ -54,7 +54,7 @@ impl Owner {
         if commit.epoch < epoch {
             return reply.answer(Answer::NotSaved(epoch));
         }
-        if let Err(complaint) = check_size(&commit, &rows) {
+        if let Err(complaint) = check_size(&commit, &rows).and(self.check_page_size(&commit)) {
             return reply.refuse(Refusal::Invalid(complaint.into()));
         }
         // A reservation outlasts a change of the settings, since its holder could not report a loss.
@@ -102,9 +102,32 @@ impl Owner {
         });
     }
 
+    /// A new page size drops every page, and only staging takes those out of the checksum. A commit whose snapshot is not
+    /// the newest can't change the page size at all.
+    fn check_page_size(&self, Commit { footprint, batches, .. }: &Commit) -> Result<(), &'static str> {
+        let head = self.history.head();
+        let Shape { page_size, page_count, free_count, .. } = head.shape;
+        let has_pages = page_count - free_count > u32::from(page_count >= page_size.lock_page().0);
+        if *batches == 0
+            && footprint.snapshot == head.version
+            && footprint.reshapes
+            && footprint.page_size != page_size
+            && has_pages
+        {
+            return Err("the commit changes the page size, and is not staged");
+        }
+        Ok(())
+    }
+
+    /// Fails if the server's own disk holds the stores, and has only its reserve left.
+    pub(super) fn check_disk(&self) -> Result<(), Refusal> {
+        self.history.check_disk().map_err(|why| Refusal::Unavailable(format!("nothing was saved: {why}")))
+    }
+
     /// Whether the history takes commits, and for how long each must pause first.
     pub(super) fn admit_commit(&self, limits: Limits) -> Result<Option<Duration>, Refusal> {
         limits.check_history(self.history.usage().pack_bytes)?;
+        self.check_disk()?;
         match self.history.pressure() {
             Pressure::None => Ok(None),
             Pressure::Slow(pause) => Ok(Some(pause)),

@@ -135,8 +135,8 @@ impl Owner {
         let mut state = self.serving()?;
         let is_reserved = state.sequencer.has_reservation(caller.into());
         if is_reserved {
-            // Those who wait for it may have all of their tenant's memory.
-            state.sequencer.make_way_for_holders(now());
+            // Those who wait for it may have memory that it needs, beyond the reserve.
+            state.sequencer.give_up_if(|_| true, now());
             self.proceed(state);
         } else if state.lock_recovery.is_in_grace(now()) {
             return Err(in_grace());

@@ -3,7 +3,7 @@
 use pagefold_format::{CommitId, PageSize, Version};
 use pagefold_history::{Staged, Staging};
 use pagefold_protocol::Refusal;
-use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Footprint};
+use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Footprint, RESERVED_MARGIN_BYTES};
 
 use super::turns::now;
 use super::{Owner, behind};
@@ -15,6 +15,8 @@ use crate::reply::Caller;
 const MAX_UPLOADS: usize = 8;
 /// About the most memory that one of them holds.
 const MOST_BUFFERED: usize = 32 << 20;
+/// A token with small limits may leave this much unsaved besides, before its next large commit has to wait.
+const UNSAVED_SLACK_BYTES: u64 = 64 << 20;
 /// A concurrent writer sees a file that is padded by fewer pages than this, which never come to exist.
 const MOST_PADDING: u32 = 1 << 17;
 
@@ -22,6 +24,8 @@ const MOST_PADDING: u32 = 1 << 17;
 pub struct Upload {
     staging: Staging,
     progress: Progress,
+    /// The size of its pages. No commit can have more than its file may hold.
+    bytes: u64,
     /// Those of its first batches, which stand for the pages that wait in memory to be packed.
     charges: Vec<Charge>,
 }
@@ -34,6 +38,33 @@ struct Progress {
     batches: u32,
     snapshot: Version,
     page_size: PageSize,
+}
+
+/// The bytes that have lately been staged, and not saved. They may be in the pack store until the next sweep, so a client
+/// that keeps starting again must not be able to add to them without end.
+#[derive(Default)]
+pub struct UnsavedUploads(u64);
+
+impl UnsavedUploads {
+    fn add(&mut self, bytes: u64, most: u64) -> Result<(), Refusal> {
+        if self.0 + bytes > most {
+            return Err(Refusal::Unavailable(
+                "too many large commits have lately been left unfinished".into(),
+            ));
+        }
+        self.0 += bytes;
+        Ok(())
+    }
+
+    pub fn note_saved(&mut self, staged: &Staged, page_size: PageSize) {
+        self.0 =
+            self.0.saturating_sub((staged.pages().len() - staged.freed().len()) * page_size.bytes() as u64);
+    }
+
+    /// Call it every second. It forgets more slowly than sweeps come.
+    pub fn tick(&mut self) {
+        self.0 -= self.0 / 128;
+    }
 }
 
 impl Owner {
@@ -52,10 +83,11 @@ impl Owner {
             return Err(Refusal::Invalid("a batch has too many pages".into()));
         }
         self.limits_for(caller, limits).check_history(self.history.usage().pack_bytes)?;
+        self.check_disk()?;
         // The commit would be refused, but only after any amount had been sent to the pack store.
         let length = pages.last().map_or(0, |(page, _)| u64::from(page.0.saturating_sub(MOST_PADDING)));
-        if length * page_size.bytes() as u64 > limits.database_size.max(self.history.head().shape.file_size())
-        {
+        let longest = limits.database_size.max(self.history.head().shape.file_size());
+        if length * page_size.bytes() as u64 > longest {
             return Err(too_large(limits.database_size));
         }
         self.serving()?.sequencer.renew(caller.into(), now());
@@ -70,9 +102,20 @@ impl Owner {
             None => {
                 let staging =
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
-                Upload { staging, progress, charges: Vec::new() }
+                Upload { staging, progress, bytes: 0, charges: Vec::new() }
             }
         };
+        let bytes =
+            (pages.iter().filter(|(_, content)| content.is_some()).count() * page_size.bytes()) as u64;
+        upload.bytes += bytes;
+        let most = longest.saturating_add(self.margin_for(caller));
+        if upload.bytes > most {
+            return Err(too_large(limits.database_size));
+        }
+        self.state
+            .lock()
+            .unsaved_uploads
+            .add(bytes, limits.history_size.saturating_add(most).saturating_add(UNSAVED_SLACK_BYTES))?;
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
         upload.progress.batches += 1;
         if upload.charges.iter().map(Charge::bytes).sum::<usize>() < MOST_BUFFERED {
@@ -124,6 +167,11 @@ impl Owner {
     /// Lets go of a caller's batches, when it will have to start again anyway.
     pub fn abandon_upload(&self, caller: Caller) {
         self.state.lock().uploads.remove(&caller);
+    }
+
+    /// By how much a caller may take the file past its limit.
+    fn margin_for(&self, caller: Caller) -> u64 {
+        if self.has_reservation(caller) { RESERVED_MARGIN_BYTES } else { 0 }
     }
 
     fn count_uploads(&self) -> usize {

@@ -21,12 +21,13 @@ use super::activity::Form;
 use super::lock_recovery::in_grace;
 use super::rows::Walk;
 use super::{Owner, Phase, State, behind, snapshot_of, start_here};
+use crate::authorization::allow_reservation;
 use crate::budget::{self, Charge};
 use crate::limits::{Limits, too_large};
 use crate::log::Urgency;
 use crate::overload::WorkPermit;
 use crate::reply::{Caller, Reply};
-use crate::throttle::{Throttle, measure};
+use crate::throttle::{Throttle, give_way, measure};
 
 /// How often leases on turns are looked at, while anyone is waiting.
 const TICK: Duration = Duration::from_millis(10);
@@ -338,6 +339,20 @@ impl Owner {
         if matches!(&request, Request::Commit(_, cargo) if state.barred.contains(&cargo.id)) {
             return waiter.reply.answer(Answer::NotSaved(self.history.epoch()));
         }
+        // The settings may have changed while its pages were being read.
+        if let Request::Commit(proposal, _) = &request
+            && let Some(root) = self.first_lapsed(&proposal.rows, waiter.reply.version)
+            && !state.sequencer.has_reservation(waiter.caller.into())
+        {
+            return waiter.reply.answer(Answer::Lost(AbortReason::ModeLapsed(root)));
+        }
+        state.kept.note_writer(waiter.reply.charge.as_ref());
+        if state.kept.is_overdrawn()
+            && !matches!(request, Request::Commit(..))
+            && !state.sequencer.has_reservation(waiter.caller.into())
+        {
+            return waiter.reply.refuse(budget::exhausted());
+        }
         if !state.sequencer.has_room_for(waiter.caller.into()) {
             return waiter.reply.refuse(Refusal::Later("the database has too many writers at once".into()));
         }
@@ -424,8 +439,15 @@ impl Owner {
                 Decision::Acquired { newest, grant } => {
                     Due::Acquired(Some(state.saved).filter(|saved| saved.version == newest), grant)
                 }
+                Decision::Locked | Decision::PredicateLocked
+                    if let Some(Err(denial)) = waiter.reply.grant.as_deref().map(allow_reservation) =>
+                {
+                    state.sequencer.end(waiter.caller.into(), None, now);
+                    Due::Verdict(Err(denial))
+                }
+                // Its margin is added to the file's length, free pages and all.
                 Decision::PredicateLocked
-                    if waiter.limits.is_exceeded_by(state.sequencer.validator().shape()) =>
+                    if state.sequencer.validator().shape().file_size() > waiter.limits.database_size =>
                 {
                     state.sequencer.end(waiter.caller.into(), None, now);
                     Due::Verdict(Ok(Answer::Lost(AbortReason::NoTurn)))
@@ -715,14 +737,6 @@ impl State {
 impl From<Caller> for WriterId {
     fn from(caller: Caller) -> Self {
         Self { link: caller.peer.0, handle: caller.handle.0 }
-    }
-}
-
-/// Lets other tasks run, for as long as a tenant has to wait.
-async fn give_way(throttle: Option<&Throttle>) {
-    tokio::task::yield_now().await;
-    if let Some(throttle) = throttle {
-        throttle.wait().await;
     }
 }
 

@@ -216,7 +216,7 @@ fn a_converted_lock_ends_with_its_holders_silence() {
 fn those_who_wait_make_way_for_a_holder_that_cannot_get_through() {
     let (mut db, rows) = predicate_locked(2);
     assert_eq!(db.commit(2, rows.clone()), Waiting);
-    db.sequencer.make_way_for_holders(db.now);
+    db.sequencer.give_up_if(|_| true, db.now);
     db.poll();
     assert_eq!([db.outcome(2), db.commit(1, rows)], [Lost, Committed]);
 }
