@@ -6,9 +6,10 @@
 believing that it was inside a transaction.
 
 **Fix.** From a failure inside a transaction until the next `BEGIN`, the trace callback opens an empty transaction for any `ROLLBACK` that would find
-none.
+none. A `ROLLBACK TO` is given its savepoint too, in a transaction that can't commit, since TypeORM counts nested transactions in the same way.
 
 **Test.** `typeorm_goes_on_committing_after_its_lost_transaction_was_rolled_back_for_it` and
-`a_rollback_succeeds_though_a_failure_has_ended_its_transaction`.
+`a_rollback_succeeds_though_a_failure_has_ended_its_transaction`. For savepoints,
+`a_rollback_to_a_savepoint_succeeds_then_too_and_nothing_commits_after_it`.
 
 **Cost.** None.

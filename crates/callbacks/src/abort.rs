@@ -110,9 +110,9 @@ impl Abort {
         self.wanted = Poison { reads: true, writes: self.wanted.writes || has_written };
     }
 
-    /// After any error but a busy one from the outermost `RELEASE`, SQLite rolls back and yet stays out of
-    /// autocommit mode. What followed would never be committed, and a second `RELEASE` would succeed.
-    pub fn note_failed_release(&mut self, reason: Error) {
+    /// An empty transaction stands in for one that has failed. SQLite leaves one too: after any error but a busy one from the
+    /// outermost `RELEASE`, it rolls back and yet stays out of autocommit mode.
+    pub fn note_emptied(&mut self, reason: Error) {
         self.emptied = Some(reason);
     }
 

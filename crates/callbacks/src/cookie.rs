@@ -23,7 +23,7 @@ const STEP: u32 = 1 << 20;
 /// What is using the file.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum User {
-    /// A statement or a blob of the application's.
+    /// A statement of the application's, or a blob that it writes.
     Application,
     /// `PRAGMA schema_version` outside a transaction. It checks no schema, and is owed the true cookie.
     CookieQuery,
@@ -36,8 +36,8 @@ pub enum User {
 impl User {
     pub fn of<H: HostView>(host: &H) -> Self {
         let is_applications = |it: H::Statement<'_>| match it.sql() {
-            // A blob has no columns, and the statements that load the schema do.
-            None => !it.returns_rows(),
+            // It loads the schema or is a blob. A module may open one to read, as it is connected.
+            None => it.writes(),
             Some(_) => it.writes() || !it.is_waiting_query() && !it.looks_like_a_modules(),
         };
         if host.autocommit() && host.only_running().is_some_and(|it| it.is_pragma("schema_version")) {

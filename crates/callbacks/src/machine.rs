@@ -30,6 +30,7 @@ pub const FORKED: &str = "this transaction began before a fork, and only the par
 const OUTLIVED: &str =
     "a statement was left open as its transaction ended beside other writers, and must be reset";
 const OUTDATED_SCHEMA: &str = "a read failed as a statement was prepared; run the transaction again";
+const ROLLED_BACK: &str = "an earlier error has undone more than the savepoint";
 const NOT_SAVED: &str = "SQLite ended a commit that Pagefold did not recognize; nothing was saved";
 const ALREADY_SAVED: &str = "the last commit is saved, but SQLite has not ended its transaction: \
     either an attached file failed to commit with it, or locking_mode is EXCLUSIVE";
@@ -53,6 +54,8 @@ pub struct Machine<H: HostView> {
     is_rollback_owed: bool,
     /// What a write or a commit has failed with, if SQLite then rolls back.
     refusal: Option<Failure>,
+    /// Whether a cursor has kept a cache that is of no one version.
+    is_outlived: bool,
     /// Whether SQLite has come to the second phase of its commit.
     is_past_commit_point: bool,
     /// The change counter that a rollback would restore.
@@ -102,6 +105,7 @@ impl<H: HostView> Default for Machine<H> {
             stalled: Stalled::default(),
             is_rollback_owed: false,
             refusal: None,
+            is_outlived: false,
             is_past_commit_point: false,
             counter: 0,
             cache_is_suspect: false,
@@ -124,9 +128,14 @@ impl<H: HostView> Machine<H> {
         self.stepping = Some(statement.id());
         let is_begin = || statement.verb().is_some_and(|verb| sql::is_any(verb, &["begin"]));
         self.is_rollback_owed = self.is_rollback_owed && !(host.autocommit() && is_begin());
-        // Another file could commit without a call to this one that can stop it.
-        let will_be_asked = self.lock == codes::LOCK_RESERVED || matches!(self.sync(), Ok(Some(_)));
-        let failure = self.abort.note_start(host, statement, || !will_be_asked && host.has_other_writer())?;
+        // Another file could commit before any call to this one that can stop it. And each repeat of a commit that has
+        // got as far as the sync leaves a super-journal behind.
+        let is_unsafe = match self.sync() {
+            _ if self.lock == codes::LOCK_RESERVED => |_: &H| false,
+            Ok(Some(_)) => H::writes_local_file,
+            _ => H::has_other_writer,
+        };
+        let failure = self.abort.note_start(host, statement, || is_unsafe(host))?;
         Some((failure, Recovery::before_statement(host)))
     }
 
@@ -145,15 +154,17 @@ impl<H: HostView> Machine<H> {
         self.is_rollback_owed |= !host.autocommit() || host.is_committing();
     }
 
-    /// Whether a statement is the application's own `ROLLBACK` of a transaction that such a failure has ended already.
+    /// The SQL to run before the application's own `ROLLBACK` of a transaction that such a failure has ended already.
     ///
-    /// It must be given an empty one to end. A driver whose `ROLLBACK` fails may believe for ever that it is inside a
-    /// transaction, and never commit again.
-    pub fn is_late_rollback(&self, host: &H, statement: H::Statement<'_>) -> bool {
-        self.is_rollback_owed
-            && host.autocommit()
-            && statement.rolls_back()
-            && !statement.rolls_back_to_savepoint()
+    /// That must find an empty one to roll back. A driver whose `ROLLBACK` fails may believe for ever that it is inside a
+    /// transaction, and never commit again. What is left open by `ROLLBACK TO` can't commit.
+    pub fn stand_in(&mut self, host: &H, statement: H::Statement<'_>) -> Option<Vec<u8>> {
+        if !(self.is_rollback_owed && host.autocommit() && statement.rolls_back()) {
+            return None;
+        }
+        let Some(name) = sql::savepoint(statement.sql()?) else { return Some(b"BEGIN".into()) };
+        self.abort.note_emptied(Error::Busy(ROLLED_BACK.into()));
+        Some([b"BEGIN; SAVEPOINT ", name].concat())
     }
 
     /// Something has been refused that is no use of a page, such as a pragma. If a write has asked for it, SQLite may
@@ -243,11 +254,9 @@ impl<H: HostView> Machine<H> {
         // The application's statement takes the first lock itself, before any module's runs inside it.
         let is_nested = |host: &H| host.running().nth(1).is_some() || host.is_serializing();
         let is_connecting = |host: &H| host.only_running().is_some_and(StatementView::looks_like_a_modules);
-        let is_loading = |it: H::Statement<'_>| it.sql().is_none() && !it.is_blob();
-        if self.may_ignore_report(host)
-            && host
-                .is_some_and(|host| host.running().any(|it| is_loading(it) || it.is_pragma("journal_mode")))
-        {
+        let is_housekeeping =
+            |host: &H| host.is_loading_schema() || host.running().any(|it| it.is_pragma("journal_mode"));
+        if self.may_ignore_report(host) && host.is_some_and(is_housekeeping) {
             return Ok(());
         }
         if host.is_some_and(|host| self.lock != codes::LOCK_NONE && is_nested(host) || is_connecting(host)) {
@@ -349,6 +358,7 @@ impl<H: HostView> Machine<H> {
         self.held_exclusively &= level != codes::LOCK_NONE;
         self.lock = level;
         self.abort.clear();
+        self.is_outlived = is_outlived;
         if is_outlived {
             self.abort.defer(Error::Busy(OUTLIVED.into()));
         }
@@ -419,6 +429,11 @@ impl<H: HostView> Machine<H> {
         // beside an open cursor that would last.
         let is_excused =
             self.abort.has_only_failed_to_read && host.is_some_and(|it| it.is_checking_integrity());
+        // No cursor can have changed the schema, and SQLite 3.55 can't drop half of one beside them.
+        if self.is_outlived && host.is_some_and(|it| it.is_loading_schema()) {
+            self.cookie.force_reload();
+            return Ok(());
+        }
         if let Some(reason) = self.abort.reason().filter(|_| !is_excused).cloned() {
             // The transaction stays as it is. It is for the application to roll back, or else the trace callback does.
             self.abort.poison(reason.clone(), self.lock >= codes::LOCK_RESERVED);
@@ -574,9 +589,10 @@ impl<H: HostView> Machine<H> {
         Ok(self.abort.reason().is_none())
     }
 
-    /// The client has not taken that change. The write may be part of a rollback, so most failures wait for the commit.
-    pub fn change_failed(&mut self, error: Error) -> Result<(), Failure> {
-        if !matches!(error, Error::Conflict { .. } | Error::Busy(_) | Error::Unavailable(_)) {
+    /// The client has not taken that change. The write may be part of a rollback, so most failures wait for the commit,
+    /// if they `may_wait`. They may not if a row would be handed out meanwhile.
+    pub fn change_failed(&mut self, error: Error, may_wait: bool) -> Result<(), Failure> {
+        if !may_wait || !matches!(error, Error::Conflict { .. } | Error::Busy(_) | Error::Unavailable(_)) {
             return Err(self.refusal.insert(Failure::of(&error, During::Write)).clone());
         }
         self.abort.defer(error);
@@ -663,7 +679,7 @@ impl<H: HostView> Machine<H> {
             let message = format!("the last transaction's RELEASE failed: {error}");
             self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
         }
-        self.abort.note_failed_release(error);
+        self.abort.note_emptied(error);
     }
 
     /// The last chance to keep SQLite from reporting a commit that was not made.

@@ -55,6 +55,14 @@ pub fn is_any(token: &[u8], words: &[&str]) -> bool {
     words.iter().any(|word| token.eq_ignore_ascii_case(word.as_bytes()))
 }
 
+/// The savepoint's name in a `ROLLBACK TO`, as it is written, with whatever follows it.
+pub fn savepoint(sql: &[u8]) -> Option<&[u8]> {
+    let after = |piece: &[u8]| &sql[piece.as_ptr_range().end.addr() - sql.as_ptr().addr()..];
+    let mut rest = pieces(sql).skip_while(|piece| !is_any(piece, &["to"]));
+    let to = rest.next()?;
+    Some(after(rest.next().filter(|word| is_any(word, &["savepoint"])).unwrap_or(to)))
+}
+
 /// A hash that is the same for statements that differ only in their literals.
 pub fn fingerprint(sql: &[u8]) -> u64 {
     let mut hasher = DefaultHasher::new();

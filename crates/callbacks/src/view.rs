@@ -42,6 +42,9 @@ pub trait HostView {
     /// Whether another of its databases is in a write transaction.
     fn has_other_writer(&self) -> bool;
 
+    /// Whether one of those is a local file, other than `temp`.
+    fn writes_local_file(&self) -> bool;
+
     /// How often SQLite has found a page in its cache, and how often not. The application may set either back to 0.
     fn hits_and_misses(&self) -> [u32; 2];
 
@@ -80,6 +83,11 @@ pub trait HostView {
             let is_ours = || !self.autocommit() && first.is_pragma("schema_version");
             first.sql().is_none() || is_ours() || first.looks_like_a_modules() || running.next().is_some()
         })
+    }
+
+    /// Whether SQLite is reading the schema or the statistics. Those statements have columns, and no text.
+    fn is_loading_schema(&self) -> bool {
+        self.running().any(|it| it.sql().is_none() && !it.is_blob())
     }
 
     /// Whether a write can only be a backup's, since any statement that is running is a query that waits at a row.

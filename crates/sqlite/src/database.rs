@@ -7,8 +7,8 @@ use std::process;
 use std::time::{Duration, Instant};
 
 use pagefold_callbacks::{
-    ALLOW_WRITES, Account, CHECK_EVERY_READ, EXCLUSIVE_MODE_REFUSED, Event, FORBID_WRITES, FORKED, Failure,
-    HostView, Machine, Recovery, RefusedRead, StatementView, must_forget_savepoints, sql,
+    ALLOW_WRITES, Account, CHECK_EVERY_READ, During, EXCLUSIVE_MODE_REFUSED, Event, FORBID_WRITES, FORKED,
+    Failure, HostView, Machine, Recovery, RefusedRead, StatementView, must_forget_savepoints, sql,
 };
 use pagefold_client::{Connection, Error, Obstacle, Purpose, Writers};
 use pagefold_format::header::{self, Header};
@@ -41,6 +41,9 @@ const WAITING_FOR_REPAIR: &str =
 
 /// A read whose failure SQLite could not pass on waits out an outage of this length.
 const LONGEST_OUTAGE: Duration = Duration::from_secs(600);
+
+/// SQLite allocates no more than this, so `sqlite3_serialize` reads no page of a larger file.
+const LARGEST_IMAGE: u64 = 1 << 31;
 
 /// The header's two bytes that ask for a write-ahead log (2) or a rollback journal (1).
 const JOURNAL_KIND: std::ops::Range<usize> = 18..20;
@@ -92,6 +95,8 @@ pub struct Database {
     may_lack_journal: bool,
     /// Whether SQLite has had to correct its page size since `PRAGMA page_count` was last prepared.
     has_new_page_size: bool,
+    /// The whole file, while `sqlite3_serialize` copies it and nothing is written.
+    image: Option<Vec<u8>>,
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     rerun: Rerun,
@@ -125,6 +130,7 @@ impl Database {
             writer: 0,
             may_lack_journal: false,
             has_new_page_size: false,
+            image: None,
             reads: None,
             rerun: Rerun::default(),
             unanswered: None,
@@ -151,6 +157,7 @@ impl Database {
         self.has_heard_start |= matches!(event, Event::Start | Event::NestedStart);
         match event {
             Event::End => {
+                self.image = None;
                 if statement.writes() {
                     self.heed_mailbox();
                 }
@@ -194,8 +201,17 @@ impl Database {
         Some(recovery)
     }
 
-    /// Whether a write that is starting must be stopped, since an authorizer has kept `query_only` from doing that.
-    pub fn must_interrupt(&self, statement: Statement<'_>) -> bool {
+    /// Whether a statement that is starting must be stopped, though it may never come to the file: a write that an
+    /// authorizer has kept `query_only` from stopping, or a `sqlite3_serialize` that would leave out a page.
+    pub fn must_interrupt(&mut self, statement: Statement<'_>) -> bool {
+        if self.machine.is_locked()
+            && let Err(error) = self.read_ahead_for_serialize()
+            // Beside a cursor an interruption would last, and stop even `ROLLBACK`.
+            && self.host.is_some_and(|host| host.only_running().is_some())
+        {
+            self.failed(Failure::of(&error, During::Read));
+            return true;
+        }
         self.lets_writes_through() && statement.writes() && self.host.is_some_and(|host| !host.autocommit())
     }
 
@@ -459,9 +475,41 @@ impl Database {
         Ok(())
     }
 
+    /// Reads the whole file if `sqlite3_serialize` has yet to learn its length. After that it ignores a failed read.
+    fn read_ahead_for_serialize(&mut self) -> Result<(), Error> {
+        let is_asking = |host: Host| {
+            let statement = host.serializer().filter(|it| !it.may_be_at_a_row());
+            statement.is_some_and(|statement| host.schema().is_some_and(|it| it.is_serialized_by(statement)))
+        };
+        let size = self.connection.size();
+        if self.image.is_none() && size <= LARGEST_IMAGE && self.host.is_some_and(is_asking) {
+            let mut image = Vec::new();
+            image.try_reserve_exact(size as usize).map_err(|error| Error::Invalid(error.to_string()))?;
+            image.resize(size as usize, 0);
+            self.connection.read(&mut image, 0, &mut self.waiter)?;
+            self.image = Some(image);
+        }
+        Ok(())
+    }
+
+    /// Reads from what has been read ahead, if there is any, and else from the client.
+    fn read_file(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize, Error> {
+        if offset < header::LENGTH as u64 && self.machine.is_locked() {
+            self.read_ahead_for_serialize()?;
+        }
+        self.image.take_if(|_| self.host.is_none_or(|host| host.serializer().is_none()));
+        match self.image.as_ref().and_then(|image| image.get(offset as usize..)?.get(..buffer.len())) {
+            Some(bytes) => {
+                buffer.copy_from_slice(bytes);
+                Ok(buffer.len())
+            }
+            None => self.connection.read(buffer, offset, &mut self.waiter),
+        }
+    }
+
     /// `PRAGMA page_count` is being prepared, perhaps by `sqlite3_serialize`.
     pub fn before_page_count(&mut self) -> Result<(), Failure> {
-        self.has_new_page_size = false;
+        (self.has_new_page_size, self.image) = (false, None);
         self.before_inspection()
     }
 
@@ -556,7 +604,7 @@ impl Database {
         if let Some(host) = self.host.filter(|_| level != ffi::LOCK_NONE) {
             self.leftover.note_write_end(&host);
         }
-        (self.unanswered, self.is_joined) = (None, false);
+        (self.unanswered, self.is_joined, self.image) = (None, false, None);
         self.needs_every_read |= self.machine.note_unlock(level, is_mixed) && !self.hears_every_read;
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();
@@ -729,12 +777,13 @@ impl Database {
         header: Option<Option<Header>>,
         change: impl FnOnce(&mut Connection) -> Result<(), Error>,
     ) -> Result<(), Failure> {
+        self.image = None;
         if !self.machine.note_change(header, self.writer != process::id())? {
             return Ok(());
         }
         self.look_for_first_row();
         match change(&mut self.connection) {
-            Err(error) => self.machine.change_failed(error),
+            Err(error) => self.machine.change_failed(error, self.unanswered.is_none()),
             Ok(()) => self.check_playback(),
         }
     }
@@ -771,7 +820,7 @@ impl Contents for Database {
             return Err(self.run_again());
         }
         let found = loop {
-            match self.connection.read(buffer, offset, &mut self.waiter) {
+            match self.read_file(buffer, offset) {
                 Ok(found) => break found,
                 Err(_) if was_predicate_locked && !self.connection.is_predicate_locked() => {
                     return Err(self.run_again());

@@ -1,7 +1,7 @@
 //! The C side of an open file: SQLite's calls arrive here and leave as safe ones.
 
 use std::cell::Cell;
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CString, c_char, c_int, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::slice;
 use std::sync::Mutex;
@@ -152,7 +152,7 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         Some(Recovery::RollBack) => host.execute(c"ROLLBACK"),
         Some(Recovery::Reopen) => _ = idle.reopen(),
         None if event == Event::End => _ = release_leftover(cell, &host, statement),
-        None if event == Event::Start && cell.try_lock().is_ok_and(|it| it.must_interrupt(statement)) => {
+        None if event == Event::Start && cell.try_lock().is_ok_and(|mut it| it.must_interrupt(statement)) => {
             host.interrupt();
         }
         None => {}
@@ -164,7 +164,7 @@ fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> 
     let mut database = cell.try_lock().ok()?;
     let host = database.host?;
     let stalled = database.machine.stalled(&host, starting);
-    let is_late_rollback = database.machine.is_late_rollback(&host, starting);
+    let stand_in = database.machine.stand_in(&host, starting);
     let may_be_exclusive = database.may_be_held_exclusively();
     drop(database);
     if may_be_exclusive {
@@ -172,7 +172,7 @@ fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> 
         host.set_pragma("locking_mode = NORMAL");
     }
     stalled.into_iter().for_each(|statement| _ = statement.reset());
-    is_late_rollback.then(|| host.execute(c"BEGIN"))
+    stand_in.and_then(|sql| CString::new(sql).ok()).map(|sql| host.execute(&sql))
 }
 
 /// Sees to it that the file's snapshot does not outlast a statement that has ended, unless a cursor holds it.

@@ -350,6 +350,10 @@ impl HostView for Host {
         self.others().any(|other| other.is_writing())
     }
 
+    fn writes_local_file(&self) -> bool {
+        self.others().any(|other| other.is_writing() && other.is_local_file())
+    }
+
     fn hits_and_misses(&self) -> [u32; 2] {
         [ffi::DBSTATUS_CACHE_HIT, ffi::DBSTATUS_CACHE_MISS].map(|which| self.status(which) as u32)
     }
@@ -498,6 +502,17 @@ impl Schema<'_> {
     fn is_pagefold(&self) -> bool {
         // SAFETY: the file lasts until its database is detached.
         unsafe { file::as_database(self.file).is_some() }
+    }
+
+    /// Whether the statement is that of `sqlite3_serialize` for this database.
+    pub fn is_serialized_by(&self, statement: Statement<'_>) -> bool {
+        let text = format!("PRAGMA \"{}\".page_count", self.name.to_string_lossy());
+        statement.sql() == Some(text.as_bytes())
+    }
+
+    /// Whether it is a file, be it Pagefold's, that somebody else may lock.
+    pub fn is_shared_file(&self) -> bool {
+        self.is_pagefold() || self.is_local_file()
     }
 
     fn is_local_file(&self) -> bool {

@@ -49,9 +49,12 @@ pub fn needs_exclusive(host: &Host) -> bool {
     host.may_commit_late() || host.autocommit() && host.is_between_statements()
 }
 
-/// Whether a write outside a transaction may return at a row before its end, as some pragmas do.
+/// Whether a write outside a transaction may return before its end: at a row, as some pragmas do, or because
+/// a file that it locks after this one is busy.
 pub fn may_stop_halfway(host: &Host) -> bool {
-    host.autocommit() && host.only_writer().is_some_and(Statement::returns_rows)
+    let later_files = || host.schemas().skip_while(|it| !it.is_this_file()).skip(1);
+    let may_stop = |it: Statement<'_>| it.returns_rows() || later_files().any(|it| it.is_shared_file());
+    host.autocommit() && host.only_writer().is_some_and(may_stop)
 }
 
 /// Whether the application has asked for the lock, for a transaction that is about to write.

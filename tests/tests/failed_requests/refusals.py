@@ -42,7 +42,7 @@ class Raw:
 
     def step(self, sql):
         """The code of a statement's first step, and a way to end it."""
-        statement = ctypes.c_void_p()
+        self.last = statement = ctypes.c_void_p()
         code = SQLITE.sqlite3_prepare_v2(self.db, sql.encode(), -1, ctypes.byref(statement), None)
         return code or SQLITE.sqlite3_step(statement), lambda: SQLITE.sqlite3_finalize(statement)
 
@@ -142,6 +142,84 @@ def a_rollback_succeeds_though_a_failure_has_ended_its_transaction():
             has_failed = failure_of(db, FIRST_HALF, ADD, "COMMIT")
             cases.proxy.disarm()
             assert not has_failed or failure_of(db, "ROLLBACK") == 0 and not db.in_transaction
+
+
+def a_rollback_to_a_savepoint_succeeds_then_too_and_nothing_commits_after_it():
+    spellings = ("ROLLBACK TO s", "rollback transaction to savepoint [a b]; -- done", "ROLLBACK TO SAVEPOINT 's'")
+    for rollback, following in zip(spellings, (["ROLLBACK"], ["COMMIT"], [ADD, "COMMIT"])):
+        with clients(LOG) as (db, other):
+            assert failure_of(db, "BEGIN", FIRST_HALF, "SAVEPOINT s", "SAVEPOINT [a b]") == 0
+            assert failure_of(other, FIRST_HALF) == 0 and failure_of(db, "COMMIT") == SQLITE_BUSY
+            assert failure_of(db, HALVES) == SQLITE_INTERRUPT
+            assert failure_of(db, rollback) == 0
+            assert bool(failure_of(db, *following)) == (following != ["ROLLBACK"])
+            assert failure_of(db, "ROLLBACK", ADD) == 0 and added(other) == 1
+
+
+def a_commit_that_is_repeated_leaves_no_super_journal():
+    name = new_database(LOG)
+    with closing(local(name)), closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
+        db.execute("ATTACH ? AS aux", [os.path.abspath(f"{name}.db")])
+        assert failure_of(db, "BEGIN", FIRST_HALF, "INSERT INTO outbox VALUES (1)") == failure_of(other, FIRST_HALF) == 0
+        assert all(failure_of(db, "COMMIT") for _ in range(3)) and failure_of(db, "ROLLBACK") == 0
+        assert [it for it in os.listdir() if "-mj" in it] == []
+
+
+def a_serialized_image_never_lacks_a_page():
+    name = new_database(scenarios.in_memory(scenarios.ORDERS))
+    for opening in ([HALVES], ["BEGIN", HALVES]):
+        for k in every_k():
+            with closing(cases.victim(name)) as db, closing(sqlite3.connect(":memory:")) as copy:
+                assert failure_of(db, *opening) == 0
+                cases.proxy.arm(cases.DENIED, k)
+                try:
+                    copy.deserialize(db.serialize())
+                except sqlite3.OperationalError:
+                    continue
+                assert copy.execute("PRAGMA integrity_check").fetchall() == [("ok",)], (opening, k)
+
+
+def no_row_is_handed_out_by_a_statement_whose_pages_cannot_be_kept():
+    with clients(LOG) as (db, other):
+        os.environ["TMPDIR"] = "/nonexistent"
+        try:
+            db.execute("INSERT INTO log(n) VALUES (zeroblob(30000000)), (1) RETURNING id").close()
+        except sqlite3.OperationalError:
+            return
+        assert other.execute("SELECT count(*) FROM log").fetchall() == [(5,)]
+
+
+def a_row_that_is_handed_out_beside_a_write_that_another_file_has_made_busy_is_saved():
+    name = new_database(LOG)
+    with closing(local(name)) as outside, closing(connect(name, "other")) as other:
+        db = Raw(name, Kind.TRACED)
+        assert db.run(f"ATTACH './{name}.db' AS aux", "SELECT * FROM outbox", "PRAGMA busy_timeout = 20") == 0
+        outside.execute("BEGIN EXCLUSIVE")
+        assert db.step("INSERT INTO log(n) SELECT n FROM outbox")[0] == SQLITE_BUSY
+        first = db.last
+        outside.rollback()
+        code, end = db.step(f"{ADD} RETURNING id")
+        assert code == sqlite3.SQLITE_ROW
+        failure_of(other, "PRAGMA busy_timeout = 20", "INSERT INTO log(n) VALUES (0)")
+        end()
+        SQLITE.sqlite3_step(first)
+        assert added(other) == 1
+
+
+def a_schema_is_never_called_corrupt_beside_a_cursor_that_has_outlived_its_transaction():
+    tables = "".join(f"CREATE TABLE t{n}(id INTEGER PRIMARY KEY, v); INSERT INTO t{n} VALUES (1, 0), (2, 0), (3, 0);" for n in range(20))
+    with clients(scenarios.in_memory(tables)) as (db, other):
+        overlap(db, other)
+        assert failure_of(db, "BEGIN IMMEDIATE", "UPDATE t0 SET v = 1 WHERE id = 1") == 0
+        # The snapshot moves.
+        for it in (other, db):
+            assert failure_of(it, "UPDATE t1 SET v = v + 1 WHERE id = 1 RETURNING v" if it is db else "UPDATE t1 SET v = 1 WHERE id = 1") == 0
+        with closing(db.execute("SELECT * FROM t0")):
+            failure_of(db, "CREATE TABLE late(a)")
+            failure_of(other, "UPDATE t1 SET v = 7")
+            assert failure_of(db, "COMMIT") and failure_of(db, "ROLLBACK") == 0
+            codes = {failure_of(db, "SELECT v FROM t1") & 0xFF for _ in range(3)}
+            assert sqlite3.SQLITE_CORRUPT not in codes
 
 
 def a_table_that_a_winner_has_made_is_found_after_the_lost_commit():

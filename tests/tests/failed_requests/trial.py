@@ -231,6 +231,10 @@ class Trial:
         self.has_heard |= has_struck and (started_over or hasattr(step, "retries"))
         if self.is_doomed and self.db.in_transaction and self.db.total_changes != changes:
             raise Broken("a write succeeded in a transaction whose commit had failed")
+        if step == "ROLLBACK TO nested" and not self.mirror.in_transaction:
+            # The error had ended the transaction. An empty one has taken its place, in which nothing may succeed.
+            self.is_doomed = True
+            return True
         self.compare(step, answer)
         self.has_snapshot |= step in (FIRST_HALF, HALVES)
         self.has_written |= step == FIRST_HALF

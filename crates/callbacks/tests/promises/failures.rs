@@ -176,3 +176,16 @@ fn a_cursor_that_outlives_a_rollback_is_kept_from_a_mixed_cache() {
     unlock(&mut machine, &host, codes::LOCK_NONE);
     assert!(machine.check().is_ok());
 }
+
+#[test]
+fn a_blob_that_only_reads_changes_no_cookie() {
+    // A module may open one in the middle of a preparation, which SQLite would then fail.
+    for (user, changes) in [(stepped(""), false), (stepped("SELECT * FROM search"), true)] {
+        let (mut machine, mut header) = (writer(), [0; 100]);
+        machine.read_failed(Some(&in_transaction(&[stepped(MODULES)])), &outage());
+        unlock(&mut machine, &Connection::default(), codes::LOCK_NONE);
+        machine.before_snapshot(Some(&Connection { running: vec![user], ..Connection::default() })).unwrap();
+        machine.skew_cookie(&mut header, 0);
+        assert_eq!(header != [0; 100], changes);
+    }
+}

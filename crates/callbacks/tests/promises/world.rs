@@ -83,6 +83,10 @@ impl HostView for Connection {
         false
     }
 
+    fn writes_local_file(&self) -> bool {
+        false
+    }
+
     fn hits_and_misses(&self) -> [u32; 2] {
         [self.page_accesses, 0]
     }
@@ -106,7 +110,7 @@ impl<'a> StatementView<'a> for Statement {
     }
 
     fn sql(self) -> Option<&'a [u8]> {
-        Some(self.text.as_bytes())
+        Some(self.text.as_bytes()).filter(|text| !text.is_empty())
     }
 
     fn is_running(self) -> bool {
