@@ -22,3 +22,6 @@ database is Pagefold's.
 **Cost.** A commit behind a local file keeps other writers out for one more round trip. After one has lost, that connection's transactions take the
 lock as they begin to write. Not measured. It is one more write to SQLite's memory; with `PAGEFOLD_SQLITE_INTERNALS=off` these commits give
 `SQLITE_INTERRUPT` instead.
+
+The first version of this took the lock for a local file that `BEGIN IMMEDIATE` had only reserved. An open journal now tells the two apart, except in WAL
+mode or with no journal (`a_local_file_that_is_only_reserved_costs_no_lock`).

@@ -13,3 +13,6 @@ none. A `ROLLBACK TO` is given its savepoint too, in a transaction that can't co
 `a_rollback_to_a_savepoint_succeeds_then_too_and_nothing_commits_after_it`.
 
 **Cost.** None.
+
+The first version of this let a stray `ROLLBACK` undo an open `INSERT … RETURNING`. None is opened beside a write
+(`a_stray_rollback_after_a_failure_undoes_no_row_that_is_out`).

@@ -159,7 +159,9 @@ impl<H: HostView> Machine<H> {
     /// That must find an empty one to roll back. A driver whose `ROLLBACK` fails may believe for ever that it is inside a
     /// transaction, and never commit again. What is left open by `ROLLBACK TO` can't commit.
     pub fn stand_in(&mut self, host: &H, statement: H::Statement<'_>) -> Option<Vec<u8>> {
-        if !(self.is_rollback_owed && host.autocommit() && statement.rolls_back()) {
+        // It would undo a write that is open, and may have given its row.
+        let is_late = self.is_rollback_owed && host.autocommit() && statement.rolls_back();
+        if !is_late || host.running().any(StatementView::writes) {
             return None;
         }
         let Some(name) = sql::savepoint(statement.sql()?) else { return Some(b"BEGIN".into()) };

@@ -87,6 +87,8 @@ pub struct Database {
     wants_exclusive: bool,
     /// Whether a commit behind a local file has failed to get it, so that later ones should ask as they begin to write.
     locks_early: bool,
+    /// Whether it has been seen that no such file has `journal_mode=OFF`.
+    pub earlier_files_have_journals: bool,
     /// The write for which the snapshot was taken, with its count of opcodes, until it has asked for its lock.
     taken_for: Option<(usize, u32)>,
     /// The process that began writing. After a `fork` two have the writes, and only one may commit them.
@@ -126,6 +128,7 @@ impl Database {
             is_joined: false,
             wants_exclusive: false,
             locks_early: false,
+            earlier_files_have_journals: false,
             taken_for: None,
             writer: 0,
             may_lack_journal: false,
@@ -182,6 +185,8 @@ impl Database {
                     // `PRAGMA temp.query_only` allows writes again, and no file of ours is shown it.
                     self.machine.put_back_pragma(FORBID_WRITES);
                 }
+                self.earlier_files_have_journals =
+                    self.earlier_files_have_journals && !statement.is_pragma("journal_mode");
                 // With `:memory:` for a main database there is no file to hear of it from.
                 self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
                 let (failure, recovery) = self.machine.note_start(&host, statement)?;
@@ -256,8 +261,9 @@ impl Database {
     fn before_writing_out(&mut self, host: &Host) -> Result<(), Error> {
         let may_have_changes = self.may_lack_journal() || host.schema().is_some_and(|it| it.has_journal());
         // If the cache is spilling inside a transaction, there is no telling which files it will go on to write.
-        let is_behind = host.earlier_files().any(|file| file.is_writing() || !host.autocommit());
-        self.locks_early &= is_behind;
+        let is_behind =
+            self.is_behind_changes(host) || !host.autocommit() && host.earlier_files().next().is_some();
+        self.locks_early &= is_behind && may_have_changes;
         if may_have_changes && !is_behind || !may_have_changes && !host.is_committing() {
             return Ok(());
         }
@@ -269,6 +275,13 @@ impl Database {
         self.connection
             .make_exclusive(false, &mut self.waiter)
             .inspect_err(|_| (self.wants_exclusive, self.locks_early) = (true, true))
+    }
+
+    /// Whether a local file that commits before this one may have been changed. `BEGIN IMMEDIATE` opens them all for
+    /// writing. A change opens the journal, if there is to be one, and a write-ahead log is always open.
+    fn is_behind_changes(&self, host: &Host) -> bool {
+        let is_journal_a_sign = self.earlier_files_have_journals && self.machine.stepping().is_some();
+        host.earlier_files().any(|file| file.is_writing() && (file.has_journal() || !is_journal_a_sign))
     }
 
     /// That has been busy, and waiting would not help.
@@ -613,7 +626,7 @@ impl Database {
     /// SQLite has written all that it has, for a commit or for a rollback.
     pub fn sync(&mut self) -> Result<(), Failure> {
         let Some(header) = self.machine.sync()? else { return Ok(()) };
-        let behind = self.host.filter(|host| host.earlier_files().any(|file| file.is_writing()));
+        let behind = self.host.filter(|host| self.is_behind_changes(host));
         if behind.is_some() {
             self.connection.owe_commit();
         }

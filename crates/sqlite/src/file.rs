@@ -6,7 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::slice;
 use std::sync::Mutex;
 
-use pagefold_callbacks::{Event, Failure, Recovery, StatementView};
+use pagefold_callbacks::{Event, Failure, HostView, Recovery, StatementView, sql};
 
 use crate::api::{Api, optional};
 use crate::database::Database;
@@ -151,7 +151,10 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         }
         Some(Recovery::RollBack) => host.execute(c"ROLLBACK"),
         Some(Recovery::Reopen) => _ = idle.reopen(),
-        None if event == Event::End => _ = release_leftover(cell, &host, statement),
+        None if event == Event::End => {
+            release_leftover(cell, &host, statement);
+            look_at_journals(cell, &host, statement);
+        }
         None if event == Event::Start && cell.try_lock().is_ok_and(|mut it| it.must_interrupt(statement)) => {
             host.interrupt();
         }
@@ -164,7 +167,6 @@ fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> 
     let mut database = cell.try_lock().ok()?;
     let host = database.host?;
     let stalled = database.machine.stalled(&host, starting);
-    let stand_in = database.machine.stand_in(&host, starting);
     let may_be_exclusive = database.may_be_held_exclusively();
     drop(database);
     if may_be_exclusive {
@@ -172,7 +174,19 @@ fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> 
         host.set_pragma("locking_mode = NORMAL");
     }
     stalled.into_iter().for_each(|statement| _ = statement.reset());
-    stand_in.and_then(|sql| CString::new(sql).ok()).map(|sql| host.execute(&sql))
+    let stand_in = cell.try_lock().ok()?.machine.stand_in(&host, starting)?;
+    CString::new(stand_in).ok().map(|sql| host.execute(&sql))
+}
+
+/// Learns whether the local files that commit before ours have journals, after a statement that may have changed that.
+fn look_at_journals(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) {
+    let is_idle = DEPTH.get() == 1 && host.autocommit() && host.running().next().is_none();
+    let is_attach = || ended.verb().is_some_and(|verb| sql::is_any(verb, &["attach"]));
+    let has_main_file = || host.schemas().next().is_some_and(|main| main.is_shared_file());
+    if is_idle && (is_attach() || ended.is_pragma("journal_mode")) && has_main_file() {
+        let have_journals = host.earlier_files().all(|file| file.is_off_after("") == Some(false));
+        cell.try_lock().iter_mut().for_each(|database| database.earlier_files_have_journals = have_journals);
+    }
 }
 
 /// Sees to it that the file's snapshot does not outlast a statement that has ended, unless a cursor holds it.

@@ -517,7 +517,7 @@ impl Schema<'_> {
 
     fn is_local_file(&self) -> bool {
         // SAFETY: the file lasts until its database is detached. That of `:memory:` has no methods.
-        self.name != c"temp" && !self.is_pagefold() && unsafe { !(*self.file).methods.is_null() }
+        !self.is_temp() && !self.is_pagefold() && unsafe { !(*self.file).methods.is_null() }
     }
 
     /// Asks about another Pagefold database. `None` if it is this one, or not Pagefold's.
@@ -530,17 +530,18 @@ impl Schema<'_> {
     /// Leaves `journal_mode=OFF`, if this is a Pagefold database in that mode. Says whether it is still in it, as it is once a
     /// transaction has written, or `None` if that can't be learned. The file must not be in use, since this comes back to it.
     pub fn leave_off_mode(&self) -> Option<bool> {
-        let is_off_after = |change: &str| {
-            let name = self.name.to_string_lossy().replace('"', "\"\"");
-            let sql = format!("PRAGMA \"{name}\".journal_mode{change}");
-            // SAFETY: the connection is open, and the statement is ours alone.
-            let mode = self.host.with_prepared(sql.as_bytes(), |it| unsafe {
-                (it.api.step(it.raw) == ffi::ROW)
-                    .then(|| optional(it.api.column_text(it.raw, 0)) == Some(c"off"))
-            });
-            mode.flatten()
-        };
-        Some(self.is_pagefold() && is_off_after("")? && is_off_after(" = DELETE")?)
+        Some(self.is_pagefold() && self.is_off_after("")? && self.is_off_after(" = DELETE")?)
+    }
+
+    /// Runs `PRAGMA journal_mode` with this ending, and says whether the mode is then `OFF`.
+    pub fn is_off_after(&self, change: &str) -> Option<bool> {
+        let name = self.name.to_string_lossy().replace('"', "\"\"");
+        let sql = format!("PRAGMA \"{name}\".journal_mode{change}");
+        // SAFETY: the connection is open, and the statement is ours alone.
+        let mode = self.host.with_prepared(sql.as_bytes(), |it| unsafe {
+            (it.api.step(it.raw) == ffi::ROW).then(|| optional(it.api.column_text(it.raw, 0)) == Some(c"off"))
+        });
+        mode.flatten()
     }
 
     /// Whether it is in a write transaction, which need not have changed anything.

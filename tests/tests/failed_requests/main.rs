@@ -147,6 +147,8 @@ cases! {
     the_report_of_a_lost_row_waits_for_a_call_that_passes_it_on,
     a_release_beside_an_attached_file_fails_whole_after_a_failed_read,
     a_busy_commit_saves_nothing_in_a_local_file_in_wal_mode,
+    a_local_file_that_is_only_reserved_costs_no_lock,
+    a_stray_rollback_after_a_failure_undoes_no_row_that_is_out,
     a_commit_that_is_refused_is_not_saved_by_its_rollback,
     a_commit_with_nothing_to_save_is_refused_before_any_file_commits,
     a_query_beside_an_integrity_check_that_is_not_reset_does_not_wait,

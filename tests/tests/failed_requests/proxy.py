@@ -16,6 +16,8 @@ TRANSACTION = 0
 BEGIN, PREFETCH, LOOK_UP, ADVISORY_LOCK, COMMIT = 0, 2, 3, 5, 7
 BEGIN_WRITING, ACQUIRE, COMMIT_ROWS, PREDICATE_LOCK = 12, 13, 14, 15
 LOCK, COMMIT_LOCKED, CONFIRM_RESERVATION = 17, 18, 20
+#: A thread sends this by the clock while a lock is held, and again if it fails. It is no step of the transaction.
+RECLAIM_LOCK = 22
 CAN_LOSE = (ADVISORY_LOCK, COMMIT, ACQUIRE, COMMIT_ROWS, PREDICATE_LOCK, LOCK, COMMIT_LOCKED)
 NO_PAGES = bytes([0, 1, 2, 0])
 STALE = bytes([0, 1, 7, 0, 2])
@@ -71,6 +73,8 @@ class Proxy:
     def decide(self, body):
         """Returns whether the server should get a request, and the answer to give in place of its own, if any."""
         kind = kind_of(body)
+        if kind == RECLAIM_LOCK:
+            return True, None
         self.kinds.add(kind)
         self.has_begun_again |= self.has_struck and takes_snapshot(body)
         if self.refusals_left:

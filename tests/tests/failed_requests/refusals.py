@@ -263,9 +263,9 @@ def a_release_beside_an_attached_file_fails_whole_after_a_failed_read():
 
 def a_busy_commit_saves_nothing_in_a_local_file_in_wal_mode():
     spill = ["PRAGMA shop.cache_size = 1", "INSERT INTO log(n) VALUES (zeroblob(100000))"]
-    for before in ([], spill):
+    for mode, before in itertools.product(("wal", "off"), ([], spill)):
         name = new_database(LOG)
-        with closing(local(name, "wal")) as db, closing(connect(name, "other")) as other:
+        with closing(local(name, mode)) as db, closing(connect(name, "other")) as other:
             db.execute("ATTACH ? AS shop", [uri(name)])
             # Waiting would not help, so it must not be asked for.
             db.execute("PRAGMA busy_timeout = 3600000")
@@ -275,6 +275,21 @@ def a_busy_commit_saves_nothing_in_a_local_file_in_wal_mode():
             assert failure_of(db, "ROLLBACK", "BEGIN", *work) == 0
             assert db.execute("SELECT * FROM outbox").fetchall() == [(1,)]
             assert other.execute(HALVES).fetchall() == [(2, 0)]
+
+
+def a_local_file_that_is_only_reserved_costs_no_lock():
+    name = new_database(LOG)
+    with closing(local(name)) as db, closing(connect(name, "other")) as other:
+        db.execute("ATTACH ? AS shop", [uri(name)])
+        assert failure_of(db, "BEGIN IMMEDIATE", ADD) == failure_of(other, FIRST_HALF) == failure_of(db, "COMMIT") == 0
+
+
+def a_stray_rollback_after_a_failure_undoes_no_row_that_is_out():
+    with clients(LOG) as (db, other):
+        assert lose_a_commit(db, other) == SQLITE_BUSY and failure_of(db, "ROLLBACK") == 0
+        with closing(db.execute(f"{ADD}, (1) RETURNING id")):
+            assert failure_of(db, "ROLLBACK") == SQLITE_ERROR
+        assert added(other) == 2
 
 
 def a_commit_that_is_refused_is_not_saved_by_its_rollback():
