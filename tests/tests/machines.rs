@@ -226,6 +226,49 @@ fn servers_run_and_restart_after_their_logs_are_removed() {
     machines.until_it_succeeds(&["status"]);
 }
 
+#[test]
+fn status_fails_while_packs_cannot_be_stored() {
+    let mut machines = Machines::without_ceph();
+    machines.start_all();
+    fs::rename(machines.path("packs"), machines.path("away")).unwrap();
+    fs::write(machines.path("packs"), "").unwrap();
+    let status = machines.command(&["status"]);
+    assert!(String::from_utf8_lossy(&status.stderr).contains("packs"), "{status:?}");
+}
+
+#[test]
+fn idle_strangers_do_not_keep_a_supervisor_from_answering() {
+    let mut machines = Machines::without_ceph();
+    machines.start_all();
+    let supervisor = format!("{}.1:{}", machines.network, PORT + 1);
+    let _idle: Vec<_> = (0..600).map(|_| TcpStream::connect(&supervisor).unwrap()).collect();
+    let status = machines.command(&["status", "--supervisor", &supervisor]);
+    assert!(String::from_utf8_lossy(&status.stdout).contains("a-etcd0"), "{status:?}");
+}
+
+/// In the order that docs/operations.md gives: the new machine first, and then the others in turn.
+#[test]
+fn a_dead_machine_is_replaced_at_a_new_address_while_commits_go_on() {
+    let mut machines = Machines::without_ceph();
+    machines.start_all();
+    machines.kill(2);
+    until(|| fs::remove_dir_all(machines.path("c")).err());
+    machines.configure(|config| {
+        config.replace(&format!("{}.3", machines.network), &format!("{}.33", machines.network))
+    });
+    machines.start(2);
+    for machine in 0..2 {
+        machines.until_it_succeeds(&[
+            "status",
+            "--supervisor",
+            &format!("{}.33:{}", machines.network, PORT + 1),
+        ]);
+        machines.stop(machine);
+        machines.until_it_commits();
+        machines.start(machine);
+    }
+}
+
 pagefold_tests::test_earlier_releases!(machines_are_upgraded_one_at_a_time_under_old_and_new_clients,);
 
 fn machines_are_upgraded_one_at_a_time_under_old_and_new_clients(previous: Release) {

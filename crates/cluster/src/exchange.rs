@@ -98,6 +98,12 @@ impl Call {
         Ok(serde_json::from_str::<(Uuid, T)>(&self.question.body)?.1)
     }
 
+    /// Whether it comes from this machine.
+    pub fn is_local(&self) -> Result<bool> {
+        let caller = self.socket.peer_addr()?.ip();
+        Ok(caller == self.socket.local_addr()?.ip() || caller.is_loopback())
+    }
+
     /// Whether it comes from one of this cluster's supervisors.
     pub fn is_authentic(&self) -> bool {
         self.question.bears(mac(&self.key, &self.question.body, ""))

@@ -5,7 +5,7 @@
 //! neighbours do, and if the fault is its own it *withdraws*: it stops the nodes that need every link. Nobody ever acts
 //! on another machine, and no promise rests on the verdict.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +22,8 @@ use crate::report;
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// Neighbours learn of a change within a round or two of each other, and until then their views differ.
 const CONFIRM_AFTER: Duration = Duration::from_secs(6);
+/// Until then, what another machine says of a link may be from before its far end started.
+const BROKEN_AFTER: Duration = Duration::from_secs(8);
 /// A machine that was half-connected rejoins once it has been well for this long.
 const MENDED_AFTER: Duration = Duration::from_secs(10);
 /// A machine flaps if it is lost this often within this time, and until it has stayed for a while.
@@ -72,6 +74,8 @@ struct Round {
     theirs: BTreeMap<String, View>,
     /// When neighbours last differed on who can be reached.
     disputed: Option<Instant>,
+    /// Since when each live machine has been saying that it can't call another that is alive.
+    complaints: BTreeMap<(String, String), Instant>,
 }
 
 /// When a neighbour has come and gone.
@@ -138,6 +142,11 @@ impl Links {
         self.latest.lock().as_ref().and_then(|round| round.link_between(one, other)) == Some(Link::Up)
     }
 
+    /// Whether two machines that are both alive have for some time been unable to talk, in either direction.
+    pub fn is_broken_between(&self, one: &str, other: &str) -> bool {
+        self.latest.lock().as_ref().is_some_and(|round| round.broken_at(one).any(|end| end == other))
+    }
+
     /// The neighbours of a machine that could pass a question on to it. Those known to reach both of us come first.
     pub fn relays(&self, machine: usize) -> Vec<usize> {
         let name = |machine: usize| self.plan.machines[machine].name.as_str();
@@ -202,6 +211,7 @@ impl Links {
             mine: View::default(),
             theirs: BTreeMap::new(),
             disputed: self.latest.lock().as_ref().and_then(|round| round.disputed),
+            complaints: BTreeMap::new(),
         };
         for (machine, answer) in self.neighbours.iter().zip(answers) {
             let name = &self.plan.machines[*machine].name;
@@ -210,10 +220,18 @@ impl Links {
             round.mine.links.insert(name.clone(), link);
             round.theirs.extend(answer.ok().flatten().map(|view| (name.clone(), view)));
         }
+        let earlier = self.latest.lock().as_ref().map(|round| round.complaints.clone()).unwrap_or_default();
+        round.note_complaints(|link| earlier.get(link).copied().unwrap_or_else(Instant::now));
         if round.is_disputed() {
             round.disputed = Some(Instant::now());
         }
         round
+    }
+}
+
+impl View {
+    fn silent(&self) -> impl Iterator<Item = &String> {
+        self.links.iter().filter(|(_, link)| **link == Link::Silent).map(|(name, _)| name)
     }
 }
 
@@ -238,15 +256,39 @@ impl Round {
         if 2 * self.witnesses(&self.me, Link::Flapping) > self.theirs.len() {
             return Some(Fault::Flapping);
         }
-        let is_alive = |name: &str| self.witnesses(name, Link::Up) + self.witnesses(name, Link::Flapping) > 0;
-        let silent = self.mine.links.iter().filter(|(_, link)| **link == Link::Silent);
-        let missed: Vec<String> =
-            silent.map(|(name, _)| name.clone()).filter(|name| is_alive(name)).collect();
-        let is_worse_than = |other: &String| {
-            let broken_there = 1 + self.witnesses(other, Link::Silent);
-            (missed.len(), &self.me) > (broken_there, other)
+        let silent = self.mine.silent().filter(|name| self.is_alive(name));
+        // A link that is broken in one direction looks sound from the other end.
+        let missed: BTreeSet<&String> = silent.chain(self.broken_at(&self.me)).collect();
+        let is_worse_than = |other: &&String| {
+            let witnesses = self.theirs.iter().filter(|(_, view)| view.silent().any(|name| name == *other));
+            let ends = witnesses.map(|(name, _)| name).chain([&self.me]).chain(self.broken_at(other));
+            (missed.len(), &self.me) > (ends.collect::<BTreeSet<_>>().len(), *other)
         };
-        missed.iter().any(is_worse_than).then_some(Fault::HalfConnected(missed))
+        missed
+            .iter()
+            .any(is_worse_than)
+            .then(|| Fault::HalfConnected(missed.iter().copied().cloned().collect()))
+    }
+
+    fn is_alive(&self, machine: &str) -> bool {
+        let mut views = self.theirs.values().chain([&self.mine]);
+        machine == self.me
+            || views.any(|view| view.links.get(machine).is_some_and(|link| *link != Link::Silent))
+    }
+
+    fn note_complaints(&mut self, since: impl Fn(&(String, String)) -> Instant) {
+        let views = self.theirs.iter().chain([(&self.me, &self.mine)]);
+        let links = views.flat_map(|(from, view)| view.silent().map(move |to| (from.clone(), to.clone())));
+        let links = links.filter(|(_, to)| self.is_alive(to));
+        self.complaints = links.map(|link| (link.clone(), since(&link))).collect();
+    }
+
+    /// The far ends of a machine's links that have been broken for some time. One may come twice.
+    fn broken_at(&self, machine: &str) -> impl Iterator<Item = &String> {
+        let lasting = self.complaints.iter().filter(|(_, since)| since.elapsed() >= BROKEN_AFTER);
+        lasting.filter_map(move |((from, to), _)| {
+            (from == machine).then_some(to).or((to == machine).then_some(from))
+        })
     }
 
     /// Whether a machine that takes part is reached by some and not by others.
@@ -285,14 +327,21 @@ mod tests {
 
     /// What one of the machines named `a` to `h` finds when these links are broken.
     fn round(me: char, is_broken: impl Fn(char, char) -> bool) -> Round {
-        let reaches = |a, b| !is_broken(a, b) && !is_broken(b, a);
+        round_of(me, |a, b| !is_broken(a, b) && !is_broken(b, a), BROKEN_AFTER)
+    }
+
+    /// The same, when it has been so for this long that only these can call each other.
+    fn round_of(me: char, reaches: impl Fn(char, char) -> bool, age: Duration) -> Round {
         let others = |me| ('a'..='h').filter(move |other| *other != me);
         let view = |me| {
             let link = |other| if reaches(me, other) { Link::Up } else { Link::Silent };
             View { links: others(me).map(|other| (other.into(), link(other))).collect(), is_withdrawn: false }
         };
         let theirs = others(me).filter(|it| reaches(me, *it)).map(|it| (it.into(), view(it))).collect();
-        Round { me: me.to_string(), mine: view(me), theirs, disputed: None }
+        let mut round =
+            Round { me: me.to_string(), mine: view(me), theirs, disputed: None, complaints: BTreeMap::new() };
+        round.note_complaints(|_| Instant::now() - age);
+        round
     }
 
     /// The machines that blame themselves.
@@ -322,6 +371,19 @@ mod tests {
         assert_eq!(blamed(|a, b| a < 'c' && b > 'e'), "ab");
         assert_eq!(blamed(|a, b| (a, b) == ('c', 'f')), "f");
         assert_eq!(blamed(|a, b| a == 'h' || (a == 'a' && b > 'd')), "a");
+    }
+
+    #[test]
+    fn a_link_that_is_broken_one_way_loses_one_end() {
+        let blamed = |from: &str, to: &str, age| -> String {
+            let reaches = |a, b| !(from.contains(a) && to.contains(b));
+            ('a'..='h').filter(|me| round_of(*me, reaches, age).verdict().is_some()).collect()
+        };
+        for (from, to, end) in [("a", "b", "b"), ("b", "a", "b"), ("a", "fgh", "a"), ("fgh", "a", "a")] {
+            assert!(blamed(from, to, BROKEN_AFTER).contains(end), "{from} to {to}");
+        }
+        assert_eq!(blamed("a", "fgh", BROKEN_AFTER), "a");
+        assert_eq!(blamed("abcdefg", "h", Duration::ZERO), "", "it has only just started");
     }
 
     #[test]

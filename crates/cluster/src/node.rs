@@ -168,7 +168,8 @@ impl Node {
         let disk = self.service.disk(self).await?;
         let State { admitted: running, failing, cannot_write, salvaged, .. } = *self.state.borrow();
         let (founded, failing) = (self.founded_mark().exists(), failing || cannot_write);
-        Ok(ReplicaPosition { name: self.me.name.clone(), disk, running, founded, failing, salvaged })
+        let (name, cut_off_from) = (self.me.name.clone(), self.cut_off_from(&self.me));
+        Ok(ReplicaPosition { name, disk, running, founded, failing, salvaged, cut_off_from })
     }
 
     /// Applies the rule of [`rejoin`] to a voter. `covered` proves that the group works without it.
@@ -235,8 +236,19 @@ impl Node {
     }
 
     async fn positions_of_peers(&self) -> Result<[ReplicaPosition; 2]> {
-        let asked = self.plan.peers(&self.me).map(|peer| report::replica_position(&self.links, peer));
+        let asked = self.plan.peers(&self.me).map(async |peer| {
+            let position = report::replica_position(&self.links, peer).await?;
+            anyhow::Ok(ReplicaPosition { cut_off_from: self.cut_off_from(peer), ..position })
+        });
         Ok(try_join_all(asked).await?.try_into().expect("a plan's groups have three voters"))
+    }
+
+    /// The names of the voters that one of this group can't talk to.
+    fn cut_off_from(&self, voter: &NodePlan) -> Vec<String> {
+        let machine = |voter: &NodePlan| &self.plan.machines[voter.machine].name;
+        let peers =
+            self.plan.peers(voter).filter(|peer| self.links.is_broken_between(machine(voter), machine(peer)));
+        peers.map(|peer| peer.name.clone()).collect()
     }
 
     async fn keep_running(&self, slot: &mut Option<Daemon>) {
@@ -255,7 +267,7 @@ impl Node {
                 never = self.service.maintain(self) => match never {},
                 damage = self.service.find_damage(self) => (damage.into(), true),
                 reason = self.needs_restart() => (reason.into(), false),
-                () = self.needs_salvage() => ("it must copy the end of a damaged log".into(), false),
+                reason = self.must_stop_for_group() => (reason.into(), false),
                 () = self.links.until_withdrawn(), if self.withdraws() => {
                     grace = self.grace();
                     ("its machine is poorly connected".into(), false)
@@ -340,17 +352,31 @@ impl Node {
         }
     }
 
-    /// Ends if this voter must stop, to copy from a peer that has turned out to be damaged.
-    async fn needs_salvage(&self) {
+    /// Ends if the grounds on which this voter started have changed.
+    async fn must_stop_for_group(&self) -> &'static str {
         loop {
             sleep(DAMAGED_PEER_INTERVAL).await;
-            if self.me.role.votes()
-                && !self.is_paused()
-                && self.lacks_what_a_damaged_peer_has().await.unwrap_or(false)
-            {
-                return;
+            if !self.me.role.votes() || self.is_paused() {
+                continue;
+            }
+            if self.lacks_what_a_damaged_peer_has().await.unwrap_or(false) {
+                return "it must copy the end of a damaged log";
+            }
+            if self.keeps_out_a_better_second().await.unwrap_or(false) {
+                return "it can't reach the most advanced of its group, and makes way for the third";
             }
         }
+    }
+
+    /// Whether it started beside a voter that it turns out not to reach, while the third waits for those two.
+    async fn keeps_out_a_better_second(&self) -> Result<bool> {
+        if self.state.borrow().settled || self.cut_off_from(&self.me).is_empty() {
+            return Ok(false);
+        }
+        let (others, me) = (self.positions_of_peers().await?, self.replica_position().await?);
+        let is_third_waiting = others.iter().any(|it| !it.running && !me.cut_off_from.contains(&it.name));
+        let has_vote = me.disk.position != Position::Empty;
+        Ok(has_vote && is_third_waiting && rejoin::admit(&me, others.each_ref()).is_err())
     }
 
     /// The cheapest questions come first.

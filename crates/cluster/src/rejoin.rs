@@ -64,6 +64,9 @@ pub struct ReplicaPosition {
     /// For this start, it has copied what it could from a damaged disk that reaches this far.
     #[serde(default)]
     pub salvaged: Position,
+    /// The voters that it can't talk to, as far as whoever decides can see. Only progress depends on this.
+    #[serde(skip)]
+    pub cut_off_from: Vec<String>,
 }
 
 impl Disk {
@@ -102,9 +105,14 @@ impl ReplicaPosition {
         self.disk.position != Position::Empty && group.into_iter().all(matches)
     }
 
-    /// Of two voters that could each be the second to start, whether this one is the better choice.
-    fn goes_before(&self, other: &Self) -> bool {
-        let is_ahead = (self.disk.position, &self.name) > (other.disk.position, &other.name);
+    fn reaches(&self, other: &Self) -> bool {
+        !self.cut_off_from.contains(&other.name)
+    }
+
+    /// Of two voters that could each be the second to start beside the first, whether this one is the better choice.
+    fn goes_before(&self, other: &Self, first: &Self) -> bool {
+        let is_ahead = (self.reaches(first), self.disk.position, &self.name)
+            > (other.reaches(first), other.disk.position, &other.name);
         !self.is_damaged() && (other.is_damaged() || is_ahead)
     }
 }
@@ -156,14 +164,20 @@ pub fn admit(me: &ReplicaPosition, others: [&ReplicaPosition; 2]) -> Result<Admi
         return Ok(needed);
     }
     let (first, third) = match others.map(|voter| voter.is_complete(group)) {
-        [true, true] if others.iter().any(|voter| voter.failing) => return Ok(needed),
+        // Any majority has one of them, so it is safe to start whenever they can't make one by themselves.
+        [true, true] if others.iter().any(|voter| voter.failing) || !others[0].reaches(others[1]) => {
+            return Ok(needed);
+        }
         [true, _] => (others[0], others[1]),
         [_, true] => (others[1], others[0]),
         _ => bail!(why_none_is_complete(group)),
     };
     // A member that is still being filled has no vote.
     if third.disk.position != Position::Empty {
-        ensure!(!third.goes_before(me), "the other two have later data, and must form a majority first");
+        ensure!(
+            !third.goes_before(me, first),
+            "the other two have later data, and must form a majority first"
+        );
         ensure!(!third.running, "{} has later data, and must lead first", first.name);
     }
     Ok(needed)
@@ -218,7 +232,7 @@ mod tests {
 
     #[test]
     fn no_admission_makes_a_majority_that_lacks_the_latest_log() {
-        for group in groups() {
+        for group in groups().chain(cut_groups()) {
             let latest = group.iter().map(|voter| voter.disk.position).max();
             for (a, b) in [(0, 1), (1, 2), (0, 2)] {
                 if votes(&group, a) && votes(&group, b) && (admitted(&group, a) || admitted(&group, b)) {
@@ -234,6 +248,25 @@ mod tests {
             if group.iter().filter(|voter| voter.disk.position != Position::Empty).count() >= 2 {
                 assert!((0..3).filter(|n| votes(&group, *n)).count() >= 2, "{group:?}");
             }
+        }
+    }
+
+    /// Every group of [`groups`], with the link between its first two voters broken.
+    fn cut_groups() -> impl Iterator<Item = [ReplicaPosition; 3]> {
+        groups().map(|mut group| {
+            (group[0].cut_off_from, group[1].cut_off_from) = (vec!["1".into()], vec!["0".into()]);
+            group
+        })
+    }
+
+    #[test]
+    fn behind_a_broken_link_two_voters_start_that_can_talk() {
+        let is_stopped = |voter: &ReplicaPosition| !voter.running && voter.disk.position != Position::Empty;
+        for mut group in cut_groups().filter(|group| group.iter().all(is_stopped)) {
+            for n in 0..3 {
+                group[n].running = admitted(&group, n);
+            }
+            assert!(group[2].running && (group[0].running || group[1].running), "{group:?}");
         }
     }
 

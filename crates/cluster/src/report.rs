@@ -3,6 +3,7 @@
 //! No question goes through etcd, which may be the thing that is down. And no voter's start may depend on one link:
 //! whatever it must learn of a particular peer it can learn here, where a neighbour passes the question on if need be.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,9 +15,9 @@ use prost::Message;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::ceph::{CephQueries, CephQuery};
@@ -30,7 +31,12 @@ use crate::rejoin::ReplicaPosition;
 
 const KEY: &str = "supervisors";
 const EXCERPT_KEY: &str = "excerpts";
+/// So many may have yet to ask, and so many supervisors may be waiting for answers.
 const MAX_CALLERS: usize = 512;
+/// So many may be waiting who have shown no MAC.
+const MAX_STRANGERS: usize = 64;
+/// A caller asks as soon as it has connected.
+const QUESTION_LIMIT: Duration = Duration::from_secs(10);
 /// Anyone may ask for a survey, and each makes work for every machine.
 const MAX_SURVEYS: usize = 2;
 const SETTLED_LIMIT: Duration = Duration::from_secs(1);
@@ -207,17 +213,48 @@ async fn ask<T: DeserializeOwned>(
 pub async fn answer_all(listener: TcpListener, plan: Arc<Plan>, nodes: Arc<[Node]>, links: Arc<Links>) {
     let (surveys, ceph_queries) = (Semaphore::new(MAX_SURVEYS), CephQueries::default());
     let reporter = Arc::new(Reporter { plan, nodes, links, surveys, ceph_queries });
-    let mut callers = JoinSet::new();
+    let (mut silent, mut strangers) = (Newest::new(MAX_CALLERS), Newest::new(MAX_STRANGERS));
+    let (mut supervisors, key) = (JoinSet::new(), reporter.plan.key(KEY));
     loop {
-        let accepted = listener.accept().await;
-        while callers.try_join_next().is_some() {}
-        match accepted {
-            Ok((socket, _)) if callers.len() < MAX_CALLERS => {
-                callers.spawn(timeout(SLOW_QUESTION_LIMIT, reporter.clone().answer(socket)));
+        tokio::select! {
+            biased;
+            Some(asked) = silent.tasks.join_next() => {
+                let Ok(Ok(Ok::<Call, _>(call))) = asked else { continue };
+                while supervisors.try_join_next().is_some() || strangers.tasks.try_join_next().is_some() {}
+                let is_authentic = call.is_authentic();
+                let answer = timeout(SLOW_QUESTION_LIMIT, reporter.clone().answer(call));
+                if !is_authentic {
+                    strangers.spawn(answer);
+                } else if supervisors.len() < MAX_CALLERS {
+                    supervisors.spawn(answer);
+                }
             }
-            Ok(_) => {}
-            Err(_) => sleep(Duration::from_millis(100)).await,
+            accepted = listener.accept() => match accepted {
+                Ok((socket, _)) => silent.spawn(timeout(QUESTION_LIMIT, Call::receive(socket, key))),
+                Err(_) => sleep(Duration::from_millis(100)).await,
+            },
         }
+    }
+}
+
+/// A bounded set of tasks in which the oldest makes way, so that nobody keeps others out by staying.
+struct Newest<T> {
+    tasks: JoinSet<T>,
+    order: VecDeque<AbortHandle>,
+    limit: usize,
+}
+
+impl<T: Send + 'static> Newest<T> {
+    fn new(limit: usize) -> Self {
+        Self { tasks: JoinSet::new(), order: VecDeque::new(), limit }
+    }
+
+    fn spawn(&mut self, task: impl Future<Output = T> + Send + 'static) {
+        self.order.retain(|task| !task.is_finished());
+        if self.order.len() >= self.limit {
+            self.order.pop_front().inspect(|oldest| oldest.abort());
+        }
+        self.order.push_back(self.tasks.spawn(task));
     }
 }
 
@@ -230,10 +267,8 @@ struct Reporter {
 }
 
 impl Reporter {
-    async fn answer(self: Arc<Self>, socket: TcpStream) -> Result<()> {
-        let (caller, own) = (socket.peer_addr()?.ip(), socket.local_addr()?.ip());
-        let is_local = caller == own || caller.is_loopback();
-        let call = Call::receive(socket, self.plan.key(KEY)).await?;
+    async fn answer(self: Arc<Self>, call: Call) -> Result<()> {
+        let is_local = call.is_local()?;
         match call.question()? {
             Question::Cluster => call.answer(self.cluster_health().await).await,
             Question::Refound => call.answer(self.refound(is_local).await).await,

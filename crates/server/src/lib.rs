@@ -35,9 +35,11 @@ mod tenant;
 mod throttle;
 mod trusted_clock;
 mod upgrade;
+mod visitors;
 
 pub use authorization::Security;
 pub use groups::CommitStores;
 pub use limits::Limits;
 pub use pagefold_history::{DiskCache, Options};
 pub use server::{Config, Server, StartError};
+pub use visitors::{Visitor, Visitors};

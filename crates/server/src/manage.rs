@@ -1,6 +1,7 @@
 //! The requests behind the `pagefold` command, and those that find a database.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -11,6 +12,7 @@ use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, Log
 use pagefold_protocol::admin::{NodeStatus, Status};
 use pagefold_protocol::audit::Action;
 use pagefold_protocol::{Answer, At, Name, ProtocolVersion, Refusal, recovery};
+use pagefold_store::PackStore;
 
 use crate::authorization::{Requester, allow, denied};
 use crate::groups::Group;
@@ -274,8 +276,9 @@ impl Node {
         // The groups that are known already can be reported on without it.
         let _ = self.groups.refresh().await;
         let groups = self.groups.all();
-        let (backup, server_pools, nodes) = tokio::join!(
+        let (backup, packs, server_pools, nodes) = tokio::join!(
             self.backup_status(),
+            pack_store_trouble(self.archive.pack_store()),
             join_all(groups.iter().map(|group| members::all(group))),
             join_all(groups.iter().map(|group| health(group)))
         );
@@ -285,7 +288,7 @@ impl Node {
         servers.sort();
         servers.dedup();
         let mut nodes = nodes.concat();
-        nodes.extend(backup);
+        nodes.extend(packs.into_iter().chain(backup));
         if let Err(detail) = self.upgrader().check().await {
             // An upgrade goes on to the next machine when all is healthy, so this must not count against that.
             nodes.push(NodeStatus { name: "upgrade".into(), role: "cluster".into(), healthy: true, detail });
@@ -370,6 +373,21 @@ async fn log(history: &History, from: At, limit: usize) -> Result<Vec<LogEntry>,
 
 async fn describe(history: &History, commit: Commit) -> Result<LogEntry, Refusal> {
     Ok(entry(&history.summary(commit.version).await.map_err(refusal::of)?))
+}
+
+/// A store that can be read may still be full or read-only, so something is put there.
+async fn pack_store_trouble(store: &dyn PackStore) -> Option<NodeStatus> {
+    const PROBE: &str = "status-probe";
+    const LIMIT: Duration = Duration::from_secs(5);
+    let probe = async {
+        store.put(PROBE, "probe".into()).await?;
+        store.delete(PROBE).await
+    };
+    let detail = match tokio::time::timeout(LIMIT, probe).await {
+        Ok(stored) => stored.err()?.to_string(),
+        Err(_) => format!("has stored nothing in {LIMIT:?}"),
+    };
+    Some(NodeStatus { name: "packs".into(), role: "pack store".into(), healthy: false, detail })
 }
 
 async fn health(group: &Group) -> Vec<NodeStatus> {

@@ -120,7 +120,7 @@ pub async fn serve(listener: TcpListener, node: Arc<Node>) {
         .route("/metrics", get(metrics))
         .route("/healthz", get(async || "alive\n"))
         .route("/readyz", get(ready));
-    if let Err(error) = axum::serve(listener, routes.with_state(node)).await {
+    if let Err(error) = axum::serve(crate::visitors::Visitors::new(listener), routes.with_state(node)).await {
         tracing::error!(%error, "stopped serving metrics");
     }
 }

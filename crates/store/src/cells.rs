@@ -133,7 +133,15 @@ impl PackStore for Cells {
 
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
         if let Some(cell) = self.cell_of(folder).or((folder == ANNOUNCEMENTS).then_some(self.own)) {
-            return self.cells[cell].store()?.list(folder).await;
+            let entries = self.cells[cell].store()?.list(folder).await?;
+            // As in `read`. Only a folder of packs, which starts with its id, is ever left behind like that.
+            let may_be_older =
+                cell != FIRST && folder.split('/').next().and_then(|it| self.cell_of(it)).is_some();
+            return if entries.is_empty() && may_be_older {
+                self.cells[FIRST].store()?.list(folder).await
+            } else {
+                Ok(entries)
+            };
         }
         let mut entries = self.in_all(|store| store.list(folder)).await?.concat();
         entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
@@ -185,6 +193,10 @@ mod tests {
         assert_eq!(here.list("").await.unwrap().len(), names.len());
         here.delete(names[2]).await.unwrap();
         assert!(matches!(there.get(names[2]).await, Err(PackError::Missing(_))));
+
+        // From a time when the cluster had no such group.
+        Objects::folder(&first).unwrap().put("0001000000000def/1-1/0.pack", "older".into()).await.unwrap();
+        assert_eq!(there.list("0001000000000def").await.unwrap().len(), 1);
 
         let without_first = Cells::open(&format!("s3://?\n{}", second.display()), 1).unwrap();
         assert_eq!(without_first.get_range(PACK, 0..4).await.unwrap(), "0001");

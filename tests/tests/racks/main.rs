@@ -231,6 +231,21 @@ fn with_the_first_cell_off_servers_start_and_the_other_cells_databases_work() {
 }
 
 #[test]
+fn a_machine_keeps_its_disks_and_moves_to_another_address_and_rack() {
+    let mut racks = [0, 1, 2, 0];
+    let Some(mut site) = Site::new(&racks, racks.len()) else { return };
+    start_all(&mut site);
+    let has_monitor = |machine: &usize| site.nodes(*machine).iter().any(|node| node["role"] == "mon");
+    let moved = [0, 3].into_iter().find(has_monitor).unwrap();
+    site.power_off(moved);
+    let address = site.move_machine(moved, 1);
+    racks[moved] = 1;
+    site.power_on(moved);
+    site.until_it_succeeds(&["status", "--supervisor", &format!("{address}:7434")]);
+    until_copies_span(&site, &racks);
+}
+
+#[test]
 fn copies_move_apart_when_a_cluster_is_told_of_its_racks() {
     let racks = scaled(&[0, 1, 2, 0]);
     let Some(mut site) = Site::new(&racks, racks.len()) else { return };

@@ -80,6 +80,22 @@ impl Site {
         config
     }
 
+    /// Gives a machine that is off another rack and a new address, which it returns.
+    pub fn move_machine(&self, machine: usize, rack: usize) -> String {
+        let (old, new) = (host(machine), host(machine + 100));
+        let script = format!("ip address flush dev eth0; ip address add {new}/24 dev eth0");
+        output(self.machines[machine].command("sh").args(["-ec", &script]));
+        let config = fs::read_to_string(self.path("cluster.toml")).unwrap();
+        let (before, after) = config.split_once(&format!("host = \"{old}\"\nrack = ")).unwrap();
+        let (_, after) = after.split_once('\n').unwrap();
+        fs::write(
+            self.path("cluster.toml"),
+            format!("{before}host = \"{new}\"\nrack = \"r{rack}\"\n{after}"),
+        )
+        .unwrap();
+        new
+    }
+
     pub fn power_on(&mut self, machine: usize) {
         self.plug(machine, true);
         let mut node = self.machines[machine].command("setpriv");

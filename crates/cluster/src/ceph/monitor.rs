@@ -33,7 +33,7 @@ impl Service for Monitor {
         // A change is committed only once every monitor in the quorum has accepted it.
         let change = format!("config-key set pagefold/proof {}", Uuid::new_v4());
         let admission = node.admission(|| async { tell(node, &change).await.map(drop) }).await?;
-        if is_empty(node) && admission == Admission::Covered {
+        if admission == Admission::Covered {
             announce_address(node).await?;
         }
         if is_empty(node) || (failures > 0 && !matches!(admission, Admission::Needed { .. })) {
@@ -144,7 +144,7 @@ fn is_empty(node: &Node) -> bool {
     !["kv_backend", "store.db/CURRENT"].iter().all(|file| node.folder().join(file).exists())
 }
 
-/// The machine that this one replaces may have had another address.
+/// Its machine, or the one that this replaces, may have had another address. A store that has that one fails to start, and is made again.
 async fn announce_address(node: &Node) -> Result<()> {
     let (name, address) = (&node.me.name, node.plan.address(&node.me));
     let map: Value = ask(node, "mon dump").await?;

@@ -16,7 +16,7 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -30,7 +30,7 @@ use super::guard::{self, USUAL_COPIES};
 use super::keys::daemon_keyring;
 use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
 use super::query::CephQuery;
-use super::{SETUP_LIMIT, ask, daemon, program, tell};
+use super::{SETUP_LIMIT, ask, daemon, program, racks, tell};
 use crate::node::{Node, Service};
 use crate::plan::{NodePlan, Plan, Role};
 use crate::{files, process};
@@ -138,6 +138,11 @@ impl Service for Osd {
             CephQuery::LowerGuard.request::<()>(node).await?;
         }
         check_copies(node, &map, &placement)?;
+        // Only now, since a move gives placement groups to newcomers.
+        if racks::place_own_machine(node).await? {
+            sleep(SEVERAL_REPORTS).await;
+            bail!("its machine has changed racks, so copies are being moved");
+        }
         for old in identities(node, &map).filter(|osd| osd.id != me.id) {
             ensure!(
                 placement.all_since(me.up_from, Group::is_clean),

@@ -6,36 +6,35 @@ use std::time::Duration;
 
 use axum::serve::Listener;
 use pagefold_access::tls::Identity;
-use tokio::net::{TcpListener, TcpStream};
+use pagefold_server::{Visitor, Visitors};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(10);
-const MOST_HANDSHAKES: usize = 1024;
 
 /// Shakes hands side by side, so that a slow visitor holds up nobody.
 pub struct TlsListener {
-    tcp: TcpListener,
+    tcp: Visitors,
     identity: watch::Receiver<Identity>,
-    handshakes: JoinSet<Option<(TlsStream<TcpStream>, SocketAddr)>>,
+    handshakes: JoinSet<Option<(TlsStream<Visitor>, SocketAddr)>>,
 }
 
 impl TlsListener {
-    pub fn new(tcp: TcpListener, identity: watch::Receiver<Identity>) -> Self {
+    pub fn new(tcp: Visitors, identity: watch::Receiver<Identity>) -> Self {
         Self { tcp, identity, handshakes: JoinSet::new() }
     }
 }
 
 impl Listener for TlsListener {
-    type Io = TlsStream<TcpStream>;
+    type Io = TlsStream<Visitor>;
     type Addr = SocketAddr;
 
     async fn accept(&mut self) -> (Self::Io, SocketAddr) {
         loop {
             tokio::select! {
-                (socket, address) = Listener::accept(&mut self.tcp), if self.handshakes.len() < MOST_HANDSHAKES => {
+                (socket, address) = self.tcp.accept() => {
                     let handshake = TlsAcceptor::from(self.identity.borrow().config()).accept(socket);
                     let handshake = tokio::time::timeout(LONGEST_HANDSHAKE, handshake);
                     self.handshakes.spawn(async move { Some((handshake.await.ok()?.ok()?, address)) });

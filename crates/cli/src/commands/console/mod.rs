@@ -16,6 +16,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use pagefold_client::Settings;
+use pagefold_server::Visitors;
 use tokio::net::TcpListener;
 
 use self::listener::TlsListener;
@@ -57,6 +58,7 @@ pub fn run(Args { listen, tls_cert, tls_key, job }: Args) -> anyhow::Result<()> 
             TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
         let scheme = if identity.is_some() { "https" } else { "http" };
         print(format!("CONSOLE_URL={scheme}://{}/", listener.local_addr()?))?;
+        let listener = Visitors::new(listener);
         Ok(match identity {
             Some(identity) => axum::serve(TlsListener::new(listener, identity), pages).await,
             None => axum::serve(listener, pages).await,

@@ -1,0 +1,11 @@
+# Adding a cell hid packs that had been recovered in place
+
+**How it showed.** `cluster/added_cell_hides_recovered_packs`.
+
+**Cause.** Packs of a group that the cluster did not have are in the first cell. Once it had that group, reads fell back on the first cell, and listings did not.
+
+**Fix.** A folder of packs that is empty in its own cell is listed in the first.
+
+**Test.** `a_database_needs_only_its_own_cell_and_everything_else_is_found_from_any`.
+
+**Cost.** Listing a database that has no packs needs the first cell. If one of those old packs is mended, it goes to the new cell, and hides the rest from listings again.

@@ -1,0 +1,11 @@
+# `status` succeeded with the pack store down
+
+**How it showed.** `cluster/status_misses_dead_pack_store`.
+
+**Cause.** Nobody checked a pack store that the supervisors do not run.
+
+**Fix.** The server that is asked puts a small object there and deletes it, and adds a row if that fails.
+
+**Test.** `status_fails_while_packs_cannot_be_stored`.
+
+**Cost.** A put and a delete for each `status`, and up to 5 s while the store is down. `status --supervisor` asks no server, so it does not see this.
