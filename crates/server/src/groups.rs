@@ -269,6 +269,11 @@ impl Groups {
         self.known.read().get(&number).cloned()
     }
 
+    /// The numbers of all groups that this server has heard of, those that it can't use too.
+    pub fn numbers(&self) -> BTreeSet<u16> {
+        self.known.read().keys().chain(&*self.out_of_reach.read()).copied().collect()
+    }
+
     /// A database's group, if this server has heard of it.
     pub fn known(&self, database: DatabaseId) -> Option<Arc<Group>> {
         self.numbered(number_of(database))

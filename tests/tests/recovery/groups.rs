@@ -169,3 +169,16 @@ fn a_group_that_is_down_keeps_no_other_from_being_backed_up_or_undropped() {
     recover(&new, &["--from", text(&backup), "--only", spared[0]]);
     record.check(&new, spared[0], "", &last.time);
 }
+
+#[test]
+fn a_backup_through_a_server_that_has_not_heard_of_a_cell_says_what_it_lacks() {
+    let folder = tempfile::tempdir().unwrap();
+    let pagefold = cluster(&folder);
+    let members: Vec<_> = pagefold.nodes().into_iter().filter(|node| node["role"] == "etcd").collect();
+    let [first, second] = [0, 3].map(|n| format!("http://{}", members[n]["address"].as_str().unwrap()));
+    let cells = format!("{}\n{}", text(folder.path()), text(&pagefold.path("second")));
+    let _knowing = Pagefold::serve_with(&["--etcd", &first, "--etcd", &second, "--packs", &cells]);
+    let unaware = Pagefold::serve_with(&["--etcd", &first, "--packs", text(folder.path())]);
+    let backup = pagefold.path("backup");
+    assert!(complaint(&unaware, &["backup", "--to", text(&backup)]).contains("group 1 is not backed up"));
+}

@@ -7,6 +7,7 @@ mod frames;
 pub mod generation;
 pub mod refill;
 mod salvage;
+mod snapshots;
 mod store;
 mod wal;
 
@@ -49,7 +50,6 @@ const SETTINGS: &[&str] = &[
     "--quota-backend-bytes=8589934592",
     "--experimental-backend-bbolt-freelist-type=map",
     // Raft's log stays in memory and on disk between snapshots.
-    "--snapshot-count=5000",
     "--max-wals=2",
     // etcd's own check wants five quiet seconds. Ours is a write that the other two have just made.
     "--strict-reconfig-check=false",
@@ -126,7 +126,7 @@ impl Service for Member {
     }
 
     async fn maintain(&self, node: &Node) -> Infallible {
-        leadership::keep_group_whole(node, self).await
+        tokio::join!(leadership::keep_group_whole(node, self), snapshots::keep_log_short(node)).0
     }
 
     async fn find_damage(&self, node: &Node) -> &'static str {
@@ -357,6 +357,7 @@ fn command(node: &Node) -> Command {
     }
     // With room for the encoding.
     command.arg(format!("--max-request-bytes={}", MAX_WRITE_BYTES + (1 << 20)));
+    command.arg(format!("--snapshot-count={}", snapshots::ENTRIES));
     command.arg(format!("--max-txn-ops={MAX_WRITE_OPS}"));
     command.stdout(process::log_to(&node.log()));
     command

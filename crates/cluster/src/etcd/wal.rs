@@ -37,6 +37,11 @@ pub fn open_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
+/// How many of the log's files were begun after it had reached an index.
+pub fn count_files_after(folder: &Path, index: u64) -> io::Result<usize> {
+    Ok(segments(folder)?.iter().filter(|path| index_in_name(path) > Some(index)).count())
+}
+
 /// A file of the log, or a snapshot, is named by a number and by the index that the log had reached when it was begun.
 pub fn index_in_name(file: &Path) -> Option<u64> {
     let (_, index) = file.file_stem()?.to_str()?.split_once('-')?;

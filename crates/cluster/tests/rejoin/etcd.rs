@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use pagefold_store::etcd::{Credentials, MemberClient};
-use pagefold_store::{Checksummed, CommitStore, Etcd, Op, Write};
+use pagefold_store::{Checksummed, CommitStore, Etcd, Guard, Op, Write};
 use rustix::process::Signal;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -497,4 +497,19 @@ async fn a_new_disk_keeps_what_its_file_system_put_there() {
     rig.crash(&["etcd0"]).await;
     rig.until_well().await;
     assert!(rig.path("etcd0/lost+found").exists());
+}
+
+#[tokio::test]
+async fn a_log_of_few_large_entries_does_not_grow_for_ever() {
+    let rig = Rig::start(true).await;
+    // Its guard fails, so it takes room only in the log.
+    let guards = vec![Guard { key: "absent".into(), value: Some(vec![7; 4 << 20].into()) }];
+    for _ in 0..70 {
+        until(async || store(&rig).write(vec![Write { guards: guards.clone(), ops: Vec::new() }]).await)
+            .await;
+    }
+    // etcd removes the files before a snapshot by itself.
+    let is_snapshot = |file: fs::DirEntry| file.path().extension().is_some_and(|it| it == "snap");
+    let has_snapshot = || fs::read_dir(rig.path("etcd0/member/snap")).unwrap().flatten().any(is_snapshot);
+    until(async || has_snapshot().then_some(()).ok_or("there is no snapshot")).await;
 }

@@ -94,14 +94,18 @@ impl Node {
     ) -> Result<(Vec<(Listing, State)>, Option<DatabaseId>), Refusal> {
         self.groups.refresh().await?;
         let (after, mut databases) = (after.unwrap_or_default(), Vec::new());
-        for group in self.groups.all().iter().filter(|group| group.number >= groups::number_of(after)) {
-            let ownership_records = OwnershipRecord::key(group, after).following(MAX_ENTRIES).await;
-            if ownership_records.is_err() && group.number > after.group() {
+        for &number in self.groups.numbers().range(after.group()..) {
+            let first = DatabaseId(u64::from(number) << DatabaseId::GROUP_SHIFT);
+            let read = async {
+                OwnershipRecord::key(&*self.groups.of(first).await?, after).following(MAX_ENTRIES).await
+            };
+            let ownership_records = read.await;
+            if ownership_records.is_err() && number > after.group() {
                 // Whoever asks again from there knows which group is down, and may pass over it.
-                return Ok((databases, Some(group.database_id(0))));
+                return Ok((databases, Some(first)));
             }
             let ownership_records =
-                ownership_records.map_err(|why| Refusal::Later(format!("group {}: {why}", group.number)))?;
+                ownership_records.map_err(|why| Refusal::Later(format!("group {number}: {why}")))?;
             let next = ownership_records.get(MAX_ENTRIES - 1).map(|ownership| ownership.listing.id);
             databases.extend(
                 ownership_records

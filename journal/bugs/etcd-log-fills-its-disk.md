@@ -1,0 +1,11 @@
+# etcd's log was bounded by entries and not by bytes
+
+**How it showed.** Once, 1,500 commits of 400 KB filled two etcd disks of 1.5 GB.
+
+**Cause.** A member keeps its log until its next snapshot, which comes after 5,000 entries of any size. etcd 3.4 has no setting for bytes.
+
+**Fix.** When four files of 64 MB have been begun since the last snapshot, the supervisor makes up the 5,000 with writes that change nothing. etcd removes the older files within 30 s.
+
+**Test.** `a_log_of_few_large_entries_does_not_grow_for_ever`.
+
+**Cost.** Up to 5,000 empty writes for each 256 MB, only where writes average over 50 KB. A member that is away is sooner sent a whole store. Not measured.
