@@ -47,6 +47,9 @@ pub enum Link {
 pub struct View {
     links: BTreeMap<String, Link>,
     is_withdrawn: bool,
+    /// Where it has called the silent ones. It may not have heard of a new address yet.
+    #[serde(default)]
+    silent_addresses: BTreeSet<String>,
 }
 
 /// What is wrong with a machine's place in the network.
@@ -218,10 +221,14 @@ impl Links {
             let link =
                 records.entry(*machine).or_default().note(answer.is_ok(), is_with_majority, Instant::now());
             round.mine.links.insert(name.clone(), link);
+            if link == Link::Silent {
+                round.mine.silent_addresses.insert(self.plan.machines[*machine].address());
+            }
             round.theirs.extend(answer.ok().flatten().map(|view| (name.clone(), view)));
         }
         let earlier = self.latest.lock().as_ref().map(|round| round.complaints.clone()).unwrap_or_default();
-        round.note_complaints(|link| earlier.get(link).copied().unwrap_or_else(Instant::now));
+        let address = |name: &str| self.plan.machines.iter().find(|it| it.name == name).map(Machine::address);
+        round.note_complaints(address, |link| earlier.get(link).copied().unwrap_or_else(Instant::now));
         if round.is_disputed() {
             round.disputed = Some(Instant::now());
         }
@@ -276,11 +283,20 @@ impl Round {
             || views.any(|view| view.links.get(machine).is_some_and(|link| *link != Link::Silent))
     }
 
-    fn note_complaints(&mut self, since: impl Fn(&(String, String)) -> Instant) {
-        let views = self.theirs.iter().chain([(&self.me, &self.mine)]);
-        let links = views.flat_map(|(from, view)| view.silent().map(move |to| (from.clone(), to.clone())));
-        let links = links.filter(|(_, to)| self.is_alive(to));
-        self.complaints = links.map(|link| (link.clone(), since(&link))).collect();
+    fn note_complaints(
+        &mut self,
+        address: impl Fn(&str) -> Option<String>,
+        since: impl Fn(&(String, String)) -> Instant,
+    ) {
+        let mut complaints = BTreeMap::new();
+        for (from, view) in self.theirs.iter().chain([(&self.me, &self.mine)]) {
+            let was_called = |to: &str| address(to).is_some_and(|it| view.silent_addresses.contains(&it));
+            for to in view.silent().filter(|to| self.is_alive(to) && was_called(to)) {
+                let link = (from.clone(), to.clone());
+                complaints.insert(link.clone(), since(&link));
+            }
+        }
+        self.complaints = complaints;
     }
 
     /// The far ends of a machine's links that have been broken for some time. One may come twice.
@@ -335,12 +351,13 @@ mod tests {
         let others = |me| ('a'..='h').filter(move |other| *other != me);
         let view = |me| {
             let link = |other| if reaches(me, other) { Link::Up } else { Link::Silent };
-            View { links: others(me).map(|other| (other.into(), link(other))).collect(), is_withdrawn: false }
+            let links = others(me).map(|other| (other.into(), link(other))).collect();
+            View { links, is_withdrawn: false, silent_addresses: others(me).map(String::from).collect() }
         };
         let theirs = others(me).filter(|it| reaches(me, *it)).map(|it| (it.into(), view(it))).collect();
         let mut round =
             Round { me: me.to_string(), mine: view(me), theirs, disputed: None, complaints: BTreeMap::new() };
-        round.note_complaints(|_| Instant::now() - age);
+        round.note_complaints(|name| Some(name.into()), |_| Instant::now() - age);
         round
     }
 
