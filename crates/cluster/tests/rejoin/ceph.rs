@@ -302,8 +302,10 @@ async fn a_sound_osd_is_not_erased_for_failing_to_start() {
     let (disks, first) = (hold_disks(&rig), rig.port("osd1"));
     rig.power_off().await;
     // With all but one of its ports taken, it gives up at every start.
-    let bind = async |port| until(async || TcpListener::bind(("127.0.0.1", port))).await;
-    let taken = join_all((first..first + 7).map(bind)).await;
+    let mut taken = Vec::new();
+    for port in first..first + 7 {
+        taken.push(until(async || TcpListener::bind(("127.0.0.1", port))).await);
+    }
     fs::remove_file(rig.path("logs/osd1.log")).unwrap();
     // The other two could not start without it.
     ["osd0", "osd1", "osd2"].into_iter().for_each(|osd| rig.lift_rule(osd));

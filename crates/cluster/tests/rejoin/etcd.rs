@@ -411,8 +411,8 @@ async fn until_every_member_is_sound(rig: &Rig) {
     rig.until_well().await;
 }
 
-/// Stores a key, and flips a bit of it in the stores of these members while they run.
-async fn flip_a_key(rig: &Rig, members: &[&str]) {
+/// Stores `log/last`, and waits until every member's store has it.
+async fn store_last_record(rig: &Rig) {
     put(&checked(rig), "log/last").await;
     // By the second, the page with the first is no longer being written.
     for key in ["later/1", "later/2"] {
@@ -421,23 +421,22 @@ async fn flip_a_key(rig: &Rig, members: &[&str]) {
             rig.until_a_file_has(&format!("{member}/member/snap/db"), key).await;
         }
     }
-    members.iter().for_each(|member| damage(rig, member, &[(STORE, FlipIn("log/last"))]));
 }
 
 #[tokio::test]
 async fn a_member_is_not_filled_from_a_leader_with_a_flipped_bit() {
     let rig = Rig::start(true).await;
     make_leader(&rig, 0).await;
-    flip_a_key(&rig, &["etcd0"]).await;
+    store_last_record(&rig).await;
     rig.signal("etcd2", Signal::STOP);
+    rig.signal("etcd0", Signal::STOP);
+    damage(&rig, "etcd0", &[(STORE, FlipIn("log/last"))]);
+    rig.signal("etcd0", Signal::CONT);
     // A whole store is sent only once there is a snapshot.
-    let filler = async |_| {
-        let store = store(&rig);
-        for _ in 0..60 {
-            put(&store, "filler").await;
-        }
-    };
-    join_all((0..100).map(filler)).await;
+    let store = store(&rig);
+    for _ in 0..60 {
+        join_all((0..100).map(|_| put(&store, "filler"))).await;
+    }
     rig.swap_disk("etcd2");
     rig.crash(&["etcd2"]).await;
     let is_sound = until(async || member(&rig, 2).passes_checksums().await).await;
@@ -448,7 +447,7 @@ async fn a_member_is_not_filled_from_a_leader_with_a_flipped_bit() {
 #[tokio::test]
 async fn two_members_with_the_same_damage_do_not_outvote_the_sound_one() {
     let mut rig = Rig::start(true).await;
-    flip_a_key(&rig, &[]).await;
+    store_last_record(&rig).await;
     rig.power_off().await;
     ["etcd0", "etcd2"].iter().for_each(|member| damage(&rig, member, &[(STORE, FlipIn("log/last"))]));
     rig.power_on().await;
