@@ -6,7 +6,7 @@ use tempfile::TempDir;
 use crate::record::Record;
 use crate::*;
 
-const TWO_YEARS: i64 = 730 * 86_400;
+pub const TWO_YEARS: i64 = 730 * 86_400;
 
 const SHIFT_CLOCK: &str = "
 #include <stdlib.h>
@@ -20,51 +20,57 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
     return failed;
 }";
 
-/// A server, and a `pagefold` command, with the same wrong clock.
-pub struct Machine {
-    pub server: Pagefold,
-    folder: TempDir,
-}
+/// A clock that can be set, and the `pagefold` program that goes by it.
+pub struct WrongClock(TempDir);
 
-impl Machine {
-    pub fn ahead_by(seconds: i64) -> Self {
+impl WrongClock {
+    pub fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let [library, program] = ["shift.so", "pagefold"].map(|name| folder.path().join(name));
+        let library = folder.path().join("shift.so");
         let script = format!("#!/bin/sh\nLD_PRELOAD={} exec {} \"$@\"\n", text(&library), binary().display());
         fs::write(folder.path().join("shift.c"), SHIFT_CLOCK).unwrap();
         fs::write(folder.path().join("script"), script).unwrap();
         let build =
             r#"cc -shared -fPIC -DSHIFT=\"$PWD/shift\" -o shift.so shift.c && install script pagefold"#;
         output(Command::new("sh").args(["-c", build]).current_dir(&folder));
-        shift(folder.path(), seconds);
-        Self {
-            server: Pagefold::serve_release(&Release { binary: program, ..Release::current() }, &[]),
-            folder,
-        }
+        Self(folder)
     }
 
     pub fn set_ahead_by(&self, seconds: i64) {
-        shift(self.folder.path(), seconds);
+        let [next, shift] = ["next", "shift"].map(|name| self.0.path().join(name));
+        std::os::unix::fs::symlink(seconds.to_string(), &next).unwrap();
+        fs::rename(next, shift).unwrap();
     }
 
-    pub fn attempt(&self, arguments: &[&str]) -> bool {
-        self.server
-            .client(self.folder.path().join("pagefold"))
-            .args(arguments)
-            .output()
-            .unwrap()
-            .status
-            .success()
+    fn program(&self) -> PathBuf {
+        self.0.path().join("pagefold")
     }
 
-    fn command(&self, arguments: &[&str]) {
-        output(self.server.client(self.folder.path().join("pagefold")).args(arguments));
+    pub fn serve(&self) -> Pagefold {
+        Pagefold::serve_release(&Release { binary: self.program(), ..Release::current() }, &[])
     }
 }
 
-fn shift(folder: &Path, seconds: i64) {
-    std::os::unix::fs::symlink(seconds.to_string(), folder.join("next")).unwrap();
-    fs::rename(folder.join("next"), folder.join("shift")).unwrap();
+/// A server, and a `pagefold` command, with the same wrong clock.
+struct Machine {
+    server: Pagefold,
+    clock: WrongClock,
+}
+
+impl Machine {
+    fn ahead_by(seconds: i64) -> Self {
+        let clock = WrongClock::new();
+        clock.set_ahead_by(seconds);
+        Self { server: clock.serve(), clock }
+    }
+
+    fn attempt(&self, arguments: &[&str]) -> bool {
+        self.server.client(self.clock.program()).args(arguments).output().unwrap().status.success()
+    }
+
+    fn command(&self, arguments: &[&str]) {
+        output(self.server.client(self.clock.program()).args(arguments));
+    }
 }
 
 #[test]
@@ -74,11 +80,11 @@ fn a_drop_can_be_undone_whether_the_clock_was_behind_then_or_is_ahead_now() {
     pagefold.command(&["backup", "--to", "backup"]);
     let last = record.add(pagefold, "shop");
     for (then, now) in [(-TWO_YEARS, 0), (0, TWO_YEARS)] {
-        machine.set_ahead_by(then);
+        machine.clock.set_ahead_by(then);
         pagefold.command(&["drop", "shop"]);
-        machine.set_ahead_by(now);
+        machine.clock.set_ahead_by(now);
         machine.attempt(&["recover", "--from", "backup"]);
-        machine.set_ahead_by(0);
+        machine.clock.set_ahead_by(0);
         pagefold.command(&["undrop", "shop"]);
         assert_eq!(json(pagefold, &["log", "shop"])[0]["version"], last.version);
     }
@@ -89,13 +95,13 @@ fn a_clock_that_is_ahead_while_nothing_is_committed_dates_no_later_commit() {
     let machine = Machine::ahead_by(0);
     let (pagefold, record) = (&machine.server, Record::new(&machine.server, &["idle", "dropped"]));
     pagefold.command(&["gc", "idle"]);
-    machine.set_ahead_by(TWO_YEARS);
+    machine.clock.set_ahead_by(TWO_YEARS);
     let watermarks = packs_of(pagefold).join("watermarks");
     let before = files(&watermarks);
     eventually("the watermarks were raised", || files(&watermarks) != before);
     pagefold.command(&["backup", "--to", "backup"]);
     pagefold.command(&["drop", "dropped"]);
-    machine.set_ahead_by(0);
+    machine.clock.set_ahead_by(0);
     pagefold.command(&["undrop", "dropped"]);
     for name in ["idle", "dropped"] {
         assert!(record.add(pagefold, name).time < in_seconds(2), "{name}");

@@ -15,7 +15,7 @@ use crate::*;
 
 const NAMES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
-fn cluster(folder: &tempfile::TempDir) -> Pagefold {
+pub fn cluster(folder: &tempfile::TempDir) -> Pagefold {
     Pagefold::cluster(&["--servers", "2", "--groups", "2", "--packs", text(folder.path())])
 }
 

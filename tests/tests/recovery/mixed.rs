@@ -10,11 +10,13 @@ use fastrand::Rng;
 use pagefold_tests::{Pagefold, Sql, connect};
 use tempfile::TempDir;
 
+use crate::clocks::{TWO_YEARS, WrongClock};
 use crate::*;
 
 const SEEDS: &str = "0..4";
 const SEEDS_AT_ONCE: usize = 4;
 const STEPS: usize = 120;
+const HARSH_STEPS: usize = 40;
 const MOST_CLUSTERS: usize = 3;
 const MOST_DATABASES: usize = 5;
 
@@ -37,10 +39,21 @@ struct World {
     backed_up: BTreeMap<String, BTreeSet<usize>>,
     /// The databases that one of them saw under a hold.
     held: BTreeSet<String>,
+    /// That of all the servers, in a world that is harsh.
+    clock: Option<WrongClock>,
 }
 
 #[test]
 fn nothing_that_a_finished_backup_held_is_lost() {
+    for_each_seed(World::run);
+}
+
+#[test]
+fn nor_is_it_with_wrong_clocks_shrinking_files_and_several_groups() {
+    for_each_seed(World::run_harshly);
+}
+
+fn for_each_seed(run: fn(u64)) {
     let seeds = std::env::var("SEEDS").unwrap_or(SEEDS.into());
     let (first, end) = seeds.split_once("..").expect("a range, such as 0..100");
     let seeds = std::sync::Mutex::new(first.parse::<u64>().unwrap()..end.parse().unwrap());
@@ -50,7 +63,7 @@ fn nothing_that_a_finished_backup_held_is_lost() {
             scope.spawn(|| {
                 while let Some(seed) = { seeds.lock().unwrap().next() } {
                     let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-                    if thread.spawn(move || World::run(seed)).unwrap().join().is_err() {
+                    if thread.spawn(move || run(seed)).unwrap().join().is_err() {
                         failed.lock().unwrap().push(seed);
                     }
                 }
@@ -83,20 +96,97 @@ fn tokens(pagefold: &Pagefold, name: &str) -> BTreeSet<usize> {
 }
 
 impl World {
-    fn run(seed: u64) {
+    fn new(seed: u64, clock: Option<WrongClock>) -> Self {
         let mut world = Self {
             rng: Rng::with_seed(seed),
             backup: tempfile::tempdir().unwrap(),
-            clusters: vec![(Pagefold::serve(), Vec::new())],
+            clusters: Vec::new(),
             databases: 0,
             commits: Vec::new(),
             backed_up: BTreeMap::new(),
             held: BTreeSet::new(),
+            clock,
         };
+        world.clusters.push((world.serve(), Vec::new()));
         world.create(0);
         world.back_up(0, &[]);
+        world
+    }
+
+    fn serve(&self) -> Pagefold {
+        self.clock.as_ref().map_or_else(Pagefold::serve, WrongClock::serve)
+    }
+
+    fn run(seed: u64) {
+        let mut world = Self::new(seed, None);
         (0..STEPS).for_each(|_| world.step());
-        world.check();
+        world.check(&Pagefold::serve());
+    }
+
+    fn run_harshly(seed: u64) {
+        let (mut world, folder) = (Self::new(seed, Some(WrongClock::new())), tempfile::tempdir().unwrap());
+        for _ in 0..HARSH_STEPS {
+            let at = world.rng.usize(..world.clusters.len());
+            match (world.rng.u32(..100), world.rng.choice(names(&world.clusters[at].0, &[]))) {
+                (0..12, Some(name)) => world.with_a_wrong_clock(at, &name),
+                (12..17, Some(name)) => world.shrink(at, &name),
+                _ => world.step(),
+            }
+        }
+        let new = crate::groups::cluster(&folder);
+        world.check(&new);
+        world.restore_and_drop_each(&new);
+    }
+
+    /// Backs up and drops while the clock is wrong. Once it is right, the drop is undone, and the next commit is dated now.
+    fn with_a_wrong_clock(&mut self, at: usize, name: &str) {
+        let (pagefold, clock) = (&self.clusters[at].0, self.clock.as_ref().unwrap());
+        // An owner that takes over meanwhile can't know that the date has jumped.
+        if !run(pagefold, &["gc", name]).0 || !run(pagefold, &["backup", "--to", text(self.backup.path())]).0
+        {
+            return;
+        }
+        let (id, seconds) = (id_of(pagefold, name), if self.rng.bool() { TWO_YEARS } else { -TWO_YEARS });
+        note(&format!("the clock is ahead by {seconds} s"));
+        clock.set_ahead_by(seconds);
+        run(pagefold, &["backup", "--to", text(self.backup.path())]);
+        let is_dropped = run(pagefold, &["drop", name]).0;
+        clock.set_ahead_by(0);
+        if is_dropped {
+            pagefold.command(&["undrop", name, "--id", &id]);
+        }
+        self.write(at, name);
+        assert!(self.commits.last().unwrap().time < in_seconds(2), "a commit is dated ahead");
+    }
+
+    /// Makes the file much shorter, and collects the versions between two backups.
+    fn shrink(&mut self, at: usize, name: &str) {
+        shell(&self.clusters[at].0, name, "UPDATE ledger SET filling = randomblob(30000)");
+        self.write(at, name);
+        self.shorten_window(at, name, "UPDATE ledger SET filling = NULL; VACUUM");
+    }
+
+    /// Each database can be put back to any commit, and outlives all those that are dropped before it.
+    fn restore_and_drop_each(&mut self, new: &Pagefold) {
+        let mut all = names(new, &[]);
+        self.rng.shuffle(&mut all);
+        for name in all {
+            let has_it = |it: &&Saved| attempt(new, &["verify", &name, "--version", &it.version]).0;
+            let kept = self.backed_up.get(&name).into_iter().flatten().map(|token| &self.commits[*token]);
+            let head = json(new, &["log", &name])[0]["version"].to_string();
+            for version in kept.filter(has_it).map(|it| &it.version).chain([&head]) {
+                // From the head each time, so that all that lies between is crossed.
+                for version in [version, &head] {
+                    run(new, &["restore", &name, "--version", version]);
+                    assert_eq!(
+                        try_shell(new, &name, "PRAGMA integrity_check").as_deref(),
+                        Ok("ok"),
+                        "{name}"
+                    );
+                }
+            }
+            run(new, &["drop", &name, "--forever", "--yes"]);
+        }
     }
 
     fn step(&mut self) {
@@ -116,7 +206,7 @@ impl World {
                 self.databases += 1;
                 run(pagefold, &["fork", name, &format!("db{}", self.databases)]);
             }
-            (46, Some(name)) => self.shorten_window(at, name),
+            (46, Some(name)) => self.shorten_window(at, name, ""),
             (47..50, _) => {
                 names(pagefold, &["--dropped"]).iter().for_each(|it| _ = run(pagefold, &["undrop", it]))
             }
@@ -198,9 +288,12 @@ impl World {
         fs::remove_dir_all(self.backup.path().join("backup/locks")).ok();
     }
 
-    /// A backup knows no longer window than it has seen, so one comes first.
-    fn shorten_window(&mut self, at: usize, name: &str) {
+    /// A backup knows no longer window than it has seen, so one comes first. `sql` runs after that.
+    fn shorten_window(&mut self, at: usize, name: &str, sql: &str) {
         if self.back_up(at, &[]).0 && run(&self.clusters[at].0, &["retention", name, "1s"]).0 {
+            if !sql.is_empty() {
+                shell(&self.clusters[at].0, name, sql);
+            }
             self.write(at, name);
             sleep(Duration::from_millis(1100));
             run(&self.clusters[at].0, &["gc", name]);
@@ -213,7 +306,7 @@ impl World {
         if self.clusters.len() == MOST_CLUSTERS {
             self.clusters.remove(self.rng.usize(..MOST_CLUSTERS));
         }
-        let (new, backup) = (Pagefold::serve(), text(self.backup.path()));
+        let (new, backup) = (self.serve(), text(self.backup.path()));
         if let Some(history) = self.rng.choice(offered(&run(&new, &["recover", "--from", backup]).1)) {
             run(&new, &["recover", "--from", backup, "--history", &history]);
         }
@@ -261,18 +354,17 @@ impl World {
         }
     }
 
-    fn check(mut self) {
+    fn check(&mut self, new: &Pagefold) {
         self.clusters.clear();
-        let new = Pagefold::serve();
         let recover = |more: &[&str]| {
-            let printed = run(&new, &[&["recover", "--from", text(self.backup.path())], more].concat()).1;
-            names(&new, &["--dropped"]).iter().for_each(|name| _ = new.command(&["undrop", name]));
+            let printed = run(new, &[&["recover", "--from", text(self.backup.path())], more].concat()).1;
+            names(new, &["--dropped"]).iter().for_each(|name| _ = new.command(&["undrop", name]));
             printed
         };
         // What comes back with no question asked hides nothing.
         let mut histories = offered(&recover(&[]));
-        for name in names(&new, &[]) {
-            let lacking = self.backed_up.get(&name).map(|it| it - &tokens(&new, &name));
+        for name in names(new, &[]) {
+            let lacking = self.backed_up.get(&name).map(|it| it - &tokens(new, &name));
             assert_eq!(lacking.unwrap_or_default(), BTreeSet::new(), "{name} lacks rows");
             assert!(
                 !self.held.contains(&name) || new.command(&["hold", &name]).contains("is held"),
@@ -281,7 +373,7 @@ impl World {
         }
         histories.iter().for_each(|history| _ = recover(&["--history", history]));
 
-        let (all, mut checked) = (names(&new, &[]), 0);
+        let (all, mut checked) = (names(new, &[]), 0);
         for (name, tokens) in &self.backed_up {
             for token in tokens {
                 let Saved { version, time, rows } = &self.commits[*token];
