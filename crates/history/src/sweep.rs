@@ -117,8 +117,13 @@ impl Archive {
     pub async fn release(&self, home: DatabaseId, stores: &[Arc<dyn CommitStore>]) -> Result<(), Error> {
         let (packs, keys) = (&*self.packs.store, Keys::of(home));
         let mut folder = Folder::list(packs, home).await?;
+        let stored = folder.read(packs).await?.checkpoints;
+        // Only an admin's word says that all of it has come back, and that must not end a hold.
+        if self.unless_held(stored.iter().filter_map(Checkpoint::hold).max()).is_err() {
+            return Ok(());
+        }
         // A tombstone stays, since that is how a backup learns of a drop.
-        if !folder.read(packs).await?.checkpoints.first().is_some_and(|it| it.is_tombstone()) {
+        if !stored.first().is_some_and(|it| it.is_tombstone()) {
             if !folder.is_fenced() {
                 return Ok(());
             }

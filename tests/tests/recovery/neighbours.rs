@@ -145,3 +145,18 @@ fn a_recovery_from_a_backup_names_a_fork_that_only_the_pack_store_has_and_releas
     recover(&source, &["--release"]);
     assert_eq!(source.open("trial").number("SELECT count(filling) FROM ledger"), 1);
 }
+
+#[test]
+fn no_admin_can_release_the_packs_of_a_held_database_that_is_lost() {
+    let mut pagefold = Pagefold::serve();
+    let record = Record::new(&pagefold, &["held"]);
+    let (last, held) = (record.add(&pagefold, "held"), id(&pagefold, "held"));
+    pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
+    pagefold.command(&["gc", "held"]);
+    lose_commit_store(&mut pagefold);
+    for request in [Request::Fence(held), Request::Release(held)] {
+        admin(&pagefold).recovery_step(request).unwrap();
+    }
+    recover(&pagefold, &[]);
+    record.check(&pagefold, "held", "", &last.time);
+}

@@ -455,6 +455,15 @@ impl Recovery<'_> {
             return Ok(());
         }
         let former: BTreeSet<_> = databases.values().flat_map(ids).collect();
+        let replaced = former.iter().filter(|id| !self.inventory.contains_key(id));
+        for held in
+            replaced.filter_map(|id| own.newest_of(*id)).filter(|it| it.hold() > Some(self.now.certain))
+        {
+            self.warn(format!(
+                "{} is held, so its old packs stay; release them when that ends",
+                held.label.name
+            ));
+        }
         let checkpoints = own.all().filter(|checkpoint| former.contains(&checkpoint.id));
         let lenders = checkpoints.flat_map(Checkpoint::layers).map(|layer| layer.home());
         let homes: BTreeSet<_> = lenders.chain(former.iter().copied()).collect();

@@ -1,0 +1,12 @@
+# An admin could release a held database that was lost
+
+**How it showed.** By reading: `Fence` and then `Release` deleted all of its packs and checkpoints before anyone had recovered it.
+
+**Cause.** `Release` looked at no hold.
+
+**Fix.** Nothing is released of an id whose checkpoint is under a hold, and `recover --release` warns of it. This does not cover
+the layers that a held fork, while it is lost, shares with a parent that is not held.
+
+**Test.** `no_admin_can_release_the_packs_of_a_held_database_that_is_lost`.
+
+**Cost.** After a recovery in place, a held database's old packs stay until `recover --release` is run after the hold.
