@@ -129,7 +129,8 @@ question asked must have all of them at its head. Four seeds run with the tests,
 pass, so letting go is tested on its own, in `histories.rs`.
 
 A second test adds steps to those: a clock that is two years off during a backup and a drop, and a file that shrinks while its window is short. It
-recovers into two groups, restores each database to each of its commits, and drops them one by one.
+recovers into two groups, restores each database to each of its commits, and drops them one by one. On 0f4ad6b all of 16 seeds fail on
+the clocks. Without those steps, 6 of 12 fail on a restore, and one because `recover` did not offer a sound checkpoint that the backup had kept beside a damaged one.
 
 Its first 200 seeds found two faults in how a history comes back beside another, and none in what the backup kept. One history was taken for
 another with the same version number, and a copy took the name of a database that was only dropped.
