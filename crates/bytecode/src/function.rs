@@ -31,7 +31,7 @@ pub struct Function {
 pub enum Origin {
     /// SQLite's.
     Builtin,
-    /// The application's, and declared to depend on its arguments alone. So it reads nothing of the database.
+    /// The application's, and declared to depend on its arguments alone. It may read the database all the same.
     Deterministic,
     /// The application's, and free to do anything.
     Arbitrary,

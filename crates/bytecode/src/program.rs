@@ -93,6 +93,14 @@ impl Program {
         self.written.iter().map(|index| &self.trees[*index])
     }
 
+    /// The name of a function of the application's that it may call, if there is one.
+    pub fn application_function(&self) -> Option<&str> {
+        self.routines.iter().flatten().find_map(|instruction| match &instruction.p4 {
+            Operand::Function(function) if function.builtin().is_none() => Some(&*function.name),
+            _ => None,
+        })
+    }
+
     /// Whether it may change the tree that has this place among its own.
     pub(crate) fn is_written(&self, tree: usize) -> bool {
         self.written.contains(&tree)

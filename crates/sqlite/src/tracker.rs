@@ -209,6 +209,11 @@ impl<'a> IdleFile<'a> {
         if self.enter()?.guards.are_refused {
             return self.report(Obstacle::MmapRefused);
         }
+        // Whatever it is declared to be, it might read through a blob. In a write, no count would show that.
+        if let Some(name) = statement.writes().then(|| compiled.program.application_function()).flatten() {
+            self.empty_cache_if_wanted(Some(statement));
+            return self.fall_back(statement, &format!("it uses the application's function {name}"));
+        }
         // One that begins a transaction starts with an empty cache, but must not be planned if it can't end with one.
         let may_end = || {
             self.host.autocommit() || self.enter().is_some_and(|it| it.dry_runs.may_flush_cache(&self.host))

@@ -648,3 +648,34 @@ fn a_write_that_changes_nothing_after_a_read_is_validated_by_its_rows() {
         );
     }
 }
+
+#[test]
+fn what_a_deterministic_function_reads_through_a_blob_is_validated() {
+    const PROGRAM: &str = r#"
+import sqlite3, sys
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(sys.argv[1])
+db, other = (sqlite3.connect("file:db?vfs=pagefold", uri=True, isolation_level=None) for _ in range(2))
+db.executescript("SELECT * FROM sqlite_schema; BEGIN IMMEDIATE; ROLLBACK")
+def first_byte(id):
+    with db.blobopen("t", "v", id) as blob:
+        return blob[0]
+db.create_function("first_byte", 1, first_byte, deterministic=True)
+for update in ["UPDATE t SET n = first_byte(id) WHERE id = 1", "UPDATE t SET n = first_byte(1) WHERE id = 2"]:
+    db.executescript(f"BEGIN IMMEDIATE; {update}")
+    other.execute("UPDATE t SET v = CAST(char(unicode(v) + 1) AS BLOB), n = 0 WHERE id = 1")
+    try:
+        db.execute("COMMIT")
+        sys.exit(f"{update} should have lost")
+    except sqlite3.OperationalError as error:
+        assert error.sqlite_errorcode == sqlite3.SQLITE_BUSY
+        db.rollback()
+"#;
+    let (pagefold, _, _) = two_writers(
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, v, n); INSERT INTO t VALUES (1, x'01', 0), (2, x'01', 0)",
+    );
+    pagefold_tests::output(
+        pagefold.client("/usr/bin/python3").args(["-c", PROGRAM]).arg(pagefold_tests::extension()),
+    );
+}
