@@ -44,7 +44,7 @@ a class that loses an eighth of its attempts gets 2.5 times that many permits.
 | that a tree's rows often cost attempts | tells all writers to lock what they read there |
 | that a table's writers often take another number of ids than they said | gives allocations without a limit, so the next writer waits and loses nothing |
 | a process give back two allocations in a row that others counted on | does the same for that process alone, until it commits |
-| a silent writer come back and lose | lengthens the lease for that table's ids, up to eightfold at a time, for a minute. For range locks that goes only for retries. |
+| a silent writer come back and lose | lengthens the lease for that table's ids, up to eightfold at a time, for a minute. For range and page locks that goes only for retries, [unless those can't be told](bugs/merges-starve-reader.md). |
 
 The last is only for a process whose heartbeat is heard. At first it was for anyone, up to 30 s. One inserter that was frozen four times in a
 row, for 0.3, 2, 8 and 20 s, then made another writer stand still for 0.06, 0.42, 3.2 and 16 s. A limit of 4 s bounded that, but starved

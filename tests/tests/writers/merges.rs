@@ -1,6 +1,9 @@
 //! Validation by columns: which transactions on one row commit side by side, and which must not.
 
 use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
+use std::time::Duration;
 
 use pagefold_tests::{Pagefold, Sql, extension, is_busy};
 use rusqlite::Connection;
@@ -348,4 +351,34 @@ fn a_type_error_halfway_leaves_the_merges_that_it_leaves_in_a_local_file() {
         shown(&[&mine[..], &rest].concat()),
         shown(&[&setup, ADD, "BEGIN", HALFWAY, "COMMIT", CONTENTS])
     );
+}
+
+#[test]
+fn merges_do_not_starve_a_slow_reader_of_the_row_that_tries_again_on_new_connections() {
+    for validation in ["columns", "rows", "pages"] {
+        let pagefold = Pagefold::serve();
+        pagefold.open("db").run(&plain());
+        pagefold.command(&["set", "db", "validation", validation]);
+        let is_done = AtomicBool::new(false);
+        let attempt = || {
+            let db = pagefold.open("db");
+            db.execute_batch("BEGIN IMMEDIATE; SELECT n FROM t WHERE id = 1")?;
+            thread::sleep(Duration::from_millis(150));
+            db.execute_batch("UPDATE t SET n = -1 WHERE id = 1; COMMIT")
+        };
+        let merger = pagefold_tests::connect(&(pagefold.uri("db") + "/")).unwrap();
+        let has_committed = thread::scope(|scope| {
+            let is_done = &is_done;
+            scope.spawn(move || {
+                while !is_done.load(Relaxed) {
+                    let _ = merger.execute_batch(ADD);
+                    thread::sleep(Duration::from_millis(5));
+                }
+            });
+            let has_committed = (0..100).any(|_| attempt().is_ok());
+            is_done.store(true, Relaxed);
+            has_committed
+        });
+        assert!(has_committed, "it starves under {validation}");
+    }
 }

@@ -287,14 +287,15 @@ impl Scheduler {
         let Some(writer @ &Writer { state: State::Running { heard }, .. }) = self.writers.get(&id) else {
             return;
         };
+        let held = || self.trees_held_by(id).chain(writer.leaves.iter().map(|(_, tree)| *tree));
         // Any writer of a table's ids may be the slow one. But if its rows are, it can be told by its having lost before.
-        let locked = self.locks.trees_of(id).filter(|_| writer.losses > 0);
-        let learned = self.slow_writers.lease(self.allocations.tables_of(id).chain(locked), now);
+        let for_ids = self.slow_writers.lease(self.allocations.tables_of(id), true, now);
+        let learned = for_ids.max(self.slow_writers.lease(held(), writer.losses > 0, now));
         let is_alive = now <= heard.max(writer.last_heartbeat) + HEARTBEAT_TIMEOUT;
         if is_alive && now <= heard.min(writer.since + learned) + learned {
             return;
         }
-        let (trees, lease) = (self.trees_held_by(id).collect(), writer.lease(self.lease).max(learned));
+        let (trees, lease) = (held().collect(), writer.lease(self.lease).max(learned));
         self.slow_writers.lapsed(id, trees, heard, lease);
         self.end(id, now);
         self.lapsed = Some(id);
@@ -380,6 +381,9 @@ impl Scheduler {
         let is_beside_lapsed = self.lapsed.take().is_some_and(|lapsed| lapsed != id);
         if is_beside_lapsed || self.writers.len() > usize::from(self.writers.contains_key(&id)) {
             self.last_overlap = Some(now);
+        }
+        if losses > 0 && !self.is_writing(id) {
+            self.slow_writers.note_retry(id);
         }
         self.writers.entry(id).or_insert_with(|| Writer::new(losses, now))
     }
