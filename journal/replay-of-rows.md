@@ -27,7 +27,12 @@ one, and keeps clients from giving up on rows. A round draws a schema, and 2 to 
 
 It runs in three ways: one connection at a time with no leases, so that validation meets every collision; free threads
 under the usual locks and rowid allocations; and the same while the server is killed every 4 s and `validation` is switched every
-150 ms. The first two fail unless most commits went as rows.
+150 ms. The first two fail unless most commits went as rows. Where rows are forced, a transaction that has turned to pages and lost tries them
+again, which no real client does. So one more run does without that option. And `savepoints.rs` has rounds of its own, in which a
+rollback [fits two places](bugs/rolled-back-changes-commit.md).
+
+Only a crash excuses a statement with `RETURNING` that fails as it is reset. A plain `SQLITE_ERROR` counts as an interruption only if the progress
+handler has been called, and no row has been given.
 
 The judge is the same SQLite, so it has the same plans, and rows are compared in their order. So are extended error codes,
 what the update hook heard, both counts of changes, `last_insert_rowid` and whether a transaction is still open. One version

@@ -1,6 +1,8 @@
 //! One connection, making random attempts and recording them.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
@@ -132,7 +134,7 @@ impl<'a> Actor<'a> {
         self.attempts.push(attempt);
     }
 
-    /// A lone statement that is reset before its last row commits only then. If a crash or a stall makes that fail,
+    /// A lone statement that is reset before its last row commits only then. If a crash makes that fail,
     /// the connection's next use must.
     fn hear_of_late_failure(&mut self, session: &Session, is_saved: bool, has_crashed: bool, unvisited: u64) {
         let [Step { operation: Operation::Run(query), answer, .. }] = &self.steps[..] else { return };
@@ -153,7 +155,12 @@ impl<'a> Actor<'a> {
         }
         self.counts.add("commits at a reset", 1);
         if !is_saved && session.run(&Query::plain("PRAGMA user_version")).error.is_some() {
-            self.counts.add(if has_crashed { "crashes at a reset" } else { "failures at a reset" }, 1);
+            assert!(
+                has_crashed,
+                "{query:?} has failed at its reset: {}",
+                session.db.text("PRAGMA pagefold_error")
+            );
+            self.counts.add("crashes at a reset", 1);
             self.steps.clear();
         }
     }
@@ -270,11 +277,18 @@ impl<'a> Actor<'a> {
 
     fn interrupt_a_query(&mut self, session: &mut Session) -> Option<()> {
         let query = self.write(session, Verb::Select);
-        session.db.progress_handler(self.rng.i32(1..60), Some(|| true)).unwrap();
+        let has_interrupted = Arc::new(AtomicBool::new(false));
+        let flag = has_interrupted.clone();
+        let interrupt = move || {
+            flag.store(true, Relaxed);
+            true
+        };
+        session.db.progress_handler(self.rng.i32(1..60), Some(interrupt)).unwrap();
         let mut answer = session.run(&query);
         session.db.progress_handler(0, None::<fn() -> bool>).unwrap();
-        // That may be all that SQLite says if it is interrupted as it prepares the query.
-        if answer.error == Some(ffi::SQLITE_ERROR) {
+        // That may be all that SQLite says if it is interrupted as it prepares the query. Any other such error is judged.
+        if answer.error == Some(ffi::SQLITE_ERROR) && has_interrupted.load(Relaxed) && answer.rows.is_empty()
+        {
             answer.error = Some(ffi::SQLITE_INTERRUPT);
         }
         self.note(Operation::Run(query), answer)
