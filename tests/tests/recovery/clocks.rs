@@ -211,3 +211,24 @@ fn an_operator_can_vouch_for_time_that_a_backup_has_not_counted() {
     real.command(&back_up);
     assert!(packs_in(&backup).is_empty());
 }
+
+/// Here the source's oldest commit has a true date, which by the wrong clock has long left the window.
+#[test]
+fn a_clock_that_is_ahead_expires_no_history_that_only_the_backup_has() {
+    let (real, wrong) = (Pagefold::serve(), Machine::ahead_by(TWO_YEARS));
+    let (record, backup) = (Record::new(&real, &["shop"]), real.path("backup"));
+    let old = record.add(&real, "shop");
+    record.add(&real, "shop");
+    real.command(&["backup", "--to", text(&backup)]);
+    real.command(&["retention", "shop", "1s"]);
+    eventually("it collected", || {
+        real.command(&["gc", "shop"]);
+        !attempt(&real, &["verify", "shop", "--version", &old.version.to_string()]).0
+    });
+    real.command(&["retention", "shop", "30d"]);
+    real.command(&["gc", "shop"]);
+    wrong.command(&["recover", "--from", text(&packs_of(&real))]);
+    wrong.command(&["backup", "--to", text(&backup)]);
+    let new = recovered(text(&backup));
+    assert_eq!(connect(&format!("{}&at={}", new.uri("shop"), old.time)).unwrap().version(), old.version);
+}
