@@ -25,3 +25,8 @@ lock as they begin to write. Not measured. It is one more write to SQLite's memo
 
 The first version of this took the lock for a local file that `BEGIN IMMEDIATE` had only reserved. An open journal now tells the two apart, except in WAL
 mode or with no journal (`a_local_file_that_is_only_reserved_costs_no_lock`).
+It also asked for the early lock after taking its snapshot, which starved it, and for a mere load of the schema. It called a conflict at a spill an I/O
+error, and did not check a lone statement. The tests in `refusals.py` that use `behind_a_local_file` cover those, with
+`a_lone_write_that_changes_nothing_here_is_checked_before_a_local_file_commits`. With `journal_mode=OFF` nothing shows that a file has no changes, so it is
+still checked only at the second phase. So is `BEGIN EXCLUSIVE`. A failure there rolls back, so the trace callback opens an empty transaction, or else it is `SQLITE_INTERRUPT`
+(`a_commit_with_nothing_to_save_is_never_busy_and_rolled_back`).

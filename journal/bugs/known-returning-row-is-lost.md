@@ -15,3 +15,6 @@ limit. To save such a commit would give any tenant a way round its limit.
 `a_row_that_is_handed_out_beside_a_write_that_another_file_has_made_busy_is_saved`.
 
 **Cost.** With its own trace callback and an attached file, a connection's lone writes take the exclusive lock. Not measured.
+
+At first such a write asked for the lock after its snapshot at every try, and starved. Its second try now begins under the lock
+(`a_write_that_needs_the_lock_beside_an_attached_file_waits_for_it_once`).

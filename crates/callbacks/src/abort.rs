@@ -131,6 +131,11 @@ impl Abort {
         self.unreported.get_or_insert_with(|| abandoned(reason));
     }
 
+    /// The same for a `COMMIT`, whose own error tells of it.
+    pub fn note_rollback_at_commit(&mut self, reason: Error) {
+        self.lost = Some(reason);
+    }
+
     /// [`Recovery::Reopen`] has been done, and the empty transaction takes over the telling. But if a cursor has kept
     /// the snapshot, no statement would ask for one, so reads and writes must go on failing.
     pub fn note_reopened(&mut self, has_snapshot: bool) {
@@ -259,7 +264,7 @@ impl Abort {
             // It has been run again, and did not come to this file.
             self.report_later(unheard.failure);
         }
-        if !ending.writes() || !was_stepping && !self.is_second_run(ending) {
+        if !ending.writes() && !ending.commits() || !was_stepping && !self.is_second_run(ending) {
             return None;
         }
         self.expired = ending.is_expired().then(|| (ending.id(), ending.reprepares()));

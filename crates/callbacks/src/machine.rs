@@ -126,8 +126,7 @@ impl<H: HostView> Machine<H> {
     /// A statement is starting. If it must not run, this says why, and how to stop it.
     pub fn note_start(&mut self, host: &H, statement: H::Statement<'_>) -> Option<(Failure, Recovery)> {
         self.stepping = Some(statement.id());
-        let is_begin = || statement.verb().is_some_and(|verb| sql::is_any(verb, &["begin"]));
-        self.is_rollback_owed = self.is_rollback_owed && !(host.autocommit() && is_begin());
+        self.is_rollback_owed = self.is_rollback_owed && !(host.autocommit() && statement.begins());
         // Another file could commit before any call to this one that can stop it. And each repeat of a commit that has
         // got as far as the sync leaves a super-journal behind.
         let is_unsafe = match self.sync() {
@@ -140,13 +139,25 @@ impl<H: HostView> Machine<H> {
     }
 
     /// The statements that were busy and had better be reset, now that the application is `starting` another.
-    pub fn stalled<'a>(&mut self, host: &'a H, starting: H::Statement<'_>) -> Vec<H::Statement<'a>> {
+    /// `is_reserved` says that one of its Pagefold databases is open for writing.
+    pub fn stalled<'a>(
+        &mut self,
+        host: &'a H,
+        starting: H::Statement<'_>,
+        is_reserved: bool,
+    ) -> Vec<H::Statement<'a>> {
         let mut stalled = self.stalled.beside(host, starting.id());
-        // The reset of a write would roll back what others have left for it to commit.
-        stalled.retain(|it| {
-            !(it.writes() && host.autocommit() && (self.is_writing() || host.has_other_writer()))
-        });
+        // The next write would join one that has reserved a Pagefold database, and take no lock of its own.
+        stalled.retain(|it| !(it.writes() && host.autocommit() && is_reserved));
         stalled
+    }
+
+    /// A step has failed or ended, or a statement is about to be reset.
+    pub fn look_for_stall(&mut self, host: &H, statement: H::Statement<'_>) {
+        // The reset of a write would roll back what another has left for it to commit.
+        if !(statement.writes() && host.autocommit() && host.only_writer().is_none()) {
+            self.stalled.note_end(statement);
+        }
     }
 
     /// SQLite is being told of a failure, which may end the application's transaction.
@@ -189,7 +200,6 @@ impl<H: HostView> Machine<H> {
     /// A statement has ended, or is about to be reset.
     pub fn note_end(&mut self, statement: H::Statement<'_>) -> Option<Recovery> {
         let was_stepping = self.stepping.take_if(|id| *id == statement.id()).is_some();
-        self.stalled.note_end(statement);
         self.abort.note_end(statement, was_stepping)
     }
 
@@ -312,7 +322,10 @@ impl<H: HostView> Machine<H> {
     ///
     /// It can't if one step of one statement has done it all. SQLite adds to the count of opcodes as a step returns.
     pub fn commits_for_another(&self, host: &H) -> bool {
-        let Some((first, last)) = self.first_writer.zip(host.only_writer()) else { return false };
+        let Some((first, last)) = self.first_writer.filter(|_| host.autocommit()).zip(host.only_writer())
+        else {
+            return false;
+        };
         first.is_none_or(|(id, steps)| {
             id != last.id() || steps != last.steps() && !last.answers_before_it_ends()
         })
@@ -682,6 +695,24 @@ impl<H: HostView> Machine<H> {
             self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
         }
         self.abort.note_emptied(error);
+    }
+
+    /// SQLite has ended the transaction, which a busy error from `COMMIT` never means. So the trace callback opens an empty
+    /// one, or else the code changes. Unless this file `is_alone`, SQLite may ignore the failure and succeed.
+    pub fn confirmation_failed(&mut self, host: Option<&H>, failure: Failure, is_alone: bool) -> Failure {
+        let Some(host) = host.filter(|host| failure.code & 0xff == codes::BUSY && host.is_committing())
+        else {
+            return failure;
+        };
+        let reason = Error::Busy(failure.message.clone());
+        if is_alone && self.stepping.is_some() && !is_releasing_outermost(host) {
+            self.abort.note_rollback_at_commit(reason);
+            return failure;
+        }
+        if is_alone {
+            self.abort.defer(reason);
+        }
+        Failure { code: codes::INTERRUPT, ..failure }
     }
 
     /// The last chance to keep SQLite from reporting a commit that was not made.

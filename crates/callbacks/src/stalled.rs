@@ -11,7 +11,7 @@ use crate::{HostView, StatementView};
 pub struct Stalled(Vec<(usize, u32)>);
 
 impl Stalled {
-    /// A step has failed or ended, or a statement is about to be reset.
+    /// Notes a statement whose end has been heard, if it is still running and has no row.
     pub fn note_end<'a>(&mut self, statement: impl StatementView<'a>) {
         if statement.is_running() && !statement.may_be_at_a_row() {
             self.0.retain(|(id, _)| *id != statement.id());

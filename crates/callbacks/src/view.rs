@@ -166,6 +166,11 @@ pub trait StatementView<'a>: Copy {
     /// Whether it has columns.
     fn returns_rows(self) -> bool;
 
+    /// Whether it is `BEGIN`.
+    fn begins(self) -> bool {
+        self.verb().is_some_and(|verb| sql::is_any(verb, &["begin"]))
+    }
+
     /// Whether it is `COMMIT`, or a `RELEASE` that may be one.
     fn commits(self) -> bool {
         self.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end", "release"]))

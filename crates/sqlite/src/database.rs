@@ -85,7 +85,9 @@ pub struct Database {
     is_joined: bool,
     /// Whether a write has just failed to get the database to itself, so that its next try should begin that way.
     wants_exclusive: bool,
-    /// Whether a commit behind a local file has failed to get it, so that later ones should ask as they begin to write.
+    /// Whether a commit behind a local file has ever failed to get it.
+    has_lost_behind: bool,
+    /// If so, whether the last commit was of that kind. The next write then asks for the lock as it begins.
     locks_early: bool,
     /// Whether it has been seen that no such file has `journal_mode=OFF`.
     pub earlier_files_have_journals: bool,
@@ -127,6 +129,7 @@ impl Database {
             is_shared: false,
             is_joined: false,
             wants_exclusive: false,
+            has_lost_behind: false,
             locks_early: false,
             earlier_files_have_journals: false,
             taken_for: None,
@@ -164,6 +167,7 @@ impl Database {
                 if statement.writes() {
                     self.heed_mailbox();
                 }
+                self.machine.look_for_stall(&host, statement);
                 return self.machine.note_end(statement);
             }
             Event::Row => {}
@@ -263,8 +267,11 @@ impl Database {
         // If the cache is spilling inside a transaction, there is no telling which files it will go on to write.
         let is_behind =
             self.is_behind_changes(host) || !host.autocommit() && host.earlier_files().next().is_some();
-        self.locks_early &= is_behind && may_have_changes;
-        if may_have_changes && !is_behind || !may_have_changes && !host.is_committing() {
+        self.locks_early = self.has_lost_behind && is_behind && may_have_changes;
+        // A lone statement hears of a failure at the second phase, unless several files commit.
+        let is_commit = host.is_committing()
+            || host.autocommit() && host.has_other_writer() && !host.running().any(Statement::begins);
+        if may_have_changes && !is_behind || !may_have_changes && !is_commit {
             return Ok(());
         }
         self.heed_tracker();
@@ -272,9 +279,9 @@ impl Database {
         if !may_have_changes {
             return self.connection.check_as_reader().and_then(|()| self.connection.check_lock());
         }
-        self.connection
-            .make_exclusive(false, &mut self.waiter)
-            .inspect_err(|_| (self.wants_exclusive, self.locks_early) = (true, true))
+        self.connection.make_exclusive(false, &mut self.waiter).inspect_err(|_| {
+            (self.wants_exclusive, self.locks_early, self.has_lost_behind) = (true, true, true)
+        })
     }
 
     /// Whether a local file that commits before this one may have been changed. `BEGIN IMMEDIATE` opens them all for
@@ -320,17 +327,7 @@ impl Database {
             self.leftover = Leftover::at_snapshot(&host);
             self.listen_for_pragmas(&host);
             if !self.connection.is_read_only() {
-                let retry = std::mem::take(&mut self.wants_exclusive)
-                    .then(|| purpose::asks_for_lock(&host, self.connection.writers()))
-                    .filter(|is_asked_for| {
-                        *is_asked_for
-                            || purpose::needs_exclusive(&host)
-                            || self.locks_early && !host.autocommit()
-                    });
-                purpose = retry.map_or_else(
-                    || purpose::guess(&host),
-                    |is_asked_for| Purpose::Exclusive { is_asked_for },
-                );
+                purpose = self.purpose(&host);
             }
         }
         self.reads = (purpose != Purpose::Bulk).then_some(0);
@@ -359,6 +356,24 @@ impl Database {
         self.needs_every_read |= self.connection.tracks_rows() && !self.hears_every_read;
         self.is_shared = false;
         Ok(())
+    }
+
+    /// What the transaction that is beginning is for. It begins under the lock if an earlier one could not get that later.
+    fn purpose(&mut self, host: &Host) -> Purpose {
+        let (guess, is_asked_for) =
+            (purpose::guess(host), purpose::asks_for_lock(host, self.connection.writers()));
+        let is_write = host.running().any(Statement::writes);
+        let takes_lock = match self.locks_early {
+            true => is_write || self.wants_exclusive && !host.autocommit() && guess != Purpose::Read,
+            false => {
+                std::mem::take(&mut self.wants_exclusive) && (is_write || purpose::needs_exclusive(host))
+            }
+        };
+        if !takes_lock {
+            return guess;
+        }
+        (self.wants_exclusive, self.locks_early) = (false, false);
+        Purpose::Exclusive { is_asked_for }
     }
 
     /// Whether SQLite could take a padded file's length or free list for the true ones, where that can't be refused. A
@@ -421,9 +436,9 @@ impl Database {
         let is_asked_for =
             writers == Writers::One || host.is_some_and(|host| purpose::asks_for_lock(host, writers));
         if needs_lock || is_asked_for || self.locks_early {
-            self.connection
-                .make_exclusive(is_asked_for, &mut self.waiter)
-                .inspect_err(|_| self.wants_exclusive = true)?;
+            self.connection.make_exclusive(is_asked_for, &mut self.waiter).inspect_err(|_| {
+                (self.wants_exclusive, self.locks_early) = (true, self.locks_early && !needs_lock)
+            })?;
             // One that could not report a failure is better saved without the lock, if it can be.
             match needs_lock {
                 true => self.connection.check_room()?,
@@ -615,7 +630,7 @@ impl Database {
             _ => self.connection.rollback(),
         }
         if let Some(host) = self.host.filter(|_| level != ffi::LOCK_NONE) {
-            self.leftover.note_write_end(&host);
+            self.leftover.note_write_end(&host, self.machine.stepping());
         }
         (self.unanswered, self.is_joined, self.image) = (None, false, None);
         self.needs_every_read |= self.machine.note_unlock(level, is_mixed) && !self.hears_every_read;
@@ -657,7 +672,8 @@ impl Database {
             self.connection.check_as_reader()?;
             if is_alone { self.connection.check_lock() } else { Ok(()) }
         };
-        self.machine.confirm(check).inspect(|()| self.leftover.note_commit())
+        let confirmed = self.machine.confirm(check).inspect(|()| self.leftover.note_commit());
+        confirmed.map_err(|failure| self.machine.confirmation_failed(self.host.as_ref(), failure, is_alone))
     }
 
     fn commit_failed(&mut self, error: Error) -> Failure {
@@ -751,11 +767,10 @@ impl Database {
 
     /// Whether a write here would join one to another Pagefold database, whose commit can't report that this is refused.
     fn would_doom_an_answer(&self) -> bool {
-        let is_begin = |it: Statement<'_>| it.verb().is_some_and(|verb| sql::is_any(verb, &["begin"]));
         self.host.is_some_and(|host| {
             host.others().any(|other| other.is_writing() && other.ask(|_| ()).is_some())
                 && host.may_commit_late()
-                && !host.running().any(is_begin)
+                && !host.running().any(Statement::begins)
         })
     }
 

@@ -166,7 +166,8 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
 fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> {
     let mut database = cell.try_lock().ok()?;
     let host = database.host?;
-    let stalled = database.machine.stalled(&host, starting);
+    let is_reserved = host.schemas().any(|it| it.is_pagefold() && it.is_writing());
+    let stalled = database.machine.stalled(&host, starting, is_reserved);
     let may_be_exclusive = database.may_be_held_exclusively();
     drop(database);
     if may_be_exclusive {

@@ -499,7 +499,7 @@ impl Schema<'_> {
         self.name == c"temp"
     }
 
-    fn is_pagefold(&self) -> bool {
+    pub fn is_pagefold(&self) -> bool {
         // SAFETY: the file lasts until its database is detached.
         unsafe { file::as_database(self.file).is_some() }
     }

@@ -42,13 +42,15 @@ impl Leftover {
     }
 
     /// A write has ended, and SQLite has yet to decide whether to keep the shared lock.
-    pub fn note_write_end(&mut self, host: &Host) {
+    pub fn note_write_end(&mut self, host: &Host, stepping: Option<usize>) {
         let is_first_reader = |it: Statement<'_>| it.sql().map(sql::fingerprint) == self.first_reader;
         // `ROLLBACK` looks at the locks again once the modules have closed their blobs.
         let will_release =
             |it: Statement<'_>| it.rolls_back() || it.is_waiting_query() && is_first_reader(it);
-        // A `COMMIT` that was busy holds the snapshot too. One that is being stepped has turned autocommit on.
-        let busy_commits = || host.running().filter(|it| !host.autocommit() && it.commits());
+        // A `COMMIT` that was busy holds the snapshot too. One that is being stepped has turned autocommit on,
+        // unless it has only just started and the trace callback is rolling back.
+        let busy_commits =
+            || host.running().filter(|it| !host.autocommit() && it.commits() && stepping != Some(it.id()));
         if host.running().any(Statement::rolls_back) {
             busy_commits().for_each(|it| _ = it.reset());
         }

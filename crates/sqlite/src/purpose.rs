@@ -53,7 +53,8 @@ pub fn needs_exclusive(host: &Host) -> bool {
 /// a file that it locks after this one is busy.
 pub fn may_stop_halfway(host: &Host) -> bool {
     let later_files = || host.schemas().skip_while(|it| !it.is_this_file()).skip(1);
-    let may_stop = |it: Statement<'_>| it.returns_rows() || later_files().any(|it| it.is_shared_file());
+    let may_stop =
+        |it: Statement<'_>| it.returns_rows() || !it.begins() && later_files().any(|it| it.is_shared_file());
     host.autocommit() && host.only_writer().is_some_and(may_stop)
 }
 

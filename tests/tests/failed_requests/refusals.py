@@ -12,7 +12,7 @@ import subprocess
 import sys
 import tempfile
 import threading
-from contextlib import closing
+from contextlib import closing, contextmanager
 from sqlite3 import SQLITE_BUSY, SQLITE_ERROR, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_READONLY
 
 import cases
@@ -282,6 +282,81 @@ def a_local_file_that_is_only_reserved_costs_no_lock():
     with closing(local(name)) as db, closing(connect(name, "other")) as other:
         db.execute("ATTACH ? AS shop", [uri(name)])
         assert failure_of(db, "BEGIN IMMEDIATE", ADD) == failure_of(other, FIRST_HALF) == failure_of(db, "COMMIT") == 0
+
+
+@contextmanager
+def behind_a_local_file():
+    """A raw connection whose main database is local and in WAL mode, and another client."""
+    name = new_database(LOG)
+    with closing(local(name, "wal")), closing(connect(name, "other")) as other:
+        db = Raw(f"{name}.db", vfs="unix")
+        assert db.run(f"ATTACH '{uri(name)}' AS shop", "PRAGMA busy_timeout = 200") == 0
+        yield db, other
+
+
+def a_writer_that_has_lost_behind_a_local_file_waits_for_the_lock_and_its_queries_do_not():
+    with behind_a_local_file() as (db, other):
+        assert db.run("BEGIN", "CREATE TABLE undone(n)", FIRST_HALF) == failure_of(other, FIRST_HALF) == 0
+        assert db.run("COMMIT") == SQLITE_BUSY
+        assert db.run("ROLLBACK") == failure_of(other, "BEGIN EXCLUSIVE", FIRST_HALF) == db.run(HALVES) == 0
+        # It waits for the other to commit.
+        handler = ctypes.CFUNCTYPE(ctypes.c_int)(lambda: [other.commit(), 1][1])
+        SQLITE.sqlite3_busy_handler(db.db, handler, None)
+        assert db.run("BEGIN IMMEDIATE", "INSERT INTO outbox VALUES (1)", FIRST_HALF, "COMMIT") == 0
+
+
+def a_conflict_at_a_spill_behind_a_local_file_is_no_io_error():
+    with behind_a_local_file() as (db, other):
+        assert db.step("BEGIN IMMEDIATE")[0] == sqlite3.SQLITE_DONE
+        assert db.run(HALVES, "PRAGMA shop.cache_size = 1") == failure_of(other, FIRST_HALF) == 0
+        codes = [db.run(sql) for sql in ("INSERT INTO log(n) VALUES (zeroblob(100000))", "COMMIT", "ROLLBACK", HALVES)]
+        assert SQLITE_IOERR not in codes and codes[1] and codes[2:] == [0, 0], codes
+
+
+def a_write_after_a_busy_begin_that_has_reserved_a_local_file_is_saved():
+    with behind_a_local_file() as (db, other):
+        assert failure_of(other, "BEGIN EXCLUSIVE") == 0 and db.step("BEGIN IMMEDIATE")[0] == SQLITE_BUSY
+        assert failure_of(other, "ROLLBACK") == db.run("PRAGMA busy_timeout = 5000", ADD) == 0
+        assert added(other) == 1
+
+
+def a_lone_write_that_changes_nothing_here_is_checked_before_a_local_file_commits():
+    name = new_database(LOG)
+    with closing(local(name)), closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
+        db.execute("ATTACH ? AS aux", [os.path.abspath(f"{name}.db")])
+        db.execute("CREATE TEMP TRIGGER note AFTER UPDATE ON halves BEGIN INSERT INTO outbox VALUES (1); END")
+        with closing(db.execute(OPEN_QUERY)):
+            assert failure_of(other, FIRST_HALF) == 0
+            assert failure_of(db, "UPDATE halves SET first = 0") & 0xFF == SQLITE_BUSY
+
+
+def a_write_that_needs_the_lock_beside_an_attached_file_waits_for_it_once():
+    """Were each try to take its snapshot first, the other's commits would overtake them all."""
+    name = new_database(LOG)
+    with closing(local(name)), closing(connect(name, "other")) as other:
+        db, calls = Raw(name, Kind.TRACED), itertools.count()
+        assert db.run(f"ATTACH './{name}.db' AS aux", HALVES) == failure_of(other, "PRAGMA busy_timeout = 20") == 0
+
+        def overtake():
+            other.commit()
+            failure_of(other, "BEGIN EXCLUSIVE", FIRST_HALF)
+            return next(calls) < 100
+
+        assert failure_of(other, "BEGIN EXCLUSIVE", FIRST_HALF) == 0
+        handler = ctypes.CFUNCTYPE(ctypes.c_int)(overtake)
+        SQLITE.sqlite3_busy_handler(db.db, handler, None)
+        assert db.run(SECOND_HALF) == 0
+
+
+def a_commit_with_nothing_to_save_is_never_busy_and_rolled_back():
+    for kind, (begin, commit) in itertools.product((Kind.PLAIN, Kind.TRACED), (("BEGIN", "END"), ("SAVEPOINT s", "RELEASE s"))):
+        with clients(LOG, kind) as (db, other):
+            assert failure_of(db, "PRAGMA journal_mode = OFF", begin, HALVES) == failure_of(other, FIRST_HALF) == 0
+            code = failure_of(db, "UPDATE halves SET first = 0", commit)
+            assert code and (code & 0xFF != SQLITE_BUSY or db.in_transaction), code
+            assert failure_of(db, commit), (kind, commit)
+            db.rollback()
+            assert cases.succeeds_soon(db, ADD) and added(other) == 1
 
 
 def a_stray_rollback_after_a_failure_undoes_no_row_that_is_out():
