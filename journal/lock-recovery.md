@@ -42,7 +42,7 @@ while the owner is paused, or cannot reach the commit store.
 A predicate lock has no name. A new owner asks its claimant to send the request again, checks that against the newest version, and takes over
 its loose ids, having issued none of its own yet. That check can't fail for a true holder, since a predicate lock is not announced until every commit that
 was ordered before it is durable. Any number of holders may come, so the grace period then runs its full time. A good claim of the exclusive lock
-overrides them. All of this uses the messages of version 4, and a server of 0f4ad6b just answers that the claimant has nothing.
+overrides them. A holder that was frozen for 3 s, or has been told that it has nothing, does not describe its lock unless an owner has confirmed it since. All of this uses the messages of version 4, and a server of 0f4ad6b just answers that the claimant has nothing.
 
 ## Options
 
@@ -74,5 +74,5 @@ A process that dies with an answer unread resets its socket, and then keeps the 
 ## What is still open
 
 - A proxy that closes the server's side of a connection in good order can't be told from a death.
-- A predicate lock that has lapsed can be reclaimed if its holder hears nothing from the old owner again, and its statement is still valid.
-  If it comes first, it may keep out a true holder of the same rows. That takes a freeze of over 3 s which ends inside a grace period.
+- A holder that is cut off can't tell that from the death of its owner. If its predicate lock lapses, it hears nothing from that owner again, and the cut
+  ends inside the next one's grace period, it [gets the lock back](bugs/lapsed-predicate-lock-is-reclaimed.md) as long as its statement is still valid.

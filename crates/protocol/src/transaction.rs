@@ -172,6 +172,9 @@ impl Request {
 /// By how much the holder of the exclusive lock may take a file past its limit on size.
 pub const RESERVED_MARGIN_BYTES: u64 = 64 << 20;
 
+/// A holder's process is heard from ten times a second. This is long enough for TCP to resend a packet three times.
+pub const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// What the holder of the exclusive lock shows to reclaim it. No two writers have the same at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockName {

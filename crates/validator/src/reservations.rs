@@ -16,10 +16,10 @@ use std::time::{Duration, Instant};
 use pagefold_format::tree::WorkBudget;
 use pagefold_protocol::rows::{MaxRowid, Rows};
 
+pub use pagefold_protocol::transaction::RESERVATION_TIMEOUT;
+
 use super::{PredicateSet, Rejection, WriterId};
 
-/// A holder's process is heard from ten times a second. This is long enough for TCP to resend a packet three times.
-pub const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Timeouts are looked at every second. After a longer gap than this, it is the owner that has not been listening.
 pub const LONGEST_GAP: Duration = Duration::from_millis(1500);
 /// How long a holder has to connect again. A process that dies with an answer unread also resets its link.

@@ -1,15 +1,16 @@
 //! A live holder keeps its reservation through a reset connection, a paused server and a failover.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use pagefold_tests::{Pagefold, Sql, connect, retry};
+use pagefold_tests::{Pagefold, Sql, connect, extension, retry};
 use rusqlite::Connection;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 const INSERT: &str = "INSERT INTO orders(who) VALUES (?1) RETURNING id";
 
@@ -231,6 +232,34 @@ fn a_predicate_lock_that_was_converted_before_a_failover_is_converted_again() {
     drop(rows);
     assert_eq!(adding.join().unwrap(), 1);
     assert_eq!(shop.open().number("SELECT max(id) + (SELECT count(*) FROM orders) FROM wide"), 106);
+}
+
+#[test]
+fn a_predicate_lock_that_has_lapsed_is_not_reclaimed_from_the_next_owner() {
+    const SCRIPT: &str = "
+import sqlite3, sys
+loader = sqlite3.connect(':memory:'); loader.enable_load_extension(True); loader.load_extension(sys.argv[1])
+db = sqlite3.connect(sys.argv[2], uri=True, isolation_level=None, timeout=120)
+for _ in range(5): db.execute(sys.argv[3], ['practice']).fetchall()
+rows = db.execute(sys.argv[3], ['sleeper'])
+print(rows.lastrowid, flush=True); sys.stdin.read()
+rows.close()";
+    let mut shop = Shop::new("loose");
+    let mut python = shop.pagefold.client("/usr/bin/python3");
+    python.args(["-c", SCRIPT]).arg(extension()).args([&shop.uri, &INSERT.replace("?1", "?")]);
+    let mut sleeper = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let id = BufReader::new(sleeper.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    kill_process(Pid::from_child(&sleeper), Signal::STOP).unwrap();
+
+    // Nothing is left to show that its id has been used.
+    let rival = shop.open();
+    rival.run(&format!("BEGIN EXCLUSIVE; INSERT INTO orders VALUES ({id}, 'rival'); COMMIT"));
+    rival.run("BEGIN EXCLUSIVE; DELETE FROM orders WHERE who = 'rival'; COMMIT");
+    shop.restart();
+    kill_process(Pid::from_child(&sleeper), Signal::CONT).unwrap();
+    assert!(sleeper.wait().unwrap().success());
+    let reused = shop.open().number(&format!("SELECT count(*) FROM orders WHERE id = {id}"));
+    assert_eq!(reused, 0, "AUTOINCREMENT has given {id} twice");
 }
 
 fn rows_keep_their_predicate_locks(ids: &str, count: usize) {

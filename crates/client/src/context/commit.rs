@@ -97,6 +97,7 @@ impl TransactionContext<'_> {
         plan: &mut Plan,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Option<Saved>, Error> {
+        self.session.remote.note_commit();
         let fits =
             plan.rows().changes.len() <= MOST_RANGES && plan.rows().changed_bytes() <= MOST_CHANGED_BYTES;
         let mut refusal = match fits.then(|| self.deliver(transaction, plan, busy_handler)) {

@@ -7,13 +7,14 @@ use std::collections::hash_map::Entry;
 use std::io;
 use std::sync::{Arc, Mutex, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::transaction::LockName;
 use pagefold_protocol::{Handle, ProtocolVersion, Request, frame, transaction};
 
 use super::background;
+use super::confidence::Confidence;
 use super::link::Link;
 use super::route::Route;
 use super::{Network, Outcome, Remote};
@@ -50,6 +51,7 @@ struct Beating {
     /// Whether the next period is to send a message. Short transactions without a reservation never cost one.
     is_due: bool,
     kept_lock: Option<KeptLock>,
+    confidence: Confidence,
     /// The thread that is reclaiming that. It waits for an answer, and so notices when the owner fails.
     reclaiming: Option<JoinHandle<()>>,
 }
@@ -80,6 +82,7 @@ impl Heartbeat {
                 beat,
                 is_due: beat == Beat::Renewal,
                 kept_lock: None,
+                confidence: Confidence::new(Instant::now()),
                 reclaiming: None,
             },
         );
@@ -89,6 +92,11 @@ impl Heartbeat {
     /// Has a connection that has been started also reclaim its lock from whoever owns its database.
     pub fn watch(&self, handle: Handle, kept_lock: KeptLock) {
         lock(&self.0).connections.entry(handle).and_modify(|it| it.kept_lock = Some(kept_lock));
+    }
+
+    /// A connection is about to send a commit, which ends its reservation before it is saved.
+    pub fn note_commit(&self, handle: Handle) {
+        lock(&self.0).connections.entry(handle).and_modify(|it| it.confidence.note_commit());
     }
 
     pub fn stop(&self, handle: Handle) {
@@ -105,7 +113,10 @@ impl Heartbeat {
                 state.is_running = false;
                 return;
             }
-            state.connections.iter_mut().for_each(|(handle, it)| self.start_reclaiming(*handle, it));
+            for (handle, it) in &mut state.connections {
+                it.confidence.note_beat(Instant::now());
+                self.start_reclaiming(*handle, it);
+            }
             let connections = state.connections.iter_mut().filter_map(|(handle, it)| {
                 std::mem::replace(&mut it.is_due, true).then(|| (*handle, it.route.clone(), it.beat))
             });
@@ -147,20 +158,38 @@ impl Heartbeat {
         let Ok(link) = route.link(&network, &mut deadline) else { return };
         // Each step can take long, and the name of a lock that has been given back may be another's.
         let may_go_on = || {
-            let is_same_link = route.current().is_some_and(|current| Arc::ptr_eq(&current, &link));
-            let state = lock(&self.0);
-            let current = state.connections.get(&handle).and_then(|it| it.kept_lock.as_ref());
-            is_same_link && current.is_some_and(|current| current.is(&kept_lock))
+            route.current().is_some_and(|current| Arc::ptr_eq(&current, &link))
+                && self.with_confidence(handle, &kept_lock, |_| ()).is_some()
         };
-        let (mut remote, claim) =
-            (Remote::new(network, route.clone(), handle), transaction::Request::ReclaimLock(kept_lock.name));
-        if may_go_on()
-            && let Outcome::Answered(transaction::Answer::NotSaved(_)) =
-                remote.ask_once(&claim, &mut deadline)
-            && let Some(description) = kept_lock.description.as_ref().filter(|_| may_go_on())
-        {
-            remote.ask_once(description, &mut deadline);
+        if !may_go_on() {
+            return;
         }
+        let (mut remote, asked) = (Remote::new(network, route.clone(), handle), Instant::now());
+        match remote.ask_once(&transaction::Request::ReclaimLock(kept_lock.name), &mut deadline) {
+            Outcome::Answered(transaction::Answer::Reserved(is_held)) => {
+                self.with_confidence(handle, &kept_lock, |it| it.note_answer(is_held, asked));
+            }
+            Outcome::Answered(transaction::Answer::NotSaved(_)) => {
+                if let Some(description) = kept_lock.description.as_ref().filter(|_| may_go_on())
+                    && self.with_confidence(handle, &kept_lock, |it| it.is_good(Instant::now())) == Some(true)
+                {
+                    remote.ask_once(description, &mut deadline);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// `None` if the connection no longer keeps that lock.
+    fn with_confidence<T>(
+        &self,
+        handle: Handle,
+        kept_lock: &KeptLock,
+        work: impl FnOnce(&mut Confidence) -> T,
+    ) -> Option<T> {
+        let mut state = lock(&self.0);
+        let beating = state.connections.get_mut(&handle)?;
+        beating.kept_lock.as_ref().is_some_and(|it| it.is(kept_lock)).then(|| work(&mut beating.confidence))
     }
 }
 

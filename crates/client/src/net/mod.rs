@@ -5,6 +5,7 @@
 
 mod background;
 mod call;
+mod confidence;
 mod contact;
 mod deadline;
 mod dial;

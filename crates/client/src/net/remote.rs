@@ -246,6 +246,11 @@ impl Remote {
         self.claim = Some((name, self.route.current().as_ref().map(Arc::downgrade).unwrap_or_default()));
     }
 
+    /// The holder of a predicate lock is about to commit.
+    pub fn note_commit(&self) {
+        self.network.heartbeat.note_commit(self.handle);
+    }
+
     /// Whether the owner confirms that lock. One that has no name can't be asked about.
     pub fn has_lock_still(&mut self) -> Result<bool, Error> {
         let Some((name, _)) = self.claim else { return Ok(false) };
