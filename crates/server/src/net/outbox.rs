@@ -101,7 +101,12 @@ impl Outbox {
             None => frame,
         };
         let is_next = overflow.is_empty() && !bytes.is_empty();
-        let sent = if is_next { self.socket.try_write(&bytes).unwrap_or(0) } else { 0 };
+        let sent = match is_next.then(|| self.socket.try_write(&bytes)) {
+            // A reset is reported only once. The reader would find an ordinary end, and take it for a death.
+            Some(Err(error)) if error.kind() != ErrorKind::WouldBlock => return None,
+            Some(Ok(count)) => count,
+            _ => 0,
+        };
         if sent < bytes.len() {
             overflow.extend_from_slice(&bytes[sent..]);
             self.overflowed.notify_one();
@@ -124,5 +129,27 @@ impl Peer for Outbox {
 }
 
 fn closed() -> io::Error {
-    io::Error::other("the client does not read its answers")
+    io::Error::other("the client has gone, or does not read its answers")
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// The next read then finds an ordinary end, which must not pass for the client's death.
+    #[tokio::test]
+    async fn a_write_that_hears_of_a_reset_closes_the_outbox() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (reader, writer) = listener.accept().await.unwrap().0.into_split();
+        writer.writable().await.unwrap();
+        let outbox = Outbox::new(writer, None, Budget::new(1 << 20, None));
+        rustix::net::sockopt::set_socket_linger(&client, Some(std::time::Duration::ZERO)).unwrap();
+        drop(client);
+        reader.readable().await.unwrap();
+        outbox.send(vec![0]);
+        assert!(!outbox.is_open());
+    }
 }
