@@ -127,6 +127,10 @@ impl Checksummed {
 
 #[async_trait]
 impl CommitStore for Checksummed {
+    fn is_exclusive(&self) -> bool {
+        self.inner.is_exclusive()
+    }
+
     async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
         let only = key.clone()..[&key[..], &[0]].concat().into();
         let mut entries = match self.inner.get(key.clone()).await? {

@@ -122,6 +122,11 @@ pub trait CommitStore: Send + Sync + 'static {
         Box::pin(stream::empty())
     }
 
+    /// Whether only one process at a time can have it open, so that any other that has written to it has ended.
+    fn is_exclusive(&self) -> bool {
+        false
+    }
+
     /// Makes independent writes, which must not share keys, in one durable step.
     /// Says for each whether its guards held. The store never repeats a write by itself.
     ///

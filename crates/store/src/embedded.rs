@@ -143,6 +143,10 @@ fn apply(database: &Database, writes: &[Write]) -> Result<Vec<bool>, redb::Error
 
 #[async_trait]
 impl CommitStore for Embedded {
+    fn is_exclusive(&self) -> bool {
+        true
+    }
+
     async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
         self.run(move |database| {
             // The table keeps the transaction open, and so keeps a writer from freeing the value's page.

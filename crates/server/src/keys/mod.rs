@@ -64,6 +64,11 @@ pub struct Records {
 }
 
 impl Records {
+    /// As [`CommitStore::is_exclusive`].
+    pub fn is_exclusive(&self) -> bool {
+        self.store.is_exclusive()
+    }
+
     pub fn new(store: Arc<dyn CommitStore>, upgrade: Upgrade) -> Self {
         Self { store, upgrade, marker: Arc::default() }
     }

@@ -440,7 +440,16 @@ impl Leases {
         Ok(self.watching.share((id, IfUnused::AskToResign), watch).await? == Verdict::Over)
     }
 
-    /// The same, but a holder that renews keeps its lease, whether or not any request reaches it.
+    /// As [`Self::outlive`], for a lease that was this server's before a restart. Where the store's lock proves that the earlier process
+    /// has ended, its term is not waited out. Writers may have a grace period for reservations to wait for as well.
+    pub async fn outlive_own(&self, id: LeaseId) -> Result<bool, Refusal> {
+        if self.records.is_exclusive() && self.own().is_none_or(|own| own.id != id) {
+            return key(&self.records, id).set(None).await.map(|()| true);
+        }
+        self.outlive(id, async { true }).await
+    }
+
+    /// As [`Self::outlive`], but a holder that renews keeps its lease, whether or not any request reaches it.
     pub async fn judge(
         &self,
         id: LeaseId,

@@ -193,7 +193,7 @@ impl Node {
         let is_refusing = || (self.groups.host().is_refusing)(holder.clone());
         let is_over = if *holder == self.address {
             // Under our own address and another lease, it was ours before a restart.
-            group.leases.outlive(lease, async { true }).await?
+            group.leases.outlive_own(lease).await?
         } else if !suspects.contains(holder) {
             group.leases.is_over(lease).await?
         } else if self.upgrade.is_complete(ProtocolVersion::V4) {
