@@ -37,6 +37,16 @@ pub trait Service: Send + Sync {
     /// `failures` counts the starts in a row that came to nothing.
     async fn prepare(&self, node: &Node, failures: u32) -> Result<Command>;
 
+    /// Fails if its folder can't be written, for a node that would otherwise hold others up before it found out.
+    fn check_writable(&self, _node: &Node) -> Result<()> {
+        Ok(())
+    }
+
+    /// Tells the others not to wait for it, while it can't write.
+    async fn stand_aside(&self, _node: &Node) -> Result<()> {
+        Ok(())
+    }
+
     /// Succeeds if the running node answers and has caught up. Changes nothing.
     async fn check(&self, node: &Node) -> Result<()>;
 
@@ -310,7 +320,13 @@ impl Node {
             bail!("machine {} {fault}", self.machine().name);
         }
         let written = self.home.prepare().and_then(|()| files::create_private_folder(&self.folder()));
+        let written = written.and_then(|()| self.service.check_writable(self));
         self.state.send_modify(|state| state.cannot_write = written.is_err());
+        if let Err(why) = &written {
+            self.wait_for(format!("{why:#}"));
+            // It is tried again with the next start.
+            let _ = self.service.stand_aside(self).await;
+        }
         written?;
         process::trim_log(&self.log());
         let mut command = self.service.prepare(self, failures).await?;

@@ -320,3 +320,20 @@ async fn a_sound_osd_is_not_erased_for_failing_to_start() {
     assert!(none_is_erased(&disks));
     drop(taken);
 }
+
+#[tokio::test]
+async fn after_a_power_loss_two_osds_answer_though_the_third_cannot_write() {
+    let mut rig = Rig::start(false).await;
+    save(&rig, "early").await;
+    let disks = hold_disks(&rig);
+    rig.power_off().await;
+    // Not even root can make a file where a folder is.
+    let obstacle = rig.path("osd1/writable.new");
+    fs::create_dir(&obstacle).unwrap();
+    rig.power_on().await;
+    rig.until_told("osd1", "cannot write").await;
+    assert_eq!(count(&rig, "early").await, PACKS);
+    fs::remove_dir(obstacle).unwrap();
+    rig.until_well().await;
+    assert!(none_is_erased(&disks));
+}
