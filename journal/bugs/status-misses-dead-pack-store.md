@@ -4,8 +4,8 @@
 
 **Cause.** Nobody checked a pack store that the supervisors do not run.
 
-**Fix.** The server that is asked puts a small object there and deletes it, and adds a row if that fails.
+**Fix.** The server that is asked puts a small object in each cell and deletes it, and adds a row if that fails.
 
-**Test.** `status_fails_while_packs_cannot_be_stored`.
+**Test.** `status_fails_while_packs_cannot_be_stored`, `status_fails_while_another_cell_cannot_store_packs`.
 
-**Cost.** A put and a delete for each `status`, and up to 5 s while the store is down. `status --supervisor` asks no server, so it does not see this.
+**Cost.** A put and a delete for each `status` and each cell, and up to 5 s while the store is down. `status --supervisor` asks no server, so it does not see this.

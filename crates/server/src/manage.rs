@@ -12,7 +12,7 @@ use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, Log
 use pagefold_protocol::admin::{NodeStatus, Status};
 use pagefold_protocol::audit::Action;
 use pagefold_protocol::{Answer, At, Name, ProtocolVersion, Refusal, recovery};
-use pagefold_store::PackStore;
+use pagefold_store::{PackError, PackStore};
 
 use crate::authorization::{Requester, allow, denied};
 use crate::groups::Group;
@@ -278,7 +278,7 @@ impl Node {
         let groups = self.groups.all();
         let (backup, packs, server_pools, nodes) = tokio::join!(
             self.backup_status(),
-            pack_store_trouble(self.archive.pack_store()),
+            pack_store_trouble(self.archive.pack_store(), &groups),
             join_all(groups.iter().map(|group| members::all(group))),
             join_all(groups.iter().map(|group| health(group)))
         );
@@ -376,18 +376,29 @@ async fn describe(history: &History, commit: Commit) -> Result<LogEntry, Refusal
 }
 
 /// A store that can be read may still be full or read-only, so something is put there.
-async fn pack_store_trouble(store: &dyn PackStore) -> Option<NodeStatus> {
+async fn pack_store_trouble(store: &dyn PackStore, groups: &[Arc<Group>]) -> Option<NodeStatus> {
     const PROBE: &str = "status-probe";
     const LIMIT: Duration = Duration::from_secs(5);
-    let probe = async {
-        store.put(PROBE, "probe".into()).await?;
-        store.delete(PROBE).await
+    // What is in a folder named after an id goes to that group's cell.
+    let names = match groups.iter().all(|group| store.is_in_first_cell(group.number)) {
+        true => vec![PROBE.to_owned()],
+        false => groups.iter().map(|group| format!("{PROBE}/{}/probe", group.database_id(0))).collect(),
     };
+    let probe = futures::future::try_join_all(names.iter().map(|name| put_and_delete(store, name)));
     let detail = match tokio::time::timeout(LIMIT, probe).await {
         Ok(stored) => stored.err()?.to_string(),
         Err(_) => format!("has stored nothing in {LIMIT:?}"),
     };
     Some(NodeStatus { name: "packs".into(), role: "pack store".into(), healthy: false, detail })
+}
+
+async fn put_and_delete(store: &dyn PackStore, name: &str) -> Result<(), PackError> {
+    // Another's delete may remove the folder just then, and more than once.
+    let mut tries = 1..=8;
+    while let Err(error) = store.put(name, "probe".into()).await {
+        tries.next().ok_or(error)?;
+    }
+    store.delete(name).await
 }
 
 async fn health(group: &Group) -> Vec<NodeStatus> {

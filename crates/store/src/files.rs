@@ -5,6 +5,9 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
+
 const CHUNK_BYTES: usize = 64 << 10;
 /// A copy must leave this much for the disk's other users.
 const SPARE_BYTES: u64 = 16 << 20;
@@ -54,7 +57,7 @@ pub fn write_again(path: &Path) -> io::Result<()> {
     let file = File::open(path)?;
     let disk = rustix::fs::fstatvfs(&file)?;
     if disk.f_bavail.saturating_mul(disk.f_frsize) < file.metadata()?.blocks() * 512 + SPARE_BYTES {
-        return copy_and_sync(&file, &File::options().write(true).open(path)?);
+        return write_in_place(&File::options().read(true).write(true).open(path)?);
     }
     let draft = path.with_extension("tmp");
     copy_and_sync(&file, &create_file(&draft)?).inspect_err(|_| drop(fs::remove_file(&draft)))?;
@@ -74,4 +77,36 @@ fn copy_and_sync(from: &File, to: &File) -> io::Result<()> {
     }
     to.set_len(length)?;
     to.sync_all()
+}
+
+/// Writes all but the holes, zeros too, and so needs no more room.
+fn write_in_place(file: &File) -> io::Result<()> {
+    let (mut chunk, mut end) = (vec![0; CHUNK_BYTES], 0);
+    loop {
+        let start = match seek(file, SeekFrom::Data(end)) {
+            Err(Errno::NXIO) => return file.sync_all(),
+            start => start?,
+        };
+        end = seek(file, SeekFrom::Hole(start))?.min(start + CHUNK_BYTES as u64);
+        let chunk = &mut chunk[..(end - start) as usize];
+        file.read_exact_at(chunk, start)?;
+        file.write_all_at(chunk, start)?;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_written_over_itself_takes_no_more_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("sparse");
+        let file = create_file(&path).unwrap();
+        (0..64).for_each(|n| file.write_all_at(&[7; 100], n * 50_000).unwrap());
+        file.sync_all().unwrap();
+        let (blocks, content) = (file.metadata().unwrap().blocks(), fs::read(&path).unwrap());
+        write_in_place(&file).unwrap();
+        assert!(file.metadata().unwrap().blocks() <= blocks && fs::read(&path).unwrap() == content);
+    }
 }

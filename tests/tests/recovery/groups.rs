@@ -170,14 +170,28 @@ fn a_group_that_is_down_keeps_no_other_from_being_backed_up_or_undropped() {
     record.check(&new, spared[0], "", &last.time);
 }
 
+/// A further server, for which the second group is in a cell of its own, and the first group's URL.
+fn server_of_two_cells(pagefold: &Pagefold, folder: &tempfile::TempDir) -> (Pagefold, String) {
+    let members: Vec<_> = pagefold.nodes().into_iter().filter(|node| node["role"] == "etcd").collect();
+    let [first, second] = [0, 3].map(|n| format!("http://{}", members[n]["address"].as_str().unwrap()));
+    let cells = format!("{}\n{}", text(folder.path()), text(&pagefold.path("second")));
+    (Pagefold::serve_with(&["--etcd", &first, "--etcd", &second, "--packs", &cells]), first)
+}
+
+#[test]
+fn status_fails_while_another_cell_cannot_store_packs() {
+    let folder = tempfile::tempdir().unwrap();
+    let pagefold = cluster(&folder);
+    fs::write(pagefold.path("second"), "").unwrap();
+    let (server, _) = server_of_two_cells(&pagefold, &folder);
+    assert!(complaint(&server, &["status"]).contains("packs"));
+}
+
 #[test]
 fn a_backup_through_a_server_that_has_not_heard_of_a_cell_says_what_it_lacks() {
     let folder = tempfile::tempdir().unwrap();
     let pagefold = cluster(&folder);
-    let members: Vec<_> = pagefold.nodes().into_iter().filter(|node| node["role"] == "etcd").collect();
-    let [first, second] = [0, 3].map(|n| format!("http://{}", members[n]["address"].as_str().unwrap()));
-    let cells = format!("{}\n{}", text(folder.path()), text(&pagefold.path("second")));
-    let _knowing = Pagefold::serve_with(&["--etcd", &first, "--etcd", &second, "--packs", &cells]);
+    let (_knowing, first) = server_of_two_cells(&pagefold, &folder);
     let unaware = Pagefold::serve_with(&["--etcd", &first, "--packs", text(folder.path())]);
     let backup = pagefold.path("backup");
     assert!(complaint(&unaware, &["backup", "--to", text(&backup)]).contains("group 1 is not backed up"));
