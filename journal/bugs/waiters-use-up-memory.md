@@ -13,12 +13,14 @@ on one budget, and a connection whose buffer could not grow was closed.
 - Read tokens may have half too, and have a throttle of their own.
 - An eighth is a reserve for holders of reservations, and for answers that are due.
 - A writer's connection is not closed because a message finds no room. The message is passed over, and refused.
+- A new connection that finds no room keeps its place among the strangers, so that a holder can come back after a reset.
 - A set of pages is charged at its size, and not at 16 bytes a page. That had refused for good any transaction that read 33 million pages.
 
 **Test.** In `tests/tests/security/lines.rs`: `a_writer_that_waits_is_not_charged_for_its_answer`,
 `commits_that_wait_leave_their_tenant_room_for_its_other_databases`, `the_holder_of_a_lock_commits_though_its_tenant_has_no_memory_left`,
 `an_idle_connection_gives_back_the_buffer_of_its_largest_message`, `a_read_token_leaves_room_for_writers` and
-`a_transaction_may_have_read_any_number_of_pages`.
+`a_transaction_may_have_read_any_number_of_pages`. Also
+`a_holder_can_come_back_though_its_tenant_has_no_memory_left`.
 
 **Cost.** Those without a lock have 448 MB and no longer 512, and a scope's read tokens 224 MB. The server allocates a buffer for each message of over
 16 KB. Not measured.

@@ -346,3 +346,19 @@ fn a_commit_that_waits_cannot_use_loose_ids_once_they_have_been_made_exact() {
     let answer = writer.receive();
     assert!(matches!(answer, Ok(Reply::Lost(_))), "{answer:?}");
 }
+
+#[test]
+fn a_holder_can_come_back_though_its_tenant_has_no_memory_left() {
+    let (server, token) = start_with_metrics();
+    let mut first = Writers::connect(&server, &token);
+    let holder = Handle::LEAST_RANDOM;
+    first.send(holder, Step::Lock { seen: None, position: None, is_reclaimable: true });
+    let Ok(Reply::Locked { name: Some(name), .. }) = first.receive() else { panic!("it has no lock") };
+    let _hoard = hoard(&server, &token, 512);
+    let mut second = Writers { client: Raw::connect(&server.pagefold, Some(&token)), ..first };
+    second.client.ask(&Request::Probe(None)).unwrap();
+    second.send(holder, Step::ReclaimLock(name));
+    assert!(matches!(second.receive(), Ok(Reply::Reserved(true))));
+    second.send(holder, Step::Commit(second.commit(0)));
+    assert!(matches!(second.receive(), Ok(Reply::Saved { .. })));
+}

@@ -203,21 +203,36 @@ impl Inbox<'_> {
                 () = end_of_grant => self.client_session.expel(),
                 result = self.serve_requests() => return result,
             }
+            if !self.charge.set(&self.client_session.authorization.budget, CONNECTION_BYTES) {
+                return Err(no_room());
+            }
             // It stays for as long as a stranger may, so that requests which are on their way are told why they fail.
             timeout(UNAUTHENTICATED_STAY, self.await_grant()).await??;
         }
     }
 
-    /// Refuses requests until the connection has a good token.
+    /// Goes on until the connection has a good token, and a place in its tenant's memory. If there is none, it may yet
+    /// reclaim a lock, and so get one in the reserve.
     async fn await_grant(&mut self) -> io::Result<()> {
         self.follow_authorization();
-        while self.client_session.authorization.is_unauthenticated() {
+        while !self.join_tenant() {
             if !self.handle_one().await? {
                 self.receive().await?;
             }
         }
-        self.follow_authorization();
         Ok(())
+    }
+
+    fn join_tenant(&mut self) -> bool {
+        if !Arc::ptr_eq(&self.tenant, &self.client_session.authorization.tenant) {
+            self.follow_authorization();
+        }
+        let session = &self.client_session;
+        if session.authorization.is_unauthenticated() {
+            return false;
+        }
+        let charge = session.authorization.budget.charge_for(CONNECTION_BYTES, || session.has_reservation());
+        charge.map(|charge| self.charge = charge).is_some()
     }
 
     /// Has the connection use the time and the memory of the tenant that it now belongs to.
@@ -276,9 +291,6 @@ impl Inbox<'_> {
         self.decoder.shrink();
         self.decoder.space();
         let budget = &self.client_session.authorization.budget;
-        if !self.charge.set(budget, CONNECTION_BYTES) {
-            return Err(no_room());
-        }
         let bytes = self.decoder.capacity() - frame::IDLE_BUFFER;
         if self.large_frame.as_ref().map_or(0, Charge::bytes) == bytes {
             return Ok(());
