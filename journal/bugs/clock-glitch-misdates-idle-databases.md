@@ -11,4 +11,7 @@ since. A loan and a drop may also count from the takeover, so that a backup answ
 **Test.** `a_clock_that_is_ahead_while_nothing_is_committed_dates_no_later_commit`.
 
 **Cost.** On a single machine that has been down, a database that has had no commit since is recovered from the pack store up to a
-time that is earlier by the downtime. It loses no commit by that.
+time that is earlier by the downtime. It loses no commit by that. After its date has stepped forward, even rightly, a backup
+answers for that much less time, until the database has a commit, a read by time or a new owner. The drill therefore exports
+before it backs up. With fewer than three machines, a commit or a read at the wrong date, or a restart and then a backup, still
+drags later commits along: nothing tells that date from the truth.

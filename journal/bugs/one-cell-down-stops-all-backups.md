@@ -5,8 +5,8 @@
 **Cause.** A backup began by listing a folder in every cell, and both commands needed every group's inventory.
 
 **Fix.** The inventory stops at a group that does not answer, and the command goes on after it. `backup` copies the rest, names
-the group and fails. `undrop` warns. A place that is a backup already is not compared with the cluster's pack store again.
-`recover`, `list --dropped` and a first backup to a new place still need every cell.
+the group and fails. `undrop` warns. If a place that is a backup already can't be compared with the cluster's pack store, the run
+deletes no pack. `recover`, `list --dropped` and a first backup to a new place still need every cell.
 
 **Test.** `a_group_that_is_down_keeps_no_other_from_being_backed_up_or_undropped`.
 

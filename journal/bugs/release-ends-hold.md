@@ -4,9 +4,11 @@
 
 **Cause.** `Release` looked at no hold.
 
-**Fix.** Nothing is released of an id whose checkpoint is under a hold, and `recover --release` warns of it. This does not cover
-the layers that a held fork, while it is lost, shares with a parent that is not held.
+**Fix.** Nothing is released of an id whose checkpoint is under a hold, and `recover --release` warns of it. A server that adopts
+a checkpoint gives it the holds of those in the pack store, since an admin could hand in one from before the hold. This does not
+cover the layers that a held fork, while it is lost, shares with a parent that is not held.
 
-**Test.** `no_admin_can_release_the_packs_of_a_held_database_that_is_lost`.
+**Test.** `no_admin_can_release_the_packs_of_a_held_database_that_is_lost`, and
+`a_hold_survives_the_adoption_of_a_checkpoint_from_before_it`.
 
 **Cost.** After a recovery in place, a held database's old packs stay until `recover --release` is run after the hold.

@@ -92,17 +92,33 @@ impl TrustedClock {
         others.extend(is_majority.then(|| self.clock.wall()));
         others.sort_unstable();
         if let Some(middle) = others.get(others.len() / 2).map(|time| Count::new(*time, &*self.clock)) {
-            let mut evidence = self.evidence.lock();
-            (evidence.possible, evidence.majority) = (Some(middle), is_majority.then_some(middle));
+            // One look may miss a machine.
+            if is_majority || self.majority().is_none() {
+                let mut evidence = self.evidence.lock();
+                (evidence.possible, evidence.majority) = (Some(middle), is_majority.then_some(middle));
+            }
         }
+    }
+
+    /// Takes a time that some clock showed earlier, unless there is better evidence.
+    pub fn recall(&self, time: Timestamp) {
+        self.evidence.lock().possible.get_or_insert(Count::new(time, &*self.clock));
+    }
+
+    fn majority(&self) -> Option<Timestamp> {
+        let majority = self.evidence.lock().majority?;
+        (majority.age(&*self.clock) < MOST_DISAGREEMENT).then(|| majority.now(&*self.clock))
+    }
+
+    /// Whether the wall clock is too far from a time for both to be of the present.
+    pub fn disagrees_with(&self, time: Timestamp) -> bool {
+        time.0.abs_diff(self.clock.wall().0) > micros(MOST_DISAGREEMENT)
     }
 
     /// The wall clock, unless most machines agree that it is far off.
     pub fn date(&self) -> Timestamp {
-        let (wall, majority) = (self.clock.wall(), self.evidence.lock().majority);
-        let majority = majority.filter(|it| it.age(&*self.clock) < MOST_DISAGREEMENT);
-        let majority = majority.map(|it| it.now(&*self.clock));
-        majority.filter(|time| time.0.abs_diff(wall.0) > micros(MOST_DISAGREEMENT)).unwrap_or(wall)
+        let wall = self.clock.wall();
+        self.majority().filter(|time| time.0.abs_diff(wall.0) > micros(MOST_DISAGREEMENT)).unwrap_or(wall)
     }
 
     /// The latest that it may be, even if the wall clock is behind.

@@ -71,6 +71,8 @@ pub(crate) struct Timeline {
     /// The steady clock when `believed` was last advanced.
     believed_at: Duration,
     backdated: Option<Backdated>,
+    /// The steady clock at the last commit that this covers, or else at the takeover.
+    backdated_at: Duration,
     /// The date at this owner's last commit, or else at its takeover.
     dated: Count,
 }
@@ -93,6 +95,7 @@ impl Timeline {
             believed,
             vouched,
             believed_at: clock.steady(),
+            backdated_at: clock.steady(),
             backdated,
             dated,
         }
@@ -110,6 +113,7 @@ impl History {
         // A clock that has gone back may have been put right, so it still dates the commit. But it may be wrong.
         if latest > after(timeline.spent, SKEW) {
             timeline.backdated = Some(Backdated::new(timeline.backdated, timeline.spent, latest));
+            timeline.backdated_at = clock.steady();
         }
         timeline.spent
     }
@@ -123,11 +127,17 @@ impl History {
 
     /// Writes that into a manifest, until those commits have left the window by any account.
     pub(crate) fn save_backdating(&self, manifest: &mut Manifest) {
-        let mut timeline = self.timeline.lock();
-        let is_over = |it: &mut Backdated| after(it.until, manifest.retention) <= manifest.believed.time;
-        timeline.backdated.take_if(is_over);
+        let backdated = self.backdated(manifest.believed.time, manifest.retention);
         // A server of version 2 would refuse the manifest.
-        manifest.extras.backdated = timeline.backdated.filter(|_| (self.archive.options.may_prove)());
+        manifest.extras.backdated = backdated.filter(|_| (self.archive.options.may_prove)());
+    }
+
+    /// What is known of that, unless a whole window has passed since by the time that is `believed` or the steady clock.
+    fn backdated(&self, believed: Timestamp, retention: Duration) -> Option<Backdated> {
+        let mut timeline = self.timeline.lock();
+        let counted = self.archive.options.clock.steady().saturating_sub(timeline.backdated_at);
+        timeline.backdated.take_if(|it| after(it.until, retention) <= believed || counted >= retention);
+        timeline.backdated
     }
 
     /// A time that later commits can be kept from having, at no risk that a wrong clock drags them along. It has come,
@@ -139,11 +149,12 @@ impl History {
         believed.max(dated.unwrap_or_default())
     }
 
-    /// The date, unless it has jumped ahead under this owner since its last commit. Unlike [`Self::sure_time`], this
+    /// The date, unless it has jumped ahead under this owner since its last commit or answer. Unlike [`Self::sure_time`], this
     /// counts a single machine's downtime.
     pub(crate) fn steady_date(&self) -> Timestamp {
-        let dated = self.timeline.lock().dated.now(&*self.archive.options.clock);
-        self.archive.trusted_clock().date().min(after(dated.max(self.sure_time()), SKEW))
+        let (sure, timeline) = (self.sure_time(), self.timeline.lock());
+        let counted = after(timeline.dated.now(&*self.archive.options.clock).max(sure), SKEW);
+        self.archive.trusted_clock().date().min(counted.max(timeline.spent))
     }
 
     /// The last commit at or before a time inside the window. The answer never changes.
@@ -221,9 +232,11 @@ impl History {
         if self.hold().is_some() {
             return Timestamp(0);
         }
-        let start = now.0.saturating_sub(micros(self.retention()));
-        let backdated = self.timeline.lock().backdated.filter(|it| start < it.until.0);
-        Timestamp(start.saturating_sub(backdated.map_or(0, |it| it.by)))
+        let retention = self.retention();
+        // By the clock that was further on, `until` has come already. So one that is still behind is not set back twice.
+        let backdated = self.backdated(self.believed().time, retention);
+        let now = backdated.map_or(now.0, |it| now.max(it.until).0.saturating_sub(it.by).min(now.0));
+        Timestamp(now.saturating_sub(micros(retention)))
     }
 
     /// Gives no later commit of this owner's `time` or an earlier one. Returns the last version that has a time.

@@ -75,14 +75,21 @@ pub async fn backup(
 ) -> Result<BackedUp, Error> {
     let (began, now) = (Instant::now(), cluster.now().await?);
     let lock = Lock::take(to, Activity::Copying).await?;
+    let mut doubt = None;
     let copy = async {
         while lock.is_opposed().await? {
             sleep(WAIT_FOR_LOCK).await;
         }
         let before = Survey::of(to).await?;
-        // That needs every cell, and a place that is a backup already has been through it.
-        let is_own =
-            !before.is_backup() && cluster.list(lock::FOLDER).await?.iter().any(|it| it.name == lock.name());
+        let is_own = match cluster.list(lock::FOLDER).await {
+            // That needs every cell. A place that is a backup already is added to meanwhile, and no pack is deleted.
+            Err(error) if before.is_backup() => {
+                doubt =
+                    Some(format!("the cluster's pack store could not be compared with this place: {error}"));
+                false
+            }
+            locks => locks?.iter().any(|it| it.name == lock.name()),
+        };
         if is_own || before.is_in_use() {
             return Err(Error::Refused(
                 "that is a cluster's pack store; a backup needs a place of its own".into(),
@@ -110,7 +117,11 @@ pub async fn backup(
         };
         pass.run().await.map(|()| pass.done.into_inner())
     };
-    let done = lock.during(copy).await?;
+    let mut done = lock.during(copy).await?;
+    if let Some(doubt) = doubt {
+        done.problems.push(doubt);
+        return Ok(done);
+    }
     if done.problems.is_empty() {
         cluster.step(Request::NoteBackup { destination: description.into(), age: began.elapsed() }).await?;
     }

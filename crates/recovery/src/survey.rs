@@ -55,9 +55,8 @@ impl Survey {
         folders.remove(&SHUTS_OUT_VERSION_3);
         let mut survey = Self { folders, watermarks, marked, homes, is_backup, runs, ..Self::default() };
         let marks = survey.watermarks.values().flatten().map(|it| it.through);
-        let times =
-            survey.all().map(|it| it.through).chain(marks).chain(survey.runs.last().map(|it| it.began));
-        survey.last_seen = times.max().unwrap_or_default();
+        // A run's own time is no second opinion: it is the bare date of a machine that may be this one.
+        survey.last_seen = survey.all().map(|it| it.through).chain(marks).max().unwrap_or_default();
         survey.ancestors = survey.all().flat_map(Checkpoint::ancestors).copied().collect();
         for (origin, id) in survey.all().map(|it| (it.origin(), it.id)).collect::<Vec<_>>() {
             survey.families.entry(origin).or_default().insert(id);

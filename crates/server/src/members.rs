@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::Clock;
+use pagefold_history::{Archive, Clock};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -72,6 +72,8 @@ pub struct Members {
     sampling: SingleFlight<u16, Result<(), Refusal>>,
     started: Instant,
     clock: Arc<dyn Clock>,
+    /// For its trusted clock. By one that is ahead, all the others would be forgotten, and could not overrule it.
+    archive: Arc<Archive>,
 }
 
 fn key(home: &Group, position: u64) -> Key<'_, Member> {
@@ -94,13 +96,14 @@ pub async fn all(group: &Group) -> Result<Vec<Member>, Refusal> {
 }
 
 impl Members {
-    pub fn new(home: Arc<Group>, clock: Arc<dyn Clock>) -> Self {
+    pub fn new(home: Arc<Group>, clock: Arc<dyn Clock>, archive: Arc<Archive>) -> Self {
         Self {
             home,
             samples: Mutex::default(),
             sampling: SingleFlight::default(),
             started: Instant::now(),
             clock,
+            archive,
         }
     }
 
@@ -199,6 +202,6 @@ impl Members {
     }
 
     fn is_silent(&self, member: &Member, limit: Duration) -> bool {
-        Duration::from_micros(self.clock.wall().0.saturating_sub(member.reported.0)) > limit
+        Duration::from_micros(self.archive.trusted_clock().date().0.saturating_sub(member.reported.0)) > limit
     }
 }

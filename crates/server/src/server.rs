@@ -83,6 +83,7 @@ impl Server {
         let turns = TurnSettings { lease: turn_lease, forces_rows, schedules_at_random };
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
+        node.compare_clocks().await;
         let began = Instant::now();
         while let Err(refusal) = node.announce().await {
             if matches!(refusal, Refusal::Later(_))

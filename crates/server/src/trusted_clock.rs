@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use pagefold_format::Timestamp;
 use pagefold_protocol::Refusal;
+use tokio::time::{sleep, timeout};
 
 use crate::keys::Key;
-use crate::members::host;
+use crate::members::{self, HEARTBEAT, host};
 use crate::node::Node;
 
 const EVERY: Duration = Duration::from_secs(10);
@@ -24,6 +25,22 @@ fn renewed(before: &BTreeMap<String, Timestamp>, reports: &BTreeMap<String, Time
 }
 
 impl Node {
+    /// For a server that is starting: if no other machine's report bears its clock out, waits for their next ones.
+    pub async fn compare_clocks(&self) {
+        let trusted_clock = self.archive.trusted_clock();
+        let look = async || {
+            let all = timeout(HEARTBEAT, members::all(&self.members.home)).await.ok()?.ok()?;
+            let others = all.into_iter().filter(|it| host(&it.address) != host(&self.address));
+            Some(others.map(|it| (it.address, it.reported)).collect::<BTreeMap<_, _>>())
+        };
+        let Some(before) = look().await else { return };
+        if !before.is_empty() && before.values().all(|time| trusted_clock.disagrees_with(*time)) {
+            sleep(HEARTBEAT * 3 / 2).await;
+            trusted_clock.compare_with(renewed(&before, &look().await.unwrap_or_default()));
+            before.into_values().max().into_iter().for_each(|time| trusted_clock.recall(time));
+        }
+    }
+
     /// Does so until it is cancelled.
     pub async fn keep_trusted_clock(&self) {
         let mut last = None;
@@ -46,7 +63,7 @@ impl Node {
             if let Err(refusal) = self.keep_tally().await {
                 tracing::debug!(%refusal, "could not note the time");
             }
-            tokio::time::sleep(EVERY).await;
+            sleep(EVERY).await;
         }
     }
 
@@ -58,7 +75,7 @@ impl Node {
             // Only a new cluster has none. If it recovers a held database, it goes back to that one's count.
             let time = tally.get().await?.unwrap_or_else(|| self.clock.wall());
             trusted_clock.set(time);
-            trusted_clock.compare_with(vec![time]);
+            trusted_clock.recall(time);
         }
         if self.members.home.number == first.number {
             tally.set(trusted_clock.now().as_ref()).await

@@ -302,3 +302,11 @@ fn locks_that_were_left_while_the_date_was_ahead_run_out() {
     source.command(&BACKUP);
     assert!(lock.metadata().unwrap().modified().unwrap() <= std::time::SystemTime::now());
 }
+
+#[test]
+fn a_clusters_own_pack_store_is_refused_though_it_was_once_a_backup() {
+    let folder = tempfile::tempdir().unwrap();
+    let back_up = ["backup", "--to", text(folder.path())];
+    Pagefold::serve().command(&back_up);
+    assert!(complaint(&serve_on(folder.path()), &back_up).contains("a place of its own"));
+}

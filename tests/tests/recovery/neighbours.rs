@@ -160,3 +160,16 @@ fn no_admin_can_release_the_packs_of_a_held_database_that_is_lost() {
     recover(&pagefold, &[]);
     record.check(&pagefold, "held", "", &last.time);
 }
+
+#[test]
+fn a_hold_survives_the_adoption_of_a_checkpoint_from_before_it() {
+    let mut pagefold = Pagefold::serve();
+    Record::new(&pagefold, &["held"]);
+    let early = checkpoint_of(&pagefold, "held");
+    pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
+    lose_commit_store(&mut pagefold);
+    admin(&pagefold).recovery_step(Request::Fence(early.id)).unwrap();
+    assert!(adopt(&pagefold, early.clone(), &[early.id]));
+    let forged = names(&pagefold, &[]).into_iter().find(|name| name.starts_with("forged")).unwrap();
+    assert!(pagefold.command(&["hold", &forged]).contains("is held"));
+}

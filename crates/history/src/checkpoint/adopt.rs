@@ -135,6 +135,12 @@ impl Archive {
         mut checkpoint: Checkpoint,
         copied_to: Option<DatabaseId>,
     ) -> Result<(), Error> {
+        // Whatever is handed in, a hold survives.
+        for former in checkpoint.ancestors().iter().copied().chain([checkpoint.id]).collect::<BTreeSet<_>>() {
+            let stored =
+                Folder::list(self.pack_store(), former).await?.read(self.pack_store()).await?.checkpoints;
+            checkpoint.hold_until(stored.iter().filter_map(Checkpoint::hold).max());
+        }
         if self.trusted_clock().is_alone() {
             self.count_on_from(&mut checkpoint);
         }

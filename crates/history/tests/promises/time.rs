@@ -238,8 +238,23 @@ async fn two_machines_overrule_a_third_and_one_does_not() {
         }
         world.clock.jump(error);
         server.trusted_clock().compare_with(vec![time, time]);
+        // The next look misses one of them.
+        server.trusted_clock().compare_with(vec![time]);
         let mut db = world.create_on(server, 1).await;
         db.load(1).await;
         assert_eq!(db.head().time.0, time.0 + 1);
     }
+}
+
+#[tokio::test]
+async fn a_clock_that_was_once_ahead_does_not_stop_collection() {
+    let world = World::new();
+    let server = world.server();
+    server.trusted_clock().recall(Timestamp(world.clock.wall().0 + 10_000 * HOUR_IN_MICROS as u64));
+    let mut db = world.create_on(server, 1).await;
+    db.load(100).await;
+    db.load(100).await;
+    world.clock.pass(31 * DAY);
+    db.history.collect_now().await.unwrap();
+    assert!(db.history.pin(Version(1)).is_err());
 }

@@ -127,16 +127,18 @@ impl Node {
             may_prove: Arc::new(move || upgrade.is_complete(ProtocolVersion::V3)),
             ..options
         };
+        let (clock, archive) =
+            (options.clock.clone(), Archive::new(Arc::new(placement), packs.clone(), options));
         Arc::new(Self {
-            actions: Actions::new(groups.clone(), packs.clone(), options.clock.clone()),
+            actions: Actions::new(groups.clone(), packs, clock.clone()),
             address,
             supervisor,
             upgrade: groups.upgrade(),
             groups,
-            clock: options.clock.clone(),
-            members: Members::new(home, options.clock.clone()),
+            members: Members::new(home, clock.clone(), archive.clone()),
+            clock,
             recent: Recent::default(),
-            archive: Archive::new(Arc::new(placement), packs, options),
+            archive,
             turns,
             tenants: Tenants::default(),
             quarantine: Quarantine::default(),

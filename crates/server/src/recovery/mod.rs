@@ -225,11 +225,10 @@ impl Node {
         }
         let (version, through) = (checkpoint.head().version, words::time(checkpoint.complete_through()));
         let detail = format!("from id {}, up to version {version} at {through}", checkpoint.id);
-        let is_held = checkpoint.hold().is_some();
         let adopt = async { self.archive.adopt(database, checkpoint, copied_to).await.map_err(refusal::of) };
         self.actions.record(grant, &ownership.listing.name, "recover", detail, adopt).await?;
         // A hold may have set it back, which a restart must not undo.
-        if is_held { self.keep_tally().await } else { Ok(()) }
+        self.keep_tally().await
     }
 
     /// Fails if a checkpoint that an admin has handed in claims another database's packs, or its place.
