@@ -75,4 +75,4 @@ A process that dies with an answer unread resets its socket, and then keeps the 
 
 - A proxy that closes the server's side of a connection in good order can't be told from a death.
 - A holder that is cut off can't tell that from the death of its owner. If its predicate lock lapses, it hears nothing from that owner again, and the cut
-  ends inside the next one's grace period, it [gets the lock back](bugs/lapsed-predicate-lock-is-reclaimed.md) as long as its statement is still valid.
+  ends inside the next one's grace period, it [gets the lock back](bugs/lapsed-predicate-lock-is-reclaimed.md) as long as its statement is still valid, and may keep out a true holder of the same rows.

@@ -1,17 +1,20 @@
 # A predicate lock that had lapsed was given back after a failover
 
-**How it showed.** A process was frozen after `INSERT … RETURNING` had given it a loose `AUTOINCREMENT` id. Its lock lapsed, and another writer saved a row with that
-id and deleted it. The process woke in the next owner's grace period, and saved the id a second time. Such a claim could also keep out a true holder of the same rows.
+**How it showed.** A process was frozen or cut off after `INSERT … RETURNING` had given it a loose `AUTOINCREMENT` id. Its lock lapsed, and another writer saved a row with that
+id and deleted it. The process came back in the next owner's grace period, and saved the id a second time. Such a claim could also keep out a true holder of the same rows.
 It came with the fix of [failover-loses-returned-row](failover-loses-returned-row.md), and was in no release.
 
 **Cause.** A new owner has no record of predicate locks, and checks only that a claimant's statement is valid now. The extension went on claiming whatever had happened to it.
 
 **Fix.** The extension describes no lock to a new owner once it has been frozen for 3 s, or has been told before its commit that it has none, unless an owner has confirmed the lock since.
+A holder that is cut off can't tell that from a slow failover. So each claim says for how long it has gone unconfirmed, in the field of the lock's name that a predicate lock
+does not use. If the last commit came over 1 s after that moment, the new owner does not give back a lock with loose `AUTOINCREMENT` ids. All else about a statement is checked anew.
 
-**Still open.** The same can happen to a holder that is *cut off* for over 3 s, hears nothing more from the old owner, and is back inside the grace period. It can't tell that from a slow failover,
-and to give up after any 3 s without an answer would lose the rows of true holders in every such failover. The cure is a name for each predicate lock and a durable record of those that lapse, which
-takes a new message and a new field in the manifest.
+**Still open.** That comparison uses the time of day of two owners, so it can be misled if the last one's clock was behind by more than half a second. And a holder that was cut off can still come before
+a true holder of the same rows, whose row is then lost with an error at its next use. Each takes a cut that outlasts the lock and ends inside a grace period. The cure is a name
+for each predicate lock and a durable record of those that lapse, which takes a new message and a new field in the manifest.
 
-**Test.** `a_predicate_lock_that_has_lapsed_is_not_reclaimed_from_the_next_owner`, and those of `net/confidence.rs`.
+**Test.** `a_predicate_lock_that_has_lapsed_in_a_freeze_is_not_reclaimed_from_the_next_owner`, the same `…_in_a_partition_…`, and those of `net/confidence.rs`.
 
-**Cost.** A holder that is frozen for over 3 s across a failover loses its predicate lock, as it would under one owner.
+**Cost.** A holder that is frozen for over 3 s across a failover loses its predicate lock, as it would under one owner. One with loose `AUTOINCREMENT` ids also loses it in a failover if it had
+had no answer for the second before the last commit, or if the last owner's clock was over a second ahead and the failover is slow.

@@ -187,6 +187,16 @@ pub struct LockName {
 impl LockName {
     /// That of every predicate lock. Its holder is known by its handle, and no generation is 0.
     pub const PREDICATE: Self = Self { generation: 0, version: Version(0) };
+
+    /// The same, from a holder who has had no word of its lock for so long. It has no version, so that field says this.
+    pub fn unconfirmed_for(time: Duration) -> Self {
+        Self { version: Version(time.as_micros() as u64), ..Self::PREDICATE }
+    }
+
+    /// That time, if this is the name of a predicate lock.
+    pub fn unconfirmed(self) -> Option<Duration> {
+        (self.generation == Self::PREDICATE.generation).then(|| Duration::from_micros(self.version.0))
+    }
 }
 
 /// Where a running transaction stands.

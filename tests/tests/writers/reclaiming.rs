@@ -20,11 +20,13 @@ struct Relay {
     sockets: Mutex<Vec<TcpStream>>,
     /// Whether it passes requests on at about 100 kB a second.
     is_slow: AtomicBool,
+    /// Whether it turns new connections away.
+    is_shut: AtomicBool,
 }
 
 impl Relay {
     fn accept(self: Arc<Self>, listener: &TcpListener, port: u16) {
-        for client in listener.incoming().map_while(Result::ok) {
+        for client in listener.incoming().map_while(Result::ok).filter(|_| !self.is_shut.load(SeqCst)) {
             let Ok(server) = TcpStream::connect(("127.0.0.1", port)) else { continue };
             let copies = || [&client, &server].map(|socket| socket.try_clone().unwrap());
             self.sockets.lock().unwrap().extend(copies());
@@ -35,7 +37,12 @@ impl Relay {
     }
 
     fn reset(&self) {
-        self.sockets.lock().unwrap().drain(..).for_each(|socket| reset(&socket));
+        self.reset_from(0);
+    }
+
+    /// Spares so many of the oldest sockets.
+    fn reset_from(&self, first: usize) {
+        self.sockets.lock().unwrap().drain(first..).for_each(|socket| reset(&socket));
     }
 }
 
@@ -235,7 +242,16 @@ fn a_predicate_lock_that_was_converted_before_a_failover_is_converted_again() {
 }
 
 #[test]
-fn a_predicate_lock_that_has_lapsed_is_not_reclaimed_from_the_next_owner() {
+fn a_predicate_lock_that_has_lapsed_in_a_freeze_is_not_reclaimed_from_the_next_owner() {
+    lapsed_lock_is_not_reclaimed(true);
+}
+
+#[test]
+fn a_predicate_lock_that_has_lapsed_in_a_partition_is_not_reclaimed_from_the_next_owner() {
+    lapsed_lock_is_not_reclaimed(false);
+}
+
+fn lapsed_lock_is_not_reclaimed(is_frozen: bool) {
     const SCRIPT: &str = "
 import sqlite3, sys
 loader = sqlite3.connect(':memory:'); loader.enable_load_extension(True); loader.load_extension(sys.argv[1])
@@ -245,16 +261,25 @@ rows = db.execute(sys.argv[3], ['sleeper'])
 print(rows.lastrowid, flush=True); sys.stdin.read()
 rows.close()";
     let mut shop = Shop::new("loose");
+    let rival = shop.open();
+    let own_sockets = shop.relay.sockets.lock().unwrap().len();
     let mut python = shop.pagefold.client("/usr/bin/python3");
     python.args(["-c", SCRIPT]).arg(extension()).args([&shop.uri, &INSERT.replace("?1", "?")]);
     let mut sleeper = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let id = BufReader::new(sleeper.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    kill_process(Pid::from_child(&sleeper), Signal::STOP).unwrap();
+    if is_frozen {
+        kill_process(Pid::from_child(&sleeper), Signal::STOP).unwrap();
+    } else {
+        shop.relay.is_shut.store(true, SeqCst);
+        shop.relay.reset_from(own_sockets);
+        thread::sleep(Duration::from_secs(4));
+    }
 
     // Nothing is left to show that its id has been used.
-    let rival = shop.open();
     rival.run(&format!("BEGIN EXCLUSIVE; INSERT INTO orders VALUES ({id}, 'rival'); COMMIT"));
     rival.run("BEGIN EXCLUSIVE; DELETE FROM orders WHERE who = 'rival'; COMMIT");
+    shop.pagefold.kill();
+    shop.relay.is_shut.store(false, SeqCst);
     shop.restart();
     kill_process(Pid::from_child(&sleeper), Signal::CONT).unwrap();
     assert!(sleeper.wait().unwrap().success());

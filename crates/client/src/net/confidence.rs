@@ -3,12 +3,13 @@
 //! A new owner has no record of predicate locks, and takes a claimant's word for one. Others may have had the rows and
 //! ids of one that has lapsed, so a holder that is in doubt must not ask for it back.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use pagefold_protocol::transaction::RESERVATION_TIMEOUT;
 
 pub struct Confidence {
     last_beat: Instant,
+    confirmed: Instant,
     /// Only the answer to a later question ends the doubt, since an earlier one may have lain unread.
     doubted: Option<Instant>,
     is_committing: bool,
@@ -16,7 +17,16 @@ pub struct Confidence {
 
 impl Confidence {
     pub fn new(now: Instant) -> Self {
-        Self { last_beat: now, doubted: None, is_committing: false }
+        Self { last_beat: now, confirmed: now, doubted: None, is_committing: false }
+    }
+
+    pub fn note_grant(&mut self, now: Instant) {
+        self.confirmed = now;
+    }
+
+    /// For how long no owner has said that the reservation is held.
+    pub fn unconfirmed(&self, now: Instant) -> Duration {
+        now.saturating_duration_since(self.confirmed)
     }
 
     /// The process is running, and about to renew the reservation.
@@ -35,6 +45,7 @@ impl Confidence {
     /// An owner has said whether the reservation is held.
     pub fn note_answer(&mut self, is_held: bool, asked: Instant) {
         if is_held {
+            self.confirmed = self.confirmed.max(asked);
             self.doubted.take_if(|doubted| *doubted <= asked);
         } else if !self.is_committing {
             self.doubted = self.doubted.max(Some(asked));

@@ -91,7 +91,10 @@ impl Heartbeat {
 
     /// Has a connection that has been started also reclaim its lock from whoever owns its database.
     pub fn watch(&self, handle: Handle, kept_lock: KeptLock) {
-        lock(&self.0).connections.entry(handle).and_modify(|it| it.kept_lock = Some(kept_lock));
+        if let Some(beating) = lock(&self.0).connections.get_mut(&handle) {
+            beating.kept_lock = Some(kept_lock);
+            beating.confidence.note_grant(Instant::now());
+        }
     }
 
     /// A connection is about to send a commit, which ends its reservation before it is saved.
@@ -165,7 +168,12 @@ impl Heartbeat {
             return;
         }
         let (mut remote, asked) = (Remote::new(network, route.clone(), handle), Instant::now());
-        match remote.ask_once(&transaction::Request::ReclaimLock(kept_lock.name), &mut deadline) {
+        let unconfirmed = self.with_confidence(handle, &kept_lock, |it| it.unconfirmed(asked));
+        let name = match kept_lock.name {
+            LockName::PREDICATE => LockName::unconfirmed_for(unconfirmed.unwrap_or_default()),
+            name => name,
+        };
+        match remote.ask_once(&transaction::Request::ReclaimLock(name), &mut deadline) {
             Outcome::Answered(transaction::Answer::Reserved(is_held)) => {
                 self.with_confidence(handle, &kept_lock, |it| it.note_answer(is_held, asked));
             }

@@ -12,12 +12,13 @@
 //! The holder of a predicate lock is asked to describe it, and it is checked anew. Nobody knows how many there are, so
 //! the grace period then runs its time.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
-use pagefold_protocol::rows::PredicateLock;
+use pagefold_history::{Clock, SystemClock};
+use pagefold_protocol::rows::{MaxRowid, PredicateLock};
 use pagefold_protocol::transaction::{AbortReason, Answer, LockName};
 use pagefold_protocol::{Handle, ProtocolVersion, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
@@ -37,6 +38,8 @@ const MOST_STALLS: usize = 8;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// But no more often than this, since that and storing the next one each cost a write of the manifest.
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(10);
+/// A reservation outlasts its holder's last word by more than this, even if its link is reset.
+const SURELY_HELD: Duration = Duration::from_secs(1);
 /// More than can have predicate locks at once.
 const MOST_INVITED: usize = 4096;
 
@@ -47,8 +50,8 @@ pub struct LockRecovery {
     /// The last exclusive lock, unless it was given back.
     last_grant: Option<Grant>,
     grace: Option<Grace>,
-    /// Those who have been asked to describe their predicate locks.
-    invited: HashSet<Caller>,
+    /// Those who have been asked to describe their predicate locks, and whether each may have been overtaken.
+    invited: HashMap<Caller, bool>,
     last_use: Instant,
     next_removal: Instant,
 }
@@ -89,7 +92,7 @@ impl LockRecovery {
             generation,
             last_grant: Some(Grant { holder: None, version: head }),
             grace: generation.map(|_| Grace { ends: now + GRACE_PERIOD, checked: now, stalls: 0 }),
-            invited: HashSet::new(),
+            invited: HashMap::new(),
             last_use: now,
             next_removal: now,
         }
@@ -111,8 +114,9 @@ impl LockRecovery {
         self.last_grant.take_if(|grant| grant.holder == Some(caller));
     }
 
-    /// Whether a caller's request for a predicate lock describes one that it has from the last owner.
-    pub fn take_invitation(&mut self, caller: Caller) -> bool {
+    /// Whether a caller's request for a predicate lock describes one that it has from the last owner. If so, says
+    /// whether that may have lapsed before the last commit.
+    pub fn take_invitation(&mut self, caller: Caller) -> Option<bool> {
         self.invited.remove(&caller)
     }
 
@@ -213,15 +217,17 @@ impl Owner {
         throttle: Option<Arc<Throttle>>,
     ) -> Result<Answer, Refusal> {
         let mut state = self.serving()?;
+        let unconfirmed = name.unconfirmed();
+        let name = unconfirmed.map_or(name, |_| LockName::PREDICATE);
         let has_returned = self.give_back(&mut state, caller, name)?;
         let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *state;
         let is_held = sequencer.has_reservation(caller.into());
         if !is_held
-            && name == LockName::PREDICATE
+            && let Some(unconfirmed) = unconfirmed
             && lock_recovery.is_in_grace(now())
             && lock_recovery.invited.len() < MOST_INVITED
         {
-            lock_recovery.invited.insert(caller);
+            *lock_recovery.invited.entry(caller).or_default() |= self.may_have_overtaken(unconfirmed);
             return Ok(Answer::NotSaved(self.history.epoch()));
         }
         if has_returned {
@@ -232,6 +238,13 @@ impl Owner {
         // This is also how a holder learns that its owner has been replaced.
         self.lease.check()?;
         Ok(Answer::Reserved(is_held))
+    }
+
+    /// Whether the last commit came so late that a reservation which has gone unconfirmed for so long may have lapsed by
+    /// then. That tells a holder who was cut off from one whose owner has failed.
+    fn may_have_overtaken(&self, unconfirmed: Duration) -> bool {
+        let age = Duration::from_micros(SystemClock.wall().0.saturating_sub(self.history.head().time.0));
+        unconfirmed > age + SURELY_HELD
     }
 
     /// Gives a caller what it had over an older link, or the exclusive lock that it had from the last owner. Says
@@ -256,8 +269,14 @@ impl Owner {
         &self,
         caller: Caller,
         mut wanted: Box<PredicateLock>,
+        may_be_overtaken: bool,
         throttle: Option<Arc<Throttle>>,
     ) -> Result<Answer, Refusal> {
+        // All else is checked anew. But a row that has had such an id, and has been deleted, leaves no trace.
+        let must_be_unused = |it: &MaxRowid| matches!(it, MaxRowid::Loose(of, _) if of.sequence.is_some());
+        if may_be_overtaken && wanted.rows.max_rowids.iter().any(must_be_unused) {
+            return Ok(Answer::Lost(AbortReason::NoTurn));
+        }
         // Nobody commits during the grace period.
         let head = self.history.head().version;
         let load = async |page| {

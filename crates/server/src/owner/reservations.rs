@@ -98,10 +98,11 @@ impl Owner {
         wanted: Box<PredicateLock>,
         reply: Reply,
     ) {
-        if self.state.lock().lock_recovery.take_invitation(caller) {
+        let invitation = self.state.lock().lock_recovery.take_invitation(caller);
+        if let Some(may_be_overtaken) = invitation {
             let throttle = reply.throttle.clone();
             return self.later(reply, async move |owner| {
-                owner.restore_predicate_lock(caller, wanted, throttle).await
+                owner.restore_predicate_lock(caller, wanted, may_be_overtaken, throttle).await
             });
         }
         if let Err(refusal) = self.admit_commit(limits) {
