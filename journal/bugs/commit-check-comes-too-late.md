@@ -30,3 +30,6 @@ error, and did not check a lone statement. The tests in `refusals.py` that use `
 `a_lone_write_that_changes_nothing_here_is_checked_before_a_local_file_commits`. With `journal_mode=OFF` nothing shows that a file has no changes, so it is
 still checked only at the second phase. So is `BEGIN EXCLUSIVE`. A failure there rolls back, so the trace callback opens an empty transaction, or else it is `SQLITE_INTERRUPT`
 (`a_commit_with_nothing_to_save_is_never_busy_and_rolled_back`).
+
+`client/commit_check_comes_too_late` passed with this fix. It can't reach its fault since a write that calls a function of the application's goes by pages.
+The tests make the same check fail by a failed read, and by a write that changes nothing.

@@ -11,3 +11,5 @@ an empty transaction that stands in for a failed one.
 **Test.** `the_report_of_a_lost_row_waits_for_a_call_that_passes_it_on` and `a_table_that_a_winner_has_made_is_found_after_the_lost_commit`.
 
 **Cost.** None.
+
+The reproduction passed with this fix. It can't reach its fault since a restart no longer loses the row, so the test has the commit refused instead.
