@@ -20,8 +20,8 @@ database is Pagefold's.
 `a_commit_that_is_repeated_leaves_no_super_journal`.
 
 **Cost.** A commit behind a local file keeps other writers out for one more round trip. After one has lost, that connection's transactions take the
-lock as they begin to write. Not measured. It is one more write to SQLite's memory; with `PAGEFOLD_SQLITE_INTERNALS=off` these commits give
-`SQLITE_INTERRUPT` instead.
+lock as they begin to write. Not measured. It is one more write to SQLite's memory; with `PAGEFOLD_SQLITE_INTERNALS=off` these commits wait out the busy timeout first
+(`a_lost_commit_with_nothing_to_save_is_busy_without_sqlites_private_memory`).
 
 The first version of this took the lock for a local file that `BEGIN IMMEDIATE` had only reserved. An open journal now tells the two apart, except in WAL
 mode or with no journal (`a_local_file_that_is_only_reserved_costs_no_lock`).
@@ -30,6 +30,7 @@ error, and did not check a lone statement. The tests in `refusals.py` that use `
 `a_lone_write_that_changes_nothing_here_is_checked_before_a_local_file_commits`. With `journal_mode=OFF` nothing shows that a file has no changes, so it is
 still checked only at the second phase. So is `BEGIN EXCLUSIVE`. A failure there rolls back, so the trace callback opens an empty transaction, or else it is `SQLITE_INTERRUPT`
 (`a_commit_with_nothing_to_save_is_never_busy_and_rolled_back`).
+Beside a local file it takes the lock (`a_commit_with_no_journal_and_nothing_to_save_is_refused_before_a_local_file_commits`).
 
 `client/commit_check_comes_too_late` passed with this fix. It can't reach its fault since a write that calls a function of the application's goes by pages.
 The tests make the same check fail by a failed read, and by a write that changes nothing.

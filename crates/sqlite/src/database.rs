@@ -45,6 +45,9 @@ const LONGEST_OUTAGE: Duration = Duration::from_secs(600);
 /// SQLite allocates no more than this, so `sqlite3_serialize` reads no page of a larger file.
 const LARGEST_IMAGE: u64 = 1 << 31;
 
+/// A busy handler that goes on asking for a commit that has lost is stopped after this long.
+const LONGEST_REFUSAL: Duration = Duration::from_secs(120);
+
 /// The header's two bytes that ask for a write-ahead log (2) or a rollback journal (1).
 const JOURNAL_KIND: std::ops::Range<usize> = 18..20;
 
@@ -85,6 +88,8 @@ pub struct Database {
     is_joined: bool,
     /// Whether a write has just failed to get the database to itself, so that its next try should begin that way.
     wants_exclusive: bool,
+    /// When this transaction was first refused `xLock(EXCLUSIVE)`.
+    first_refused: Option<Instant>,
     /// Whether a commit behind a local file has ever failed to get it.
     has_lost_behind: bool,
     /// If so, whether the last commit was of that kind. The next write then asks for the lock as it begins.
@@ -129,6 +134,7 @@ impl Database {
             is_shared: false,
             is_joined: false,
             wants_exclusive: false,
+            first_refused: None,
             has_lost_behind: false,
             locks_early: false,
             earlier_files_have_journals: false,
@@ -263,14 +269,17 @@ impl Database {
     /// SQLite is about to write its first page to the file. At a commit it tells every file so before any commits, be it
     /// one with nothing to write. So this is where to fail if `SQLITE_FCNTL_SYNC` would come too late, or not at all.
     fn before_writing_out(&mut self, host: &Host) -> Result<(), Error> {
-        let may_have_changes = self.may_lack_journal() || host.schema().is_some_and(|it| it.has_journal());
-        // If the cache is spilling inside a transaction, there is no telling which files it will go on to write.
-        let is_behind =
-            self.is_behind_changes(host) || !host.autocommit() && host.earlier_files().next().is_some();
-        self.locks_early = self.has_lost_behind && is_behind && may_have_changes;
+        let has_changes = host.schema().is_some_and(|it| it.has_journal());
+        let may_have_changes = has_changes || self.may_lack_journal();
         // A lone statement hears of a failure at the second phase, unless several files commit.
         let is_commit = host.is_committing()
             || host.autocommit() && host.has_other_writer() && !host.running().any(Statement::begins);
+        // If the cache is spilling inside a transaction, there is no telling which files it will go on to write. And if
+        // there turns out to be nothing to sync, even a later file commits before this one is checked.
+        let is_behind = self.is_behind_changes(host)
+            || !host.autocommit() && host.earlier_files().next().is_some()
+            || is_commit && !has_changes && host.writes_local_file();
+        self.locks_early = self.has_lost_behind && is_behind && may_have_changes;
         if may_have_changes && !is_behind || !may_have_changes && !is_commit {
             return Ok(());
         }
@@ -291,10 +300,13 @@ impl Database {
         host.earlier_files().any(|file| file.is_writing() && (file.has_journal() || !is_journal_a_sign))
     }
 
-    /// That has been busy, and waiting would not help.
+    /// That has been busy, and waiting would not help. If SQLite can't be told so, it asks until its busy handler tires.
     pub fn after_busy_lock(&mut self) -> Result<(), Failure> {
+        let waited = self.first_refused.get_or_insert_with(Instant::now).elapsed();
         self.after_busy_commit().or_else(|failure| match failure.code {
-            ffi::BUSY if !self.waiter.handler.decline_once() => self.end_at_commit(),
+            ffi::BUSY if !self.waiter.handler.decline_once() && waited > LONGEST_REFUSAL => {
+                self.end_at_commit()
+            }
             _ => Err(failure),
         })
     }
@@ -633,6 +645,7 @@ impl Database {
             self.leftover.note_write_end(&host, self.machine.stepping());
         }
         (self.unanswered, self.is_joined, self.image) = (None, false, None);
+        self.first_refused = None;
         self.needs_every_read |= self.machine.note_unlock(level, is_mixed) && !self.hears_every_read;
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();

@@ -154,6 +154,8 @@ cases! {
     a_lone_write_that_changes_nothing_here_is_checked_before_a_local_file_commits,
     a_write_that_needs_the_lock_beside_an_attached_file_waits_for_it_once,
     a_commit_with_nothing_to_save_is_never_busy_and_rolled_back,
+    a_lost_commit_with_nothing_to_save_is_busy_without_sqlites_private_memory,
+    a_commit_with_no_journal_and_nothing_to_save_is_refused_before_a_local_file_commits,
     a_stray_rollback_after_a_failure_undoes_no_row_that_is_out,
     a_commit_that_is_refused_is_not_saved_by_its_rollback,
     a_commit_with_nothing_to_save_is_refused_before_any_file_commits,

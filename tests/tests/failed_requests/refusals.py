@@ -359,6 +359,27 @@ def a_commit_with_nothing_to_save_is_never_busy_and_rolled_back():
             assert cases.succeeds_soon(db, ADD) and added(other) == 1
 
 
+def a_lost_commit_with_nothing_to_save_is_busy_without_sqlites_private_memory():
+    program = f"""if True:
+        import refusals, trial
+        trial.load({sys.argv[1]!r})
+        db, other = (trial.connect({new_database(LOG)!r}, "other") for _ in range(2))
+        db.executescript("PRAGMA busy_timeout = 50; BEGIN; {HALVES}")
+        other.execute("{FIRST_HALF}")
+        assert refusals.failure_of(db, "UPDATE halves SET first = 0", "COMMIT") == {SQLITE_BUSY} and db.in_transaction"""
+    environment = dict(os.environ, PYTHONPATH=os.path.dirname(__file__), PAGEFOLD_SQLITE_INTERNALS="off")
+    subprocess.run([sys.executable, "-Bc", program], env=environment, check=True)
+
+
+def a_commit_with_no_journal_and_nothing_to_save_is_refused_before_a_local_file_commits():
+    name = new_database(LOG)
+    with closing(local(name, "wal")) as outside, closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
+        db.executescript(f"PRAGMA journal_mode = OFF; ATTACH './{name}.db' AS aux; BEGIN; {HALVES}")
+        assert failure_of(other, FIRST_HALF) == 0
+        assert failure_of(db, "UPDATE halves SET first = 0", "INSERT INTO outbox VALUES (1)", "COMMIT") == SQLITE_BUSY
+        assert outside.execute("SELECT * FROM outbox").fetchall() == []
+
+
 def a_stray_rollback_after_a_failure_undoes_no_row_that_is_out():
     with clients(LOG) as (db, other):
         assert lose_a_commit(db, other) == SQLITE_BUSY and failure_of(db, "ROLLBACK") == 0
