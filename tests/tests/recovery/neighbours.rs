@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use pagefold_client::At;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Checkpoint, Folder};
+use pagefold_history::{Checkpoint, Dropped, Folder};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::frame;
 use pagefold_protocol::recovery::{Answer, Request};
@@ -24,9 +24,19 @@ fn checkpoint_of(pagefold: &Pagefold, name: &str) -> Checkpoint {
 }
 
 /// Has a checkpoint adopted and named, as one of a database that nobody has heard of.
-fn adopt(pagefold: &Pagefold, mut checkpoint: Checkpoint, ancestors: &[DatabaseId]) -> bool {
+fn adopt(pagefold: &Pagefold, checkpoint: Checkpoint, ancestors: &[DatabaseId]) -> bool {
+    adopt_as(pagefold, checkpoint, ancestors, None)
+}
+
+fn adopt_as(
+    pagefold: &Pagefold,
+    mut checkpoint: Checkpoint,
+    ancestors: &[DatabaseId],
+    dropped: Option<Dropped>,
+) -> bool {
     let (admin, lost) = (admin(pagefold), DatabaseId(fastrand::u64(1..1 << 48)));
     checkpoint.detach(lost);
+    checkpoint.set_dropped(dropped);
     checkpoint.replace(ancestors.iter().copied());
     checkpoint.label.name = format!("forged-{lost}");
     let reserve =
@@ -169,6 +179,8 @@ fn a_hold_survives_the_adoption_of_a_checkpoint_from_before_it() {
     pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
     lose_commit_store(&mut pagefold);
     admin(&pagefold).recovery_step(Request::Fence(early.id)).unwrap();
+    let dropped = Some(Dropped::for_window(Timestamp(1), Duration::ZERO));
+    assert!(!adopt_as(&pagefold, early.clone(), &[early.id], dropped));
     assert!(adopt(&pagefold, early.clone(), &[early.id]));
     let forged = names(&pagefold, &[]).into_iter().find(|name| name.starts_with("forged")).unwrap();
     assert!(pagefold.command(&["hold", &forged]).contains("is held"));

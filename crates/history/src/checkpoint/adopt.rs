@@ -135,12 +135,7 @@ impl Archive {
         mut checkpoint: Checkpoint,
         copied_to: Option<DatabaseId>,
     ) -> Result<(), Error> {
-        // Whatever is handed in, a hold survives.
-        for former in checkpoint.ancestors().iter().copied().chain([checkpoint.id]).collect::<BTreeSet<_>>() {
-            let stored =
-                Folder::list(self.pack_store(), former).await?.read(self.pack_store()).await?.checkpoints;
-            checkpoint.hold_until(stored.iter().filter_map(Checkpoint::hold).max());
-        }
+        self.keep_hold(&mut checkpoint).await?;
         if self.trusted_clock().is_alone() {
             self.count_on_from(&mut checkpoint);
         }
@@ -179,6 +174,21 @@ impl Archive {
         }
         keys::write(&*store, Write { guards, ops }).await?;
         self.store_checkpoint(id, label).await.map(drop)
+    }
+
+    /// Gives a checkpoint the hold that the pack store knows for any of its ids, since whoever hands it in may have left
+    /// that out. It fails if it calls a database dropped that was held instead.
+    async fn keep_hold(&self, checkpoint: &mut Checkpoint) -> Result<(), Error> {
+        let (store, mut stored) = (self.pack_store(), Vec::new());
+        for id in checkpoint.ancestors().iter().copied().chain([checkpoint.id]).collect::<BTreeSet<_>>() {
+            stored.extend(Folder::list(store, id).await?.read(store).await?.checkpoints);
+        }
+        checkpoint.hold_until(stored.iter().filter_map(Checkpoint::hold).max());
+        let newest = stored.iter().max_by_key(|it| it.sequence());
+        match newest.filter(|it| it.dropped().is_none() && checkpoint.dropped().is_some()) {
+            Some(newest) => self.unless_held(newest.running_hold()),
+            None => Ok(()),
+        }
     }
 
     /// A single machine began its count at whatever its clock said. So it counts none of the time since a checkpoint,
