@@ -705,8 +705,12 @@ impl<H: HostView> Machine<H> {
             return failure;
         };
         let reason = Error::Busy(failure.message.clone());
-        if is_alone && self.stepping.is_some() && !is_releasing_outermost(host) {
-            self.abort.note_rollback_at_commit(reason);
+        if is_alone && self.stepping.is_some() {
+            // After a `RELEASE`, SQLite leaves one open by itself.
+            match is_releasing_outermost(host) {
+                true => self.abort.note_emptied(reason),
+                false => self.abort.note_rollback_at_commit(reason),
+            }
             return failure;
         }
         if is_alone {
