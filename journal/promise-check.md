@@ -1,0 +1,59 @@
+# Checking the promises
+
+The independent check was written from a list of the 78 promises of 0f4ad6b, by someone who wrote none of the code. Every node is a process of its own. Stock SQLite clients
+write down what they send and get while nodes and clients are killed, paused, starved, cut off and restarted with old or damaged disks, and plain SQLite replays the record.
+The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one machine of 32 cores, whose load average was around 100.
+
+## The independent check
+
+| commit | rounds | seed | faults | commits | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 72b4712 | all 12 | 622767 | 350 | 155,123 | **Failed**: D10 three times (1, 1 and 2 below). One lock was also lost to a reset (3), which it counts and lets pass. |
+| 72b4712, from 0f4ad6b | `upgrade` | 424902 | 52 | 26,259 | **Failed**, by two mistakes of the check (4, 5). |
+| 107fe52, a dev build | `lock`, `ids`, `outages`, `moves` | 270687 | 177 | 44,474 | Held. No lock or row was lost. |
+| 724c469, a dev build | `everything`, `doctor`, after the fix of 1 | 622767 | 72 | 88,145 | **Failed**: D10 three times in `doctor` (6). `everything` held. |
+
+D10 says that errors are the documented ones. No run lost a commit, or gave a wrong row.
+
+1. With `PAGEFOLD_SQLITE_INTERNALS=off`, a write that changed nothing and had lost got `SQLITE_INTERRUPT` from `COMMIT`, and not a busy error. Fixed in 724c469.
+2. A connection with its own trace callback got `SQLITE_ABORT_ROLLBACK` from FTS5 in an outage. That is the documented `SQLITE_ABORT`, as in 0f4ad6b, but the check compares the extended code's name.
+3. Its record was not kept. It is probably the reset that [passed for a death](bugs/reset-connection-loses-lock.md), which the runs below met twice. Fixed in 606deeb.
+4. 1,421 commits of rows by an older extension were held against D56. That promise is about version 3, and 0f4ad6b is version 4, whose rows are to be accepted.
+5. An extension of 0f4ad6b opened a blob in a database that had just been dropped, and got `SQLITE_CANTOPEN`. The check replayed the error's text as if it were the blob. The replay of that one fork stopped there.
+6. In a database that is attached to `:memory:` and has been given any `journal_mode`, a write that changed nothing and had lost gets `SQLITE_INTERRUPT` from `COMMIT`. Nothing is saved. Its journal might be off, so
+   it is checked only in the commit's second phase, when SQLite has ended the transaction. On 72b4712 it was `SQLITE_BUSY_SNAPSHOT`. **Open** as of 724c469.
+
+`doctor` spoils a good record to test the checkers. It did not get that far in either run, since its record was not good. The 3 GB index build and an upgrade from version 3 were not run.
+The check says nothing of B16, D11, D15, D17, D32, D36, D38, D39, D41, D43, D44, D48 to D54, D57 to D59, D61 and D62.
+
+## Crowds under TLS and tokens
+
+That check has no TLS, no tokens and few writers. So a second one put 200 to 1,000 writers in 25 processes, with one scoped token, on three servers. They stood in line for one row while a price that
+they had read changed, held rows of `RETURNING` for up to 0.8 s with exact and loose ids, and took the lock in both ways. Four more processes had tokens that ended during the run.
+Each attempt was written down, and held against the final rows: nothing lost, nothing saved twice or after an error, no gap in exact ids, no stale read, no overlap of holds, no failed holder,
+only documented errors, no crash, and a commit by every writer within some 20 s of the last fault.
+
+A *series* is three kills of a database's owner within seconds. *Tight* is 4 MiB of cache for a server. The *neighbour* is another tenant, with 80 writers that hold locks and send up to 12 MB each.
+From seed 5 on, validation by rows was forced.
+
+| seed | commit | writers | faults | commits | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 72b4712 | 200 | 3 series, 2 pauses, 1 bout of resets | 12,456 | Held. |
+| 2 | 0f4ad6b | 200 | none | 3,827 | **Failed**: I/O errors for expired tokens, and the queue (c). |
+| 3 | 72b4712 | 200 | none | 4,922 | Held. |
+| 4 | 72b4712 | 1,000, tight, neighbour | 1 series, 3 kills, 4 pauses, 1 SIGTERM, 1 bout | 9,220 | **Failed**: one row lost (a), and the queue. |
+| 5 | 72b4712 | 400 | 3 series, 1 kill, 2 bouts | 20,247 | **Failed**: two holders at once (a), 4 rows lost with their token (b), and the queue. |
+| 6 | 0f4ad6b | 400 | 1 series | 11,996 | **Failed**: 110 rows lost, and I/O errors for expired tokens. |
+| 7 | 606deeb | 300, neighbour | 19 bouts | 49,468 | Held. |
+| 8 | 606deeb | 200, tight, and 400 more that write 900 kB each | 4 bouts | 17,428 | Held. Only 16 large writes got past the holders of the lock, and the rest were busy. |
+| 9 | just before 107fe52, with its change | 200 | 2 series, 4 kills, 2 pauses, 3 bouts | 36,995 | **Failed**: the queue, for 4 writers. |
+| 10 | 107fe52 | 1,000, tight, neighbour | 1 series, 2 kills, 4 pauses, 3 SIGTERMs, 1 bout | 25,474 | **Failed**: the queue, for 275 writers. |
+
+No server crashed or stuck, and the neighbour stopped nobody. It used only SQL, and no forged requests.
+
+- **(a)** A reset [passed for a death](bugs/reset-connection-loses-lock.md) if a write was the one to hear of it. Fixed in 606deeb.
+- **(b)** A row is given if its token has 2 s left. A series kept the commit waiting for 6 s, and the token ended meanwhile. The next use failed. **Open.**
+- **(c)** With loose ids, statements with `RETURNING` can all fall back to the exclusive lock, at the start or after a failover, and stay there while the load lasts. If they keep their rows open for long,
+  the line outgrows `busy_timeout`, and some writers are busy time after time. 0f4ad6b does the same. From reading, each holder takes the ids of those who wait for a predicate lock, who then ask for the whole database too. **Open.**
+
+Two staged cases also showed that a [predicate lock which had lapsed](bugs/lapsed-predicate-lock-is-reclaimed.md) could be reclaimed, and give an `AUTOINCREMENT` id twice. Fixed in d4c7e2e and 107fe52, but for what that entry leaves open.
