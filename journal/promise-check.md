@@ -21,7 +21,8 @@ D10 says that errors are the documented ones. No run lost a commit, or gave a wr
 4. 1,421 commits of rows by an older extension were held against D56. That promise is about version 3, and 0f4ad6b is version 4, whose rows are to be accepted.
 5. An extension of 0f4ad6b opened a blob in a database that had just been dropped, and got `SQLITE_CANTOPEN`. The check replayed the error's text as if it were the blob. The replay of that one fork stopped there.
 6. In a database that is attached to `:memory:` and has been given any `journal_mode`, a write that changed nothing and had lost gets `SQLITE_INTERRUPT` from `COMMIT`. Nothing is saved. Its journal might be off, so
-   it is checked only in the commit's second phase, when SQLite has ended the transaction. On 72b4712 it was `SQLITE_BUSY_SNAPSHOT`. **Open** as of 724c469.
+   it is checked only in the commit's second phase, when SQLite has ended the transaction. On 72b4712 it was `SQLITE_BUSY_SNAPSHOT`. [Fixed since](bugs/attached-unchanged-write-is-interrupted.md),
+   and `doctor` then held with the same seed, in a dev build (11,934 commits).
 
 `doctor` spoils a good record to test the checkers. It did not get that far in either run, since its record was not good. The 3 GB index build and an upgrade from version 3 were not run.
 The check says nothing of B16, D11, D15, D17, D32, D36, D38, D39, D41, D43, D44, D48 to D54, D57 to D59, D61 and D62.

@@ -102,6 +102,8 @@ pub struct Database {
     writer: u32,
     /// Whether this file may have been set to `journal_mode=OFF`.
     may_lack_journal: bool,
+    /// Whether an earlier write's journal was still open as this one began, as in `PERSIST` mode beside a cursor.
+    had_journal: bool,
     /// Whether SQLite has had to correct its page size since `PRAGMA page_count` was last prepared.
     has_new_page_size: bool,
     /// The whole file, while `sqlite3_serialize` copies it and nothing is written.
@@ -141,6 +143,7 @@ impl Database {
             taken_for: None,
             writer: 0,
             may_lack_journal: false,
+            had_journal: false,
             has_new_page_size: false,
             image: None,
             reads: None,
@@ -269,16 +272,17 @@ impl Database {
     /// SQLite is about to write its first page to the file. At a commit it tells every file so before any commits, be it
     /// one with nothing to write. So this is where to fail if `SQLITE_FCNTL_SYNC` would come too late, or not at all.
     fn before_writing_out(&mut self, host: &Host) -> Result<(), Error> {
-        let has_changes = host.schema().is_some_and(|it| it.has_journal());
-        let may_have_changes = has_changes || self.may_lack_journal();
+        let has_journal = host.schema().is_some_and(|it| it.has_journal());
+        let has_changes = has_journal && !self.had_journal;
+        let may_have_changes = has_journal || self.may_lack_journal();
         // A lone statement hears of a failure at the second phase, unless several files commit.
         let is_commit = host.is_committing()
             || host.autocommit() && host.has_other_writer() && !host.running().any(Statement::begins);
         // If the cache is spilling inside a transaction, there is no telling which files it will go on to write. And if
-        // there turns out to be nothing to sync, even a later file commits before this one is checked.
+        // there turns out to be nothing to sync, this one is checked too late for any other database, be it later or in memory.
         let is_behind = self.is_behind_changes(host)
             || !host.autocommit() && host.earlier_files().next().is_some()
-            || is_commit && !has_changes && host.writes_local_file();
+            || is_commit && !has_changes && !host.is_alone();
         self.locks_early = self.has_lost_behind && is_behind && may_have_changes;
         if may_have_changes && !is_behind || !may_have_changes && !is_commit {
             return Ok(());
@@ -459,6 +463,7 @@ impl Database {
             }
         }
         self.connection.begin_write()?;
+        self.had_journal = host.and_then(Host::schema).is_some_and(|it| it.has_journal());
         if self.taken_for.take().is_some_and(|step| Some(step) == self.writing_step()) {
             self.connection.note_current();
         }
@@ -680,7 +685,7 @@ impl Database {
     /// SQLite is about to tell the application that it has committed.
     pub fn confirm(&mut self) -> Result<(), Failure> {
         // Another database may have been saved by now, and then it is too late to say that nothing was.
-        let is_alone = self.host.is_none_or(|host| host.others().all(|other| other.is_temp()));
+        let is_alone = self.host.is_none_or(|host| host.is_alone());
         let check = || {
             self.connection.check_as_reader()?;
             if is_alone { self.connection.check_lock() } else { Ok(()) }

@@ -178,6 +178,11 @@ impl Host {
         self.schemas().filter(|schema| !schema.is_this_file())
     }
 
+    /// Whether the connection has no other database but `temp`.
+    pub fn is_alone(&self) -> bool {
+        self.others().all(|other| other.is_temp())
+    }
+
     /// This file's database. There is none under a VFS shim, since SQLite knows only the shim's file.
     pub fn schema(&self) -> Option<Schema<'_>> {
         self.schemas().find(Schema::is_this_file)

@@ -380,6 +380,25 @@ def a_commit_with_no_journal_and_nothing_to_save_is_refused_before_a_local_file_
         assert outside.execute("SELECT * FROM outbox").fetchall() == []
 
 
+def a_lost_commit_with_nothing_to_save_stays_open_when_attached_to_memory():
+    modes = ("DELETE", "TRUNCATE", "PERSIST", "MEMORY", "WAL", "OFF")
+    for mode, has_cursor in itertools.product(modes, (False, True)):
+        name = new_database(LOG)
+        with closing(connect(name, "other", kind=Kind.ATTACHED)) as db, closing(connect(name, "other")) as other:
+            db.executescript(f"PRAGMA attached.journal_mode = {mode}; CREATE TABLE outbox(n)")
+            with closing(db.execute(OPEN_QUERY if has_cursor else "")):
+                # Beside a cursor, two of the modes keep this commit's journal open.
+                assert failure_of(db, SECOND_HALF, "BEGIN", HALVES) == failure_of(other, FIRST_HALF) == 0
+                assert failure_of(db, "UPDATE halves SET first = 0", "INSERT INTO outbox VALUES (1)") == 0
+                code = failure_of(db, "COMMIT")
+                assert code == SQLITE_BUSY and db.in_transaction, (mode, has_cursor, code)
+            assert failure_of(db, "COMMIT")
+            db.rollback()
+            assert db.execute("SELECT * FROM outbox").fetchall() == []
+            assert failure_of(db, "BEGIN", "UPDATE halves SET first = 0", "COMMIT") == 0
+            assert other.execute("SELECT first FROM halves").fetchall() == [(0,)]
+
+
 def a_stray_rollback_after_a_failure_undoes_no_row_that_is_out():
     with clients(LOG) as (db, other):
         assert lose_a_commit(db, other) == SQLITE_BUSY and failure_of(db, "ROLLBACK") == 0
