@@ -103,7 +103,11 @@ impl StoreFile {
 fn open_database(folder: &Path) -> Result<Database, redb::Error> {
     let path = folder.join("commits.redb");
     if path.try_exists()? {
+        // Somebody may have removed the lock file. redb's own lock is on the file that the copy replaces.
+        let old = File::options().read(true).write(true).open(&path)?;
+        old.try_lock().map_err(|_| redb::Error::DatabaseAlreadyOpen)?;
         files::write_again(&path)?;
+        old.unlock()?;
     } else {
         // redb refuses a file that it has not finished making.
         let draft = path.with_extension("tmp");

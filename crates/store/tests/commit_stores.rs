@@ -195,6 +195,17 @@ async fn the_embedded_store_keeps_its_data_and_has_one_user_at_a_time() {
     assert_eq!(Embedded::open(copy.path()).unwrap().get(bytes("a")).await.unwrap(), Some(bytes("1")));
 }
 
+#[tokio::test]
+async fn the_embedded_store_has_one_user_though_its_lock_file_has_been_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Embedded::open(folder.path()).unwrap();
+    std::fs::remove_file(folder.path().join("commits.lock")).unwrap();
+    assert!(Embedded::open(folder.path()).is_err());
+    held(&store, &[], &[put("a", "1")]).await;
+    drop(store);
+    assert_eq!(Embedded::open(folder.path()).unwrap().get(bytes("a")).await.unwrap(), Some(bytes("1")));
+}
+
 /// After a failed `fsync`, Linux shows what is not on the disk in that same file, and only there.
 #[tokio::test]
 async fn the_embedded_store_never_builds_on_a_file_that_may_have_failed_to_sync() {
