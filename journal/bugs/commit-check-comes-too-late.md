@@ -33,4 +33,5 @@ still checked only at the second phase. So is `BEGIN EXCLUSIVE`. A failure there
 Beside [any other database](attached-unchanged-write-is-interrupted.md) it takes the lock (`a_commit_with_no_journal_and_nothing_to_save_is_refused_before_a_local_file_commits`).
 
 `client/commit_check_comes_too_late` passed with this fix. It can't reach its fault since a write that calls a function of the application's goes by pages.
-The tests make the same check fail by a failed read, and by a write that changes nothing.
+SQLite's own `random()` still leads to that fault, so `a_commit_whose_unused_id_counts_on_others_is_busy_before_any_file_commits` uses that.
+The other tests make the same check fail by a failed read, and by a write that changes nothing.

@@ -94,7 +94,8 @@ class Pagefold:
         self.environment["NODE_PATH"] = f"{packages / 'node'}:{os.environ['NODE_PATH']}"
 
     def export(self, file):
-        assert not file.exists() or not file.read_bytes().startswith(b"SQLite format"), f"the program wrote {file}"
+        left = file.read_bytes() if file.exists() else b""
+        assert not left or left.startswith(b"This SQLite database has moved to Pagefold"), f"the program wrote {file}"
         self.ask("export", "shop", exported := file.with_name("exported"))
         return exported
 

@@ -138,6 +138,7 @@ cases! {
     query_only_is_left_as_the_application_has_set_it,
     a_rollback_succeeds_though_a_failure_has_ended_its_transaction,
     a_rollback_to_a_savepoint_succeeds_then_too_and_nothing_commits_after_it,
+    an_unchanged_commit_whose_lock_cannot_be_confirmed_fails_and_frees_it,
     a_commit_that_is_repeated_leaves_no_super_journal,
     a_serialized_image_never_lacks_a_page,
     no_row_is_handed_out_by_a_statement_whose_pages_cannot_be_kept,

@@ -58,9 +58,11 @@ class Proxy:
         self.has_begun_again = False
         #: The kinds of request that the victim has made since.
         self.kinds = set()
+        #: What each `RECLAIM_LOCK` gets in place of the server's answer.
+        self.answer_to_reclaims = None
 
     def disarm(self):
-        self.fault, self.refusals_left = None, 0
+        self.fault, self.refusals_left, self.answer_to_reclaims = None, 0, None
 
     def end_outage(self):
         self.refusals_left = 0
@@ -74,7 +76,7 @@ class Proxy:
         """Returns whether the server should get a request, and the answer to give in place of its own, if any."""
         kind = kind_of(body)
         if kind == RECLAIM_LOCK:
-            return True, None
+            return self.answer_to_reclaims is None, self.answer_to_reclaims
         self.kinds.add(kind)
         self.has_begun_again |= self.has_struck and takes_snapshot(body)
         if self.refusals_left:

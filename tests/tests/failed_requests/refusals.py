@@ -156,6 +156,18 @@ def a_rollback_to_a_savepoint_succeeds_then_too_and_nothing_commits_after_it():
             assert failure_of(db, "ROLLBACK", ADD) == 0 and added(other) == 1
 
 
+def an_unchanged_commit_whose_lock_cannot_be_confirmed_fails_and_frees_it():
+    for answer in (cases.DENIED, cases.UNAVAILABLE):
+        with clients(LOG) as (db, other):
+            assert failure_of(db, "BEGIN EXCLUSIVE", HALVES) == 0
+            cases.proxy.answer_to_reclaims = answer
+            code = failure_of(db, "COMMIT")
+            cases.proxy.disarm()
+            assert code and (code & 0xFF != SQLITE_BUSY or db.in_transaction), (answer, code)
+            db.rollback()
+            assert cases.succeeds_soon(other, ADD) and cases.succeeds_soon(db, ADD) and added(other) == 2
+
+
 def a_commit_that_is_repeated_leaves_no_super_journal():
     name = new_database(LOG)
     with closing(local(name)), closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:

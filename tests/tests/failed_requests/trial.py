@@ -233,6 +233,8 @@ class Trial:
             raise Broken("a write succeeded in a transaction whose commit had failed")
         if step == "ROLLBACK TO nested" and not self.mirror.in_transaction:
             # The error had ended the transaction. An empty one has taken its place, in which nothing may succeed.
+            if not self.db.in_transaction:
+                raise Broken("a rollback to a savepoint succeeded, and what follows would commit by itself")
             self.is_doomed = True
             return True
         self.compare(step, answer)

@@ -17,6 +17,7 @@ fn the_pack_store_alone_brings_back_names_settings_forks_and_history() {
     let (forked, folded) = record.under_load(&old.url.clone(), || {
         old.command(&["retention", "shop", "7d"]);
         old.command(&["set", "shop", "validation", "pages"]);
+        old.command(&["set", "shop", "ids", "declared"]);
         old.command(&["hold", "held", "--until", &until]);
         let forked = record.of("shop").pop().unwrap();
         for fork in ["trial", "dropped", "gone"] {
@@ -46,7 +47,7 @@ fn the_pack_store_alone_brings_back_names_settings_forks_and_history() {
         record.check(&new, name, "", &times[name]);
     }
     let info = json(&new, &["info", "shop"]);
-    assert_eq!([&info["retention"], &info["validation"], &info["ids"]], ["7d", "pages", "exact"]);
+    assert_eq!([&info["retention"], &info["validation"], &info["ids"]], ["7d", "pages", "declared"]);
     assert!(complaint(&new, &["drop", "held"]).contains(&format!("held until {until}")));
     new.command(&["undrop", "dropped"]);
     for fork in ["trial", "dropped"] {

@@ -147,6 +147,31 @@ fn a_statement_that_writes_nothing_is_given_no_id_that_counts_on_others() {
 }
 
 #[test]
+fn a_commit_whose_unused_id_counts_on_others_is_busy_before_any_file_commits() {
+    const TAKE: &str = "INSERT OR IGNORE INTO seats SELECT iif(random() = 0, 0, NULL), 0";
+    const ADD: &str = "BEGIN IMMEDIATE; INSERT INTO seats(n) VALUES (0)";
+    for (log, synchronous) in [("temp.log", "FULL"), ("aux.log", "FULL"), ("aux.log", "OFF")] {
+        let (pagefold, first, second) = line_for_ids("60s");
+        first.run("ROLLBACK; CREATE TABLE seats(id INTEGER PRIMARY KEY CHECK (id <= 3), n)");
+        second.run(&format!(
+            "ATTACH '{}' AS aux; CREATE TABLE {log}(n); PRAGMA synchronous = {synchronous}",
+            pagefold.path("log.db").display()
+        ));
+        // The process learns that each of these transactions takes one id.
+        [&first, &second].into_iter().for_each(|db| db.run(&format!("{ADD}; COMMIT")));
+        (0..3).for_each(|_| second.run(&format!("BEGIN; {TAKE}; ROLLBACK")));
+        first.run(ADD);
+        second.run(&format!("BEGIN; {TAKE}"));
+        assert_eq!(second.changes(), 0, "it was not given the id after the other's");
+        second.run("INSERT INTO log VALUES (0)");
+        assert!(second.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "{log}");
+        assert!(!second.is_autocommit(), "{log}");
+        second.run("ROLLBACK");
+        assert_eq!(second.number("SELECT count(*) FROM log"), 0);
+    }
+}
+
+#[test]
 fn the_row_that_marks_a_rowid_allocation_is_shown_to_no_statement_beside_its_own() {
     const ADD: &str = "INSERT INTO t(n) VALUES (0) RETURNING id";
     const PEEK: &str = "UPDATE t SET n = 1 WHERE n IS NULL RETURNING id";
