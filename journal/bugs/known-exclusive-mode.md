@@ -6,8 +6,9 @@
 **Cause.** `:memory:` has no file at which to refuse the pragma, and the mode was looked at only when SQLite asked for a page.
 
 **Fix.** As each statement starts on such a connection, the trace callback sets our file's mode back. SQLite then lets go as the transaction ends, and
-the next lock is refused while the connection's default is `EXCLUSIVE`. Without the callback the old assumption stands: SQLite makes no call at all.
+the next lock is refused while the connection's default is `EXCLUSIVE`. **Still open** under the application's own trace callback: SQLite makes no call at all.
 
 **Test.** `exclusive_locking_that_begins_inside_a_read_leaves_no_stale_answer_however_it_is_hidden`.
+What is still open is shown by `client/exclusive_mode_reads_past`, which is expected to fail.
 
 **Cost.** One pragma for each statement inside such a transaction. Not measured.

@@ -11,5 +11,6 @@ to the file, and a local file in WAL mode gives the same answers: see
 
 **Test.** `a_failed_write_inside_a_function_leaves_no_snapshot`. What remains is pinned, beside a local file, by
 `a_snapshot_that_is_kept_unseen_is_reported_by_sqlite_and_lasts_one_statement_as_in_wal_mode`.
+It is also shown by `client/failed_rtree_write_keeps_snapshot`, which is expected to fail.
 
 **Cost.** None.

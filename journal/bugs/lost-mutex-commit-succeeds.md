@@ -10,5 +10,6 @@
 the others have been saved, and with two files it ignores the answer. Failing there was tried. `BEGIN IMMEDIATE` with `writers=one` is checked in time.
 
 **Test.** `a_holder_that_has_changed_nothing_is_told_if_another_has_committed_meanwhile`.
+What is still open is shown by `programs/lost_mutex_with_attached_commits`, which is expected to fail.
 
 **Cost.** Up to two more round trips for a transaction that takes the lock and commits no change.

@@ -9,6 +9,7 @@ application's own trace callback, where that statement makes no call to the file
 where it can't be interrupted alone.
 
 **Test.** `a_serialized_image_never_lacks_a_page`.
+What is still open is shown by `client/serialize_gives_zeros`, which is expected to fail.
 
 **Cost.** The call takes memory for two images, and reads the file even if it is asked only for the length, as Python first does. An outage fails it
 at the usual timeout. Not measured.

@@ -6,8 +6,9 @@
 
 **Fix.** A request for WAL first sets `DELETE` on each of the connection's Pagefold databases that is in `OFF`. It fails if the open transaction has
 written, since the mode can't change then. When the main database is not Pagefold's, the trace callback hears the pragma.
-With such a main database and a callback of the program's own, a pragma that names no database is still not heard.
+**Still open** with such a main database and a callback of the program's own: a pragma that names no database is not heard.
 
 **Test.** `asking_for_wal_always_leaves_a_working_rollback`.
+What is still open is shown by `client/attached_database_keeps_journal_off`, which is expected to fail.
 
 **Cost.** One more look at each statement's first word, not measured.

@@ -1,0 +1,60 @@
+#!/usr/bin/python3
+"""INSERT ... RETURNING outside a transaction gives its row, and its commit then fails. Only the connection's next use says so.
+
+  token     the token expires between the row and the reset
+  size      it takes the database over 64 MiB past its limit, with a large cache_size
+  no_spill  the same with the default cache and PRAGMA cache_spill = OFF
+  pause     the process is stopped for over 3 s, and another writer takes the id
+  outage    the commit reaches no owner within PAGEFOLD_TIMEOUT
+Cause: SQLite commits only as the statement ends. An expiry, a pause and an outage come after the row, and a statement that spills no page
+makes no call to the file before it.
+"""
+from lib import *
+open(TMP + '/trusted', 'w').write(pf('token', 'keygen', TMP + '/key').stdout)
+token = lambda *more: pf('token', '--key', TMP + '/key', '--database', '*', '--access', 'write', *more).stdout.strip()
+os.environ['PAGEFOLD_TOKEN'] = token()
+server = serve('--token-keys', TMP + '/trusted')
+os.chdir(TMP)
+
+
+def is_lost(name, extra='', before=(), value='1', meanwhile=lambda: None):
+    elsewhere(name, 'CREATE TABLE t(id INTEGER PRIMARY KEY, who, v)')
+    app = Db(name, extra, timeout=200)
+    [app.execute(sql) for sql in before]
+    insert = app.prepare("INSERT INTO t(who, v) VALUES ('mine', %s) RETURNING id" % value)
+    has_row = insert.step() == ROW
+    has_row and meanwhile()
+    insert.finalize()
+    app.close()
+    return has_row and not elsewhere(name, "SELECT id FROM t WHERE who = 'mine'")
+
+
+def rival(name):
+    attempt(connect(name, timeout=1), "INSERT INTO t(who) VALUES ('theirs')")
+
+
+def is_lost_in_pause():
+    elsewhere('pause', 'CREATE TABLE t(id INTEGER PRIMARY KEY, who)')
+    app = python("""cursor = connect('pause').execute("INSERT INTO t(who) VALUES ('mine'), ('mine') RETURNING id")\nprint(cursor.fetchone(), flush=True), input(), cursor.close()""")
+    need(app.stdout.readline() == '(1,)\n', 'no row')
+    app.send_signal(signal.SIGSTOP), time.sleep(4.5), rival('pause'), app.send_signal(signal.SIGCONT), app.communicate('\n', timeout=30)
+    return not elsewhere('pause', "SELECT id FROM t WHERE who = 'mine'")
+
+
+def is_lost_in_outage():
+    elsewhere('outage', 'CREATE TABLE t(id INTEGER PRIMARY KEY, who)')
+    app = python("""cursor = connect('outage').execute("INSERT INTO t(who) VALUES ('mine'), ('mine') RETURNING id")\nprint(cursor.fetchone(), flush=True), input(), cursor.close()""",
+                 env=dict(os.environ, PAGEFOLD_TIMEOUT='2s'))
+    need(app.stdout.readline() == '(1,)\n', 'no row')
+    kill(server), app.communicate('\n', timeout=60), serve('--token-keys', TMP + '/trusted')
+    return app.returncode == 0 and not elsewhere('outage', "SELECT id FROM t WHERE who = 'mine'")
+
+
+need(not is_lost('control', meanwhile=lambda: rival('control')), 'a row is lost with no trigger')
+small = '&token=' + token('--max-database-size', '4MB')
+lost = {'token': is_lost('token', '&token=' + token('--expires', '4s'), meanwhile=lambda: time.sleep(6)),
+        'size': is_lost('size', small, ['PRAGMA cache_size = -200000'], 'zeroblob(90000000)'),
+        'no_spill': is_lost('no_spill', small, ['PRAGMA cache_spill = OFF'], 'zeroblob(90000000)'),
+        'pause': is_lost_in_pause(),
+        'outage': is_lost_in_outage()}
+verdict(any(lost.values()), 'the row was given and is not saved: %s' % lost)
