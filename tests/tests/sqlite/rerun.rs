@@ -47,6 +47,19 @@ fn it_takes_effect_once_with_its_parameters() {
 }
 
 #[test]
+fn it_may_use_sqlites_own_like_in_either_case_but_not_the_applications() {
+    let update = format!("UPDATE counter SET n = {SPOILED} + (n LIKE '%')");
+    let (_pagefold, db, calls) = spoiled(1);
+    db.run("PRAGMA case_sensitive_like = 1");
+    db.run(&update);
+    assert_eq!(count(&db), 11);
+
+    calls.store(0, Ordering::Relaxed);
+    db.create_scalar_function("like", 2, FunctionFlags::SQLITE_UTF8, |_| Ok(true)).unwrap();
+    assert_eq!(code(db.execute_batch(&update)), SQLITE_BUSY);
+}
+
+#[test]
 fn it_gives_a_busy_error_in_the_end() {
     let (_pagefold, db, calls) = spoiled(u32::MAX);
     assert_eq!(code(db.execute_batch(&format!("UPDATE counter SET n = {SPOILED} + 1"))), SQLITE_BUSY);

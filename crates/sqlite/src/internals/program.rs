@@ -115,7 +115,8 @@ impl Layout {
             let own = (!self.is_in_routine(statement)).then(|| statement.cast::<Vdbe>())?;
             let (mut routines, mut done) = (vec![((*own).instructions, (*own).count)], 0);
             let mut found = ForeignCode::default();
-            let is_foreign = |function: *const FuncDef| (*function).flags & SQLITE_FUNC_BUILTIN == 0;
+            let is_foreign =
+                |function: *const FuncDef| (*function).flags & (SQLITE_FUNC_BUILTIN | SQLITE_FUNC_LIKE) == 0;
             while let Some(&(first, count)) = routines.get(done) {
                 for raw in (0..count as usize).map(|address| self.instruction(first, address).read()) {
                     found.has_virtual_table |= matches!(self.name(raw.opcode), "VOpen" | "VUpdate");

@@ -121,6 +121,8 @@ pub struct FuncDef {
     pub name: *const c_char,
 }
 
+/// SQLite's own `like`, even once `case_sensitive_like` has defined it anew. No application can set this.
+pub const SQLITE_FUNC_LIKE: u32 = 0x0004;
 pub const SQLITE_FUNC_CONSTANT: u32 = 0x0800;
 pub const SQLITE_FUNC_BUILTIN: u32 = 0x0080_0000;
 
