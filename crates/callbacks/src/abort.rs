@@ -56,6 +56,8 @@ pub struct Abort {
     /// Why SQLite has rolled back a transaction inside the statement that is being stepped or reset.
     lost: Option<Error>,
     interrupted: Option<Interrupted>,
+    /// Whether the empty transaction is for the second run of that statement, which nothing else would keep from writing.
+    is_emptied_read_only: bool,
     /// A write that has just failed its check of the schema, and how often it had been prepared. Its second run is part
     /// of the same step, and SQLite tells only of its end.
     expired: Option<(usize, u32)>,
@@ -69,9 +71,11 @@ pub struct Abort {
 ///
 /// SQLite forgets an interruption if it prepares the statement again, as after a change of schema, and tells of no
 /// second start. So the file fails too: for anybody until another statement starts, and then for that second run.
+/// That may use other files alone, so it is also given an empty transaction that can neither write nor commit.
 struct Interrupted {
     statement: usize,
     reprepares: u32,
+    reason: Error,
     failure: Failure,
     is_latest: bool,
 }
@@ -79,6 +83,10 @@ struct Interrupted {
 impl Interrupted {
     fn is_run_again<'a>(&self, statement: impl StatementView<'a>) -> bool {
         statement.id() == self.statement && statement.reprepares() > self.reprepares
+    }
+
+    fn may_be_run_again<'a>(&self, ending: impl StatementView<'a>) -> bool {
+        ending.id() == self.statement && ending.is_expired() && !ending.is_running()
     }
 
     fn is_due(&self, host: &impl HostView) -> bool {
@@ -188,12 +196,16 @@ impl Abort {
     /// A transaction that has not failed is poisoned too: against writes while it `is_reserved` for one statement, and
     /// altogether while SQLite's cache `is_inconsistent`.
     pub fn take_pragmas(&mut self, is_reserved: bool, is_inconsistent: bool) -> Vec<&'static str> {
+        self.is_emptied_read_only &= self.lost.is_some() || self.emptied.is_some();
         let now = Poison {
             reads: self.wanted.reads
                 || self.unreported.is_some()
                 || is_inconsistent
                 || self.applied.reads && self.reason.is_some(),
-            writes: self.wanted.writes && !self.is_committing || is_reserved || is_inconsistent,
+            writes: self.wanted.writes && !self.is_committing
+                || self.is_emptied_read_only
+                || is_reserved
+                || is_inconsistent,
         };
         let was = std::mem::replace(&mut self.applied, now);
         let mut pragmas = Vec::new();
@@ -251,6 +263,7 @@ impl Abort {
         self.interrupted = may_read.then(|| Interrupted {
             statement: starting.id(),
             reprepares: starting.reprepares(),
+            reason: reason.clone(),
             failure: failure.clone(),
             is_latest: true,
         });
@@ -260,9 +273,15 @@ impl Abort {
     /// A statement has ended or is about to be reset. `was_stepping` unless it ran inside another.
     pub fn note_end<'a>(&mut self, ending: impl StatementView<'a>, was_stepping: bool) -> Option<Recovery> {
         self.is_committing &= !ending.commits();
-        if let Some(unheard) = self.interrupted.take_if(|it| it.is_run_again(ending)) {
-            // It has been run again, and did not come to this file.
+        self.is_emptied_read_only = self.is_emptied_read_only && !ending.rolls_back();
+        let unheard = self.interrupted.take_if(|it| it.is_run_again(ending));
+        if let Some(unheard) = unheard.filter(|_| self.emptied.is_none()) {
+            // It has been run again and did not come to this file, and no empty transaction will tell of that.
             self.report_later(unheard.failure);
+        }
+        if let Some(it) = self.interrupted.as_ref().filter(|it| was_stepping && it.may_be_run_again(ending)) {
+            (self.lost, self.is_emptied_read_only) = (Some(it.reason.clone()), true);
+            return Some(Recovery::Reopen);
         }
         if !ending.writes() && !ending.commits() || !was_stepping && !self.is_second_run(ending) {
             return None;

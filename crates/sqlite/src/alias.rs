@@ -7,8 +7,10 @@
 //! after it, and writes that name into the journals of local files. After a crash, a program that does not find the
 //! super-journal there takes the commit for finished, and leaves the local file half written.
 
-use std::env;
+use std::fs::{self, File};
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::{env, io};
 
 use pagefold_callbacks::Failure;
 use pagefold_client::Name;
@@ -35,6 +37,14 @@ pub fn new(name: &str) -> Result<String, Failure> {
     let within = |folder: &str| format!("{ROOT}{}/{file}", folder.trim_start_matches('/'));
     let usual = env::current_dir().ok().and_then(|folder| folder.to_str().map(within));
     Ok(usual.filter(|alias| alias.len() <= LONGEST).unwrap_or_else(|| within(SPARE_FOLDER)))
+}
+
+/// Makes a super-journal's folder again, if that has been removed. An open database can't be given another alias.
+pub fn restore_folder(journal: &Path) -> io::Result<()> {
+    let Some(folder) = journal.parent().filter(|folder| !folder.exists()) else { return Ok(()) };
+    fs::create_dir_all(folder)?;
+    // SQLite syncs only the folder itself, and the super-journal must be found after a power cut.
+    folder.ancestors().skip(1).try_for_each(|above| File::open(above)?.sync_all())
 }
 
 /// Whether `name` is an alias, or that of a journal which is named after one.

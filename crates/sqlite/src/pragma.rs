@@ -11,7 +11,12 @@ use crate::ffi;
 pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<Option<String>, Failure> {
     let refuse = |message: &str| Err(Failure::new(ffi::ERROR, message));
     let is_ours = database.guards.note_arrival();
-    if matches!(name, "mmap_size" | "query_only") && value.is_some_and(|value| !is_on(value)) {
+    let lifts_guard = match (name, value) {
+        ("mmap_size", Some(value)) => !is_on(value),
+        ("query_only", Some(value)) => !sets_flag(value),
+        _ => false,
+    };
+    if lifts_guard {
         if database.connection.is_predicate_locked() {
             return Err(Failure::new(ffi::BUSY, RESERVED));
         }
@@ -21,7 +26,7 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
     }
     match (name, value) {
         ("cache_spill", Some(value)) => database.dry_runs.may_not_spill |= !is_on(value),
-        ("query_only", Some(value)) => database.guards.note_query_only(is_on(value), is_ours),
+        ("query_only", Some(value)) => database.guards.note_query_only(sets_flag(value), is_ours),
         ("max_page_count", Some(value)) => {
             database.page_limit = value.parse().ok().filter(|limit| *limit > 0).or(database.page_limit)
         }
@@ -80,4 +85,12 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
 
 fn is_on(value: &str) -> bool {
     value.parse().map_or(sql::is_any(value.as_bytes(), &["on", "yes", "true"]), |number: i64| number != 0)
+}
+
+/// Whether every SQLite takes this for true. It reads a number only from a first digit on, and older ones keep one byte of it.
+fn sets_flag(value: &str) -> bool {
+    let lower = value.to_ascii_lowercase();
+    let (digits, radix) = lower.strip_prefix("0x").map_or((&*lower, 10), |digits| (digits, 16));
+    let digits = digits.split(|it: char| !it.is_digit(radix)).next().unwrap_or_default();
+    i32::from_str_radix(digits, radix).map_or(matches!(&*lower, "on" | "yes" | "true"), |it| it % 256 != 0)
 }

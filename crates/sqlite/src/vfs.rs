@@ -152,6 +152,10 @@ unsafe extern "C" fn open(
                 }
                 file::open_database(file, api, database);
             } else if is_local(name) {
+                if flags & ffi::OPEN_CREATE != 0 && alias::is_in(name.to_bytes()) {
+                    // If this fails then so does the opening, which says what to change.
+                    _ = alias::restore_folder(OsStr::from_bytes(name.to_bytes()).as_ref());
+                }
                 let code = open_locally()?;
                 if code != ffi::OK && !open::is_path(name.to_bytes()) {
                     return Err(Failure::new(code, NO_SUPER_JOURNAL));

@@ -133,6 +133,9 @@ cases! {
 cases! {
     refusals:
     a_statement_that_is_refused_after_it_has_written_fails_its_transaction,
+    no_local_write_commits_alone_after_a_change_of_schema_has_failed_its_transaction,
+    a_commit_of_two_files_outlasts_the_working_directory_of_their_opening,
+    query_only_is_read_as_sqlite_reads_it,
     no_write_succeeds_after_a_lost_commit_whatever_comes_between,
     no_write_is_lost_after_a_lost_commit_if_an_authorizer_refuses_pragmas,
     query_only_is_left_as_the_application_has_set_it,

@@ -96,6 +96,47 @@ def a_statement_that_is_refused_after_it_has_written_fails_its_transaction():
             assert failure_of(db, *alter, "COMMIT") == 0
 
 
+def no_local_write_commits_alone_after_a_change_of_schema_has_failed_its_transaction():
+    """Our rollback has SQLite prepare the next statement again, and forget that it was interrupted."""
+    send = "INSERT INTO outbox VALUES (1)"
+    for following, end in itertools.product(([send], ["SELECT * FROM outbox", send]), ("COMMIT", "ROLLBACK")):
+        name = new_database(LOG)
+        with closing(local(name)) as outside, closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
+            db.execute(f"ATTACH './{name}.db' AS aux")
+            overlap(db, other)
+            alter = ["BEGIN IMMEDIATE", ADD, "ALTER TABLE log ADD COLUMN age CHECK(age > 0)"]
+            assert failure_of(db, *alter) & 0xFF == SQLITE_BUSY
+            assert failure_of(db, *following), following
+            failure_of(db, end)
+            db.rollback()
+            assert outside.execute("SELECT * FROM outbox").fetchall() == [] and added(other) == 0, (following, end)
+            assert failure_of(db, *alter, send, "COMMIT") == 0
+
+
+def a_commit_of_two_files_outlasts_the_working_directory_of_their_opening():
+    name, home = new_database(LOG), os.getcwd()
+    with tempfile.TemporaryDirectory() as folder:
+        os.makedirs(f"{folder}/releases/1")
+        os.chdir(f"{folder}/releases/1")
+        with closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
+            os.chdir(home)
+            os.rmdir(f"{folder}/releases/1")
+            os.rmdir(f"{folder}/releases")
+            with closing(local(name)) as outside:
+                assert failure_of(db, f"ATTACH './{name}.db' AS aux", "BEGIN", ADD, "INSERT INTO outbox VALUES (1)", "COMMIT") == 0
+                assert outside.execute("SELECT * FROM outbox").fetchall() == [(1,)] and added(other) == 1
+
+
+def query_only_is_read_as_sqlite_reads_it():
+    for value in ("-1", "256", "0x100", "4294967297", "'+1'", "1.5", "0x1", "2", "TRUE"):
+        with clients(LOG) as (db, other), closing(sqlite3.connect(":memory:")) as plain:
+            pragma = f"PRAGMA query_only = {value}"
+            assert lose_a_commit(db, other) == SQLITE_BUSY
+            if failure_of(db, pragma) == 0:
+                plain.execute(pragma)
+            assert failure_of(db, "ROLLBACK", ADD) == failure_of(plain, "CREATE TABLE t(n)"), value
+
+
 def no_write_succeeds_after_a_lost_commit_whatever_comes_between():
     betweens = (["SAVEPOINT s", "RELEASE s"], ["PRAGMA query_only = 0"], ["PRAGMA query_only = off"])
     for kind, between in itertools.product((Kind.PLAIN, Kind.TRACED), betweens):
