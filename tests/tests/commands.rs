@@ -441,6 +441,15 @@ fn a_trigger_that_never_ends_fails_the_migration_of_its_database_alone() {
 }
 
 #[test]
+fn a_migration_that_was_applied_is_reported_so_though_the_ends_of_children_are_ignored() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(a)");
+    fs::write(pagefold.path("up.sql"), "INSERT INTO t VALUES (1)").unwrap();
+    output(pagefold.client("env").arg("--ignore-signal=CHLD").arg(binary()).args(["sql", "shop", "up.sql"]));
+    assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), 1);
+}
+
+#[test]
 fn a_closed_output_neither_hides_a_failure_nor_cuts_work_short() {
     let pagefold = Pagefold::serve();
     drop(local(&pagefold, "file", ""));

@@ -47,7 +47,9 @@ impl Source {
         // The versions of the format to write and to read: both 1 with a journal, and both 2 with a log.
         ensure!(matches!(start[18..20], [1, 1] | [2, 2]), "{DAMAGED}: its header names an unknown format");
 
-        let has_side_files = seen[1..].iter().flatten().any(|&(length, ..)| length > 0);
+        // SQLite would take a folder for a log, whatever its length.
+        let has_side_files = seen[1..].iter().flatten().any(|&(length, ..)| length > 0)
+            || SIDE_FILES.iter().any(|suffix| with_suffix(&original, suffix).is_dir());
         let scratch =
             (header.wal || header.auto_vacuum || has_side_files).then(private_folder).transpose()?;
         let path = scratch.as_ref().map_or_else(|| original.clone(), |folder| folder.path().join("copy"));
@@ -102,7 +104,7 @@ impl Source {
         }
         for suffix in [""].into_iter().chain(SIDE_FILES) {
             let from = with_suffix(&self.original, suffix);
-            if from.exists() {
+            if is_present(&from) {
                 let mut from = open(&from, File::options().read(true))?;
                 io::copy(&mut from, &mut File::create(with_suffix(&self.path, suffix))?)
                     .context("cannot make a working copy; set TMPDIR to a folder with room for it")?;
@@ -214,10 +216,15 @@ pub fn open(path: &Path, options: &mut OpenOptions) -> anyhow::Result<File> {
     Ok(file)
 }
 
+/// Whether a database has this part. The folder that `pagefold run` puts in a log's place is none.
+pub fn is_present(part: &Path) -> bool {
+    part.metadata().is_ok_and(|it| !it.is_dir())
+}
+
 /// A hash of those files that exist, of the ones that have these suffixes to a resolved path.
 pub fn hash(path: &Path, suffixes: &[&str]) -> anyhow::Result<blake3::Hash> {
     let mut hasher = blake3::Hasher::new();
-    for part in suffixes.iter().map(|suffix| with_suffix(path, suffix)).filter(|part| part.exists()) {
+    for part in suffixes.iter().map(|suffix| with_suffix(path, suffix)).filter(|part| is_present(part)) {
         hasher.update_reader(open(&part, File::options().read(true))?)?;
     }
     Ok(hasher.finalize())

@@ -21,6 +21,7 @@ mod recovery;
 mod restore;
 mod session;
 mod settings;
+mod standard_streams;
 mod statement_prefetch;
 mod statement_stats;
 mod stats;
@@ -43,6 +44,7 @@ pub use pagefold_transaction::{Error, FallbackReason, StatementInfo};
 pub use recovery::{DroppedDatabase, Partial};
 pub use session::{BusyHandler, Writers};
 pub use settings::{SCHEME, Settings, TLS_SCHEME};
+pub use standard_streams::fill_standard_streams;
 pub use statement_prefetch::Statements;
 pub use stats::Stats;
 

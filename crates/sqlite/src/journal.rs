@@ -9,6 +9,7 @@ use std::process;
 use tempfile::SpooledTempFile;
 
 use pagefold_callbacks::{FORKED, Failure};
+use pagefold_client::fill_standard_streams;
 
 use crate::ffi;
 use crate::file::Contents;
@@ -48,6 +49,9 @@ impl Contents for Journal {
     }
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Failure> {
+        if !self.file.is_rolled() && offset + bytes.len() as u64 >= IN_MEMORY_BYTES as u64 {
+            fill_standard_streams();
+        }
         self.file()?.seek(SeekFrom::Start(offset)).map_err(cannot_keep)?;
         self.file()?.write_all(bytes).map_err(cannot_keep)
     }

@@ -169,3 +169,22 @@ fn removing_or_replacing_a_file_that_was_never_imported_is_noticed_at_the_next_o
     output(pagefold.client("rm").args(["shop.db", "shop.db.noted"]));
     output(&mut open());
 }
+
+#[test]
+fn a_file_can_be_imported_though_a_program_was_run_before_it_was_there() {
+    let pagefold = Pagefold::serve();
+    output(&mut shell(&pagefold, "shop.db=shop", "true"));
+    output(pagefold.client("sh").args(["-ec", "sqlite3 new 'CREATE TABLE t AS SELECT 1'; mv new shop.db"]));
+    pagefold.command(&["import", "--retire", "shop.db", "shop"]);
+    assert_eq!(output(&mut shell(&pagefold, "shop.db=shop", "sqlite3 shop.db 'SELECT * FROM t'")), "1\n");
+}
+
+#[test]
+fn the_sign_beside_a_note_never_becomes_a_database() {
+    let pagefold = Pagefold::serve();
+    for files in ["*=tenants/*", "*.db=tenants/*"] {
+        let script =
+            "for file in ann.db ann.db.noted; do sqlite3 $file 'CREATE TABLE IF NOT EXISTS t(n)'; done";
+        assert!(complaint(&mut shell(&pagefold, files, script)).contains("is no database"), "{files}");
+    }
+}

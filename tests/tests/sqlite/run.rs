@@ -164,3 +164,40 @@ fn the_program_starts_with_the_signals_and_descriptors_that_it_would_have_had() 
         assert_eq!(seen(r#""$0" run --files app.db=shop --"#), seen(""));
     }
 }
+
+#[test]
+fn what_a_program_prints_to_a_closed_stream_reaches_neither_the_server_nor_its_transaction() {
+    let pagefold = Pagefold::serve();
+    let program = "if True:
+        import os, sqlite3
+        def assert_printing_fails():
+            try:
+                os.write(1, b'progress')
+            except OSError:
+                return
+            raise SystemExit('it went to ' + os.readlink('/proc/self/fd/1'))
+        db = sqlite3.connect('app.db', timeout=60)
+        db.execute('CREATE TABLE t AS SELECT zeroblob(6e6) AS body')
+        assert_printing_fails()
+        os.close(1)
+        # Its journal is too large for memory.
+        db.execute('UPDATE t SET body = randomblob(6e6)')
+        assert_printing_fails()
+        db.commit()";
+    output(&mut run(&pagefold, &["sh", "-c", r#"/usr/bin/python3 -c "$0" >&-"#, program]));
+    pagefold.open("shop").check();
+}
+
+#[test]
+fn whole_paths_need_no_working_directory() {
+    let pagefold = Pagefold::serve();
+    let run_nowhere = |pattern: &str| {
+        let mut command = pagefold.client("sh");
+        let script = r#"mkdir gone; cd gone; rmdir ../gone; exec "$0" run --files "$1=shop" -- sqlite3 "$1" 'CREATE TABLE t(n)'"#;
+        command.args(["-ec", script]).arg(binary()).arg(pattern);
+        command
+    };
+    assert!(complaint(&mut run_nowhere("app.db")).contains("no working directory"));
+    output(&mut run_nowhere(pagefold.path("app.db").to_str().unwrap()));
+    assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), 0);
+}

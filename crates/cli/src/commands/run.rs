@@ -38,9 +38,12 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
     // Under another `pagefold run`, the same patterns go on meaning the same files.
     let inherited =
         env::var_os(Files::HOME).filter(|_| env::var("PAGEFOLD_FILES").is_ok_and(|it| it == files));
-    let home =
-        inherited.map_or_else(env::current_dir, |home| Ok(home.into())).context("no working directory")?;
+    let found = inherited.map_or_else(env::current_dir, |home| Ok(home.into()));
+    let home = found.as_deref().unwrap_or(Path::new("/")).to_owned();
     let patterns = Files::new(&files, &home).map_err(anyhow::Error::msg)?;
+    if patterns.needs_home() {
+        found.context("no working directory")?;
+    }
     let (program, arguments) = command.split_first().expect("one is required");
     let cannot_run = || format!("cannot run {}", program.display());
     ensure_preloadable(&which::which(program).with_context(cannot_run)?).with_context(cannot_run)?;

@@ -15,7 +15,7 @@ use crate::advice::{Opening, TransactionAdvice};
 use crate::context::{Reservation, TransactionContext};
 use crate::net::Remote;
 use crate::session::ClientSession;
-use crate::{At, BusyHandler, Client, Error, Purpose, Statements, Stats};
+use crate::{At, BusyHandler, Client, Error, Purpose, Statements, Stats, fill_standard_streams};
 
 /// What to open.
 #[derive(Clone, Debug)]
@@ -59,8 +59,12 @@ struct Active {
 
 impl Default for State {
     fn default() -> Self {
-        // The file has no name, so a crash leaves nothing behind.
-        Self::Idle(Idle::new(|| Ok(Box::new(tempfile::tempfile()?))), None)
+        let idle = Idle::new(|| {
+            fill_standard_streams();
+            // The file has no name, so a crash leaves nothing behind.
+            Ok(Box::new(tempfile::tempfile()?))
+        });
+        Self::Idle(idle, None)
     }
 }
 

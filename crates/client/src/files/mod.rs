@@ -71,6 +71,10 @@ impl Files {
     /// Where the file belongs, however its path is spelled.
     pub fn place(&self, path: impl AsRef<Path>) -> Place {
         let file = Resolved::new(path.as_ref());
+        if note::is_sign(&file.path) {
+            let why = "only shows that the file beside it has a note, and is no database";
+            return Place::Refused(format!("{} {why}", file.path.display()));
+        }
         let place = self.first_match(&file.path);
         if matches!(place, Place::Pagefold(_) | Place::Refused(_)) {
             return place;
@@ -99,6 +103,11 @@ impl Files {
     /// The folders that the patterns name, and the home for those that name none.
     pub fn folders(&self) -> impl Iterator<Item = &Path> {
         self.listing().map(|rule| &*rule.folder)
+    }
+
+    /// Whether any pattern lists a file in the home.
+    pub fn needs_home(&self) -> bool {
+        self.listing().any(|rule| !rule.is_absolute())
     }
 
     /// The files that patterns with no `*` name.

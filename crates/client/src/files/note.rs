@@ -56,6 +56,12 @@ pub fn database_in(file: &Path) -> Option<String> {
     Some(start.strip_prefix(START)?.strip_prefix(", as ")?.split_once(". ")?.0.into())
 }
 
+/// Whether this is what [`leave`] puts beside a note. A program that opens every file in a folder finds it too.
+pub(super) fn is_sign(file: &Path) -> bool {
+    let noted = file.to_str().and_then(|name| name.strip_suffix(NOTED));
+    noted.is_some_and(|noted| Contents::at(noted.as_ref()) == Contents::Text)
+}
+
 /// Writes a note if the file is missing or empty. From then on the program finds its file, as it would without Pagefold.
 pub fn leave(file: &Path, name: &str) -> io::Result<()> {
     if Contents::at(file) == Contents::Nothing {

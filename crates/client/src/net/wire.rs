@@ -12,7 +12,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 
 use super::socket::Socket;
-use crate::{Error, Settings, lock};
+use crate::{Error, Settings, fill_standard_streams, lock};
 
 /// The longest that one read blocks. It is fixed, because changing it would cost a system call.
 const READ_SLICE: Duration = Duration::from_millis(40);
@@ -171,6 +171,7 @@ impl Wire {
 }
 
 fn connect(address: &str) -> io::Result<TcpStream> {
+    fill_standard_streams();
     let mut result = Err(io::Error::other("the name has no address"));
     for address in address.to_socket_addrs()? {
         result = result.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));

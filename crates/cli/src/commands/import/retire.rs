@@ -48,7 +48,7 @@ impl Retiring {
         let folder = File::open(self.path.parent().context("it has no folder")?)?;
         for suffix in SIDE_FILES.into_iter().chain([""]) {
             let from = with_suffix(&self.path, suffix);
-            if from.exists() {
+            if source::is_present(&from) {
                 self.keep(&from, &with_suffix(&kept, suffix)).context("cannot keep a copy beside it")?;
             }
         }
@@ -58,8 +58,8 @@ impl Retiring {
         self.locked.write_all_at(note.as_bytes(), 0)?;
         self.locked.set_len(note.len() as u64)?;
         self.locked.sync_all()?;
-        for suffix in ALL_SIDE_FILES {
-            remove(&with_suffix(&self.path, suffix))?;
+        for side_file in ALL_SIDE_FILES.map(|suffix| with_suffix(&self.path, suffix)) {
+            fs::remove_dir(&side_file).or_else(|_| remove(&side_file))?;
         }
         Ok(folder.sync_all()?)
     }

@@ -49,11 +49,16 @@ pub fn apply(name: &str, script: &str) -> anyhow::Result<String> {
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
     // If it has died, its status says more than this error.
     _ = child.stdin.take().expect("it was piped").write_all(format!("{script}\0").as_bytes());
-    let ended = child.wait_with_output()?;
-    let last = serde_json::Deserializer::from_slice(&ended.stdout).into_iter().map_while(Result::ok).last();
-    let is_limit = [Signal::XCPU, Signal::ABORT].iter().any(|it| ended.status.signal() == Some(it.as_raw()));
-    let stopped =
-        || if is_limit { anyhow!(STOPPED) } else { anyhow!("its process ended with {}", ended.status) };
+    let reports = serde_json::Deserializer::from_reader(child.stdout.take().expect("it was piped"));
+    let last = reports.into_iter().map_while(Result::ok).last();
+    // There is no status if we were started with SIGCHLD ignored, and the reports are true all the same.
+    let status = child.wait();
+    let is_limit = |signal| [Signal::XCPU, Signal::ABORT].iter().any(|it| signal == it.as_raw());
+    let stopped = || match status {
+        Ok(status) if status.signal().is_some_and(is_limit) => anyhow!(STOPPED),
+        Ok(status) => anyhow!("its process ended with {status}"),
+        Err(_) => anyhow!("its process ended early"),
+    };
     match last {
         Some(Report::Applied(words)) => Ok(words),
         Some(Report::Failed { why, is_unknown: false }) => Err(anyhow!(why)),
