@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use libc::AT_FDCWD;
-use pagefold_client::{Files, Resolved};
+use pagefold_client::{Files, Resolved, note};
 use walkdir::WalkDir;
 
 use crate::setting::FILES;
@@ -105,7 +105,21 @@ unsafe fn is_removal_refused(folder: c_int, path: Text) -> bool {
 /// Our `open` comes here too.
 unsafe fn is_open_refused(folder: c_int, path: Text, flags: c_int) -> bool {
     // SAFETY: the path is a C string, or null.
-    flags & libc::O_TRUNC != 0 && unsafe { is_emptying_refused(folder, path) }
+    unsafe {
+        if flags & libc::O_CREAT != 0 {
+            reserve_if_new(folder, path);
+        }
+        flags & libc::O_TRUNC != 0 && is_emptying_refused(folder, path)
+    }
+}
+
+/// The program may go on to copy a database into a listed file that it makes. This sign lets the next open tell.
+unsafe fn reserve_if_new(folder: c_int, path: Text) {
+    // SAFETY: the path is a C string, or null.
+    let (Some(files), Some(entry)) = (FILES.get(), unsafe { Entry::new(folder, path) }) else { return };
+    if entry.database(files).is_some() {
+        _ = note::reserve(&Resolved::new(&entry.resolved()).path);
+    }
 }
 
 /// Programs make a missing file by opening it to be emptied, and mean no harm by it.

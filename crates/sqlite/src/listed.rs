@@ -20,7 +20,7 @@ pub fn database(files: &Files, path: &Path) -> Result<Option<String>, Failure> {
     match files.place(path) {
         Place::Pagefold(name) => {
             let file = Resolved::new(path).path;
-            files.ensure_undisturbed(&file).map_err(refuse)?;
+            files.ensure_undisturbed(&file, &name).map_err(refuse)?;
             _ = OPENING.try_with(|opening| opening.set(Some((name.clone(), file))));
             Ok(Some(name))
         }

@@ -188,3 +188,20 @@ fn the_sign_beside_a_note_never_becomes_a_database() {
         assert!(complaint(&mut shell(&pagefold, files, script)).contains("is no database"), "{files}");
     }
 }
+
+#[test]
+fn a_template_that_a_program_copies_to_a_new_listed_file_is_not_ignored() {
+    let pagefold = moved();
+    let files = patterns(&pagefold);
+    for (template, file) in [("shop.db.imported", "tenants/bob.db"), ("tenants/ann.db", "tenants/cy.db")] {
+        let script = format!("cp -p {template} {file}; sqlite3 {file} 'CREATE TABLE IF NOT EXISTS t(n)'");
+        assert!(
+            complaint(&mut shell(&pagefold, &files, &script)).contains("has been replaced"),
+            "{template}"
+        );
+    }
+    output(&mut shell(&pagefold, &files, "touch tenants/di.db; sqlite3 tenants/di.db 'CREATE TABLE t(n)'"));
+    assert!(!pagefold.path("tenants/di.db-wal").exists());
+    pagefold.command(&["import", "--retire", "tenants/bob.db", "tenants/bob"]);
+    assert_eq!(output(&mut shell(&pagefold, &files, "sqlite3 tenants/bob.db 'SELECT n FROM t'")), "1\n");
+}

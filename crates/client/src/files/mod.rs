@@ -83,8 +83,8 @@ impl Files {
     }
 
     /// Fails if what lies in this listed file's place shows that its database is not what the program expects.
-    pub fn ensure_undisturbed(&self, file: &Path) -> Result<(), String> {
-        note::ensure_undisturbed(file, self.read_at)
+    pub fn ensure_undisturbed(&self, file: &Path, name: &str) -> Result<(), String> {
+        note::ensure_undisturbed(file, name, self.read_at)
     }
 
     /// The database that a program would mean to remove or replace, if it did so to this entry of a folder.

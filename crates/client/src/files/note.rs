@@ -86,13 +86,16 @@ pub fn reserve(file: &Path) -> io::Result<()> {
 /// Fails if the file shows that somebody has tried to remove or replace the database, or has written it locally.
 ///
 /// Where there has never been a note, a database that has not changed `since` is taken for the one that was imported.
-pub(super) fn ensure_undisturbed(file: &Path, since: SystemTime) -> Result<(), String> {
+pub(super) fn ensure_undisturbed(file: &Path, name: &str, since: SystemTime) -> Result<(), String> {
     // Another process may be leaving a note. It makes the sign last, so we look for that first.
     let had_note = [RETIRED, NOTED].iter().any(|suffix| with_suffix(file, suffix).exists());
+    let is_reserved = with_suffix(file, LOG).is_dir();
     let changed = fs::metadata(file).and_then(|it| it.modified());
     let what = match Contents::at(file) {
         Contents::Nothing if had_note => "removed or emptied",
-        Contents::Database if had_note || with_suffix(file, LOG).is_dir() => "replaced",
+        Contents::Database if had_note || is_reserved => "replaced",
+        // It is a copy of another listed file, and was meant to have that one's data.
+        Contents::Text if is_reserved && database_in(file).is_some_and(|it| it != name) => "replaced",
         Contents::Database if changed.is_ok_and(|it| (since..SystemTime::now()).contains(&it)) => "written",
         _ => return Ok(()),
     };
