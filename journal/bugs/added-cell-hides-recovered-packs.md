@@ -6,6 +6,9 @@
 
 **Fix.** A folder of packs that is empty in its own cell is listed in the first.
 
+**Still open.** If one of those old packs is mended, it goes to the new cell, and hides the rest from listings again
+(`cluster/mended_pack_hides_siblings`). Always listing both would make every cell depend on the first.
+
 **Test.** `a_database_needs_only_its_own_cell_and_everything_else_is_found_from_any`.
 
-**Cost.** Listing a database that has no packs needs the first cell. If one of those old packs is mended, it goes to the new cell, and hides the rest from listings again.
+**Cost.** Listing a database that has no packs needs the first cell.

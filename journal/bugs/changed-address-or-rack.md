@@ -11,6 +11,8 @@ once Ceph has its machine in the right rack, and moves it there itself. Monitors
 The manual now starts the new machine first. Its old order can't be made to work: a voter that restarts with the third away may have an old disk, and
 the other may have missed the commits that it forgot, which is the hard case of [rejoin.md](../rejoin.md). So `new_address_stops_cluster` still stops at that order, and its control is the manual's procedure.
 
+**Still open.** The old order still stops the cluster until the new machine runs (`cluster/new_address_stops_cluster`).
+
 **Test.** `a_machine_keeps_its_disks_and_moves_to_another_address_and_rack`, and `a_dead_machine_is_replaced_at_a_new_address_while_commits_go_on` for the manual's order.
 
 **Cost.** One more of Ceph's commands at each start of a monitor or an OSD. Operators must follow the new order.

@@ -6,6 +6,9 @@
 
 **Fix.** The client says it again every 250 ms, until it has its answer. That works wherever the request is, and with earlier servers.
 
+**Still open.** A commit that is put off because its tenant's waiters have no memory left is sent again until `PAGEFOLD_TIMEOUT`
+(`security/memory_wait_ignores_busy_timeout`). `GiveUp` does not help, since the server has nothing to withdraw, and the client treats the refusal as an outage.
+
 **Test.** `a_commit_whose_time_runs_out_before_it_meets_the_lock_is_busy`.
 
 **Cost.** None.

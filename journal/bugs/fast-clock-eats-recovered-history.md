@@ -9,6 +9,9 @@ at once.
 [`backdated`](slow-clock-eats-the-window.md) by that much, and lengthens a drop's window. `recover` passes over a dropped database
 only if its source has seen the window end too.
 
+**Still open.** If the source had that wrong date too, and took a commit under it, `recover` still passes over a dropped database in silence
+(`backups/fast_commit_recovery_skips_dropped`). Asking the source as well as the cluster does not help when both have one clock.
+
 **Test.** `a_recovery_on_a_new_machine_whose_clock_is_ahead_expires_nothing`. `a_clock_that_is_ahead_expires_no_old_history`
 counted on this bug to make its source collect, and now shortens the window between two backups instead.
 

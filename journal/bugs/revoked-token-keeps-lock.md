@@ -10,6 +10,9 @@ refused. `security/revoked_or_read_token_shuts_out_writers`: its unfinished fram
 closed. A client looks whether its connection has been closed before it sends a commit, so that it gets `SQLITE_AUTH` and not an unknown outcome. A
 token with less than 2 s left gets no reservation.
 
+**Still open.** A commit that crosses the close on its way reports an unknown outcome (`security/revocation_leaves_outcome_unknown`). The 10 s and the
+look before sending only narrow that, and the client can't ask what became of it without a good token.
+
 **Test.** `a_revoked_token_loses_its_lock_and_its_connections_and_is_told_why` and `a_token_that_is_about_to_expire_gets_no_lock`.
 
 **Cost.** One more system call for each commit, not measured. In a token's last 2 s, whatever needs a lock gets `SQLITE_AUTH`. An extension of an
