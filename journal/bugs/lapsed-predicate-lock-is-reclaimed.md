@@ -15,6 +15,7 @@ a true holder of the same rows, whose row is then lost with an error at its next
 for each predicate lock and a durable record of those that lapse, which takes a new message and a new field in the manifest.
 
 **Test.** `a_predicate_lock_that_has_lapsed_in_a_freeze_is_not_reclaimed_from_the_next_owner`, the same `…_in_a_partition_…`, and those of `net/confidence.rs`.
+The true holder's loss is shown by `client/lapsed_holder_reclaims_first`, which is expected to fail.
 
 **Cost.** A holder that is frozen for over 3 s across a failover loses its predicate lock, as it would under one owner. One with loose `AUTOINCREMENT` ids also loses it in a failover if it had
 had no answer for the second before the last commit, or if the last owner's clock was over a second ahead and the failover is slow.
