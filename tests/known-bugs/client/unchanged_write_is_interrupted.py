@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A transaction that changed nothing and has lost gets SQLITE_INTERRUPT from its first COMMIT, and not the SQLITE_BUSY that applications retry.
 
-It takes `journal_mode=OFF`, or any `journal_mode` pragma on a database that is attached to :memory:. Nothing is saved.
+It takes `journal_mode=OFF` and a trace callback of the application's own. Nothing is saved.
 Cause: a file that may lack a journal can't be checked as it is locked, and SQLite has ended the transaction by the time of the later check.
 """
 from lib import *
@@ -11,9 +11,9 @@ other = connect('d')
 other.executescript("CREATE TABLE t(id INTEGER PRIMARY KEY, v); INSERT INTO t VALUES (1, 'x'), (2, 'x'), (3, 'x')")
 
 
-def conflict(*settings):
-    app = sqlite3.connect(':memory:', uri=True, isolation_level=None, timeout=0)
-    [app.execute(sql).fetchall() for sql in ("ATTACH 'file:d?vfs=pagefold' AS shop", *settings)]
+def conflict(mode):
+    app = connect('d', timeout=0)
+    app.execute('PRAGMA journal_mode = ' + mode).fetchall(), app.set_trace_callback(lambda sql: None)
     other.execute("UPDATE t SET v = 'x' WHERE id = 1")
     cursor = app.execute('SELECT * FROM t')
     other.execute("UPDATE t SET v = 'y' WHERE id = 1")
@@ -23,6 +23,6 @@ def conflict(*settings):
     return errors[0].split()[0]
 
 
-need('BUSY' in conflict(), 'the control failed')
-errors = {mode: conflict('PRAGMA shop.journal_mode = ' + mode) for mode in ('off', 'delete')}
-verdict(any('BUSY' not in it for it in errors.values()), 'the conflict gave %s' % errors)
+need('BUSY' in conflict('delete'), 'the control failed')
+error = conflict('off')
+verdict('BUSY' not in error, 'the conflict gave ' + error)
