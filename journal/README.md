@@ -1,0 +1,192 @@
+# The journal
+
+Why things are as they are, what was tried instead, and what went wrong.
+
+## Decisions
+
+- [What independent checks found](audit.md)
+- [A backup that its source can't destroy](backup-only-adds.md)
+- [The baseline](baseline.md)
+- [How the benchmark is built](benchmark.md)
+- [Caches](caches.md)
+- [Racks, cells and broken links](cells.md)
+- [Checking what commits, instead of inferring it](commit-check.md)
+- [Where a transaction commits, and how SQLite hears of a conflict](commit-point.md)
+- [The console](console.md)
+- [Telling damage from a conflict, and from an outage](damage.md)
+- [Damaged disks](damaged-disks.md)
+- [Rows from page versions: `diff` and `blame`](diff-and-blame.md)
+- [The engines under the two stores](engines.md)
+- [A commit happens exactly once](exactly-once.md)
+- [The exclusive lock, and reservations](exclusive-lock.md)
+- [Errors that SQLite or a driver does not pass on](failed-operations.md)
+- [Failing over in under a second](failover.md)
+- [The fault check: what it is built on, and what it found](fault-check.md)
+- [SQLite's file format, once](file-format.md)
+- [What a transaction costs in the fleet](fleet-cost.md)
+- [The fleet on separate machines](fleet.md)
+- [How much of a real application is validated by rows](generality.md)
+- [Generated workloads](generated-workloads.md)
+- [Handing a hot page on](hand-over.md)
+- [Large commits that left gigabytes of holes](holes.md)
+- [Servers that hang](hung-servers.md)
+- [Ids that SQLite assigns](ids.md)
+- [Transactions of any size](large-transactions.md)
+- [How history is laid out, and collected](layers.md)
+- [A leader that can't reach one of its voters](leaders.md)
+- [Waiting without thrashing](lock-manager.md)
+- [Keeping the lock through a failover](lock-recovery.md)
+- [Loose rowids in any table](loose-rowids.md)
+- [A thousand servers](many-servers.md)
+- [Columns and merges](merges.md)
+- [Saying why a connection is slow, and what would help](obstacles.md)
+- [Overload](overload.md)
+- [Following the program that really runs](own-instructions.md)
+- [Making the busiest database faster](owner-lock.md)
+- [Who owns a database](ownership.md)
+- [Keeping a snapshot pinned while it is in use](pins.md)
+- [Comparing with PostgreSQL](postgres.md)
+- [Prefetch](prefetch.md)
+- [Checking the promises](promise-check.md)
+- [Digests, authors and the cluster's log](proof.md)
+- [Where the busiest database's time goes](quayline-profile.md)
+- [Recovery from the pack store, and backups](recovery.md)
+- [Replicas that come back](rejoin.md)
+- [The replay of rows](replay-of-rows.md)
+- [Validating by rows](rows.md)
+- [Scheduling: concurrency limits, lock escalation and plain BEGIN](scheduling.md)
+- [Tokens, TLS and hostile clients](security.md)
+- [The serial replay](serial-replay.md)
+- [Simulating the servers](simulation.md)
+- [What a fault costs](stalls.md)
+- [The standard workloads, and a round trip that holds under load](standard-workloads.md)
+- [Keeping one tenant from taking the others down](tenants.md)
+- [Running the tests side by side](test-suite.md)
+- [Time that can be trusted, from clocks that cannot](time.md)
+- [Auditing against writers and admins](trust.md)
+- [A trusted core that a reader can find](trusted-core.md)
+- [Programs that nobody has changed](unchanged-programs.md)
+- [Upgrading without stopping](upgrades.md)
+- [Validation: strict snapshots, and new pages renumbered at commit](validation.md)
+
+## Bugs
+
+Each says how the bug showed, its cause, its fix, its test and what the fix cost. A name such as `client/attach_leaks_token` is that of the reproduction with which it was
+reported. Those of the bugs that are [still open](../README.md#known-issues) are in `tests/known-bugs`.
+
+- [Adding a cell hid packs that had been recovered in place](bugs/added-cell-hides-recovered-packs.md)
+- [An adopted checkpoint could claim a held database's next layer](bugs/admin-token-destroys-held-history.md)
+- [A forged checkpoint made a backup delete what it had](bugs/admin-token-empties-backup.md)
+- [One ATTACH sent the token to any host](bugs/attach-leaks-token.md)
+- [Ignoring `auto_vacuum` emptied a cache, and made a loop endless](bugs/auto-vacuum-is-not-harmless.md)
+- [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
+- [A backup passed over the log of a database that was dropped unopened](bugs/backup-omits-log-of-dropped.md)
+- [`blame` named an innocent commit across a lost interval](bugs/blame-names-wrong-author-after-gap.md)
+- [What a deterministic function read through a blob was not validated](bugs/blob-in-function-not-validated.md)
+- [After a power loss, one broken link kept a group down for minutes](bugs/broken-link-stalls-restart.md)
+- [A statement that was busy halfway left a trace, and COMMIT succeeded](bugs/busy-alter-corrupts-index.md)
+- [A busy statement that was not reset spoiled what came after it](bugs/busy-commit-keeps-snapshot.md)
+- [A machine's new address or rack was not taken up](bugs/changed-address-or-rack.md)
+- [A clock that was ahead for a moment dated all later commits](bugs/clock-glitch-misdates-idle-databases.md)
+- [The extension closed one of a daemon's files](bugs/closed-descriptors-are-reused.md)
+- [A closed output made a failure exit 0](bugs/closed-output-hides-failure.md)
+- [A commit was refused after another file had committed](bugs/commit-check-comes-too-late.md)
+- [A request was repeated after a thread or a queue had committed for it](bugs/commit-for-a-request-is-repeated.md)
+- [A large commit ignored its busy timeout](bugs/commit-ignores-busy-timeout.md)
+- [A database of two pages took the console's memory](bugs/crafted-schema-kills-console.md)
+- [A power cut during the first start left something that never started](bugs/cut-in-first-start.md)
+- [The default ids hid rows from a reader that polls by rowid](bugs/default-ids-hide-rows-from-poller.md)
+- [`diff` showed a default that no query gave](bugs/diff-invents-default-value.md)
+- [`diff` said that nothing differed, and `blame` that a row had never existed](bugs/diff-misses-changes.md)
+- [`diff --sql` stored extreme reals one bit off](bugs/diff-sql-changes-reals.md)
+- [A power cut brought deleted packs back for good](bugs/dropped-fork-leaves-packs-for-ever.md)
+- [Huge empty files took a megabyte of memory each](bugs/empty-files-exhaust-server-memory.md)
+- [A tenant's endless trigger stalled `pagefold sql`](bugs/endless-trigger-stalls-sql.md)
+- [etcd's log was bounded by entries and not by bytes](bugs/etcd-log-fills-its-disk.md)
+- [A write that the disk had failed was acknowledged](bugs/failed-fsync-is-acknowledged.md)
+- [A failover lost a row that `RETURNING` had given](bugs/failover-loses-returned-row.md)
+- [A sound schema was called corrupt, or changed](bugs/false-corrupt-schema.md)
+- [Recovered databases in two groups shared packs](bugs/family-split-across-groups-loses-packs.md)
+- [A recovery on a new machine whose date was ahead collected all history](bugs/fast-clock-eats-recovered-history.md)
+- [`file:///mnt/backup` was taken for a relative path](bugs/file-url-backs-up-elsewhere.md)
+- [One flipped bit spread to a second member, and the sound one was erased](bugs/flipped-bit-spreads-and-loses-commit.md)
+- [A fork could take the id of a neighbour's packs](bugs/fork-overwrites-neighbours-packs.md)
+- [A forked child hung on a mutex of its parent](bugs/forked-child-deadlocks.md)
+- [A lock that was dated ahead never ran out](bugs/future-lock-hangs-backup.md)
+- [`--history` turned off the check for missing commits](bugs/history-option-hides-missing-commits.md)
+- [`import` made a private file readable in `/tmp`](bugs/import-exposes-private-file.md)
+- [`import` gave new rowids to a file with `auto_vacuum`](bugs/import-renumbers-rowids.md)
+- [A database that was attached to one in memory answered from the past](bugs/known-exclusive-mode.md)
+- [A statement was run again after code of the application had seen its first run](bugs/known-function-write-is-lost.md)
+- [A failed write to an R-tree kept its snapshot](bugs/known-kept-snapshot.md)
+- [A crash left an attached local file corrupt](bugs/known-local-file-traps.md)
+- [A row that RETURNING had given was lost while the owner was sound](bugs/known-returning-row-is-lost.md)
+- [A predicate lock that had lapsed was given back after a failover](bugs/lapsed-predicate-lock-is-reclaimed.md)
+- [A large commit took its tenant down](bugs/large-commit-takes-tenant-down.md)
+- [The report of a lost row went to a call that ignored it](bugs/late-report-is-swallowed.md)
+- [A line of losers overflowed the stack](bugs/line-of-losers-overflows-stack.md)
+- [A listed file was written locally on a machine that had no note](bugs/listed-file-is-written-locally.md)
+- [Any local user could read Ceph's keys and every tenant's pages](bugs/local-user-reads-cluster-keys.md)
+- [A holder that had lost the lock and changed nothing was not told](bugs/lost-mutex-commit-succeeds.md)
+- [A backup without its README was taken for a pack store](bugs/lost-readme-changes-history.md)
+- [Merges starved a slow writer that retried on new connections](bugs/merges-starve-reader.md)
+- [Django's `@never_retry` was ignored on a method](bugs/never-retry-is-ignored.md)
+- [A new ext4 disk never joined](bugs/new-ext4-disk-never-joins.md)
+- [Sound OSDs were formatted](bugs/new-monitors-erase-every-osd.md)
+- [`pagefold.load` returned, and the program wrote a local file](bugs/node-load-writes-local-file.md)
+- [In Node, repeating one request erased another's write](bugs/node-retry-drops-other-request.md)
+- [In Node, what was left of a lost attempt wrote beside its repeat](bugs/node-retry-saves-twice.md)
+- [In Node, a job that scheduled its own next run grew slower each time](bugs/node-retry-slows-for-ever.md)
+- [An old cluster went on taking commits after its database was recovered](bugs/old-cluster-commits-after-recovery.md)
+- [A newcomer stood in for the OSD that had the data](bugs/old-osd-wins-once-others-are-out.md)
+- [Version 3's `recover` took an abandoned history](bugs/old-recover-takes-wrong-history.md)
+- [One full, read-only or slightly damaged disk kept the two sound machines down](bugs/one-bad-disk-keeps-cluster-down.md)
+- [One cell that was down stopped every backup and `undrop`](bugs/one-cell-down-stops-all-backups.md)
+- [A listed file was not one database](bugs/one-file-one-database.md)
+- [A link that was broken one way stopped the pack store](bugs/one-way-link-hangs-packs.md)
+- [A query hung beside an integrity check that was not reset](bugs/open-check-hangs-reads.md)
+- [What owners kept for a tenant was charged to nobody](bugs/owners-memory-is-uncharged.md)
+- [A padded file was measured and checked](bugs/padding-is-measured.md)
+- [Commits that waited for ids kept all of the log](bugs/parked-commits-stop-all-writers.md)
+- [With `writers=one`, a transaction that only read kept the writers out](bugs/reader-takes-the-lock.md)
+- [`recover --from --release` deleted a fork that it had passed over](bugs/release-destroys-unrecovered-fork.md)
+- [An admin could release a held database that was lost](bugs/release-ends-hold.md)
+- [Writes succeeded in a transaction that had lost](bugs/release-lifts-poison.md)
+- [A repair did nothing if the checkpoints were lost too](bugs/repair-without-checkpoint-exits-0.md)
+- [Removing or replacing a listed file did nothing, and said nothing](bugs/replaced-file-keeps-old-data.md)
+- [A request whose first effect came inside a transaction was left half done](bugs/request-left-half-done.md)
+- [A live holder lost its lock with its connection](bugs/reset-connection-loses-lock.md)
+- [A lone server that kept crashing never took a write](bugs/restarts-keep-writers-out.md)
+- [Pages that a file lost before a base were in no commit's list](bugs/restore-across-lost-interval-corrupts.md)
+- [`import --retire` left the old file usable, and trusted its folder](bugs/retire-loses-writes.md)
+- [`@pagefold.retry` ran a function again after it had committed](bugs/retry-repeats-saved-transaction.md)
+- [A revoked token kept its connections, and with them a lock](bugs/revoked-token-keeps-lock.md)
+- [A change that `ROLLBACK TO` had undone was committed](bugs/rolled-back-changes-commit.md)
+- [Statements with few rows and many pages took unbounded time and memory](bugs/rows-keep-every-page.md)
+- [`pagefold run` made an ignored SIGPIPE fatal](bugs/run-makes-sigpipe-fatal.md)
+- [A write of what an old snapshot held succeeded, and was not saved](bugs/same-value-write-is-lost.md)
+- [With a rack lost, the guard went up and stayed up](bugs/second-osd-restart-stops-cell.md)
+- [sqlite3_serialize gave zeros for a page](bugs/serialize-leaves-out-pages.md)
+- [The server filled its own disk's reserve](bugs/server-eats-its-disk-reserve.md)
+- [Safeguards were off under a VFS shim, and in a build that locks exclusively](bugs/shim-disables-safeguards.md)
+- [A VACUUM that cut much off the file could never commit](bugs/shrinking-vacuum-never-commits.md)
+- [Each silent waiter kept all writers out for 3 s](bugs/silent-waiters-stall-writers.md)
+- [Sixteen backups elsewhere hid that a source had gone back](bugs/sixteen-backups-hide-a-history.md)
+- [A clock that had been behind made collection delete young versions](bugs/slow-clock-eats-the-window.md)
+- [One date could end a drop's window](bugs/slow-clock-makes-drop-final.md)
+- [`pagefold sql` treated foreign keys otherwise than SQLite](bugs/sql-commits-broken-foreign-keys.md)
+- [Under SQLAlchemy, `PRAGMA foreign_keys=OFF` was ignored](bugs/sqlalchemy-ignores-foreign-keys-off.md)
+- [`status` succeeded with the pack store down](bugs/status-misses-dead-pack-store.md)
+- [Idle strangers cut a supervisor off](bugs/stranger-jams-supervisor.md)
+- [A blocked signal killed the program](bugs/thread-takes-blocked-signal.md)
+- [A timer's signals defeated the timeouts](bugs/timer-signal-hangs-commit.md)
+- [A storm of TLS handshakes never ended](bugs/tls-reconnect-storm-never-ends.md)
+- [A driver's ROLLBACK failed, and it never committed again](bugs/typeorm-stops-committing.md)
+- [Uploads and predicate locks passed the limits on size](bugs/upload-passes-size-limits.md)
+- [VACUUM failed after a recovery around a missing pack](bugs/vacuum-fails-after-salvage.md)
+- [`verify --all` failed on a busy database that was older than its window](bugs/verify-all-never-passes.md)
+- [Waiters and idle connections used up the memory that a holder needed](bugs/waiters-use-up-memory.md)
+- [A waiting commit used loose ids after they had been made exact](bugs/waiting-commit-uses-loose-ids.md)
+- [`journal_mode=WAL` left the journal off](bugs/wal-leaves-journal-off.md)
+- [A long file of free pages hung `verify --all`](bugs/writer-hangs-verify-all.md)
+- [A writer could make `verify` report damage](bugs/writer-makes-verify-report-damage.md)
