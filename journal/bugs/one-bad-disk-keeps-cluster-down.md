@@ -7,14 +7,12 @@ named another cell. And in a store at rest both of bbolt's versions have one roo
 
 **Fix.** The supervisor runs whatever it can write (`home.rs`). Each node's start writes what is missing, and if that fails the node is reported as failing. The cell is also kept with a checksum.
 A store at rest that claims more than its log counts as damaged, and proves only what an earlier, freed root confirms. A server's first words are read through the supervisor's own handle.
-An OSD that can't write is flagged `noin`, and the guard then makes do with the other two, as it would if that disk were damaged.
 
-**Still open.** The loss that the cost describes is real: `cluster/old_osd_wins_beside_full_one` loses packs of every database, though the unwritable
-disk had them all. To wait for that disk would cure it, and bring back the outage for the pack store.
+**Still open.** After a power loss of the whole cell, the pack store waits for an OSD that can't write (`cluster/full_osd_holds_up_packs`). 478bb4c let the other two go on. It was taken back, with its test, because
+packs of every database were then lost if one of those two had come back old, though the unwritable disk had them all.
 
-**Test.** `after_a_power_loss_two_osds_answer_though_the_third_cannot_write`,
+**Test.** `after_a_power_loss_two_osds_wait_for_a_third_that_cannot_write_and_knows_more`,
 `two_machines_start_though_the_third_cannot_write_or_has_a_flipped_bit_in_its_mark`, `servers_run_and_restart_after_their_logs_are_removed`,
 `a_flipped_bit_in_a_store_at_rest_proves_no_commit_but_a_log_that_was_cut_is_found_out`.
 
-**Cost.** A new file, `cell.checked`. `pagefold node` no longer exits if it can't write: its log and `status` say so. A disk that is full or read-only now counts as the one bad
-disk of three. If another OSD comes back old at the same time, and too recently so to be found out, packs can be lost where the cell used to wait.
+**Cost.** A new file, `cell.checked`. `pagefold node` no longer exits if it can't write: its log and `status` say so.

@@ -37,13 +37,8 @@ pub trait Service: Send + Sync {
     /// `failures` counts the starts in a row that came to nothing.
     async fn prepare(&self, node: &Node, failures: u32) -> Result<Command>;
 
-    /// Fails if its folder can't be written, for a node that would otherwise hold others up before it found out.
+    /// Fails if its folder can't be written, so that `status` says so, and the node is not taken for damaged.
     fn check_writable(&self, _node: &Node) -> Result<()> {
-        Ok(())
-    }
-
-    /// Tells the others not to wait for it, while it can't write.
-    async fn stand_aside(&self, _node: &Node) -> Result<()> {
         Ok(())
     }
 
@@ -324,8 +319,6 @@ impl Node {
         self.state.send_modify(|state| state.cannot_write = written.is_err());
         if let Err(why) = &written {
             self.wait_for(format!("{why:#}"));
-            // It is tried again with the next start.
-            let _ = self.service.stand_aside(self).await;
         }
         written?;
         process::trim_log(&self.log());

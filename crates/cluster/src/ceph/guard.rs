@@ -52,23 +52,21 @@ pub fn is_up(map: &OsdMap) -> bool {
 
 /// Fails unless the guard has done its work.
 pub fn check_compared(here: &Machine, map: &OsdMap, placement: &Placement) -> Result<()> {
-    let suspects: Vec<_> =
-        map.osds.iter().filter(|osd| osd.is_suspect() && osd.is_in() && !osd.is_unwritable()).collect();
-    let is_settled = |group: &Group| group.is_active() || lacks_only_a_bad_disk(map, group);
+    let suspects: Vec<_> = map.osds.iter().filter(|osd| osd.is_suspect() && osd.is_in()).collect();
     // The previous release marks no suspects. Racks are named only once it is gone, and until then the guard is for all.
     let is_compared = if here.rack.is_some() && !map.osds.iter().any(OsdEntry::is_suspect) {
         // It was raised late, for one that has been cleared since.
         true
     } else if suspects.is_empty() || here.rack.is_none() {
         let since = map.osds.iter().map(|osd| osd.down_at).fold(map.pools_changed_at()?, u64::max);
-        placement.all_since(since, is_settled)
+        placement.all_since(since, Group::is_active)
     } else {
         let since = suspects.iter().map(|osd| osd.up_from).fold(map.pools_changed_at()?, u64::max);
         let is_in_question = |group: &Group| {
             suspects.iter().any(|osd| group.up.contains(&osd.id) || group.acting.contains(&osd.id))
         };
         let is_cleared =
-            |group: &Group| !is_in_question(group) || is_settled(group) || has_witness(map, group);
+            |group: &Group| !is_in_question(group) || group.is_active() || has_witness(map, group);
         suspects.iter().all(|osd| osd.is_up()) && placement.all_since(since, is_cleared)
     };
     ensure!(
@@ -76,14 +74,6 @@ pub fn check_compared(here: &Machine, map: &OsdMap, placement: &Placement) -> Re
         "several OSDs were down, and any may have an old disk, so all copies must be compared"
     );
     Ok(())
-}
-
-/// Whether two OSDs have agreed on a group, and the third has a disk that cannot run. That is then the one bad disk
-/// that we allow for, as a damaged one would be, so one of the two has every write.
-fn lacks_only_a_bad_disk(map: &OsdMap, group: &Group) -> bool {
-    let mut absent = map.osds.iter().filter(|osd| osd.is_in() && !osd.is_up()).peekable();
-    let has_two = group.is_whole() && group.acting.len() >= USUAL_COPIES.into();
-    has_two && absent.peek().is_some() && absent.all(OsdEntry::is_unwritable)
 }
 
 /// Whether a group has peered with an OSD that has been up ever since the group was whole. No write was acknowledged
@@ -151,10 +141,7 @@ pub async fn lower(node: &Node) -> Result<()> {
             tell_permitted("osd unset noout").await?;
             try_join_all(changes(&map, USUAL_COPIES).iter().map(|change| tell_permitted(change))).await?;
         }
-        let cleared = map
-            .osds
-            .iter()
-            .filter(|osd| osd.is_suspect() && (osd.is_up() || !osd.is_in() || osd.is_unwritable()));
+        let cleared = map.osds.iter().filter(|osd| osd.is_suspect() && (osd.is_up() || !osd.is_in()));
         let cleared: Vec<_> = cleared.map(|osd| format!("osd.{}", osd.id)).collect();
         if !cleared.is_empty() {
             tell_permitted(&format!("osd unset-group noout {}", cleared.join(" "))).await?;

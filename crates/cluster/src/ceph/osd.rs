@@ -8,7 +8,7 @@
 //! - A disk with data starts freely only once every placement group answers without it.
 //! - Otherwise the [`guard`] goes up first, and a disk that is known to be old waits for the others.
 //! - A disk that cannot start is given up if it is damaged, and two others have agreed on every placement group that it had.
-//! - A disk that cannot be written is kept, but the guard does not wait for it.
+//! - A disk that cannot be written is kept, and the guard waits for it, since it may have the only current copy.
 //! - A disk that the monitors do not know is never touched. It is they that have lost their data.
 
 use std::collections::BTreeMap;
@@ -81,7 +81,13 @@ impl Osd {
 #[async_trait]
 impl Service for Osd {
     async fn prepare(&self, node: &Node, failures: u32) -> Result<Command> {
-        let map = mark_down(node, false).await?;
+        let mut map = OsdMap::fetch(node).await?;
+        // After a power loss nobody is left to report that it is down.
+        let stale: Vec<OsdId> = identities(node, &map).filter(|osd| osd.is_up()).map(|osd| osd.id).collect();
+        for id in stale {
+            tell(node, &format!("osd down {id}")).await?;
+            map = OsdMap::fetch(node).await?;
+        }
         disk::check_not_foreign(node, &map)?;
         if failures > 0 || identity(node, &map).is_none() {
             restore_small_files(node).await;
@@ -115,10 +121,6 @@ impl Service for Osd {
     fn check_writable(&self, node: &Node) -> Result<()> {
         let probe = node.folder().join("writable");
         files::replace(&probe, b"yes").and_then(|()| files::remove(&probe))
-    }
-
-    async fn stand_aside(&self, node: &Node) -> Result<()> {
-        mark_down(node, true).await.map(drop)
     }
 
     async fn check(&self, node: &Node) -> Result<()> {
@@ -156,24 +158,6 @@ impl Service for Osd {
         }
         Ok(())
     }
-}
-
-/// Tells the monitors that a stopped OSD is down, and whether its disk is unwritable. Returns the map that says so.
-async fn mark_down(node: &Node, is_unwritable: bool) -> Result<OsdMap> {
-    let map = OsdMap::fetch(node).await?;
-    let mut changes = Vec::new();
-    for osd in identities(node, &map) {
-        // After a power loss nobody is left to report that it is down.
-        changes.extend(osd.is_up().then(|| format!("osd down {}", osd.id)));
-        let verb = if is_unwritable { "set-group" } else { "unset-group" };
-        changes.extend(
-            (osd.is_unwritable() != is_unwritable).then(|| format!("osd {verb} noin osd.{}", osd.id)),
-        );
-    }
-    for change in &changes {
-        tell(node, change).await?;
-    }
-    if changes.is_empty() { Ok(map) } else { OsdMap::fetch(node).await }
 }
 
 /// The first half of the UUID of every disk that this node has had. The monitors can thus tell us

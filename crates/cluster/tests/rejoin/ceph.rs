@@ -322,18 +322,19 @@ async fn a_sound_osd_is_not_erased_for_failing_to_start() {
 }
 
 #[tokio::test]
-async fn after_a_power_loss_two_osds_answer_though_the_third_cannot_write() {
+async fn after_a_power_loss_two_osds_wait_for_a_third_that_cannot_write_and_knows_more() {
     let mut rig = Rig::start(false).await;
-    save(&rig, "early").await;
-    let disks = hold_disks(&rig);
+    hard_case(&rig, "late", true).await;
     rig.power_off().await;
     // Not even root can make a file where a folder is.
-    let obstacle = rig.path("osd1/writable.new");
+    let obstacle = rig.path("osd0/writable.new");
     fs::create_dir(&obstacle).unwrap();
     rig.power_on().await;
-    rig.until_told("osd1", "cannot write").await;
-    assert_eq!(count(&rig, "early").await, PACKS);
+    rig.until_told("osd0", "cannot write").await;
+    rig.until_told("osd2", "all copies must be compared").await;
+    let answer = timeout(Duration::from_secs(20), store(&rig).get("late/0")).await;
+    assert!(matches!(answer, Err(_) | Ok(Err(PackError::Unavailable(_)))), "{answer:?}");
     fs::remove_dir(obstacle).unwrap();
     rig.until_well().await;
-    assert!(none_is_erased(&disks));
+    assert_eq!(count(&rig, "late").await, PACKS);
 }
