@@ -78,6 +78,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [An adopted checkpoint could claim a held database's next layer](bugs/admin-token-destroys-held-history.md)
 - [A forged checkpoint made a backup delete what it had](bugs/admin-token-empties-backup.md)
 - [One ATTACH sent the token to any host](bugs/attach-leaks-token.md)
+- [A lost commit with nothing to save was interrupted in an attached database](bugs/attached-unchanged-write-is-interrupted.md)
 - [Ignoring `auto_vacuum` emptied a cache, and made a loop endless](bugs/auto-vacuum-is-not-harmless.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
 - [A backup passed over the log of a database that was dropped unopened](bugs/backup-omits-log-of-dropped.md)
@@ -86,6 +87,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [After a power loss, one broken link kept a group down for minutes](bugs/broken-link-stalls-restart.md)
 - [A statement that was busy halfway left a trace, and COMMIT succeeded](bugs/busy-alter-corrupts-index.md)
 - [A busy statement that was not reset spoiled what came after it](bugs/busy-commit-keeps-snapshot.md)
+- [`case_sensitive_like` kept statements from being run again](bugs/case-sensitive-like-stops-reruns.md)
 - [A machine's new address or rack was not taken up](bugs/changed-address-or-rack.md)
 - [A clock that was ahead for a moment dated all later commits](bugs/clock-glitch-misdates-idle-databases.md)
 - [The extension closed one of a daemon's files](bugs/closed-descriptors-are-reused.md)
@@ -93,6 +95,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A commit was refused after another file had committed](bugs/commit-check-comes-too-late.md)
 - [A request was repeated after a thread or a queue had committed for it](bugs/commit-for-a-request-is-repeated.md)
 - [A large commit ignored its busy timeout](bugs/commit-ignores-busy-timeout.md)
+- [A template that was copied to a new listed file was ignored](bugs/copied-template-is-ignored.md)
 - [A database of two pages took the console's memory](bugs/crafted-schema-kills-console.md)
 - [A power cut during the first start left something that never started](bugs/cut-in-first-start.md)
 - [The default ids hid rows from a reader that polls by rowid](bugs/default-ids-hide-rows-from-poller.md)
@@ -116,6 +119,8 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`--history` turned off the check for missing commits](bugs/history-option-hides-missing-commits.md)
 - [`import` made a private file readable in `/tmp`](bugs/import-exposes-private-file.md)
 - [`import` gave new rowids to a file with `auto_vacuum`](bugs/import-renumbers-rowids.md)
+- [`integrity_check` reports a busy error as a finding](bugs/integrity-check-gives-busy-as-row.md)
+- [After an interrupted reset, a driver's `commit()` succeeds with nothing saved](bugs/interrupted-reset-loses-transaction.md)
 - [A database that was attached to one in memory answered from the past](bugs/known-exclusive-mode.md)
 - [A statement was run again after code of the application had seen its first run](bugs/known-function-write-is-lost.md)
 - [A failed write to an R-tree kept its snapshot](bugs/known-kept-snapshot.md)
@@ -127,8 +132,10 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A line of losers overflowed the stack](bugs/line-of-losers-overflows-stack.md)
 - [A listed file was written locally on a machine that had no note](bugs/listed-file-is-written-locally.md)
 - [Any local user could read Ceph's keys and every tenant's pages](bugs/local-user-reads-cluster-keys.md)
+- [A write to a local file committed alone after its transaction had failed](bugs/local-write-commits-alone.md)
 - [A holder that had lost the lock and changed nothing was not told](bugs/lost-mutex-commit-succeeds.md)
 - [A backup without its README was taken for a pack store](bugs/lost-readme-changes-history.md)
+- [A lost `RELEASE` costs a false I/O error later](bugs/lost-release-fails-later-use.md)
 - [Merges starved a slow writer that retried on new connections](bugs/merges-starve-reader.md)
 - [Django's `@never_retry` was ignored on a method](bugs/never-retry-is-ignored.md)
 - [A new ext4 disk never joined](bugs/new-ext4-disk-never-joins.md)
@@ -137,6 +144,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [In Node, repeating one request erased another's write](bugs/node-retry-drops-other-request.md)
 - [In Node, what was left of a lost attempt wrote beside its repeat](bugs/node-retry-saves-twice.md)
 - [In Node, a job that scheduled its own next run grew slower each time](bugs/node-retry-slows-for-ever.md)
+- [`query_only=-1` left a connection read-only](bugs/odd-query-only-sticks.md)
 - [An old cluster went on taking commits after its database was recovered](bugs/old-cluster-commits-after-recovery.md)
 - [A newcomer stood in for the OSD that had the data](bugs/old-osd-wins-once-others-are-out.md)
 - [Version 3's `recover` took an abandoned history](bugs/old-recover-takes-wrong-history.md)
@@ -145,13 +153,20 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A listed file was not one database](bugs/one-file-one-database.md)
 - [A link that was broken one way stopped the pack store](bugs/one-way-link-hangs-packs.md)
 - [A query hung beside an integrity check that was not reset](bugs/open-check-hangs-reads.md)
+- [The first time that an `INSERT … RETURNING` is left open, the next statements fail](bugs/open-insert-fails-next-statement.md)
 - [What owners kept for a tenant was charged to nobody](bugs/owners-memory-is-uncharged.md)
 - [A padded file was measured and checked](bugs/padding-is-measured.md)
 - [Commits that waited for ids kept all of the log](bugs/parked-commits-stop-all-writers.md)
+- [What a program printed to a closed stream went to the server](bugs/printing-reaches-the-server.md)
+- [A read token can keep moving its database](bugs/read-token-moves-database.md)
 - [With `writers=one`, a transaction that only read kept the writers out](bugs/reader-takes-the-lock.md)
+- [`recover --verify` does not read a database that the backup lacks](bugs/recover-verify-skips-unbacked.md)
+- [A claim that was refused after a failover stops every writer](bugs/refused-claim-stops-all-writers.md)
 - [`recover --from --release` deleted a fork that it had passed over](bugs/release-destroys-unrecovered-fork.md)
 - [An admin could release a held database that was lost](bugs/release-ends-hold.md)
 - [Writes succeeded in a transaction that had lost](bugs/release-lifts-poison.md)
+- [A commit with an attached file failed once a working directory had been removed](bugs/removed-folder-fails-commit.md)
+- [A second server started on a folder whose lock file had been removed](bugs/removed-lock-file-admits-second-server.md)
 - [A repair did nothing if the checkpoints were lost too](bugs/repair-without-checkpoint-exits-0.md)
 - [Removing or replacing a listed file did nothing, and said nothing](bugs/replaced-file-keeps-old-data.md)
 - [A request whose first effect came inside a transaction was left half done](bugs/request-left-half-done.md)
@@ -164,6 +179,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A change that `ROLLBACK TO` had undone was committed](bugs/rolled-back-changes-commit.md)
 - [Statements with few rows and many pages took unbounded time and memory](bugs/rows-keep-every-page.md)
 - [`pagefold run` made an ignored SIGPIPE fatal](bugs/run-makes-sigpipe-fatal.md)
+- [What `pagefold run` needs and leaves got in the way](bugs/run-trips-over-its-own-signs.md)
 - [A write of what an old snapshot held succeeded, and was not saved](bugs/same-value-write-is-lost.md)
 - [With a rack lost, the guard went up and stayed up](bugs/second-osd-restart-stops-cell.md)
 - [sqlite3_serialize gave zeros for a page](bugs/serialize-leaves-out-pages.md)
@@ -175,13 +191,16 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A clock that had been behind made collection delete young versions](bugs/slow-clock-eats-the-window.md)
 - [One date could end a drop's window](bugs/slow-clock-makes-drop-final.md)
 - [`pagefold sql` treated foreign keys otherwise than SQLite](bugs/sql-commits-broken-foreign-keys.md)
+- [`pagefold sql` reported a failure for a file that it had applied](bugs/sql-fails-though-applied.md)
 - [Under SQLAlchemy, `PRAGMA foreign_keys=OFF` was ignored](bugs/sqlalchemy-ignores-foreign-keys-off.md)
 - [`status` succeeded with the pack store down](bugs/status-misses-dead-pack-store.md)
+- [`status` can say that a sound group's replicas differ](bugs/status-says-replicas-differ.md)
 - [Idle strangers cut a supervisor off](bugs/stranger-jams-supervisor.md)
 - [A blocked signal killed the program](bugs/thread-takes-blocked-signal.md)
 - [A timer's signals defeated the timeouts](bugs/timer-signal-hangs-commit.md)
 - [A storm of TLS handshakes never ended](bugs/tls-reconnect-storm-never-ends.md)
 - [A driver's ROLLBACK failed, and it never committed again](bugs/typeorm-stops-committing.md)
+- [A conflict of a write that changed nothing gives `SQLITE_INTERRUPT`](bugs/unchanged-write-is-interrupted.md)
 - [Uploads and predicate locks passed the limits on size](bugs/upload-passes-size-limits.md)
 - [VACUUM failed after a recovery around a missing pack](bugs/vacuum-fails-after-salvage.md)
 - [`verify --all` failed on a busy database that was older than its window](bugs/verify-all-never-passes.md)
