@@ -42,7 +42,8 @@ while the owner is paused, or cannot reach the commit store.
 A predicate lock has no name. A new owner asks its claimant to send the request again, checks that against the newest version, and takes over
 its loose ids, having issued none of its own yet. That check can't fail for a true holder, since a predicate lock is not announced until every commit that
 was ordered before it is durable. Any number of holders may come, so the grace period then runs its full time. A good claim of the exclusive lock
-overrides them. A holder that was frozen for 3 s, or has been told that it has nothing, does not describe its lock unless an owner has confirmed it since. All of this uses the messages of version 4, and a server of 0f4ad6b just answers that the claimant has nothing.
+overrides them. A claim lengthens the period only if a page has to be read from the store for it, and all claims together by at most 30 s.
+A holder that was frozen for 3 s, or has been told that it has nothing, does not describe its lock unless an owner has confirmed it since. All of this uses the messages of version 4, and a server of 0f4ad6b just answers that the claimant has nothing.
 
 ## Options
 

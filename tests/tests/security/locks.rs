@@ -3,10 +3,11 @@
 
 use std::iter::repeat_n;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use pagefold_format::tree::{Action, BTree, Change};
 use pagefold_format::{CommitId, DatabaseId, PageNo};
-use pagefold_protocol::rows::Rows;
+use pagefold_protocol::rows::{Counter, MaxRowid, PredicateLock, Rows};
 use pagefold_protocol::transaction::{Answer as Reply, Commit, Footprint, LockName, Request as Step};
 use pagefold_protocol::{Answer, Handle, Refusal, Request};
 use pagefold_tests::{Pagefold, Sql};
@@ -118,13 +119,38 @@ fn a_writer_that_has_lost_the_lock_cannot_take_it_from_its_holder_after_a_failov
 }
 
 #[test]
+fn a_claim_that_is_refused_again_and_again_does_not_keep_writers_out() {
+    let mut pagefold = serve_db();
+    let mut holder = Writer::connect(&pagefold);
+    let snapshot = holder.lock().version;
+    pagefold.kill();
+    pagefold.start();
+    let mut claimant = Writer::connect(&pagefold);
+    // The table is empty.
+    let max_rowids = vec![MaxRowid::Exactly(Counter { table: PageNo(2), sequence: None }, 7)];
+    let rows = Rows { max_rowids, ..Rows::default() };
+    let claim = PredicateLock { snapshot, reads: [1].into(), rows, writes: Vec::new() };
+    let start = Instant::now();
+    // A claimant is asked to describe its lock only during the grace period.
+    while let Answer::Transaction(Reply::NotSaved(_)) =
+        claimant.ask(Step::ReclaimLock(LockName::PREDICATE)).unwrap()
+    {
+        let answer = claimant.ask(Step::PredicateLock(claim.clone().into()));
+        assert!(matches!(answer, Ok(Answer::Transaction(Reply::Lost(_)))), "{answer:?}");
+        assert!(start.elapsed() < Duration::from_secs(30), "the grace period does not end");
+        thread::sleep(Duration::from_millis(100));
+    }
+    pagefold.open("db").run("INSERT INTO t VALUES (1)");
+}
+
+#[test]
 fn a_database_whose_lock_has_been_free_for_some_seconds_needs_no_grace_period() {
     let pagefold = serve_db();
     let mut writer = Writer::connect(&pagefold);
     let generation = writer.lock().generation;
     let mut is_removed = || {
         writer.give_back();
-        thread::sleep(std::time::Duration::from_secs(4));
+        thread::sleep(Duration::from_secs(4));
         writer.lock().generation != generation
     };
     assert!((0..10).any(|_| is_removed()));

@@ -32,6 +32,8 @@ use crate::throttle::Throttle;
 const GRACE_PERIOD: Duration = RESERVATION_TIMEOUT;
 /// It lasts at least this long after a page has had to be read for a claim, or the owner has been out of reach.
 const GRACE_EXTENSION: Duration = Duration::from_millis(1500);
+/// All claims together lengthen it by no more than this, whatever clients send.
+const MOST_TIME_FOR_CLAIMS: Duration = Duration::from_secs(30);
 /// Only so many gaps in the owner's own time lengthen it, so that a server that is always late still gets to the end.
 const MOST_STALLS: usize = 8;
 /// After this long without a reservation, the generation is removed, and a failover has no grace period.
@@ -69,9 +71,15 @@ struct Grace {
     /// When the owner was last known to be listening.
     checked: Instant,
     stalls: usize,
+    /// By how much claims may still lengthen it.
+    time_for_claims: Duration,
 }
 
 impl Grace {
+    fn new(now: Instant) -> Self {
+        Self { ends: now + GRACE_PERIOD, checked: now, stalls: 0, time_for_claims: MOST_TIME_FOR_CLAIMS }
+    }
+
     fn extend(&mut self, now: Instant) {
         self.ends = self.ends.max(now + GRACE_EXTENSION);
     }
@@ -91,7 +99,7 @@ impl LockRecovery {
         Self {
             generation,
             last_grant: Some(Grant { holder: None, version: head }),
-            grace: generation.map(|_| Grace { ends: now + GRACE_PERIOD, checked: now, stalls: 0 }),
+            grace: generation.map(|_| Grace::new(now)),
             invited: HashMap::new(),
             last_use: now,
             next_removal: now,
@@ -107,6 +115,18 @@ impl LockRecovery {
     /// Leaves holders time to come, if it is not too late for that.
     pub fn extend_grace(&mut self, now: Instant) {
         self.grace.iter_mut().for_each(|grace| grace.extend(now));
+    }
+
+    /// Leaves time to read a page for a claim, unless claims have had all of theirs.
+    fn extend_grace_for_claim(&mut self, now: Instant) {
+        if self.is_in_grace(now)
+            && let Some(grace) = &mut self.grace
+        {
+            let added =
+                (now + GRACE_EXTENSION).saturating_duration_since(grace.ends).min(grace.time_for_claims);
+            grace.ends += added;
+            grace.time_for_claims -= added;
+        }
     }
 
     /// A writer has said that it holds nothing any more.
@@ -280,7 +300,10 @@ impl Owner {
         // Nobody commits during the grace period.
         let head = self.history.head().version;
         let load = async |page| {
-            self.state.lock().lock_recovery.extend_grace(now());
+            // A claim that is refused comes again with each heartbeat, and then finds its pages in memory.
+            if self.history.cached(page, head).is_none() {
+                self.state.lock().lock_recovery.extend_grace_for_claim(now());
+            }
             self.history.read(page, head).await.map_err(|error| self.failed(error))
         };
         // It has read no other page as a page, and this owner may not know what has changed since its snapshot.
@@ -383,6 +406,16 @@ mod tests {
     #[test]
     fn a_grace_period_outlasts_a_pause_of_its_owner() {
         assert!(after_failover().accepts(NAME, now() + 2 * GRACE_PERIOD));
+    }
+
+    #[test]
+    fn claims_lengthen_a_grace_period_only_so_far() {
+        let (start, longest) = (now(), GRACE_PERIOD + MOST_TIME_FOR_CLAIMS);
+        let mut recovery = LockRecovery::new(Some(NAME.generation), HEAD, start);
+        for time in (0..2 * longest.as_secs()).map(Duration::from_secs) {
+            recovery.extend_grace_for_claim(start + time);
+            assert_eq!(recovery.is_in_grace(start + time), time < longest);
+        }
     }
 
     #[test]
