@@ -6,7 +6,9 @@
 
 **Fix.** A commit outside any request may have been for any that is under way, so none of those is repeated. In Node that goes for those that use the
 same connection. Their later transactions take the lock, or they would be left half done. A commit, a script or a `with` block on SQLAlchemy's
-`raw_connection()` counts as the request's own. **Still open,** since they are not noticed: a commit that comes after the request has failed, one in another request's context, and one on a bare `sqlite3`
+`raw_connection()` counts as the request's own, but for a script that only reads or sets pragmas
+(`test_a_script_that_only_sets_pragmas_keeps_no_request_from_being_served_again`).
+**Still open,** since they are not noticed: a commit that comes after the request has failed, one in another request's context, and one on a bare `sqlite3`
 connection, which we can't tell from another program's.
 
 **Test.** In `tests/tests/clients/middleware.py`: `test_a_request_is_not_served_again_if_a_thread_may_have_saved_something_for_it`. In `package.js`:

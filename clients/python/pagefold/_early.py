@@ -107,7 +107,9 @@ class _Cursor(sqlite3.Cursor):
             return super().executemany(sql, parameters)
 
     def executescript(self, script, /):
-        _attempt.note_write(self.connection)
+        # It commits what is open. But many programs run one on each new connection, only to set pragmas.
+        if self.connection.in_transaction or any(_attempt.is_write(sql) for sql in script.split(";") if sql.strip()):
+            _attempt.note_write(self.connection)
         return super().executescript(script)
 
 

@@ -436,10 +436,23 @@ class SQLAlchemy(Case):
             with contextlib.closing(self.engine.raw_connection()) as pooled:
                 way(pooled.driver_connection)
 
-        for way in lambda db: (db.cursor().execute(insert), db.commit()), lambda db: db.executescript(insert), in_block:
+        def before_script(db):
+            db.execute(insert)
+            db.executescript("SELECT 1")
+
+        scripts = lambda db: db.executescript(insert), lambda db: db.executescript(f"SELECT 1; {insert}"), before_script
+        for way in lambda db: (db.cursor().execute(insert), db.commit()), *scripts, in_block:
             self.setUp()
             self.serve(lambda: save(way))
             self.assert_ended(10, attempts=1, lines=1)
+
+    def test_a_script_that_only_sets_pragmas_keeps_no_request_from_being_served_again(self):
+        def prepare():
+            with contextlib.closing(self.engine.raw_connection()) as pooled:
+                pooled.executescript("PRAGMA foreign_keys = ON; PRAGMA cache_size = 999;\n")
+
+        self.assertEqual(self.serve(prepare)[0], "200 OK")
+        self.assert_ended(21, attempts=3)
 
     def test_a_read_after_a_commit_takes_the_lock_once_it_has_been_seen_to_lead_to_a_write(self):
         def work(then):
