@@ -175,6 +175,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Pages that a file lost before a base were in no commit's list](bugs/restore-across-lost-interval-corrupts.md)
 - [`import --retire` left the old file usable, and trusted its folder](bugs/retire-loses-writes.md)
 - [`@pagefold.retry` ran a function again after it had committed](bugs/retry-repeats-saved-transaction.md)
+- [With loose ids, `RETURNING` can stay under the exclusive lock](bugs/returning-stays-under-lock.md)
 - [A revoked token kept its connections, and with them a lock](bugs/revoked-token-keeps-lock.md)
 - [A change that `ROLLBACK TO` had undone was committed](bugs/rolled-back-changes-commit.md)
 - [Statements with few rows and many pages took unbounded time and memory](bugs/rows-keep-every-page.md)

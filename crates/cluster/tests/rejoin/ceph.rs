@@ -324,8 +324,14 @@ async fn a_sound_osd_is_not_erased_for_failing_to_start() {
 #[tokio::test]
 async fn after_a_power_loss_two_osds_wait_for_a_third_that_cannot_write_and_knows_more() {
     let mut rig = Rig::start(false).await;
-    hard_case(&rig, "late", true).await;
+    rig.signal("osd2", Signal::STOP);
+    // A copy that is made after the last change of peers cannot be told from the current disk.
+    save(&rig, "early").await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    rig.back_up("osd1");
+    save(&rig, "late").await;
     rig.power_off().await;
+    rig.swap_disk("osd1");
     // Not even root can make a file where a folder is.
     let obstacle = rig.path("osd0/writable.new");
     fs::create_dir(&obstacle).unwrap();
