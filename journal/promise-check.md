@@ -2,7 +2,7 @@
 
 The independent check was written from a list of the 78 promises of 0f4ad6b, by someone who wrote none of the code. Every node is a process of its own. Stock SQLite clients
 write down what they send and get while nodes and clients are killed, paused, starved, cut off and restarted with old or damaged disks, and plain SQLite replays the record.
-The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one machine of 32 cores, whose load average was around 100.
+The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one machine of 32 cores, whose load average was around 100, and around 20 for the runs of fef59dd.
 
 ## The independent check
 
@@ -12,8 +12,10 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | 72b4712, from 0f4ad6b | `upgrade` | 424902 | 52 | 26,259 | **Failed**, by two mistakes of the check (4, 5). |
 | 107fe52, a dev build | `lock`, `ids`, `outages`, `moves` | 270687 | 177 | 44,474 | Held. No lock or row was lost. |
 | 724c469, a dev build | `everything`, `doctor`, after the fix of 1 | 622767 | 72 | 88,145 | **Failed**: D10 three times in `doctor` (6). `everything` held. |
+| fef59dd, after the last fixes | all 12 | 563774 | 361 | 414,406 | **Failed**: D27 and D28 once, in `lock`, by a waiter that was frozen for 4 s (7). The other 11 rounds held. X10: 0. X43: 1, which is that same waiter. |
 
-D10 says that errors are the documented ones. No run lost a commit, or gave a wrong row.
+D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
+and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
 
 1. With `PAGEFOLD_SQLITE_INTERNALS=off`, a write that changed nothing and had lost got `SQLITE_INTERRUPT` from `COMMIT`, and not a busy error. Fixed in 724c469.
 2. A connection with its own trace callback got `SQLITE_ABORT_ROLLBACK` from FTS5 in an outage. That is the documented `SQLITE_ABORT`, as in 0f4ad6b, but the check compares the extended code's name.
@@ -23,8 +25,14 @@ D10 says that errors are the documented ones. No run lost a commit, or gave a wr
 6. In a database that is attached to `:memory:` and has been given any `journal_mode`, a write that changed nothing and had lost gets `SQLITE_INTERRUPT` from `COMMIT`. Nothing is saved. Its journal might be off, so
    it is checked only in the commit's second phase, when SQLite has ended the transaction. On 72b4712 it was `SQLITE_BUSY_SNAPSHOT`. [Fixed since](bugs/attached-unchanged-write-is-interrupted.md),
    and `doctor` then held with the same seed, in a dev build (11,934 commits).
+7. A process was frozen for 4 s while it waited in `BEGIN EXCLUSIVE`. The lock came to it 0.8 s into the freeze, and lapsed 3 s later. It woke 0.18 s after that, read the old grant, and its `BEGIN EXCLUSIVE`
+   succeeded while another held the lock. It read the version of its grant, its `COMMIT` was busy, and nothing of it was saved. The true holder kept the lock and committed.
+   That is the documented [loss of the lock by a frozen holder](../docs/clients.md), and the check excuses the frozen one. But it orders holders by when `BEGIN` returned, so it took this one for an intruder
+   on the true holder. It counted the loss under X43 because a reset, which was not the cause, overlapped the start of the wait. Staged, the same happens on fef59dd and on 0f4ad6b.
+   The extension could ask again after such a freeze, but that would not help a process that is frozen just after `BEGIN` has returned. Nothing was changed, and the round was not run again.
 
-`doctor` spoils a good record to test the checkers. It did not get that far in either run, since its record was not good. The 3 GB index build and an upgrade from version 3 were not run.
+`doctor` spoils a good record to test the checkers. On fef59dd they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
+The 3 GB index build and an upgrade from version 3 were not run, and the upgrade from 0f4ad6b was not repeated after 72b4712.
 The check says nothing of B16, D11, D15, D17, D32, D36, D38, D39, D41, D43, D44, D48 to D54, D57 to D59, D61 and D62.
 
 ## Crowds under TLS and tokens
@@ -35,7 +43,7 @@ Each attempt was written down, and held against the final rows: nothing lost, no
 only documented errors, no crash, and a commit by every writer within some 20 s of the last fault.
 
 A *series* is three kills of a database's owner within seconds. *Tight* is 4 MiB of cache for a server. The *neighbour* is another tenant, with 80 writers that hold locks and send up to 12 MB each.
-From seed 5 on, validation by rows was forced.
+For seeds 5 to 10, validation by rows was forced.
 
 | seed | commit | writers | faults | commits | verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -49,12 +57,16 @@ From seed 5 on, validation by rows was forced.
 | 8 | 606deeb | 200, tight, and 400 more that write 900 kB each | 4 bouts | 17,428 | Held. Only 16 large writes got past the holders of the lock, and the rest were busy. |
 | 9 | just before 107fe52, with its change | 200 | 2 series, 4 kills, 2 pauses, 3 bouts | 36,995 | **Failed**: the queue, for 4 writers. |
 | 10 | 107fe52 | 1,000, tight, neighbour | 1 series, 2 kills, 4 pauses, 3 SIGTERMs, 1 bout | 25,474 | **Failed**: the queue, for 275 writers. |
+| 11 | fef59dd | 300 | 3 series, 6 kills, 4 bouts | 83,637 | Held. No row or lock was lost. |
 
 No server crashed or stuck, and the neighbour stopped nobody. It used only SQL, and no forged requests.
 
 - **(a)** A reset [passed for a death](bugs/reset-connection-loses-lock.md) if a write was the one to hear of it. Fixed in 606deeb.
-- **(b)** A row is given if its token has 2 s left. A series kept the commit waiting for 6 s, and the token ended meanwhile. The next use failed. **Open.**
+- **(b)** A row is given if its token has 2 s left. A series kept the commit waiting for 6 s, and the token ended meanwhile. The next use failed. [**Open.**](bugs/known-returning-row-is-lost.md)
 - **(c)** With loose ids, statements with `RETURNING` can all fall back to the exclusive lock, at the start or after a failover, and stay there while the load lasts. If they keep their rows open for long,
-  the line outgrows `busy_timeout`, and some writers are busy time after time. 0f4ad6b does the same. From reading, each holder takes the ids of those who wait for a predicate lock, who then ask for the whole database too. **Open.**
+  the line outgrows `busy_timeout`, and some writers are busy time after time. 0f4ad6b does the same. From reading, each holder takes the ids of those who wait for a predicate lock, who then ask for the whole database too. [**Open.**](bugs/returning-stays-under-lock.md)
+
+Seed 11 lost no row and starved no writer, but neither (b) nor (c) has been fixed.
 
 Two staged cases also showed that a [predicate lock which had lapsed](bugs/lapsed-predicate-lock-is-reclaimed.md) could be reclaimed, and give an `AUTOINCREMENT` id twice. Fixed in d4c7e2e and 107fe52, but for what that entry leaves open.
+A [claim that was refused](bugs/refused-claim-stops-all-writers.md) could also stop every writer, which none of these runs met. Fixed in ed56e7a.
