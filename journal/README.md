@@ -117,6 +117,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A fork could take the id of a neighbour's packs](bugs/fork-overwrites-neighbours-packs.md)
 - [A forked child hung on a mutex of its parent](bugs/forked-child-deadlocks.md)
 - [A lock that was dated ahead never ran out](bugs/future-lock-hangs-backup.md)
+- [A frozen waiter woke to a lock that it had already lost](bugs/grant-lapses-in-freeze.md)
 - [`--history` turned off the check for missing commits](bugs/history-option-hides-missing-commits.md)
 - [`import` made a private file readable in `/tmp`](bugs/import-exposes-private-file.md)
 - [`import` gave new rowids to a file with `auto_vacuum`](bugs/import-renumbers-rowids.md)

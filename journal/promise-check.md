@@ -70,3 +70,9 @@ Seed 11 lost no row and starved no writer, but neither (b) nor (c) has been fixe
 
 Two staged cases also showed that a [predicate lock which had lapsed](bugs/lapsed-predicate-lock-is-reclaimed.md) could be reclaimed, and give an `AUTOINCREMENT` id twice. Fixed in d4c7e2e and 107fe52, but for what that entry leaves open.
 A [claim that was refused](bugs/refused-claim-stops-all-writers.md) could also stop every writer, which none of these runs met. Fixed in ed56e7a.
+
+## The reported bugs
+
+On a release build of a1f7118, 136 of the 141 reproductions of 0f4ad6b passed, and so did all 58 of 9bf803e. Three still show, at least in part: `client/known_kept_snapshot`,
+`client/known_returning_row_is_lost` and `cluster/new_address_stops_cluster`. Two can no longer reach their faults: `client/late_report_is_swallowed` and `client/commit_check_comes_too_late`.
+Someone who did not write those two fixes showed both dangers in another way on 0f4ad6b, and found them gone.
