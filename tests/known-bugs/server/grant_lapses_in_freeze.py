@@ -23,7 +23,8 @@ waiter.stdout.readline()
 time.sleep(0.5)
 waiter.send_signal(signal.SIGSTOP)
 time.sleep(0.1)
-holder.executescript('COMMIT; BEGIN EXCLUSIVE; UPDATE t SET n = n + 1')
+for sql in 'COMMIT', 'BEGIN EXCLUSIVE', 'UPDATE t SET n = n + 1':
+    holder.execute(sql)
 waiter.send_signal(signal.SIGCONT)
 said = []
 in_thread(lambda: said.append(waiter.stdout.readline()))
