@@ -41,7 +41,7 @@ of rejoin.md holds as it stands, with that member as the most advanced. The entr
 **Proof.** If the damage lies in the very entries that are missing, nothing can be copied. Then we ask what B knew to be
 committed: the last commit index in its log, read from beyond the damage, and the index that its store had applied. If neither of the others
 reaches that far, one of them is old, and all wait for an operator. With one bad disk that cannot happen, so false proof is
-the only danger to healing. The store has no checksums, so we take the lower of its last two versions. The log's checksums
+the only danger to healing. The store has no checksums, so we take the lower of its last two versions, [if both are left](bugs/torn-store-proves-nothing.md). The log's checksums
 leave out a record's kind, and one flipped bit turns an entry into a commit index, so we check that the fields suit the kind. An
 entry can hold bytes that a tenant chose to look like records, so we never search inside a frame whose length can be read.
 

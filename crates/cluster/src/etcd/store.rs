@@ -33,7 +33,7 @@ const SEARCHED_PAGES: u64 = (1 << 30) / PAGE_BYTES as u64;
 
 /// How far a stopped member had applied its log.
 pub struct Applied {
-    /// Up to here it was committed. It is the lower of two versions' figures, so that no flipped bit can claim too much.
+    /// Up to here it was committed. No flipped bit can make it claim too much.
     pub proved: u64,
     /// Whether the store says that it has more than the log, although it was at rest. One of the two is then damaged.
     pub contradicts_log: bool,
@@ -42,7 +42,8 @@ pub struct Applied {
 /// The roots of a store's last two versions.
 pub struct Roots {
     file: File,
-    numbers: [u64; 2],
+    /// Only one if the other is gone. The next version's pages overwrite the older root, so a power loss can do that.
+    numbers: Vec<u64>,
     /// The lower of their figures.
     index: u64,
 }
@@ -55,18 +56,27 @@ impl Roots {
             let number = u64::from_le_bytes(*meta[ROOT_OFFSET..].first_chunk()?);
             Some((number, figure_in(&page(&file, number)?)?))
         };
-        let (first, second) = (root(0)?, root(1)?);
-        Some(Self { file, numbers: [first.0, second.0], index: first.1.min(second.1) })
+        let (numbers, figures): (_, Vec<_>) = (0..2).filter_map(root).unzip();
+        Some(Self { file, numbers, index: figures.into_iter().min()? })
     }
 
     /// `logged` is the last index in the member's log.
     pub fn applied(&self, logged: u64) -> Applied {
-        let contradicts_log = self.numbers[0] == self.numbers[1] && self.index > logged;
-        let proved = if contradicts_log { self.earlier_figure().unwrap_or(0) } else { u64::MAX };
+        let is_at_rest = matches!(self.numbers[..], [first, second] if first == second);
+        let contradicts_log = is_at_rest && self.index > logged;
+        let is_doubted = contradicts_log || self.numbers.len() == 1 && self.may_be_flipped(logged);
+        let proved = if is_doubted { self.earlier_figure().unwrap_or(0) } else { u64::MAX };
         Applied { proved: proved.min(self.index), contradicts_log }
     }
 
-    /// At rest both versions have one root, so a second figure must come from an earlier root that has been freed.
+    /// Whether one flipped bit would explain why the figure lies beyond the log.
+    fn may_be_flipped(&self, logged: u64) -> bool {
+        let lowered = (0..u64::BITS).map(|bit| self.index & !(1 << bit));
+        let fitting = lowered.filter(|figure| self.index > logged && *figure <= logged).max();
+        fitting.is_some_and(|figure| Some(figure) >= self.earlier_figure())
+    }
+
+    /// Where there is only one root, a second figure must come from an earlier root that has been freed.
     fn earlier_figure(&self) -> Option<u64> {
         let root = page(&self.file, self.numbers[0])?;
         let others = (2..SEARCHED_PAGES).filter(|number| *number != self.numbers[0]);
@@ -192,12 +202,16 @@ async fn hashes<const N: usize>(members: [&MemberClient; N]) -> Result<Vec<Optio
 mod tests {
     use super::*;
 
-    /// A store at rest, whose root has the first figure and whose freed root has the second.
     fn applied_at_rest(figures: [u64; 2], logged: u64) -> (u64, bool) {
-        let mut pages = [[0; PAGE_BYTES]; 4];
+        applied([2, 2], figures, logged)
+    }
+
+    /// A store whose versions name these roots. Pages 2 and 3 have the figures, and page 4 is no root.
+    fn applied(roots: [u8; 2], figures: [u64; 2], logged: u64) -> (u64, bool) {
+        let mut pages = [[0; PAGE_BYTES]; 5];
         for (version, figure) in figures.into_iter().enumerate() {
             pages[version][MAGIC.0..][..4].copy_from_slice(&MAGIC.1);
-            pages[version][ROOT_OFFSET] = 2;
+            pages[version][ROOT_OFFSET] = roots[version];
             pages[2 + version][100..124].copy_from_slice(&[APPLIED_KEY, &figure.to_be_bytes()].concat());
         }
         let folder = tempfile::tempdir().unwrap();
@@ -212,5 +226,17 @@ mod tests {
         assert_eq!(applied_at_rest([50, 48], 50), (50, false));
         assert_eq!(applied_at_rest([50 | 1 << 24, 48], 50), (48, true));
         assert_eq!(applied_at_rest([50, 48], 10), (48, true));
+    }
+
+    #[test]
+    fn a_store_that_lost_power_in_a_write_still_proves_its_commits_and_no_more() {
+        for roots in [[2, 4], [4, 2]] {
+            for (logged, earlier) in [(3, 48), (3, 5), (20, 19), (50, 48)] {
+                assert_eq!(applied(roots, [50, earlier], logged), (50, false));
+            }
+            for bit in 0..u64::BITS {
+                assert!(applied(roots, [50 ^ 1 << bit, 48], 50).0 <= 50);
+            }
+        }
     }
 }
