@@ -8,11 +8,15 @@ seen (`programs/replaced_file_keeps_old_data`).
 **Fix.** Under `pagefold run`, the C library's functions that remove, rename, link over or empty a listed file fail with `EPERM`, and so does renaming a folder with
 one in it. A listed file gets a note as it is opened, so that a program which first looks whether it exists, or removes its folder, comes to that refusal.
 For what goes round those functions, an open fails if a file that had a note no longer is one, or if a database has been written there since the extension was loaded.
-The sign of a note is `FILE.imported` or an empty `FILE.noted`. **Still open:** if that goes too, as when the whole folder is removed from outside `run`, nothing is noticed.
-And if a file that never had a note is replaced while no program runs, `run` only warns.
+The sign of a note is `FILE.imported` or an empty `FILE.noted`. That goes with its folder, or with `rm app.db*`, and a file that
+was not retired has none (`programs/removal_outside_run_keeps_old_data`). So `import` and each open also record what lies in the file's place, with the database's id, under `~/.local/state/pagefold`.
+An open fails if a note has gone since, or a database there has changed, unless the database has been dropped.
+
+**Still open:** the record is one user's, on one machine. If a file that was not retired is replaced before that user has imported or opened it, `run` only warns.
+The file's time of change would tell, but so would every copy of an unchanged file to a new machine.
 
 **Test.** Those about removing and replacing in `tests/tests/sqlite/listed_files.rs`.
 What is still open is shown by `programs/removal_outside_run_keeps_old_data`, which is expected to fail.
 
 **Cost.** A program that deletes its database must be changed, or the operator must use `pagefold drop`. `run` leaves two small files for each database that it opens.
-An operator who has deleted a retired file's note must put one back, or move `FILE.imported` away. Speed was not measured.
+An operator who has deleted a note must put one back. So must a deployment that wipes the program's folder and keeps its user's home. Each open reads one more small file; speed was not measured.

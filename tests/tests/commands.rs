@@ -331,6 +331,22 @@ fn an_import_that_is_killed_leaves_no_working_copy() {
 }
 
 #[test]
+fn an_import_removes_the_working_copy_of_one_that_was_killed_and_no_other() {
+    let pagefold = Pagefold::serve();
+    drop(local(&pagefold, "file", ""));
+    let folders =
+        ["pagefold-import-killed", "pagefold-import-alive", "other"].map(|it| pagefold.path("tmp").join(it));
+    for folder in &folders {
+        fs::create_dir_all(folder).and_then(|()| fs::write(folder.join("copy"), "")).unwrap();
+    }
+    let alive = fs::File::open(&folders[1]).unwrap();
+    alive.lock().unwrap();
+    let mut import = pagefold.client(binary());
+    pagefold_tests::output(import.args(["import", "file", "shop"]).env("TMPDIR", pagefold.path("tmp")));
+    assert_eq!(folders.map(|it| it.exists()), [false, true, true]);
+}
+
+#[test]
 fn a_migration_is_applied_to_each_matching_database_whole_or_not_at_all() {
     let pagefold = Pagefold::serve();
     for (name, columns) in [("tenants/a", "a"), ("tenants/b", "a, b"), ("tenants/c", "a"), ("other", "a")] {

@@ -1,5 +1,6 @@
 //! A user's SQLite file, made ready to import without changing it or anything beside it.
 
+use std::env;
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
@@ -14,6 +15,7 @@ use pagefold_client::note::with_suffix;
 use pagefold_format::Shape;
 use pagefold_format::header::{self, Header};
 use rusqlite::{Connection, OpenFlags};
+use rustix::fs::{FlockOperation, flock};
 use rustix::process::geteuid;
 use tempfile::TempDir;
 
@@ -27,9 +29,10 @@ pub struct Source {
     /// The user's file, or a private copy if it needed work.
     pub path: PathBuf,
     pub shape: Shape,
-    original: PathBuf,
+    /// The user's file, by its resolved path.
+    pub original: PathBuf,
     seen: Vec<Option<Stamp>>,
-    scratch: Option<TempDir>,
+    scratch: Option<Scratch>,
     /// The private copy, once it has no name.
     unlinked: Option<File>,
 }
@@ -50,9 +53,9 @@ impl Source {
         // SQLite would take a folder for a log, whatever its length.
         let has_side_files = seen[1..].iter().flatten().any(|&(length, ..)| length > 0)
             || SIDE_FILES.iter().any(|suffix| with_suffix(&original, suffix).is_dir());
-        let scratch =
-            (header.wal || header.auto_vacuum || has_side_files).then(private_folder).transpose()?;
-        let path = scratch.as_ref().map_or_else(|| original.clone(), |folder| folder.path().join("copy"));
+        Scratch::remove_abandoned();
+        let scratch = (header.wal || header.auto_vacuum || has_side_files).then(Scratch::new).transpose()?;
+        let path = scratch.as_ref().map_or_else(|| original.clone(), |it| it.folder.path().join("copy"));
         let mut source = Self { path, shape: Shape::default(), original, seen, scratch, unlinked: None };
         let checked = source.settle().and_then(|()| check(&source.path));
         // A file that is being written to may look damaged, and this is the better explanation.
@@ -176,8 +179,46 @@ fn stand_in_for_collations(db: &Connection) -> rusqlite::Result<()> {
     db.collation_needed(|db, name| db.create_collation(name, |a: &str, b: &str| a.cmp(b)))
 }
 
-fn private_folder() -> io::Result<TempDir> {
-    tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir()
+/// A private folder for the working copy. It is locked for as long as its import lives.
+struct Scratch {
+    folder: TempDir,
+    _lock: File,
+}
+
+impl Scratch {
+    const PREFIX: &str = "pagefold-import-";
+
+    fn new() -> io::Result<Self> {
+        let folder = tempfile::Builder::new()
+            .prefix(Self::PREFIX)
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir()?;
+        let lock = File::open(folder.path())?;
+        // Where that can't be done, nobody else can lock it to remove it either.
+        _ = flock(&lock, FlockOperation::LockExclusive);
+        Ok(Self { folder, _lock: lock })
+    }
+
+    /// Removes the copies that this user's killed imports have left.
+    fn remove_abandoned() {
+        let entries = fs::read_dir(env::temp_dir()).into_iter().flatten().flatten();
+        for entry in
+            entries.filter(|it| it.file_name().as_encoded_bytes().starts_with(Self::PREFIX.as_bytes()))
+        {
+            _ = Self::remove_if_abandoned(&entry.path());
+        }
+    }
+
+    fn remove_if_abandoned(path: &Path) -> io::Result<()> {
+        let folder =
+            File::options().read(true).custom_flags(libc::O_DIRECTORY | libc::O_NOFOLLOW).open(path)?;
+        // One that has no copy may have yet to be locked.
+        if folder.metadata()?.uid() == geteuid().as_raw() && path.join("copy").exists() {
+            flock(&folder, FlockOperation::NonBlockingLockExclusive)?;
+            fs::remove_dir_all(path)?;
+        }
+        Ok(())
+    }
 }
 
 /// A file's length, inode and time of change.

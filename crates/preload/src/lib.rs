@@ -2,12 +2,13 @@
 //!
 //! It comes before SQLite's functions that open a database, and loads the extension at the first call. A SQLite that is
 //! built into the program never calls those, so it also comes before the C library's `open`, and refuses such a SQLite
-//! the files that Pagefold stands in for. Nor can the program remove or replace those.
+//! the files that Pagefold stands in for. Nor can the program remove or replace those, or start a child that is without this library.
 //! `journal/unchanged-programs.md` has the alternatives.
 
 #![allow(unsafe_code)]
 #![warn(clippy::undocumented_unsafe_blocks)]
 
+mod children;
 #[cfg(target_arch = "x86_64")]
 mod deep_binding;
 mod library;

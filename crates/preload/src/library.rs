@@ -73,3 +73,34 @@ fn path_at<'a>(address: *const c_void) -> Option<&'a CStr> {
         (libc::dladdr(address, info.as_mut_ptr()) != 0).then(|| CStr::from_ptr(info.assume_init().dli_fname))
     }
 }
+
+/// Defines each function of the C library anew. Its body is given the one that we hide.
+macro_rules! interpose {
+    ($(fn $name:ident($($argument:ident: $type:ty),*) => |$next:ident| $body:expr;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($argument: $type),*) -> c_int {
+            use std::ffi::c_void;
+            use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+
+            static NEXT: AtomicPtr<c_void> = AtomicPtr::new(std::ptr::null_mut());
+            /// `dlsym` is not for signal handlers.
+            #[used]
+            #[unsafe(link_section = ".init_array")]
+            static AT_START: extern "C" fn() = find;
+            extern "C" fn find() {
+                // SAFETY: the name is a C string.
+                NEXT.store(unsafe { libc::dlsym(libc::RTLD_NEXT, concat!(stringify!($name), "\0").as_ptr().cast()) }, Relaxed);
+            }
+            // Another library may start before this one.
+            if NEXT.load(Relaxed).is_null() {
+                find();
+            }
+            // SAFETY: the C library has the function, with this signature and contract.
+            unsafe {
+                let $next = std::mem::transmute::<*mut c_void, unsafe extern "C" fn($($type),*) -> c_int>(NEXT.load(Relaxed));
+                $body
+            }
+        }
+    )*};
+}
+pub(crate) use interpose;

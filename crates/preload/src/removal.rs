@@ -3,43 +3,23 @@
 //! They would succeed and do nothing to the database, so the program would go on with data that it believes gone.
 //! Signal handlers call them too, so nothing is allocated for a file whose name ends as no pattern does.
 
-use std::ffi::{CStr, OsStr, c_char, c_int, c_uint, c_void};
+use std::ffi::{CStr, OsStr, c_char, c_int, c_uint};
 use std::mem::MaybeUninit;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use libc::AT_FDCWD;
 use pagefold_client::{Files, Resolved, note};
 use walkdir::WalkDir;
 
+use crate::library::interpose;
 use crate::setting::FILES;
 
 /// Defines each function, which fails if its condition holds and otherwise calls the one that we hide.
 macro_rules! refuse_if {
-    ($(fn $name:ident($($argument:ident: $type:ty),*) => $is_refused:expr;)*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name($($argument: $type),*) -> c_int {
-            static NEXT: AtomicPtr<c_void> = AtomicPtr::new(std::ptr::null_mut());
-            /// `dlsym` is not for signal handlers.
-            #[used]
-            #[unsafe(link_section = ".init_array")]
-            static AT_START: extern "C" fn() = find;
-            extern "C" fn find() {
-                // SAFETY: the name is a C string.
-                NEXT.store(unsafe { libc::dlsym(libc::RTLD_NEXT, concat!(stringify!($name), "\0").as_ptr().cast()) }, Relaxed);
-            }
-            // Another library may start before this one.
-            if NEXT.load(Relaxed).is_null() {
-                find();
-            }
-            // SAFETY: the C library has the function, with this signature and contract.
-            unsafe {
-                let next = std::mem::transmute::<*mut c_void, unsafe extern "C" fn($($type),*) -> c_int>(NEXT.load(Relaxed));
-                if $is_refused { -1 } else { next($($argument),*) }
-            }
-        }
-    )*};
+    ($(fn $name:ident($($argument:ident: $type:ty),*) => $is_refused:expr;)*) => {
+        interpose! { $(fn $name($($argument: $type),*) => |next| if $is_refused { -1 } else { next($($argument),*) };)* }
+    };
 }
 
 type Text = *const c_char;

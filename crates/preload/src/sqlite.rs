@@ -8,6 +8,7 @@ use std::path::Path;
 use std::ptr::{null, null_mut};
 
 use crate::library::{Library, own_path};
+use crate::setting::GUARD;
 
 const OK: c_int = 0;
 const CANTOPEN: c_int = 14;
@@ -73,6 +74,10 @@ fn load_extension(sqlite: &Library) -> Result<(), String> {
     type Load = unsafe extern "C" fn(Db, *const c_char, *const c_char, *mut *mut c_char) -> c_int;
     type Release = unsafe extern "C" fn(*mut c_void);
 
+    // It has been told of no server.
+    if GUARD.get().is_some_and(|guard| guard.is_inherited) {
+        return Ok(());
+    }
     // SAFETY: the signatures are those of sqlite3.h, and each call keeps its contract.
     unsafe {
         let find: Find = sqlite.function(c"sqlite3_vfs_find")?;

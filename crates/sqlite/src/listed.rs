@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::env;
 use std::path::{Path, PathBuf};
 
-use pagefold_callbacks::Failure;
-use pagefold_client::{Files, Place, Resolved, note};
+use pagefold_callbacks::{During, Failure};
+use pagefold_client::{Connection, Files, Place, Resolved, note, record};
 
 use crate::{alias, ffi};
 
@@ -34,9 +34,18 @@ pub fn database(files: &Files, path: &Path) -> Result<Option<String>, Failure> {
 }
 
 /// Told when a database has been opened. Under `pagefold run` its file then gets a note, if the folder allows.
-pub fn opened(name: &str) {
+pub fn opened(name: &str, connection: &mut Connection) -> Result<(), Failure> {
     let opening = OPENING.try_with(Cell::take).ok().flatten().filter(|(expected, _)| expected == name);
-    if let Some((_, file)) = opening.filter(|_| env::var_os(Files::HOME).is_some()) {
+    let Some((_, file)) = opening else { return Ok(()) };
+    if record::ensure_undisturbed(&file, connection.database()).is_err() {
+        // The process may only remember a database that has been dropped.
+        connection.look().map_err(|error| Failure::of(&error, During::Open))?;
+        record::ensure_undisturbed(&file, connection.database())
+            .map_err(|why| Failure::new(ffi::CANTOPEN, why))?;
+    }
+    if env::var_os(Files::HOME).is_some() {
         _ = note::leave(&file, name);
     }
+    record::keep(&file, connection.database());
+    Ok(())
 }

@@ -143,9 +143,9 @@ unsafe extern "C" fn open(
                 // Nobody has taught a program that comes in through `PAGEFOLD_FILES` to retry.
                 let writers = if files.is_some() { Writers::One } else { Writers::Many };
                 let name = alias::or_name(&name);
-                let database = open::database(&name, &uri, flags, writers)?;
+                let mut database = open::database(&name, &uri, flags, writers)?;
                 if files.is_some() {
-                    listed::opened(&name);
+                    listed::opened(&name, &mut database.connection)?;
                 }
                 if database.connection.is_read_only() {
                     flags = flags & !(ffi::OPEN_READWRITE | ffi::OPEN_CREATE) | ffi::OPEN_READONLY;

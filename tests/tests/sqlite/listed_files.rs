@@ -167,7 +167,67 @@ fn removing_or_replacing_a_file_that_was_never_imported_is_noticed_at_the_next_o
     output(pagefold.client("sh").args(["-c", "sqlite3 new 'CREATE TABLE t(n)'; mv new shop.db"]));
     assert!(complaint(&mut open()).contains("has been replaced"));
     output(pagefold.client("rm").args(["shop.db", "shop.db.noted"]));
+    assert!(complaint(&mut open()).contains("has been removed"));
+    fs::write(pagefold.path("shop.db"), "moved\n").unwrap();
     output(&mut open());
+}
+
+#[test]
+fn removing_a_whole_folder_is_noticed_until_its_database_is_dropped() {
+    let pagefold = moved();
+    let open = |file: &str| {
+        let script = format!("mkdir -p tenants/acme; sqlite3 tenants/acme/{file} 'CREATE TABLE t(n)'");
+        shell(&pagefold, &patterns(&pagefold), &script)
+    };
+    output(&mut open("new.db"));
+    fs::remove_dir_all(pagefold.path("tenants")).unwrap();
+    for name in ["new", "pay"] {
+        assert!(complaint(&mut open(&format!("{name}.db"))).contains("has been removed"), "{name}");
+        pagefold.command(&["drop", "--yes", &format!("tenants/acme/{name}")]);
+        output(&mut open(&format!("{name}.db")));
+    }
+}
+
+#[test]
+fn a_file_that_was_imported_and_not_retired_may_be_deleted_but_not_changed() {
+    let pagefold = Pagefold::serve();
+    for (name, change) in [("a", "mv new a.db"), ("b", "sqlite3 b.db 'CREATE TABLE u(n)'")] {
+        let file = format!("{name}.db");
+        let open = || shell(&pagefold, "*.db=*", &format!("sqlite3 {file} 'SELECT n FROM t'"));
+        let layout =
+            format!("for file in {file} new; do rm -f $file; sqlite3 $file 'CREATE TABLE t(n)'; done");
+        output(pagefold.client("sh").args(["-ec", &layout]));
+        pagefold.command(&["import", &file, name]);
+        output(pagefold.client("sh").args(["-ec", change]));
+        assert!(complaint(&mut open()).contains("has been replaced or written"), "{change}");
+        fs::remove_file(pagefold.path(&file)).unwrap();
+        output(&mut open());
+    }
+}
+
+#[test]
+fn a_child_with_an_environment_of_its_own_is_refused_a_listed_file_and_is_given_no_server() {
+    let pagefold = Pagefold::serve();
+    let python = |call: &str| {
+        let words = "words = ['/usr/bin/env', 'sqlite3', 'new.db', 'CREATE TABLE t(n)']";
+        format!("/usr/bin/python3 -c \"import os, subprocess; {words}; {call}\"")
+    };
+    for script in [
+        "env -i sqlite3 new.db 'CREATE TABLE t(n)'".into(),
+        "env -i sh -c \"env -i LD_PRELOAD=libm.so.6 sqlite3 new.db 'CREATE TABLE t(n)'\"".into(),
+        python("subprocess.run(words, env={}, check=True)"),
+        python("os.environ.clear(); os.execv(words[0], words)"),
+        python("exit(os.waitpid(os.posix_spawn(words[0], words, {}), 0)[1] != 0)"),
+    ] {
+        assert!(
+            complaint(&mut shell(&pagefold, "*.db=*", &script)).contains("cleared its environment"),
+            "{script}"
+        );
+        assert!(!pagefold.path("new.db").exists(), "{script}");
+    }
+    let others = "env -i sqlite3 unlisted 'CREATE TABLE t(n)'; env -i A=b env";
+    let given = output(&mut shell(&pagefold, "*.db=*", others));
+    assert!(given.starts_with("A=b\n") && !given.contains("PAGEFOLD_URL"), "{given}");
 }
 
 #[test]

@@ -112,7 +112,9 @@ fn a_program_that_escapes_cannot_use_the_file_that_was_imported() {
     output(pagefold.client("sqlite3").args(["app.db", "PRAGMA journal_mode = WAL; CREATE TABLE t(n)"]));
     let insert = ["sqlite3", "app.db", "INSERT INTO t VALUES (1)"];
     pagefold.command(&["import", "app.db", "shop"]);
-    let escaping = [&["env", "-i"][..], &insert].concat();
+    // The C library starts this one by itself, and so without ours.
+    let script = "import os, shlex, sys; os.environ.clear(); exit(os.system(shlex.join(sys.argv[1:])) != 0)";
+    let escaping = [&["/usr/bin/python3", "-c", script][..], &insert].concat();
     let said = complaint(&mut run(&pagefold, &escaping));
     assert!(said.contains("database is locked") && said.contains("--retire"), "{said}");
 

@@ -6,7 +6,7 @@ mod statements;
 
 use std::time::Duration;
 
-use pagefold_format::{Epoch, Label, Timestamp, Version};
+use pagefold_format::{DatabaseId, Epoch, Label, Timestamp, Version};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{Request, Snapshot};
 use pagefold_transaction::{FileState, Idle, Plan, RowTransaction, Start, Transaction};
@@ -324,6 +324,11 @@ impl Connection {
             self.end();
         }
         Ok(())
+    }
+
+    /// Tells its database from any that has had the same name.
+    pub fn database(&self) -> DatabaseId {
+        self.session.remote.database()
     }
 
     /// The version that this connection last read or committed.

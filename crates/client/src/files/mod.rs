@@ -7,6 +7,7 @@
 //! file of that name in one folder, the home: `backups/shop.db` is another file.
 
 pub mod note;
+pub mod record;
 mod resolved;
 mod rule;
 

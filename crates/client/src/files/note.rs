@@ -99,11 +99,16 @@ pub(super) fn ensure_undisturbed(file: &Path, name: &str, since: SystemTime) -> 
         Contents::Database if changed.is_ok_and(|it| (since..SystemTime::now()).contains(&it)) => "written",
         _ => return Ok(()),
     };
-    Err(format!(
+    Err(disturbed(file, what))
+}
+
+/// Says that `what` has been done to the file, and how to go on.
+pub(super) fn disturbed(file: &Path, what: &str) -> String {
+    format!(
         "{0} has been {what} on this machine, which does nothing to its database. Use `pagefold drop` or `pagefold import` \
-         for that. To go on with the database as it is, move that file away, with any {0}{RETIRED} or {0}{NOTED}",
+         for that. To go on with the database as it is, move away any file that is there, and run `echo moved >{0}`",
         file.display()
-    ))
+    )
 }
 
 /// The path with more at the end of its name.

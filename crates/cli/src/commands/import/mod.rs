@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
-use pagefold_client::{Admin, At, Client, Connection, Ids, Name, Purpose, Target};
+use pagefold_client::{Admin, At, Client, Connection, Ids, Name, Purpose, Target, record};
 use pagefold_format::{Label, Version, header};
 
 use crate::each::Each;
@@ -97,7 +97,9 @@ fn retire(source: &Source, retiring: Option<Retiring>, name: &Name) -> anyhow::R
     source
         .ensure_unchanged()
         .and_then(|()| retiring.finish(name))
-        .context("it was imported, but is not retired")
+        .context("it was imported, but is not retired")?;
+    record::refresh(&source.original);
+    Ok(())
 }
 
 /// Retires a file that an earlier run has imported with this note.
@@ -154,5 +156,6 @@ fn copy(
     }
     source.ensure_unchanged()?;
     db.commit(&mut busy_handler())?;
+    record::keep(&source.original, db.database());
     Ok(db.version())
 }
