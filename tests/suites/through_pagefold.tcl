@@ -6,6 +6,7 @@
 rename file real_file
 namespace eval pagefold {
   set prefix [string range $::env(PAGEFOLD_FILES) 2 end-1]
+  set harness [real_file normalize $::argv0]
   set dropped_commits 0
   set is_loaded 0
 
@@ -73,8 +74,12 @@ proc glob {args} {
   return $found
 }
 
-# A child that a test starts has no extension, and writes a local file. Pagefold would then refuse to open its database.
-trace add execution exec leave {apply {args { real_file delete test.db test.db-journal }}}
+# A child that a test starts to run a script would have no extension, and write a local file.
+rename exec real_exec
+proc exec {program args} {
+  if {$program eq [info nameofexecutable]} { set args [list $::pagefold::harness {*}$args] }
+  real_exec $program {*}$args
+}
 
 # Starting SQLite again makes the unix VFS the default, and the tests would pass without us.
 trace add execution sqlite3_shutdown leave {apply {args { set ::pagefold::is_loaded 0 }}}

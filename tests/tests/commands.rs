@@ -87,6 +87,27 @@ fn an_imported_database_has_exact_ids() {
 }
 
 #[test]
+fn import_says_which_tables_will_have_loose_rowids() {
+    let pagefold = Pagefold::serve();
+    // A server of the previous release starts every database so.
+    for name in ["plain", "shop", "all/file"] {
+        pagefold.open(name).run("SELECT * FROM sqlite_schema");
+        pagefold.command(&["set", name, "ids", "declared"]);
+    }
+    fs::create_dir(pagefold.path("folder")).unwrap();
+    let original = local(&pagefold, "folder/file", "");
+    original.run("CREATE TABLE bare(k UNIQUE); CREATE TABLE clustered(k PRIMARY KEY) WITHOUT ROWID");
+    assert!(!pagefold.command(&["import", "folder/file", "plain"]).contains("rowid"));
+
+    original.run("CREATE TABLE keyed(k TEXT PRIMARY KEY)");
+    let notice = pagefold.command(&["import", "folder/file", "shop"]);
+    assert!(notice.contains("(keyed)") && notice.contains("`pagefold set shop ids exact`"), "{notice}");
+    assert!(pagefold.command(&["info", "shop"]).contains("declared"));
+    let notice = pagefold.command(&["import", "folder", "all/*"]);
+    assert!(notice.contains("rowids may now have gaps"), "{notice}");
+}
+
+#[test]
 fn import_leaves_out_a_transaction_that_never_committed() {
     let pagefold = Pagefold::serve();
     let original = local(&pagefold, "file", "PRAGMA cache_size = 5");
