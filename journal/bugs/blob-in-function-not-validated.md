@@ -6,10 +6,13 @@
 and the count of page accesses is known only for queries.
 
 **Fix.** A write whose program calls any function of the application's is validated by pages. So such a function also can't set a pre-update hook, or start a
-write, unseen. **Still open:** a hook or a collation could, by using its connection, which SQLite forbids. And a blob between a query's rows is still missed if the application
-resets SQLite's counts just then, and the blob's accesses make up the exact number. The file has no other sign of either.
+write, unseen.
 
-**Test.** `what_a_deterministic_function_reads_through_a_blob_is_validated`.
+A hook could read in the same way, and so could an application that had just reset SQLite's counts. But a blob that finds its row is traced as a statement's row is,
+so we now listen to rows while any statement is followed. One that finds none leaves `SQLITE_ERROR` on the connection. Either sign sends the statement to pages.
+**Still open:** a blob that finds no row in those two places, if another call clears the error before we look. SQLite's own flag for blobs is not set by a miss either.
+
+**Test.** `what_a_deterministic_function_reads_through_a_blob_is_validated` and `what_a_blob_reads_inside_a_hook_or_after_a_reset_of_the_counts_is_validated`.
 What is still open is shown by `client/blob_read_is_not_validated`, which is expected to fail.
 
-**Cost.** Such writes conflict more, and so do all writes to a table with such a function in an index or a `CHECK`. Not measured.
+**Cost.** Such writes conflict more, and so do all writes to a table with such a function in an index or a `CHECK`. Each row of a query that goes as rows costs a call of our callback. Not measured.

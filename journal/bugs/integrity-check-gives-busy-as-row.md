@@ -1,12 +1,13 @@
-# `integrity_check` reports a busy error as a finding
+# `integrity_check` reported a busy error as a finding
 
-**How it showed.** On SQLite 3.44, beside a cursor that has stayed open across a commit that another came before, the pragma gives the row "unable to validate the
-inverted index for FTS5 table …: database is locked". The database is sound. The same steps give "ok" on 0f4ad6b.
+**How it showed.** On SQLite 3.44, beside an open cursor whose snapshot others had passed, the pragma gave the row "unable to validate the
+inverted index for FTS5 table …: database is locked" (`client/integrity_check_gives_busy_as_row`). The database was sound. A local file in WAL mode does the same.
 
-**Cause.** Further reads beside such a cursor are busy, and FTS5 turns the error of its own statement into a finding.
+**Cause.** That release has a full-text index check itself by an `INSERT`, and gives any error as a finding. Since [same-value-write-is-lost](same-value-write-is-lost.md) was
+fixed, a write that changes nothing is validated, and this one lost.
 
-**Fix.** Still open. Nothing has been tried.
+**Fix.** That one statement, inside an integrity check, counts as the reader that it is.
 
-**Test.** `client/integrity_check_gives_busy_as_row`, which is expected to fail.
+**Test.** `a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict`.
 
-**Cost.** None, as nothing has changed.
+**Cost.** None.

@@ -5,9 +5,11 @@ FTS5 in SQLite 3.40 needs a page just then, and the application interrupts the w
 
 **Cause.** SQLite rolls back, Python ignores what a reset returns, and its `commit()` runs nothing outside a transaction.
 
-**Fix.** Still open. Only our own trace callback can open an empty transaction in its place.
-[failed-operations.md](../failed-operations.md#a-module-that-reads-as-a-statement-ends) has what was tried, and nothing more has been.
+**Fix.** Our trace callback opens an empty transaction in its place, and now does so beside the application's: see [own-trace-callback-deafens](own-trace-callback-deafens.md).
+Still open on a connection that stays unheard.
+[failed-operations.md](../failed-operations.md#a-module-that-reads-as-a-statement-ends) has what else was tried.
 
-**Test.** `client/interrupted_reset_loses_transaction`, which is expected to fail.
+**Test.** `a_flush_that_fails_at_a_reset_fails_the_commit_if_the_application_logs_its_statements`. What is left is shown by
+`client/interrupted_reset_loses_transaction`, which is expected to fail.
 
-**Cost.** None, as nothing has changed.
+**Cost.** None of its own.

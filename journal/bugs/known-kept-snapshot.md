@@ -5,7 +5,8 @@ callback (`client/known_kept_snapshot`).
 
 **Cause.** SQLite keeps its lock for R-tree's blob. We have it let go as the write ends, which it can't while the function's caller runs.
 
-**Fix.** That is tried again as each later statement ends. **Under the application's own trace callback it is still open.** SQLite then makes no call
+**Fix.** That is tried again as each later statement ends. The application's own trace callback no longer keeps us from hearing that: see [own-trace-callback-deafens](own-trace-callback-deafens.md).
+**On a connection that stays unheard it is still open.** SQLite then makes no call
 to the file, and a local file in WAL mode gives the same answers: see
 [failed-operations.md](../failed-operations.md#a-snapshot-that-outlived-its-statement).
 

@@ -6,8 +6,9 @@
 **Cause.** Nothing can stop writes on such a connection, so the lost transaction is rolled back. SQLite keeps the savepoint, and a second `RELEASE` would
 succeed. Without our callback nothing tells that from a rollback, so the next use fails.
 
-**Fix.** Still open. The same error with `PAGEFOLD_SQLITE_INTERNALS=off` has been fixed, and nothing has been tried for this case.
+**Fix.** See [own-trace-callback-deafens](own-trace-callback-deafens.md). Still open on a connection that stays unheard.
 
-**Test.** `client/lost_release_fails_later_use`, which is expected to fail.
+**Test.** `a_release_that_loses_costs_no_later_error_if_the_application_logs_and_refuses_pragmas`. What is left is shown by
+`client/lost_release_fails_later_use`, which is expected to fail.
 
-**Cost.** None, as nothing has changed.
+**Cost.** None of its own.

@@ -4,12 +4,12 @@
 
 **Cause.** `sqlite3_serialize` ignores a failed read. It can fail only while it asks for the count of pages.
 
-**Fix.** The whole file is read while that statement runs, and the copy is served from memory. **Still open** inside a transaction under the
-application's own trace callback, where that statement makes no call to the file, and beside an open cursor,
-where it can't be interrupted alone.
+**Fix.** The whole file is read while that statement runs, and the copy is served from memory. Inside a transaction our trace callback does that, and
+interrupts the statement if it fails. Beside a cursor it takes the interruption back as the statement ends, or even `ROLLBACK` would fail.
+**Still open** there with `PAGEFOLD_SQLITE_INTERNALS=off`, and on a connection that stays unheard: see [own-trace-callback-deafens](own-trace-callback-deafens.md).
 
-**Test.** `a_serialized_image_never_lacks_a_page`.
+**Test.** `a_serialized_image_never_lacks_a_page` and `a_serialized_image_lacks_no_page_beside_a_cursor_or_a_trace_callback`.
 What is still open is shown by `client/serialize_gives_zeros`, which is expected to fail.
 
 **Cost.** The call takes memory for two images, and reads the file even if it is asked only for the length, as Python first does. An outage fails it
-at the usual timeout. Not measured.
+at the usual timeout. An interruption of the application's in the same instant stops that call alone. Not measured.

@@ -6,8 +6,10 @@ Nothing is saved, but applications retry only a busy error. Before [same-value-w
 **Cause.** A file that may lack a journal is not checked as SQLite locks it. The later check comes when the transaction can no longer be kept open, as a busy error
 promises.
 
-**Fix.** Still open. Other unchanged commits are checked in time, and nothing more has been tried for these.
+**Fix.** Our trace callback opens an empty transaction, and the error is busy: see [own-trace-callback-deafens](own-trace-callback-deafens.md).
+Still open on a connection that stays unheard.
 
-**Test.** `client/unchanged_write_is_interrupted`, which is expected to fail.
+**Test.** `a_conflict_is_only_busy_if_the_application_logs_its_statements`. What is left is shown by
+`client/unchanged_write_is_interrupted`, which is expected to fail.
 
-**Cost.** None, as nothing has changed.
+**Cost.** None of its own.

@@ -21,6 +21,8 @@ pub trait Sql {
     fn run(&self, sql: &str);
     /// The first value that a query gives.
     fn value<T: FromSql>(&self, sql: &str) -> T;
+    /// Has the extension leave alone any trace callback that replaces its own, as it must without SQLite's private memory.
+    fn stay_deaf(&self);
 
     /// That value, as a number.
     #[track_caller]
@@ -63,6 +65,11 @@ impl Sql for Connection {
     #[track_caller]
     fn value<T: FromSql>(&self, sql: &str) -> T {
         expect(self, sql, self.query_row(sql, [], |row| row.get(0)))
+    }
+
+    fn stay_deaf(&self) {
+        // It acts as it is prepared, so no statement is heard to start. An authorizer may refuse it.
+        _ = self.prepare("PRAGMA pagefold_stay_deaf");
     }
 }
 

@@ -530,11 +530,21 @@ impl<H: HostView> Machine<H> {
         let Some(host) = host.filter(|_| failure.code == codes::BUSY_SNAPSHOT) else { return failure };
         if host.running().any(StatementView::commits) {
             Failure { code: codes::BUSY, ..failure }
-        } else if may_be_flushing(host) && !self.abort.will_hear_write_end(host, self.stepping) {
+        } else if may_be_flushing(host)
+            && !self.is_starting_query(host)
+            && !self.abort.will_hear_write_end(host, self.stepping)
+        {
             Failure::new(codes::ABORT_ROLLBACK, format!("the transaction has failed as a whole: {error}"))
         } else {
             failure
         }
+    }
+
+    /// Whether a query that was heard to start has yet to give a row. Any write beside it is then waiting, and not ending.
+    fn is_starting_query(&self, host: &H) -> bool {
+        let is_it =
+            |it: H::Statement<'_>| self.stepping == Some(it.id()) && !it.writes() && !it.may_be_at_a_row();
+        host.running().any(is_it) && host.running().all(|it| is_it(it) || it.may_be_at_a_row())
     }
 
     /// Alters bytes that were read at `offset`, so that SQLite's modules forget what they may have failed to read.

@@ -43,6 +43,8 @@ pub struct Run<H: HostView> {
     reprepares: u32,
     runs_before: u32,
     steps_before: u32,
+    /// Whether the connection had no error as it began, so that any is news.
+    began_without_error: bool,
 }
 
 enum Kind {
@@ -116,6 +118,11 @@ impl<H: HostView> Run<H> {
         &self.program
     }
 
+    /// Whether a blob may have been opened since, and have found no row. No trace tells of that, but it leaves its error.
+    fn may_have_missed_blob(&self, host: &H) -> bool {
+        self.began_without_error && host.has_failed_call()
+    }
+
     /// Whether all that a statement has done since is one run of the program that was followed, with the same values.
     fn is_one_run_of(&self, statement: H::Statement<'_>) -> bool {
         let runs = statement.runs().wrapping_sub(self.runs_before);
@@ -186,6 +193,7 @@ impl<H: HostView> Tracker<H> {
             reprepares: statement.reprepares(),
             runs_before: statement.runs(),
             steps_before: self.hints.steps(statement),
+            began_without_error: false,
         }
     }
 
@@ -212,7 +220,7 @@ impl<H: HostView> Tracker<H> {
             true => Kind::Write(None),
             false => Kind::Query(Accesses(self.hints.page_accesses(host).wrapping_add(accesses))),
         };
-        self.run = Some(Run { kind, ..run });
+        self.run = Some(Run { kind, began_without_error: !host.has_failed_call(), ..run });
     }
 
     /// The client has found that SQLite is about to prepare it again for a new schema.
@@ -235,7 +243,7 @@ impl<H: HostView> Tracker<H> {
         self.is_rerun = true;
     }
 
-    /// A statement has a row for the application. A write has by then done all of its work.
+    /// A statement has a row for the application, or a blob has found its own. A write has by then done all of its work.
     pub fn note_row(
         &mut self,
         host: &H,
@@ -243,6 +251,12 @@ impl<H: HostView> Tracker<H> {
         is_predicate_locked: bool,
     ) -> Option<Account> {
         match &mut self.run {
+            Some(run) if run.may_have_missed_blob(host) => self.note_overlap(host, is_predicate_locked),
+            Some(Run { statement: own, kind: Kind::Opening | Kind::Query(_), .. })
+                if *own == statement.id() =>
+            {
+                None
+            }
             Some(Run { statement: own, kind: Kind::Write(at_first_row), .. }) if *own == statement.id() => {
                 at_first_row.get_or_insert_with(|| self.hints.page_accesses(host));
                 None
@@ -301,7 +315,7 @@ impl<H: HostView> Tracker<H> {
 
         if !was_alone && matches!(run.kind, Kind::Query(_)) && !hears_every_read {
             Some(Next::AbandonUnheard)
-        } else if !was_alone || !run.is_one_run_of(statement) {
+        } else if !was_alone || run.may_have_missed_blob(host) || !run.is_one_run_of(statement) {
             Some(Next::Account(Account::Abandon))
         } else if statement.is_running() {
             self.run = Some(Run { kind: Kind::Reset { steps, accesses }, ..run });
@@ -323,7 +337,9 @@ impl<H: HostView> Tracker<H> {
         // the application has done since must not turn it to pages, which are not locked. It may even have ended the
         // statement, and left the commit to another.
         let is_sound = |run: &Run<H>| {
-            (is_predicate_locked || host.running().any(|it| it.writes() && run.is_one_run_of(it)))
+            (is_predicate_locked
+                || !run.may_have_missed_blob(host)
+                    && host.running().any(|it| it.writes() && run.is_one_run_of(it)))
                 && match run.kind {
                     Kind::Write(at_first_row) => at_first_row.is_none_or(is_untouched),
                     Kind::Reset { accesses, .. } => is_untouched(accesses),

@@ -48,6 +48,9 @@ pub trait HostView {
     /// How often SQLite has found a page in its cache, and how often not. The application may set either back to 0.
     fn hits_and_misses(&self) -> [u32; 2];
 
+    /// Whether the last call on it has given `SQLITE_ERROR`, as opening a blob does if there is no such row.
+    fn has_failed_call(&self) -> bool;
+
     /// How many rows its statements have changed.
     fn total_changes(&self) -> i64;
 
@@ -123,6 +126,14 @@ pub trait HostView {
         self.running()
             .filter(|it| it.is_pragma("integrity_check") || it.is_pragma("quick_check"))
             .any(|check| !check.may_be_at_a_row() || !self.running().any(is_stepped))
+    }
+
+    /// Whether the only write is the `INSERT` by which that asks a full-text index to check itself, in SQLite 3.44.
+    /// It only reads, and any error from it would be given as a finding.
+    fn is_checking_index(&self) -> bool {
+        let is_its_text = |text: &[u8]| text.ends_with(b" VALUES('integrity-check');");
+        self.only_writer().and_then(StatementView::sql).is_some_and(is_its_text)
+            && self.is_checking_integrity()
     }
 
     /// Whether pages are being read for `sqlite3_serialize`.

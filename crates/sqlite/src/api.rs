@@ -42,6 +42,7 @@ routines! {
     39 fn column_value(statement: *mut Stmt, column: c_int) -> *mut Value;
     48 fn data_count(statement: *mut Stmt) -> c_int;
     49 fn db_handle(statement: *mut Stmt) -> *mut Db;
+    52 fn errcode(db: *mut Db) -> c_int;
     55 fn exec(db: *mut Db, sql: *const c_char, callback: *mut c_void, argument: *mut c_void, error: *mut c_void) -> c_int;
     57 fn finalize(statement: *mut Stmt) -> c_int;
     58 fn free(memory: *mut c_void) -> ();

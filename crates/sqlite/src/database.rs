@@ -79,6 +79,8 @@ pub struct Database {
     pub auto_vacuum: AutoVacuum,
     /// What `max_page_count` has been set to.
     pub page_limit: Option<u64>,
+    /// For tests of what happens while statements go unheard: whether a replaced trace callback is left as it is.
+    pub stays_deaf: bool,
     mailbox: Mailbox,
     /// Whether any statement has been heard to start since the last commit.
     has_heard_start: bool,
@@ -108,6 +110,8 @@ pub struct Database {
     has_new_page_size: bool,
     /// The whole file, while `sqlite3_serialize` copies it and nothing is written.
     image: Option<Vec<u8>>,
+    /// The statement that we have interrupted beside a cursor, until it ends.
+    interrupted: Option<usize>,
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     rerun: Rerun,
@@ -131,6 +135,7 @@ impl Database {
             leftover: Leftover::default(),
             auto_vacuum: AutoVacuum::default(),
             page_limit: None,
+            stays_deaf: false,
             mailbox: Mailbox::default(),
             has_heard_start: false,
             is_shared: false,
@@ -146,6 +151,7 @@ impl Database {
             had_journal: false,
             has_new_page_size: false,
             image: None,
+            interrupted: None,
             reads: None,
             rerun: Rerun::default(),
             unanswered: None,
@@ -166,13 +172,21 @@ impl Database {
         }
     }
 
+    /// Sees to it that statements are heard from now on, though the application may have replaced our trace callback.
+    pub fn listen_again(&self) {
+        self.host.filter(|_| !self.stays_deaf).inspect(Host::listen_again);
+    }
+
     /// Takes the news of a statement. What is returned comes back to the file, and so is for the caller to do.
     pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<Recovery> {
         let host = self.host?;
-        self.has_heard_start |= matches!(event, Event::Start | Event::NestedStart);
+        self.has_heard_start |= matches!(event, Event::Start | Event::NestedStart) && !host.has_own_trace();
         match event {
             Event::End => {
                 self.image = None;
+                if self.interrupted.take_if(|id| *id == statement.id()).is_some() {
+                    host.take_back_interruption();
+                }
                 if statement.writes() {
                     self.heed_mailbox();
                 }
@@ -221,16 +235,20 @@ impl Database {
 
     /// Whether a statement that is starting must be stopped, though it may never come to the file: a write that an
     /// authorizer has kept `query_only` from stopping, or a `sqlite3_serialize` that would leave out a page.
-    pub fn must_interrupt(&mut self, statement: Statement<'_>) -> bool {
+    pub fn must_interrupt(&mut self, event: Event, statement: Statement<'_>) -> bool {
+        let Some(host) = self.host else { return false };
         if self.machine.is_locked()
             && let Err(error) = self.read_ahead_for_serialize()
-            // Beside a cursor an interruption would last, and stop even `ROLLBACK`.
-            && self.host.is_some_and(|host| host.only_running().is_some())
         {
-            self.failed(Failure::of(&error, During::Read));
-            return true;
+            // Beside a cursor an interruption would last, and stop even `ROLLBACK`.
+            let is_alone = host.only_running().is_some();
+            if is_alone || host.can_take_back_interruption() {
+                self.interrupted = (!is_alone).then(|| statement.id());
+                self.failed(Failure::of(&error, During::Read));
+                return true;
+            }
         }
-        self.lets_writes_through() && statement.writes() && self.host.is_some_and(|host| !host.autocommit())
+        event == Event::Start && self.lets_writes_through() && statement.writes() && !host.autocommit()
     }
 
     fn lets_writes_through(&self) -> bool {
@@ -245,6 +263,7 @@ impl Database {
     }
 
     pub fn lock(&mut self, level: c_int) -> Result<(), Failure> {
+        self.listen_again();
         if level > ffi::LOCK_SHARED || !self.machine.may_ignore_report(self.host.as_ref()) {
             self.machine.report_late(self.host.as_ref())?;
         }
@@ -284,7 +303,7 @@ impl Database {
             || !host.autocommit() && host.earlier_files().next().is_some()
             || is_commit && !has_changes && !host.is_alone();
         self.locks_early = self.has_lost_behind && is_behind && may_have_changes;
-        if may_have_changes && !is_behind || !may_have_changes && !is_commit {
+        if may_have_changes && !is_behind || !may_have_changes && (!is_commit || host.is_checking_index()) {
             return Ok(());
         }
         self.heed_tracker();
@@ -300,8 +319,13 @@ impl Database {
     /// Whether a local file that commits before this one may have been changed. `BEGIN IMMEDIATE` opens them all for
     /// writing. A change opens the journal, if there is to be one, and a write-ahead log is always open.
     fn is_behind_changes(&self, host: &Host) -> bool {
-        let is_journal_a_sign = self.earlier_files_have_journals && self.machine.stepping().is_some();
+        let is_journal_a_sign = self.earlier_files_have_journals && self.has_heard_all();
         host.earlier_files().any(|file| file.is_writing() && (file.has_journal() || !is_journal_a_sign))
+    }
+
+    /// Whether the trace callback has heard this statement start, and every one before it.
+    fn has_heard_all(&self) -> bool {
+        self.machine.stepping().is_some() && !self.host.is_some_and(|host| host.has_own_trace())
     }
 
     /// That has been busy, and waiting would not help. If SQLite can't be told so, it asks until its busy handler tires.
@@ -687,6 +711,9 @@ impl Database {
         // Another database may have been saved by now, and then it is too late to say that nothing was.
         let is_alone = self.host.is_none_or(|host| host.is_alone());
         let check = || {
+            if self.host.is_some_and(|host| host.is_checking_index()) {
+                return Ok(());
+            }
             self.connection.check_as_reader()?;
             if is_alone { self.connection.check_lock() } else { Ok(()) }
         };
@@ -754,8 +781,7 @@ impl Database {
 
     /// Reports the obstacles that only a commit shows, if rows were to be had.
     ///
-    /// SQLite does not tell whose trace callback it has, so silence is the only sign of another. A backup and a blob are
-    /// always silent.
+    /// Silence is the only sign of another trace callback that is always there. A backup and a blob are silent too.
     fn look_for_obstacle(&mut self) {
         let is_silent = !std::mem::take(&mut self.has_heard_start);
         let Some(host) = self.host.filter(|_| self.connection.expects_rows()) else { return };
@@ -793,7 +819,7 @@ impl Database {
     }
 
     pub fn may_lack_journal(&self) -> bool {
-        let is_deaf = self.is_unguarded && self.machine.stepping().is_none();
+        let is_deaf = self.is_unguarded && !self.has_heard_all();
         self.may_lack_journal || self.mailbox.may_lack_journal() || is_deaf
     }
 
@@ -942,6 +968,13 @@ impl Contents for Database {
 
     fn size(&mut self) -> Result<u64, Failure> {
         Ok(self.connection.size())
+    }
+
+    fn before_call(&mut self) {
+        // With no lock, the connection may be opening or closing.
+        if self.machine.is_locked() {
+            self.listen_again();
+        }
     }
 
     fn failed(&mut self, failure: Failure) {

@@ -38,6 +38,8 @@ pub const TXN_WRITE: c_int = 2;
 pub const TRACE_STMT: c_uint = 1;
 pub const TRACE_PROFILE: c_uint = 2;
 pub const TRACE_ROW: c_uint = 4;
+/// SQLite's own mark on a callback that was set by `sqlite3_trace`.
+pub const TRACE_LEGACY: c_uint = 0x40;
 
 pub const INTEGER: c_int = 1;
 pub const FLOAT: c_int = 2;

@@ -22,6 +22,8 @@ pub trait Contents {
     fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Failure>;
     fn truncate(&mut self, size: u64) -> Result<(), Failure>;
     fn size(&mut self) -> Result<u64, Failure>;
+    /// One of SQLite's calls is about to be answered.
+    fn before_call(&mut self) {}
     /// Told of each failure that is passed on to SQLite.
     fn failed(&mut self, _: Failure) {}
     /// Pragmas to apply once the call is over, since they come back to the file.
@@ -92,6 +94,11 @@ pub fn guard(on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
     code
 }
 
+/// Whether this thread is inside one of SQLite's calls to us.
+pub fn is_inside_call() -> bool {
+    DEPTH.get() > 0
+}
+
 /// Runs one of SQLite's calls on an open file that holds a `T`.
 unsafe fn enter<T: Contents>(
     file: *mut ffi::File,
@@ -104,6 +111,7 @@ unsafe fn enter<T: Contents>(
         // It is taken only if a busy handler or a log callback uses the connection that called it.
         let Ok(mut contents) = open.contents.try_lock() else { return ffi::IOERR };
         let mut code = ffi::OK;
+        contents.before_call();
         if let Err(failure) = call(&mut contents) {
             code = failure.code;
             if !failure.message.is_empty() {
@@ -155,7 +163,9 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
             release_leftover(cell, &host, statement);
             look_at_journals(cell, &host, statement);
         }
-        None if event == Event::Start && cell.try_lock().is_ok_and(|mut it| it.must_interrupt(statement)) => {
+        None if event != Event::Row
+            && cell.try_lock().is_ok_and(|mut it| it.must_interrupt(event, statement)) =>
+        {
             host.interrupt();
         }
         None => {}
@@ -416,6 +426,7 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                 }
                 ffi::FCNTL_VFSNAME => *argument.cast() = api.string("pagefold"),
                 ffi::FCNTL_PRAGMA => {
+                    database.listen_again();
                     let [answer, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();
                     let exact = optional(*value).map(|value| value.to_string_lossy());
                     let (name, value) = (lower_case(*name).unwrap_or_default(), lower_case(*value));

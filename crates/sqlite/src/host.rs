@@ -112,7 +112,19 @@ impl Host {
     /// Starts or stops hearing of each row. Only for the trace callback, which shows that it is still ours.
     pub fn trace_rows(&self, is_wanted: bool) {
         // SAFETY: the connection is open.
-        unsafe { trace::listen(self.api, self.db(), is_wanted) }
+        unsafe { trace::hear_rows(self.api, self.db(), is_wanted) }
+    }
+
+    /// Puts our trace callback in front of any that the application has set.
+    pub fn listen_again(&self) {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { trace::listen_again(self.api, self.db(), self) };
+    }
+
+    /// Whether it is known to have done so. Some statements may then have gone unheard.
+    pub fn has_own_trace(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { trace::was_replaced(self.api, self.db()) }
     }
 
     /// Has SQLite write out its dirty pages and forget those that no cursor holds. This comes back to the file.
@@ -160,6 +172,16 @@ impl Host {
     pub fn interrupt(&self) {
         // SAFETY: the connection is open.
         unsafe { self.api.interruptx(self.db()) }
+    }
+
+    /// Whether an interruption would be ours alone, and could be taken back.
+    pub fn can_take_back_interruption(&self) -> bool {
+        Internals::of(self.api).interruption().is_some() && !self.is_interrupted()
+    }
+
+    pub fn take_back_interruption(&self) {
+        // SAFETY: the connection is open.
+        Internals::of(self.api).interruption().inspect(|place| unsafe { place.take_back(self.db()) });
     }
 
     /// The connection's open databases, main first.
@@ -363,6 +385,11 @@ impl HostView for Host {
         [ffi::DBSTATUS_CACHE_HIT, ffi::DBSTATUS_CACHE_MISS].map(|which| self.status(which) as u32)
     }
 
+    fn has_failed_call(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { self.api.errcode(self.db()) == ffi::ERROR }
+    }
+
     fn total_changes(&self) -> i64 {
         // SAFETY: the connection is open.
         unsafe { self.api.total_changes64(self.db()) }
@@ -430,6 +457,10 @@ impl Statement<'_> {
     /// The statement must outlive the result.
     pub unsafe fn new(api: Api, raw: *mut ffi::Stmt) -> Self {
         Self { api, raw, _lifetime: PhantomData }
+    }
+
+    pub fn raw(self) -> *mut ffi::Stmt {
+        self.raw
     }
 
     /// Resets it, and says whether that has succeeded. Only if it was busy, or if SQLite is about to do the same.

@@ -64,6 +64,10 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
             database.machine.tracker.hints.falsify(seed);
             Ok(None)
         }
+        ("pagefold_stay_deaf", None) => {
+            database.stays_deaf = true;
+            Ok(None)
+        }
         _ if name.starts_with("pagefold_") => refuse(
             "Pagefold's pragmas are pagefold_note and, with no value, pagefold_version, pagefold_time, \
              pagefold_error, pagefold_fallback and pagefold_stats",

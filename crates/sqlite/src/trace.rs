@@ -3,16 +3,41 @@
 //! A VFS hears of neither, so each connection that is opened after the extension was loaded gets a trace
 //! callback. A connection has only one, and the application may replace it with its own at any time. So not
 //! hearing must always be safe.
+//!
+//! At the next call to a file we find out, and put a *relay* in its place, which calls the application's callback and
+//! then ours. What has run in between stays unheard, and so does everything if we must keep out of SQLite's memory.
 
 use std::ffi::{c_char, c_int, c_uint, c_void};
-use std::ptr;
+use std::sync::OnceLock;
+use std::{mem, ptr};
 
-use pagefold_callbacks::Event;
+use pagefold_callbacks::{Event, HostView, StatementView, sql};
 
 use crate::api::Api;
 use crate::file::guard;
-use crate::host::{self, Statement};
+use crate::host::{self, Host, Statement};
+use crate::internals::{Hook, Internals};
 use crate::{auto_vacuum, ffi, file};
+
+/// The events that we always listen to.
+const EVENTS: c_uint = ffi::TRACE_STMT | ffi::TRACE_PROFILE;
+
+/// What each relay passes its events on to: the address of a SQLite's table, and an application's callback.
+///
+/// A relay is given the application's context, since `sqlite3_trace` hands that back for it to free. So each callback
+/// needs a function of its own. Most drivers have one for all connections.
+static RELAYED: [OnceLock<(usize, Hook)>; RELAYS.len()] = [const { OnceLock::new() }; RELAYS.len()];
+
+macro_rules! relays {
+    ($($row:literal)*) => { [$(
+        relay::<{ $row * 8 }>, relay::<{ $row * 8 + 1 }>, relay::<{ $row * 8 + 2 }>, relay::<{ $row * 8 + 3 }>,
+        relay::<{ $row * 8 + 4 }>, relay::<{ $row * 8 + 5 }>, relay::<{ $row * 8 + 6 }>, relay::<{ $row * 8 + 7 }>,
+    )*] };
+}
+static RELAYS: [ffi::TraceCallback; 64] = relays!(0 1 2 3 4 5 6 7);
+
+/// The one address of our own callback. A function may have several.
+static OURS: ffi::TraceCallback = on_trace;
 
 /// Has SQLite call [`listen`] on every connection that it opens from now on.
 pub fn listen_to_new_connections(api: Api) {
@@ -27,10 +52,103 @@ unsafe extern "C" fn on_open(db: *mut ffi::Db, _: *mut *mut c_char, routines: *c
 }
 
 /// Sets the callback. The application must not have its own: the connection is new, or ours has just been called.
-pub unsafe fn listen(api: Api, db: *mut ffi::Db, hears_rows: bool) {
-    let events = ffi::TRACE_STMT | ffi::TRACE_PROFILE | if hears_rows { ffi::TRACE_ROW } else { 0 };
+unsafe fn listen(api: Api, db: *mut ffi::Db, hears_rows: bool) {
+    let events = EVENTS | if hears_rows { ffi::TRACE_ROW } else { 0 };
     // SAFETY: the table lives as long as its SQLite does.
-    unsafe { api.trace_v2(db, events, on_trace, api.as_ptr().cast_mut()) };
+    unsafe { api.trace_v2(db, events, OURS, api.as_ptr().cast_mut()) };
+}
+
+/// Starts or stops hearing of each row. Our callback must just have been called for this connection.
+pub unsafe fn hear_rows(api: Api, db: *mut ffi::Db, is_wanted: bool) {
+    // SAFETY: SQLite holds the connection's mutex, and the callback stays as it is.
+    unsafe {
+        let Some(place) = Internals::of(api).trace_hook() else { return listen(api, db, is_wanted) };
+        let (hook, row) = (place.get(db), ffi::TRACE_ROW as u8);
+        let theirs = match relayed_by(hook) {
+            Some(theirs) => theirs.events,
+            None if hook.callback == OURS as usize => 0,
+            None => return,
+        };
+        let events = hook.events & !row | row & if is_wanted { row } else { theirs };
+        place.set(db, Hook { events, ..hook });
+    }
+}
+
+/// Whether the application is known to have replaced our callback, so that statements may have gone unheard.
+pub unsafe fn was_replaced(api: Api, db: *mut ffi::Db) -> bool {
+    // SAFETY: the caller holds the connection's mutex.
+    Internals::of(api).trace_hook().is_some_and(|place| unsafe { place.get(db) }.callback != OURS as usize)
+}
+
+/// Puts a relay in front of the application's callback, if it has set or cleared one. `db` is the host's connection.
+pub unsafe fn listen_again(api: Api, db: *mut ffi::Db, host: &Host) -> Option<()> {
+    let place = Internals::of(api).trace_hook()?;
+    // SAFETY: the caller holds the connection's mutex.
+    let theirs = unsafe { place.get(db) };
+    // `VACUUM` turns all events off, and afterwards puts back those that it found.
+    let is_vacuum = |it: Statement<'_>| it.verb().is_some_and(|verb| sql::is_any(verb, &["vacuum"]));
+    if theirs.callback == OURS as usize || relayed_by(theirs).is_some() || host.running().any(is_vacuum) {
+        return None;
+    }
+    let wanted = (api.as_ptr().expose_provenance(), theirs);
+    let index = RELAYED.iter().position(|slot| *slot.get_or_init(|| wanted) == wanted)?;
+    let events = theirs.events & !(ffi::TRACE_LEGACY as u8) | EVENTS as u8;
+    // SAFETY: a relay takes any event, and the statements are this connection's.
+    unsafe {
+        place.set(db, Hook { callback: RELAYS[index] as usize, events });
+        host.running().filter(|it| it.sql().is_some()).for_each(|it| place.ask_for_end(it.raw()));
+    }
+    Some(())
+}
+
+/// The application's callback, if `hook` is a relay.
+fn relayed_by(hook: Hook) -> Option<Hook> {
+    let mut in_use = RELAYED.iter().map_while(OnceLock::get).zip(&RELAYS);
+    in_use.find(|(_, relay)| **relay as usize == hook.callback).map(|((_, theirs), _)| *theirs)
+}
+
+unsafe extern "C" fn relay<const INDEX: usize>(
+    kind: c_uint,
+    context: *mut c_void,
+    raw: *mut c_void,
+    detail: *mut c_void,
+) -> c_int {
+    let Some(&(api, theirs)) = RELAYED[INDEX].get() else { return ffi::OK };
+    let api = ptr::with_exposed_provenance_mut(api);
+    // SAFETY: these are the arguments that SQLite would have given to either callback.
+    unsafe {
+        // Our own statements are kept out of the application's log.
+        if !file::is_inside_call() {
+            Api::new(api).inspect(|api| pass_on(*api, theirs, kind, context, raw, detail));
+        }
+        on_trace(kind, api, raw, detail)
+    }
+}
+
+/// Calls the application's callback as SQLite would have.
+unsafe fn pass_on(
+    api: Api,
+    theirs: Hook,
+    kind: c_uint,
+    context: *mut c_void,
+    raw: *mut c_void,
+    detail: *mut c_void,
+) {
+    type Legacy = unsafe extern "C" fn(*mut c_void, *const c_char);
+    let (events, callback) =
+        (c_uint::from(theirs.events), ptr::with_exposed_provenance::<()>(theirs.callback));
+    // SAFETY: the events say which type the callback has, and SQLite sets none of them without one.
+    unsafe {
+        if events & ffi::TRACE_LEGACY == 0 && events & kind != 0 {
+            mem::transmute::<*const (), ffi::TraceCallback>(callback)(kind, context, raw, detail);
+        } else if events & ffi::TRACE_LEGACY != 0 && kind == ffi::TRACE_STMT {
+            let expanded =
+                if ptr::eq(detail.cast(), api.sql(raw)) { api.expanded_sql(raw) } else { ptr::null_mut() };
+            let text = if expanded.is_null() { detail.cast() } else { expanded };
+            mem::transmute::<*const (), Legacy>(callback)(context, text);
+            api.free(expanded.cast());
+        }
+    }
 }
 
 unsafe extern "C" fn on_trace(

@@ -47,6 +47,10 @@ impl<'a> IdleFile<'a> {
         if event == Event::End {
             self.reset_early(statement)?;
         }
+        // An application that has replaced our callback may do so again at any time, so its statements go as pages.
+        if self.host.has_own_trace() {
+            return (event == Event::Start).then(|| self.stop_hearing_rows())?;
+        }
         let events = self.enter()?.machine.tracker.hints.events(event);
         for event in events.into_iter().flatten() {
             let mut database = self.enter()?;
@@ -233,7 +237,8 @@ impl<'a> IdleFile<'a> {
             true => accounts.begin(&self.host, statement, run, 0, waiter),
             false => accounts.await_snapshot(&self.host, statement, run),
         }
-        if statement.writes() && statement.returns_rows() && machine.tracker.has_run() {
+        // A blob tells of the row that it finds.
+        if machine.tracker.has_run() {
             dry_runs.hear_rows(&self.host);
         }
         Some(())
@@ -278,14 +283,17 @@ impl<'a> IdleFile<'a> {
         self.database.try_lock().ok()
     }
 
-    /// Accounts for the statement before the one that is starting.
-    fn settle_last_run(self, starting: Statement<'_>) -> Option<()> {
-        let mut database = self.enter()?;
-        if std::mem::take(&mut database.dry_runs.hears_rows) {
+    fn stop_hearing_rows(self) -> Option<()> {
+        if std::mem::take(&mut self.enter()?.dry_runs.hears_rows) {
             self.host.trace_rows(false);
         }
-        let next = database.machine.tracker.settle_last_run(&self.host);
-        drop(database);
+        Some(())
+    }
+
+    /// Accounts for the statement before the one that is starting.
+    fn settle_last_run(self, starting: Statement<'_>) -> Option<()> {
+        self.stop_hearing_rows()?;
+        let next = self.enter()?.machine.tracker.settle_last_run(&self.host);
         next.map_or(Some(()), |next| self.go_on(next, starting, Some(starting)))
     }
 

@@ -3,7 +3,11 @@
 
 That holds for what page 1 says, and for any table if the R-tree is a temporary one. A local file in WAL mode does the same.
 Cause: SQLite keeps its lock for the R-tree's blob, and makes no call to the file. Only our own trace callback hears the write end.
+That is left only where the extension must keep out of SQLite's private memory.
 """
+import os
+
+os.environ['PAGEFOLD_SQLITE_INTERNALS'] = 'off'
 from lib import *
 
 serve()

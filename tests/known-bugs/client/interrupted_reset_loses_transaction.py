@@ -5,7 +5,11 @@ A statement with RETURNING is reset in an outage, FTS5 needs a page just then (i
 Only the connection's next use fails.
 Cause: SQLite rolls back, the driver ignores what a reset returns, and commit() runs nothing outside a transaction. Only our own
 trace callback can open an empty transaction in its place.
+That is left only where the extension must keep out of SQLite's private memory.
 """
+import os
+
+os.environ['PAGEFOLD_SQLITE_INTERNALS'] = 'off'
 from lib import *
 
 need(sqlite3.sqlite_version_info < (3, 41), 'FTS5 reads as a statement is reset only in an older SQLite')

@@ -3,7 +3,11 @@
 
 The authorizer refuses our pragmas. The RELEASE gives SQLITE_INTERRUPT, the application rolls back, and its next statement still fails.
 Cause: SQLite keeps the savepoint after such a RELEASE, and without our callback nothing tells a proper rollback from a second RELEASE.
+That is left only where the extension must keep out of SQLite's private memory.
 """
+import os
+
+os.environ['PAGEFOLD_SQLITE_INTERNALS'] = 'off'
 from lib import *
 
 serve()

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Beside other writers, the first time that an INSERT ... RETURNING is left open, the next query fails, and the next write is SQLITE_READONLY.
 
-The query is busy, or inside a transaction it can get SQLITE_ABORT, as here. The table has loose ids, and the statement has so far always
+The query is busy. The table has loose ids, and the statement has so far always
 been finished before the next one. Nobody conflicts with it.
 Cause: such a statement gets its loose id from a marking row in SQLite's pages, which no other statement may see. So the transaction is failed.
 """

@@ -4,7 +4,11 @@
 It takes a transaction with an open cursor, or one under the application's own trace callback. Here the reads fail because the token has expired.
 The control is a plain transaction, in which the call fails.
 Cause: SQLite ignores a failed read there. Elsewhere we read the file beforehand, from our trace callback, and interrupt the call.
+That is left only where the extension must keep out of SQLite's private memory.
 """
+import os
+
+os.environ['PAGEFOLD_SQLITE_INTERNALS'] = 'off'
 from lib import *
 
 open(TMP + '/trusted', 'w').write(pf('token', 'keygen', TMP + '/key').stdout)

@@ -3,7 +3,11 @@
 
 It takes `journal_mode=OFF` and a trace callback of the application's own. Nothing is saved.
 Cause: a file that may lack a journal can't be checked as it is locked, and SQLite has ended the transaction by the time of the later check.
+That is left only where the extension must keep out of SQLite's private memory.
 """
+import os
+
+os.environ['PAGEFOLD_SQLITE_INTERNALS'] = 'off'
 from lib import *
 
 serve()

@@ -415,6 +415,7 @@ def lose_predicate_locked_rows(fault):
     add, predicate_locks, losses = f"{ADD_ORDERS} RETURNING id", 0, 0
     for k in every_k():
         with clients(scenarios.in_memory(scenarios.ORDERS)) as (db, other):
+            db.execute("PRAGMA pagefold_stay_deaf")
             for _ in range(20):
                 # Writers that overlap go as rows, and a statement earns a predicate lock by being finished at once.
                 for sql, client in itertools.product(("BEGIN IMMEDIATE", "ROLLBACK"), (db, other)):

@@ -12,7 +12,7 @@ import subprocess
 import sys
 import tempfile
 import threading
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from sqlite3 import SQLITE_BUSY, SQLITE_ERROR, SQLITE_INTERRUPT, SQLITE_IOERR, SQLITE_READONLY
 
 import cases
@@ -38,6 +38,7 @@ class Raw:
         SQLITE.sqlite3_open_v2(f"file:{name}?vfs={vfs}&token=other".encode(), ctypes.byref(self.db), read_write_uri, None)
         SQLITE.sqlite3_busy_timeout(self.db, 5000)
         if kind is Kind.TRACED:
+            self.run("PRAGMA pagefold_stay_deaf")
             SQLITE.sqlite3_trace_v2(self.db, 0, None, None)
 
     def step(self, sql):
@@ -230,6 +231,104 @@ def a_serialized_image_never_lacks_a_page():
                 except sqlite3.OperationalError:
                     continue
                 assert copy.execute("PRAGMA integrity_check").fetchall() == [("ok",)], (opening, k)
+
+
+def a_serialized_image_lacks_no_page_beside_a_cursor_or_a_trace_callback():
+    name = new_database(scenarios.in_memory(scenarios.ORDERS))
+    for kind, query in ((Kind.PLAIN, "VALUES (1), (2), (3)"), (Kind.LOGGED, NOTHING)):
+        for k in every_k():
+            with closing(cases.victim(name, kind)) as db, closing(sqlite3.connect(":memory:")) as copy:
+                assert failure_of(db, "BEGIN", HALVES) == 0
+                with closing(db.execute(query)) as cursor:
+                    cases.proxy.arm(cases.DENIED, k)
+                    with suppress(sqlite3.OperationalError):
+                        copy.deserialize(db.serialize())
+                    assert copy.execute("PRAGMA integrity_check").fetchall() == [("ok",)], (kind, k)
+                    assert failure_of(db, "ROLLBACK") == 0 and len(cursor.fetchall()) in (0, 3), "the interruption has lasted"
+
+
+def an_applications_trace_callback_is_told_just_what_it_would_be_on_a_local_file():
+    Legacy = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_char_p)
+    Callback = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_uint, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_void_p)
+    SQLITE.sqlite3_sql.restype, SQLITE.sqlite3_trace.restype = ctypes.c_char_p, ctypes.c_void_p
+    close, log = 8, []
+
+    def note(event, context, statement, _):
+        log.append((event, context, event != close and SQLITE.sqlite3_sql(ctypes.c_void_p(statement))))
+        return 0
+
+    legacy, callback = Legacy(lambda *call: log.append(call)), Callback(note)
+
+    def heard(vfs, events):
+        name = new_database(LOG)
+        local(name).close()
+        db = Raw(name if vfs == "pagefold" else f"{name}.db", vfs=vfs)
+        SQLITE.sqlite3_trace_v2(db.db, events, callback, 7) if events else SQLITE.sqlite3_trace(db.db, legacy, 7)
+        assert db.run(
+            "CREATE TABLE t(n); CREATE TRIGGER added AFTER INSERT ON t BEGIN SELECT 1; END; BEGIN; INSERT INTO t VALUES (?)",
+            "INSERT INTO t VALUES (2) RETURNING n; COMMIT; PRAGMA page_count; VACUUM; SELECT * FROM t",
+        ) == 0
+        assert events or SQLITE.sqlite3_trace(db.db, None, None) == 7
+        assert db.run("SELECT * FROM t") == 0 and SQLITE.sqlite3_close(db.db) == 0
+        # How often the schema is loaded may differ.
+        told = [call for call in log if call[-1] is not None and b"sqlite_master" not in (call[-1] or b"")]
+        log.clear()
+        return told
+
+    for events in (0, 1, 2, 4, close, 15):
+        ours, plain = heard("pagefold", events), heard("unix", events)
+        assert ours == plain != [], (events, ours, plain)
+
+
+def a_failed_write_leaves_no_snapshot_if_the_application_logs_its_statements():
+    for table in ("zones", "own"):
+
+        def fail(db, _):
+            db.executescript("CREATE VIRTUAL TABLE temp.own USING rtree(id, low, high); INSERT INTO own VALUES (1, 1, 2)")
+            # The write has started by the time that this is found out.
+            db.set_trace_callback(len)
+            cases.break_zone(db, table=table)
+
+        cases.check_nothing_is_left(fail)
+
+
+def a_flush_that_fails_at_a_reset_fails_the_commit_if_the_application_logs_its_statements():
+    def fault(db):
+        return lambda: db.interrupt() or cases.UNAVAILABLE
+
+    def check(db, _):
+        with suppress(sqlite3.Error):
+            db.commit()
+            raise AssertionError("commit() has succeeded")
+
+    cases.reset_with_fault(Kind.LOGGED, fault, check)
+
+
+def a_conflict_is_only_busy_if_the_application_logs_its_statements():
+    with clients(LOG, Kind.LOGGED) as (db, other):
+        assert failure_of(db, "PRAGMA journal_mode = OFF", "BEGIN", HALVES) == failure_of(other, FIRST_HALF) == 0
+        assert failure_of(db, "UPDATE halves SET first = 0", "COMMIT") & 0xFF == SQLITE_BUSY and db.in_transaction
+
+
+def a_release_that_loses_costs_no_later_error_if_the_application_logs_and_refuses_pragmas():
+    with clients(LOG, Kind.LOGGED) as (db, other):
+        db.set_authorizer(authorize)
+        assert failure_of(db, "SAVEPOINT s", FIRST_HALF) == failure_of(other, FIRST_HALF) == 0
+        assert failure_of(db, "RELEASE s")
+        assert failure_of(db, "ROLLBACK", HALVES) == 0
+
+
+def a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict():
+    """SQLite 3.44 runs this statement inside the check, and gives its error as a finding. Here a constraint runs it."""
+    check_index = """INSERT INTO "main"."search"("search") VALUES('integrity-check');"""
+    with clients(LOG) as (db, other):
+        codes = []
+        db.create_function("is_sound", 0, lambda: codes.append(failure_of(db, check_index)) or 1)
+        db.executescript("CREATE VIRTUAL TABLE search USING fts5(body); CREATE TABLE t(n CHECK (is_sound()))")
+        db.executescript("PRAGMA ignore_check_constraints = on; INSERT INTO t VALUES (1); PRAGMA ignore_check_constraints = off")
+        with closing(db.execute(OPEN_QUERY)):
+            other.execute("INSERT INTO search VALUES ('new')")
+            assert db.execute("PRAGMA integrity_check(t)").fetchall() == [("ok",)] and codes == [0], codes
 
 
 def no_row_is_handed_out_by_a_statement_whose_pages_cannot_be_kept():

@@ -58,6 +58,8 @@ def connect(name, token, cache="16MB", kind=Kind.PLAIN):
     if kind is Kind.ATTACHED:
         db.execute("ATTACH ? AS attached", [uri])
     if kind is Kind.TRACED:
+        db.execute("PRAGMA pagefold_stay_deaf")
+    if kind in (Kind.TRACED, Kind.LOGGED):
         db.set_trace_callback(len)
     if kind is Kind.GUARDED:
         db.set_authorizer(authorize)

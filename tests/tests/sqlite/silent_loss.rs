@@ -55,6 +55,7 @@ fn a_query_of_a_virtual_table_after_a_lost_commit_is_interrupted_once_and_is_nev
 #[test]
 fn nothing_succeeds_in_a_lost_transaction_even_if_the_application_has_taken_the_trace_callback() {
     let (_pagefold, mut db, other) = counter();
+    db.stay_deaf();
     db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
     db.run("CREATE TEMP TABLE notes(text)");
     lose_a_commit(&db, &other);

@@ -85,6 +85,7 @@ fn a_snapshot_that_is_kept_unseen_is_reported_by_sqlite_and_lasts_one_statement_
         for (mut db, other) in
             [(local(schema), local(schema)), (pagefold.open(schema), pagefold.open(schema))]
         {
+            db.stay_deaf();
             db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
             db.run("CREATE TABLE t(n); INSERT INTO t VALUES (0)");
             db.run(&format!("CREATE VIRTUAL TABLE {schema}.zones USING rtree(id, west, east)"));

@@ -8,12 +8,14 @@ use rusqlite::trace::{TraceEvent, TraceEventCodes};
 use crate::row_hazards::{COUNTERS, assert_loses, line_for_ids, two_writers, write_and_move};
 
 fn replace_trace_callback(db: &mut Connection) {
+    db.stay_deaf();
     db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
 }
 
 /// This can be done while a statement is open.
 #[allow(unsafe_code)]
 fn clear_trace_callback(db: &Connection) {
+    db.stay_deaf();
     // SAFETY: the connection is open, and no callback is passed.
     unsafe { rusqlite::ffi::sqlite3_trace_v2(db.handle(), 0, None, std::ptr::null_mut()) };
 }

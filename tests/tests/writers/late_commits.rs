@@ -171,6 +171,7 @@ fn a_write_that_is_not_heard_takes_the_lock_if_it_may_stop_halfway() {
     let (pagefold, other) = counters();
     other.run("CREATE INDEX by_n ON t(n); CREATE TABLE u(a UNIQUE); INSERT INTO u VALUES (0)");
     let mut db = pagefold.open("db");
+    db.stay_deaf();
     db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
     let mut optimize = db.prepare("PRAGMA optimize(-1)").unwrap();
     let mut rows = optimize.query([]).unwrap();

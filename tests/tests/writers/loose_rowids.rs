@@ -161,7 +161,7 @@ fn an_insert_that_is_left_open_never_shows_the_marking_row() {
         let count = db.query_row("SELECT count(*) FROM t NOT INDEXED", [], |row| row.get::<_, i64>(0));
         drop(rows);
         _ = db.execute_batch("ROLLBACK");
-        count.ok()
+        count.inspect_err(|error| assert!(is_busy(error), "{error}")).ok()
     };
     let (_pagefold, db, _) = two_writers(KEYED);
     assert_eq!(count_beside_it(&db), Some(2));
@@ -211,6 +211,7 @@ fn a_loose_rowid_commits_in_a_transaction_that_goes_on_as_pages() {
 #[test]
 fn a_writer_of_pages_does_not_keep_taking_the_ids_of_others() {
     let (_pagefold, db, mut other) = two_writers(KEYED);
+    other.stay_deaf();
     other.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
     for round in 0..100 {
         db.run("BEGIN IMMEDIATE");
@@ -228,6 +229,7 @@ fn a_rowid_that_a_commit_of_pages_has_used_is_not_given_to_another_row() {
     let id = add(&db, "a");
     db.run("ROLLBACK TO s; UPDATE u SET n = 1");
     add(&other, "higher");
+    other.stay_deaf();
     other.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
     other.run(&format!("INSERT INTO t(rowid, k) VALUES ({id}, 'b')"));
     assert_loses(&db);

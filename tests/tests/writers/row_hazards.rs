@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use pagefold_tests::{Pagefold, Sql, is_busy, retry};
-use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::trace::{TraceEvent, TraceEventCodes};
+use rusqlite::{Connection, ffi};
 
 /// A server that validates every writer by rows and makes none wait, and two connections to a database there.
 pub fn two_writers(setup: &str) -> (Pagefold, Connection, Connection) {
@@ -109,6 +109,7 @@ fn a_rollback_to_a_savepoint_that_is_not_heard_of_never_brings_back_an_older_sna
             let mut query = db.prepare("VALUES ((SELECT sum(n) FROM t), (SELECT sum(n) FROM u))").unwrap();
             assert_eq!(query.query_map([], |_| Ok(())).unwrap().count(), 1);
         }
+        db.stay_deaf();
         db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
         let seen = db.execute_batch("ROLLBACK TO s").and_then(|()| {
             db.query_row("UPDATE t SET n = n WHERE id = 2 RETURNING n", [], |row| row.get::<_, i64>(0))
@@ -238,6 +239,7 @@ fn a_loose_id_is_not_saved_once_another_has_picked_it() {
     pagefold.command(&["set", "db", "ids", "loose"]);
     db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
     // A statement that is not heard of takes the next id, as SQLite always does.
+    other.stay_deaf();
     other.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
     other.run("INSERT INTO t VALUES (NULL); DELETE FROM t WHERE id > 5");
     assert_eq!(db.last_insert_rowid(), other.last_insert_rowid());
@@ -250,6 +252,7 @@ fn a_loose_id_is_not_saved_once_the_holder_of_another_rowid_allocation_has_gone_
     pagefold.command(&["set", "db", "ids", "loose"]);
     other.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
     db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
+    other.stay_deaf();
     other.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
     other.run("INSERT INTO t VALUES (NULL); COMMIT; DELETE FROM t WHERE id > 5");
     assert_eq!(db.last_insert_rowid(), other.last_insert_rowid());
@@ -678,4 +681,58 @@ for update in ["UPDATE t SET n = first_byte(id) WHERE id = 1", "UPDATE t SET n =
     pagefold_tests::output(
         pagefold.client("/usr/bin/python3").args(["-c", PROGRAM]).arg(pagefold_tests::extension()),
     );
+}
+
+/// SQLite has the page in its cache, and tells the file nothing of a blob that is open for writing.
+#[test]
+#[allow(unsafe_code)]
+fn what_a_blob_reads_inside_a_hook_or_after_a_reset_of_the_counts_is_validated() {
+    for (is_in_hook, rowid) in [(true, 2), (true, 9), (false, 2), (false, 9)] {
+        let (_pagefold, mut db, other) = two_writers(
+            "CREATE TABLE t(id INTEGER PRIMARY KEY, v); INSERT INTO t VALUES (1, 'a'), (2, 'a'), (3, 'a')",
+        );
+        // SAFETY: the connection outlives each use of its address.
+        let raw = unsafe { db.handle() }.expose_provenance();
+        let handle = move || std::ptr::with_exposed_provenance_mut(raw);
+        // SAFETY: the same, and SQLite closes a null blob too.
+        let read = move || unsafe {
+            let mut blob = std::ptr::null_mut();
+            ffi::sqlite3_blob_open(
+                handle(),
+                c"main".as_ptr(),
+                c"t".as_ptr(),
+                c"v".as_ptr(),
+                rowid,
+                1,
+                &mut blob,
+            );
+            ffi::sqlite3_blob_close(blob);
+        };
+        let hits = |resets: bool| {
+            let (mut now, mut most) = (0, 0);
+            // SAFETY: the same.
+            unsafe {
+                ffi::sqlite3_db_status(
+                    handle(),
+                    ffi::SQLITE_DBSTATUS_CACHE_HIT,
+                    &mut now,
+                    &mut most,
+                    resets.into(),
+                )
+            };
+            now
+        };
+        db.update_hook(is_in_hook.then_some(move |_, _: &str, _: &str, _| read())).unwrap();
+        db.run("BEGIN IMMEDIATE; UPDATE t SET v = 'b' WHERE id = 1");
+        if !is_in_hook {
+            let make_up_the_count = |_: &rusqlite::Row<'_>| {
+                let before = hits(true);
+                (0..1000).take_while(|round| *round == 0 || hits(false) < before).for_each(|_| read());
+                Ok(())
+            };
+            db.query_row("SELECT v FROM t WHERE id = 3", [], make_up_the_count).unwrap();
+        }
+        other.run(&format!("REPLACE INTO t VALUES ({rowid}, 'c')"));
+        assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "{is_in_hook}, {rowid}");
+    }
 }

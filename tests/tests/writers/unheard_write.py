@@ -12,6 +12,7 @@ for _ in range(5):
     db.execute(INSERT, [0]).fetchall()
 
 cursor = db.execute(INSERT, [1])
+db.execute("PRAGMA pagefold_stay_deaf")
 db.set_trace_callback(len)
 try:
     db.execute("UPDATE t SET n = 2 WHERE id = 1")

@@ -95,6 +95,10 @@ impl HostView for Connection {
         false
     }
 
+    fn has_failed_call(&self) -> bool {
+        false
+    }
+
     fn total_changes(&self) -> i64 {
         0
     }

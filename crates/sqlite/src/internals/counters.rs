@@ -1,4 +1,4 @@
-//! A connection's `changes` and `total_changes`, which are the only private memory of the application's that is written.
+//! A connection's `changes` and `total_changes`, for which SQLite has no setter.
 //!
 //! Their place differs between builds, so it is searched for, and then proved through the public getters.
 

@@ -8,6 +8,8 @@
 //! - A setter for a connection's `changes` and `total_changes` (`counters`). A statement that is run again must count once.
 //! - Whether a connection has a pre-update hook (`preupdate`).
 //! - A way to change the number that a pragma gives (`answer`).
+//! - A getter for a connection's trace callback (`trace_hook`).
+//! - A way to interrupt one statement and not the cursors beside it (`interruption`).
 //!
 //! `structs` declares the fields that are read. None is believed until `proof` has held it against the public functions,
 //! in a scratch connection of the same SQLite. If that fails, or [`SWITCH`] says so, whatever needs it is done without.
@@ -15,11 +17,13 @@
 
 mod answer;
 mod counters;
+mod interruption;
 mod preupdate;
 mod program;
 mod proof;
 mod releases;
 mod structs;
+mod trace_hook;
 
 use std::env;
 use std::sync::OnceLock;
@@ -32,6 +36,7 @@ pub use self::program::{ForeignCode, Layout, Listing};
 #[cfg(test)]
 pub use self::proof::is_explained_by;
 pub use self::releases::certified_by_operator;
+pub use self::trace_hook::Hook;
 use crate::api::Api;
 use crate::ffi;
 use crate::query::Scratch;
@@ -46,6 +51,8 @@ pub struct Internals {
     counters: Option<counters::Place>,
     layout: Option<Layout>,
     preupdate_hook: preupdate::Place,
+    trace_hook: Option<trace_hook::Place>,
+    interruption: Option<interruption::Place>,
     is_certified: bool,
     /// The next copy in this process. The list takes no lock to read, so a fork can't leave one held.
     next: OnceLock<Box<Self>>,
@@ -75,6 +82,16 @@ impl Internals {
         unsafe { self.preupdate_hook.may_have_hook(db) }
     }
 
+    /// How to read and write a connection's trace callback, if that is known.
+    pub fn trace_hook(&self) -> Option<trace_hook::Place> {
+        self.trace_hook
+    }
+
+    /// How to take back an interruption, if that is known.
+    pub fn interruption(&self) -> Option<interruption::Place> {
+        self.interruption
+    }
+
     /// How to read a statement, if this is a version whose instructions are understood.
     pub fn layout(&self) -> Option<&Layout> {
         self.layout.as_ref()
@@ -97,11 +114,15 @@ impl Internals {
         let scratch = (is_allowed() == Ok(true)).then(|| Scratch::open(api)).flatten();
         // SAFETY: every version has this function.
         let is_certified = releases::is_certified(unsafe { api.libversion_number() });
+        let counters = scratch.as_ref().and_then(counters::Place::find);
+        let layout = scratch.as_ref().filter(|_| is_certified).and_then(proof::prove);
         Self {
             sqlite: api.as_ptr().addr(),
-            counters: scratch.as_ref().and_then(counters::Place::find),
-            layout: scratch.as_ref().filter(|_| is_certified).and_then(proof::prove),
+            counters,
             preupdate_hook: scratch.as_ref().map_or(preupdate::Place::Unknown, preupdate::Place::find),
+            trace_hook: scratch.as_ref().filter(|_| layout.is_some()).and_then(trace_hook::Place::find),
+            interruption: scratch.as_ref().and_then(interruption::Place::find),
+            layout,
             is_certified,
             next: OnceLock::new(),
         }

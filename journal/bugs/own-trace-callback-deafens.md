@@ -1,0 +1,21 @@
+# An application that logged its SQL lost our safeguards
+
+**How it showed.** As several bugs with one cause: `client/known_kept_snapshot`, `client/failed_rtree_write_keeps_snapshot`,
+`client/interrupted_reset_loses_transaction`, `client/serialize_gives_zeros`, `client/lost_release_fails_later_use` and `client/unchanged_write_is_interrupted`.
+
+**Cause.** A connection has one trace callback. Once the application had set its own, we heard no statement start or end.
+
+**Fix.** At each call to a file we look at the connection's callback, and if it is not ours, put a relay in its place (`sqlite/src/trace.rs`). That calls the
+application's, and then ours. The statement that is running is given a start time, without which SQLite would not tell of its end.
+
+The relay keeps the application's context, which `sqlite3_trace` hands back for it to free. So there is one relay function for each callback function, 64 in
+all, and nothing to keep or free for a connection. Such a connection still goes by pages, and nothing is believed there that takes every statement to have been heard.
+
+**Still open** where there is no relay: with `PAGEFOLD_SQLITE_INTERNALS=off`, on a SQLite that is not certified, and until the next call to a file. SQLite has no function
+that gives the callback. The scripts now show that case.
+
+**Test.** `an_applications_trace_callback_is_told_just_what_it_would_be_on_a_local_file`, the four tests in `failed_requests/refusals.py` with `if_the_application_logs` in
+their names, and `Kind.LOGGED` in every trial. The older tests of a replaced callback keep the relay out by `PRAGMA pagefold_stay_deaf`, and assert what they did.
+
+**Cost.** Three more fields of SQLite's private memory. Such a connection now fails as others do: after a lost `COMMIT` its next statement is interrupted and
+rolled back, where it was busy or read-only until `ROLLBACK`. Speed not measured.
