@@ -4,10 +4,8 @@
 
 **Cause.** Packs of a group that the cluster did not have are in the first cell. Once it had that group, reads fell back on the first cell, and listings did not.
 
-**Fix.** A folder of packs that is empty in its own cell is listed in the first.
-
-**Still open.** If one of those old packs is mended, it goes to the new cell, and hides the rest from listings again
-(`cluster/mended_pack_hides_siblings`). Always listing both would make every cell depend on the first.
+**Fix.** A folder that has no packs in its own cell is listed in the first too. A pack that is mended goes back beside its siblings, since in the new
+cell it hid them again (`cluster/mended_pack_hides_siblings`). Always listing both would make every cell depend on the first.
 
 **Test.** `a_database_needs_only_its_own_cell_and_everything_else_is_found_from_any`.
 

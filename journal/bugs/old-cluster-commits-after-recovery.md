@@ -5,11 +5,20 @@
 **Cause.** The recovery did not wait for the old servers, which look for fences every 5 s.
 
 **Fix.** If the pack store shows a database in use in the last two minutes, the recovery names none until 10 s after it has
-announced the fences.
+announced the fences. A run that finishes what a killed one had adopted waits as well (`backups/old_cluster_commits_after_recovery`).
 
-**Still open.** A cluster that is cut off from the pack store can't be told, and goes on. A recovery that is killed and run again at once does not
-wait. `backups/old_cluster_commits_after_recovery` shows both. Waiting can't cure the first: owners would have to stop committing whenever the pack store is down.
+**Still open.** A cluster that is cut off from the pack store can't be told, and goes on. The same script shows that. The pack store is all that the
+two clusters share. To the old one, being cut off during a recovery looks just like an outage of the pack store, through which it must go on
+committing. To the new one, an old cluster that is cut off looks just like a dead one, for which it must not wait. So one of the two has to give way:
 
-**Test.** `an_old_cluster_that_is_alive_has_stopped_serving_a_database_once_it_is_recovered`.
+- A lease in the pack store would be safe. But every outage of the pack store that outlasts the lease would then stop all commits, in every
+  cluster, to guard against an operator who recovers from a cluster that is still serving.
+- The new cluster could call the old servers, if they left their addresses in the pack store. That takes a message which stops a database and comes
+  from outside the cluster, and it still fails in the usual case, where one network fault cuts off both.
+
+Neither was built. The late commits are not destroyed: the old cluster keeps them, and `export --version` reads them there.
+
+**Test.** `an_old_cluster_that_is_alive_has_stopped_serving_a_database_once_it_is_recovered`, and
+`so_it_has_when_the_recovery_was_killed_before_it_had_waited_and_is_run_again`.
 
 **Cost.** Such a recovery takes at least 10 s.

@@ -16,7 +16,7 @@ const MIN_RETENTION: Duration = Duration::from_secs(1);
 /// collection, and an ordinary restart should not reopen times that had expired.
 const SMALL_STEP: Duration = Duration::from_secs(300);
 /// Clocks that are in step differ by less than this.
-const SKEW: Duration = Duration::from_secs(1);
+pub(crate) const SKEW: Duration = Duration::from_secs(1);
 /// How long a question about the present waits for commits that are on their way to the log.
 const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 
@@ -155,6 +155,12 @@ impl History {
         let (sure, timeline) = (self.sure_time(), self.timeline.lock());
         let counted = after(timeline.dated.now(&*self.archive.options.clock).max(sure), SKEW);
         self.archive.trusted_clock().date().min(counted.max(timeline.spent))
+    }
+
+    /// The same, unless it is far from anything that has been counted, as after a restart with a wrong date.
+    pub(crate) fn time_to_close(&self) -> Timestamp {
+        let (date, sure) = (self.steady_date(), self.sure_time());
+        if date <= after(sure, SMALL_STEP) { date } else { sure }
     }
 
     /// The last commit at or before a time inside the window. The answer never changes.

@@ -12,15 +12,17 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefold_client::{Listing, Partial};
 use pagefold_format::{DatabaseId, words};
-use pagefold_history::{Checkpoint, Copies, Damage, Folder, Has, LayerFolder, Now, Supply, Watermark};
+use pagefold_history::{
+    Checkpoint, Clock, Copies, Damage, Folder, Has, LayerFolder, Now, Supply, SystemClock, Watermark,
+};
 use pagefold_protocol::recovery::{Request, State};
-use pagefold_store::{PackEntry, PackStore};
+use pagefold_store::{PackEntry, PackError, PackStore};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::histories::describe;
-use crate::lock::{self, Activity, Lock};
+use crate::lock::{Activity, Lock};
 use crate::runs::Run;
 use crate::scrub::{Cursor, is_due};
 use crate::survey::{BACKUP_MARKER, SHUTS_OUT_VERSION_3, Survey};
@@ -81,14 +83,15 @@ pub async fn backup(
             sleep(WAIT_FOR_LOCK).await;
         }
         let before = Survey::of(to).await?;
-        let is_own = match cluster.list(lock::FOLDER).await {
-            // That needs every cell. A place that is a backup already is added to meanwhile, and no pack is deleted.
-            Err(error) if before.is_backup() => {
+        let is_own = match cluster.get_range(lock.name(), 0..1).await {
+            Ok(_) => true,
+            Err(PackError::Missing(_)) => false,
+            // No cell that is up has it. The place is added to until the others can be asked, and no pack is deleted.
+            Err(error) => {
                 doubt =
                     Some(format!("the cluster's pack store could not be compared with this place: {error}"));
                 false
             }
-            locks => locks?.iter().any(|it| it.name == lock.name()),
         };
         if is_own || before.is_in_use() {
             return Err(Error::Refused(
@@ -213,7 +216,11 @@ impl Pass<'_> {
         let name = listing.name.clone();
         match self.cluster.call(move |admin| admin.borrow_checkpoint(name.as_str())).await {
             Err(pagefold_client::Error::NotFound(_)) => Ok(None),
-            bytes => Ok(Some(Checkpoint::decode(&bytes?)?).filter(|checkpoint| checkpoint.id == listing.id)),
+            bytes => {
+                let mut checkpoint = Checkpoint::decode(&bytes?)?;
+                checkpoint.doubt_beyond(SystemClock.wall());
+                Ok(Some(checkpoint).filter(|checkpoint| checkpoint.id == listing.id))
+            }
         }
     }
 

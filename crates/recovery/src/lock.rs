@@ -16,6 +16,8 @@ use tokio::time::{Instant, timeout};
 use crate::Error;
 
 pub const FOLDER: &str = "backup/locks";
+/// Something to read, by which a cluster finds the lock in its own pack store.
+const CONTENT: Bytes = Bytes::from_static(b"\n");
 const RENEW_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,7 +64,7 @@ impl<'a> Lock<'a> {
 
     async fn renew(&self) -> Result<(), Error> {
         let began = (Instant::now(), SystemTime::now());
-        self.store.put(&self.name, Bytes::new()).await?;
+        self.store.put(&self.name, CONTENT).await?;
         self.renewed.set(self.check().ok().map(|()| began));
         Ok(())
     }
@@ -93,7 +95,7 @@ impl<'a> Lock<'a> {
             } else {
                 if lock.stored > now + activity.term() {
                     // The store's clock was ahead. Its term begins again, whether or not its holder is alive.
-                    self.store.put(&lock.name, Bytes::new()).await?;
+                    self.store.put(&lock.name, CONTENT).await?;
                 }
                 is_opposed |= activity != self.activity;
             }

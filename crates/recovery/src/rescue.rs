@@ -72,8 +72,10 @@ impl<'a> Rescue<'a> {
         let dropped =
             at.map(|at| Dropped { at, until: tips.iter().filter_map(|it| until(at, it)).max().max(hold) });
         // A new machine is sure of whatever its clock says, so a source must have seen that time come too.
-        let certain = tips.iter().map(|(source, _)| source.survey.last_seen().min(now.certain)).max()?;
-        if dropped.is_some_and(|dropped| dropped.until <= Some(certain)) {
+        let is_over = |Dropped { at, until }| {
+            tips.iter().any(|(source, _)| until <= Some(source.survey.counted_from(at).min(now.certain)))
+        };
+        if tips.is_empty() || dropped.is_some_and(is_over) {
             return None;
         }
         let found = |(source, tip): &Tip<'a>| {

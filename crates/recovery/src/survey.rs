@@ -31,7 +31,6 @@ pub struct Survey {
     /// The ids that the database with each first id has checkpoints under.
     families: BTreeMap<DatabaseId, BTreeSet<DatabaseId>>,
     is_backup: bool,
-    last_seen: Timestamp,
     /// What the runs of a backup have recorded.
     pub runs: Runs,
 }
@@ -54,14 +53,17 @@ impl Survey {
         let mut folders = Folder::read_all(store).await?;
         folders.remove(&SHUTS_OUT_VERSION_3);
         let mut survey = Self { folders, watermarks, marked, homes, is_backup, runs, ..Self::default() };
-        let marks = survey.watermarks.values().flatten().map(|it| it.through);
-        // A run's own time is no second opinion: it is the bare date of a machine that may be this one.
-        survey.last_seen = survey.all().map(|it| it.through).chain(marks).max().unwrap_or_default();
         survey.ancestors = survey.all().flat_map(Checkpoint::ancestors).copied().collect();
         for (origin, id) in survey.all().map(|it| (it.origin(), it.id)).collect::<Vec<_>>() {
             survey.families.entry(origin).or_default().insert(id);
         }
         Ok(survey)
+    }
+
+    /// See [`Checkpoint::doubt_beyond`].
+    pub fn doubt_beyond(&mut self, limit: Timestamp) {
+        let all = self.folders.values_mut().flat_map(|(_, found)| &mut found.checkpoints);
+        all.for_each(|checkpoint| checkpoint.doubt_beyond(limit));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -72,9 +74,10 @@ impl Survey {
         self.is_backup
     }
 
-    /// The latest time that it speaks of.
-    pub fn last_seen(&self) -> Timestamp {
-        self.last_seen
+    /// The latest time that its cluster had counted up to from `since`. The time of a commit, of a run or of a creation
+    /// is no second opinion: it is the bare date of a machine that may be this one.
+    pub fn counted_from(&self, since: Timestamp) -> Timestamp {
+        self.all().filter(|it| it.label.created <= since).map(Checkpoint::believed).max().unwrap_or_default()
     }
 
     /// Whether a cluster keeps its packs here, or did.
@@ -96,6 +99,12 @@ impl Survey {
 
     pub fn newest_of(&self, id: DatabaseId) -> Option<&Checkpoint> {
         self.folders.get(&id)?.1.checkpoints.first()
+    }
+
+    /// Every id of which it has heard.
+    pub fn ids_mentioned(&self) -> impl Iterator<Item = DatabaseId> {
+        let claims = self.folders.values().flat_map(|(folder, _)| folder.claims());
+        self.folders.keys().chain(&self.ancestors).chain(self.watermarks.keys()).chain(claims).copied()
     }
 
     /// The first id of each database.

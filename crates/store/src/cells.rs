@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 
 use crate::objects::Objects;
 use crate::pack::{PackEntry, PackError, PackStore};
@@ -92,7 +92,7 @@ impl Cells {
         };
         let mut outcome = PackError::Missing(name.into());
         for cell in [likeliest].into_iter().chain(others.filter(|cell| *cell != likeliest)) {
-            match read(self.cells[cell].store()?).await {
+            match async { read(self.cells[cell].store()?).await }.await {
                 Err(PackError::Missing(_)) => {}
                 Err(error) if home.is_none() => outcome = error,
                 answer => return answer,
@@ -114,13 +114,41 @@ fn folder_of(name: &str) -> &str {
     name.rsplit_once('/').map_or("", |(folder, _)| folder)
 }
 
+/// Whether there is more than what uploads have left.
+fn has_packs(entries: &[PackEntry]) -> bool {
+    entries.iter().any(|entry| entry.name.ends_with(".pack"))
+}
+
+fn merged(listings: Vec<Vec<PackEntry>>) -> Vec<PackEntry> {
+    let mut entries = listings.concat();
+    entries.sort_by(|a, b| a.name.cmp(&b.name));
+    entries.dedup_by(|a, b| a.name == b.name);
+    entries
+}
+
 #[async_trait]
 impl PackStore for Cells {
     async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
         if folder_of(name) == ANNOUNCEMENTS {
-            return self.in_all(|store| store.put(name, content.clone())).await.map(drop);
+            // A cell that is down must not keep it from the others.
+            let content = &content;
+            let puts =
+                self.cells.iter().map(|cell| async move { cell.store()?.put(name, content.clone()).await });
+            return join_all(puts).await.into_iter().collect();
         }
         self.cells[self.cell_of(folder_of(name)).unwrap_or(self.own)].store()?.put(name, content).await
+    }
+
+    async fn put_back(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        let home = name.split('/').next().unwrap_or_default();
+        // One pack in their own cell would hide from `list` all that were left in the first.
+        if let Some(cell) = self.cell_of(home).filter(|cell| *cell != FIRST)
+            && !has_packs(&self.cells[cell].store()?.list(home).await?)
+            && has_packs(&self.cells[FIRST].store()?.list(home).await?)
+        {
+            return self.cells[FIRST].store()?.put(name, content).await;
+        }
+        self.put(name, content).await
     }
 
     async fn get(&self, name: &str) -> Result<Bytes, PackError> {
@@ -137,16 +165,12 @@ impl PackStore for Cells {
             // As in `read`. Only a folder of packs, which starts with its id, is ever left behind like that.
             let may_be_older =
                 cell != FIRST && folder.split('/').next().and_then(|it| self.cell_of(it)).is_some();
-            return if entries.is_empty() && may_be_older {
-                self.cells[FIRST].store()?.list(folder).await
-            } else {
-                Ok(entries)
-            };
+            if !may_be_older || has_packs(&entries) {
+                return Ok(entries);
+            }
+            return Ok(merged(vec![entries, self.cells[FIRST].store()?.list(folder).await?]));
         }
-        let mut entries = self.in_all(|store| store.list(folder)).await?.concat();
-        entries.sort_unstable_by(|a, b| a.name.cmp(&b.name));
-        entries.dedup_by(|a, b| a.name == b.name);
-        Ok(entries)
+        self.in_all(|store| store.list(folder)).await.map(merged)
     }
 
     async fn folders(&self) -> Result<Vec<String>, PackError> {
@@ -198,9 +222,15 @@ mod tests {
         Objects::folder(&first).unwrap().put("0001000000000def/1-1/0.pack", "older".into()).await.unwrap();
         assert_eq!(there.list("0001000000000def").await.unwrap().len(), 1);
 
+        // Neither a part that waits for the rest nor a pack that is put back hides it.
+        there.put("0001000000000def/1-1/1.pack.part0", "part".into()).await.unwrap();
+        there.put_back("0001000000000def/1-1/1.pack", "mended".into()).await.unwrap();
+        assert_eq!(there.list("0001000000000def").await.unwrap().len(), 3);
+
         let without_first = Cells::open(&format!("s3://?\n{}", second.display()), 1).unwrap();
         assert_eq!(without_first.get_range(PACK, 0..4).await.unwrap(), "0001");
         assert_eq!(without_first.list("0001000000000abc").await.unwrap().len(), 1);
+        without_first.put_back(PACK, PACK.into()).await.unwrap();
         without_first.delete(PACK).await.unwrap();
         assert!(matches!(without_first.list("notes").await, Err(PackError::Unavailable(_))));
     }

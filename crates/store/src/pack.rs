@@ -46,6 +46,11 @@ pub trait PackStore: Send + Sync + 'static {
     /// A name that is put again must be given the same bytes.
     async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError>;
 
+    /// The same for a pack that was damaged or lost. It goes where its database's other packs are.
+    async fn put_back(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        self.put(name, content).await
+    }
+
     /// Reads a whole pack.
     async fn get(&self, name: &str) -> Result<Bytes, PackError>;
 

@@ -232,3 +232,46 @@ fn a_clock_that_is_ahead_expires_no_history_that_only_the_backup_has() {
     let new = recovered(text(&backup));
     assert_eq!(connect(&format!("{}&at={}", new.uri("shop"), old.time)).unwrap().version(), old.version);
 }
+
+#[test]
+fn a_backup_answers_for_the_time_at_which_it_began_after_the_clock_has_been_put_forward() {
+    let machine = Machine::ahead_by(-600);
+    let (record, backup) = (Record::new(&machine.server, &["shop"]), machine.server.path("backup"));
+    let last = record.add(&machine.server, "shop");
+    machine.clock.set_ahead_by(0);
+    let moment = now();
+    machine.command(&["backup", "--to", text(&backup)]);
+    let new = recovered(text(&backup));
+    assert_eq!(connect(&format!("{}&at={moment}", new.uri("shop"))).unwrap().version(), last.version);
+}
+
+#[test]
+fn a_backup_after_a_restart_with_a_clock_that_is_ahead_dates_no_later_commit_here_or_in_a_copy() {
+    let mut machine = Machine::ahead_by(0);
+    let (record, backup) = (Record::new(&machine.server, &["shop"]), machine.server.path("backup"));
+    machine.server.stop();
+    machine.clock.set_ahead_by(TWO_YEARS);
+    machine.server.start();
+    machine.command(&["backup", "--to", text(&backup)]);
+    machine.clock.set_ahead_by(0);
+    let lost = record.add(&machine.server, "shop");
+    assert!(lost.time < in_seconds(2));
+
+    let new = recovered(text(&backup));
+    assert!(complaint(&new, &["verify", "shop", "--at", &lost.time]).contains("was lost"));
+    assert!(record.add(&new, "shop").time < in_seconds(2));
+}
+
+#[test]
+fn a_dropped_database_is_recovered_though_the_source_and_the_new_machine_are_both_ahead() {
+    let (source, new) = (Machine::ahead_by(0), Machine::ahead_by(TWO_YEARS));
+    let (record, backup) = (Record::new(&source.server, &["shop", "dropped"]), source.server.path("backup"));
+    source.command(&["drop", "dropped"]);
+    source.command(&["backup", "--to", text(&backup)]);
+    source.clock.set_ahead_by(TWO_YEARS);
+    record.add(&source.server, "shop");
+    Record::new(&source.server, &["later"]);
+    source.command(&["backup", "--to", text(&backup)]);
+    new.command(&["recover", "--from", text(&backup)]);
+    new.command(&["undrop", "dropped"]);
+}

@@ -301,3 +301,18 @@ fn free_pages_can_be_written_though_their_layer_is_lost() {
     new.open("shop").run("VACUUM");
     new.command(&["verify", "shop"]);
 }
+
+#[test]
+fn a_repair_of_all_names_a_damaged_database_that_the_backup_lacks() {
+    let pagefold = Pagefold::serve();
+    Record::new(&pagefold, &["shop"]);
+    pagefold.command(&["backup", "--to", "backup"]);
+    Record::new(&pagefold, &["late"]);
+    pagefold.command(&["gc", "late"]);
+    let repair = ["recover", "--verify", "--from", "backup"];
+    pagefold.command(&repair);
+    packs_in(&packs_of(&pagefold).join(id_of(&pagefold, "late"))).iter().for_each(|pack| flip(pack));
+    for arguments in [&repair[..], &repair[..2]] {
+        assert!(complaint(&pagefold, arguments).contains("late is not repaired"));
+    }
+}

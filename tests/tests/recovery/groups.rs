@@ -196,3 +196,38 @@ fn a_backup_through_a_server_that_has_not_heard_of_a_cell_says_what_it_lacks() {
     let backup = pagefold.path("backup");
     assert!(complaint(&unaware, &["backup", "--to", text(&backup)]).contains("group 1 is not backed up"));
 }
+
+#[test]
+fn a_cell_that_is_down_keeps_no_other_from_being_listed_backed_up_or_recovered() {
+    let folder = tempfile::tempdir().unwrap();
+    let pagefold = cluster(&folder);
+    let (record, [backup, first]) =
+        (Record::new(&pagefold, &NAMES), ["backup", "first"].map(|it| pagefold.path(it)));
+    let spared = NAMES.into_iter().find(|it| json(&pagefold, &["info", it])["group"] == 0).unwrap();
+    record.add(&pagefold, spared);
+    for fork in ["dropped", "gone"] {
+        pagefold.command(&["fork", spared, fork]);
+    }
+    pagefold.command(&["backup", "--to", text(&backup)]);
+    pagefold.command(&["drop", "dropped"]);
+    pagefold.command(&["drop", "gone", "--forever", "--yes"]);
+    fs::write(pagefold.path("second"), "").unwrap();
+    let (server, _) = server_of_two_cells(&pagefold, &folder);
+    change_disks(&pagefold, 1, put_away);
+
+    // Each waits out its timeout several times.
+    let run =
+        |arguments: &[&str]| server.client(binary()).env("PAGEFOLD_TIMEOUT", "10").args(arguments).output();
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let listed = run(&["list", "--dropped", "--json"]).unwrap();
+            assert!(!listed.status.success());
+            assert_eq!(serde_json::from_slice::<Value>(&listed.stdout).unwrap()[0]["name"], "dropped");
+        });
+        scope.spawn(|| assert!(!run(&["backup", "--to", text(&first)]).unwrap().status.success()));
+        let recovery = run(&["recover", "--from", text(&backup), "--only", "gone"]).unwrap();
+        assert!(recovery.status.success(), "{recovery:?}");
+        assert!(String::from_utf8_lossy(&recovery.stdout).contains("Recovered 1 database"));
+    });
+    assert!(!packs_in(&first.join(id_of(&pagefold, spared))).is_empty());
+}

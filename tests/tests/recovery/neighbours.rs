@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use pagefold_client::At;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Checkpoint, Dropped, Folder};
+use pagefold_history::{Checkpoint, Dropped, Folder, LayerFolder};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::frame;
 use pagefold_protocol::recovery::{Answer, Request};
@@ -184,4 +184,49 @@ fn a_hold_survives_the_adoption_of_a_checkpoint_from_before_it() {
     assert!(adopt(&pagefold, early.clone(), &[early.id]));
     let forged = names(&pagefold, &[]).into_iter().find(|name| name.starts_with("forged")).unwrap();
     assert!(pagefold.command(&["hold", &forged]).contains("is held"));
+}
+
+#[test]
+fn no_admin_can_release_the_packs_that_a_lost_fork_shares() {
+    let mut pagefold = Pagefold::serve();
+    let record = Record::new(&pagefold, &["shop"]);
+    record.add(&pagefold, "shop");
+    pagefold.command(&["gc", "shop"]);
+    pagefold.command(&["fork", "shop", "trial"]);
+    pagefold.command(&["gc", "trial"]);
+    let parent = id(&pagefold, "shop");
+    lose_commit_store(&mut pagefold);
+    let step = |request| admin(&pagefold).recovery_step(request);
+    step(Request::Fence(parent)).unwrap();
+    assert!(step(Request::Release(parent)).unwrap_err().to_string().contains("trial"));
+    recover(&pagefold, &["--release"]);
+    assert_eq!(pagefold.open("trial").number("SELECT count(filling) FROM ledger"), 1);
+}
+
+#[test]
+fn a_held_database_comes_back_with_all_of_it_that_is_not_damaged_whatever_an_admin_hands_in() {
+    for is_damaged in [false, true] {
+        let mut pagefold = Pagefold::serve();
+        let record = Record::new(&pagefold, &["held"]);
+        pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
+        let early = checkpoint_of(&pagefold, "held");
+        record.add(&pagefold, "held");
+        let sound: Vec<_> = checkpoint_of(&pagefold, "held").layers().collect();
+        record.add(&pagefold, "held");
+        checkpoint_of(&pagefold, "held");
+        lose_commit_store(&mut pagefold);
+        if is_damaged {
+            let folder = packs_of(&pagefold).join(early.id.to_string());
+            let is_later = |pack: &PathBuf| {
+                let name = text(pack.strip_prefix(packs_of(&pagefold)).unwrap());
+                !sound.contains(&LayerFolder::of_pack(early.id, name).unwrap())
+            };
+            packs_in(&folder).into_iter().filter(is_later).for_each(|pack| fs::remove_file(pack).unwrap());
+        }
+        admin(&pagefold).recovery_step(Request::Fence(early.id)).unwrap();
+        assert!(!adopt(&pagefold, early.clone(), &[early.id]));
+        assert_eq!(try_to_recover(&pagefold, &[]).complaint.is_some(), is_damaged);
+        let rows = pagefold.open("held").number("SELECT count(filling) FROM ledger");
+        assert_eq!(rows, if is_damaged { 1 } else { 2 });
+    }
 }

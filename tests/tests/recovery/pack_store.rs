@@ -4,6 +4,8 @@ use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
+use pagefold_history::Checkpoint;
+use pagefold_protocol::recovery::{Answer, Request};
 use pagefold_tests::{Pagefold, Sql, binary, connect};
 
 use crate::record::Record;
@@ -252,5 +254,22 @@ fn an_old_cluster_that_is_alive_has_stopped_serving_a_database_once_it_is_recove
     Record::new(&old, &["shop"]);
     old.command(&["gc", "shop"]);
     recover(&serve_on(&packs_of(&old)), &[]);
+    assert!(try_shell(&old, "shop", "INSERT INTO ledger VALUES (1, 1, 1)").is_err());
+}
+
+#[test]
+fn so_it_has_when_the_recovery_was_killed_before_it_had_waited_and_is_run_again() {
+    let old = Pagefold::serve();
+    Record::new(&old, &["shop"]);
+    let bytes = admin(&old).borrow_checkpoint("shop").unwrap();
+    let Checkpoint { id: lost, label, .. } = Checkpoint::decode(&bytes).unwrap();
+    let new = serve_on(&packs_of(&old));
+    let step = |request| admin(&new).recovery_step(request).unwrap();
+    step(Request::Fence(lost));
+    step(Request::Announce);
+    let reserve = Request::Reserve { name: label.name.parse().unwrap(), created: label.created, lost };
+    let Answer::Reserved(database) = step(reserve) else { panic!("no id was reserved") };
+    step(Request::Adopt { database, checkpoint: bytes.into(), copied_to: None });
+    assert!(recover(&new, &[]).contains_key("shop"));
     assert!(try_shell(&old, "shop", "INSERT INTO ledger VALUES (1, 1, 1)").is_err());
 }

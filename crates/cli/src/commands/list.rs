@@ -1,4 +1,5 @@
-use pagefold_client::DroppedDatabase;
+use anyhow::ensure;
+use pagefold_client::{DroppedDatabase, Partial};
 use serde_json::json;
 
 use crate::options::admin;
@@ -20,7 +21,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             let [created, at, until] = [listing.created, at, until].map(output::time);
             json!({"name": listing.name, "id": listing.id.to_string(), "created": created, "dropped": at, "until": until})
         };
-        return args.format.rows(admin()?.list_dropped()?.whole()?.into_iter().map(row).collect());
+        let Partial { found, down } = admin()?.list_dropped()?;
+        args.format.rows(found.into_iter().map(row).collect())?;
+        let down: Vec<_> = down.iter().map(|(group, why)| format!("group {group}: {why}")).collect();
+        ensure!(down.is_empty(), "not every group is listed:\n  {}", output::lines(&down));
+        return Ok(());
     }
     let listings = admin()?.list()?.into_iter();
     let row = |db: pagefold_client::Listing| json!({"name": db.name, "created": output::time(db.created), "group": db.group});

@@ -121,10 +121,11 @@ async fn replace_lost_groups(supervisor: Option<String>) -> Result<()> {
     }
     let (_spinner, give_up) = (output::spinner("Waiting for every etcd group"), Instant::now() + TO_START);
     while !admin()?.status().is_ok_and(|status| is_usable(&status)) {
-        ensure!(
-            Instant::now() < give_up,
-            "an etcd group is down; see \"A lost majority\" in docs/operations.md"
-        );
+        if Instant::now() >= give_up {
+            // The other groups' databases can still be recovered.
+            output::warn(&["an etcd group is down; see \"A lost majority\" in docs/operations.md".into()]);
+            break;
+        }
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     Ok(())

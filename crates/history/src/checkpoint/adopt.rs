@@ -177,18 +177,40 @@ impl Archive {
     }
 
     /// Gives a checkpoint the hold that the pack store knows for any of its ids, since whoever hands it in may have left
-    /// that out. It fails if it calls a database dropped that was held instead.
+    /// that out. It fails if it calls a database dropped that was held instead, or lacks some of a held history.
     async fn keep_hold(&self, checkpoint: &mut Checkpoint) -> Result<(), Error> {
-        let (store, mut stored) = (self.pack_store(), Vec::new());
-        for id in checkpoint.ancestors().iter().copied().chain([checkpoint.id]).collect::<BTreeSet<_>>() {
-            stored.extend(Folder::list(store, id).await?.read(store).await?.checkpoints);
-        }
+        let stored = self.stored_kin(checkpoint).await?;
         checkpoint.hold_until(stored.iter().filter_map(Checkpoint::hold).max());
-        let newest = stored.iter().max_by_key(|it| it.sequence());
-        match newest.filter(|it| it.dropped().is_none() && checkpoint.dropped().is_some()) {
-            Some(newest) => self.unless_held(newest.running_hold()),
-            None => Ok(()),
+        let newest = stored.iter().max_by_key(|it| it.sequence()).filter(|it| it.dropped().is_none());
+        let Some(newest) = newest.filter(|it| self.unless_held(it.running_hold()).is_err()) else {
+            return Ok(());
+        };
+        if checkpoint.dropped().is_some() {
+            return self.unless_held(newest.running_hold());
         }
+        let now = self.trusted_clock().now().unwrap_or_default().into();
+        if checkpoint.can_replace(newest, self.packs.store.clone(), now).await? {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "{} is held, and the pack store has history of it that this lacks; run `pagefold recover` without --from",
+            newest.label.name
+        )))
+    }
+
+    /// The pack store's checkpoints of the ids that a checkpoint names, and of those that recoveries have given them.
+    async fn stored_kin(&self, checkpoint: &Checkpoint) -> Result<Vec<Checkpoint>, Error> {
+        let (store, mut stored) = (self.pack_store(), Vec::new());
+        let (mut to_read, mut read) = ([checkpoint.ancestors(), &[checkpoint.id]].concat(), BTreeSet::new());
+        while let Some(id) = to_read.pop() {
+            if read.insert(id) {
+                let mut folder = Folder::list(store, id).await?;
+                let found = folder.read(store).await?.checkpoints;
+                to_read.extend(found.iter().map(Checkpoint::origin).chain(folder.claims().iter().copied()));
+                stored.extend(found);
+            }
+        }
+        Ok(stored)
     }
 
     /// A single machine began its count at whatever its clock said. So it counts none of the time since a checkpoint,

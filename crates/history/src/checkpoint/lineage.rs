@@ -3,12 +3,15 @@
 //! Ids, versions and sequence numbers cannot tell. A disk that is put back gives them all out again, and a drill
 //! makes a descendant of a database that goes on. So the one is asked whether it has the other's newest commit.
 
+use std::sync::Arc;
+
 use pagefold_format::{DatabaseId, Timestamp, Version};
 use pagefold_store::PackStore;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Checkpoint;
-use crate::layer::Checker;
+use super::salvage::unless_damaged;
+use super::{Checkpoint, Now};
+use crate::layer::{Checker, Layer};
 use crate::{Commit, Error};
 
 /// Whether a history has a commit.
@@ -57,6 +60,47 @@ impl Checkpoint {
         };
         Ok(self.continues(store, other).await? != Has::No
             || self.has(store, other, written, is_it).await? != Has::No)
+    }
+
+    /// Whether this, which comes from outside, has all of `stored` that is not damaged. Both have their packs in `store`.
+    pub(super) async fn can_replace(
+        &self,
+        stored: &Self,
+        store: Arc<dyn PackStore>,
+        now: Now,
+    ) -> Result<bool, Error> {
+        if self.covers(stored, now) && self.has_layers_of(&*store, stored).await? {
+            return Ok(true);
+        }
+        let damage = stored.damage(&*store).await?;
+        if damage.is_empty() {
+            return Ok(false);
+        }
+        match stored.salvage(store.clone(), &damage).await? {
+            Some(rest) => self.has_layers_of(&*store, &rest).await,
+            None => Ok(true),
+        }
+    }
+
+    /// Whether this [includes](Self::includes) `other`, and its layers bear that out.
+    async fn has_layers_of(&self, store: &dyn PackStore, other: &Self) -> Result<bool, Error> {
+        let written = other.last_write();
+        for theirs in other.manifest.layers.iter().filter(|layer| layer.first <= written) {
+            let (last, layers) = (theirs.last.min(written), &self.manifest.layers);
+            let is_same = |it: &Layer| {
+                (it.fingerprint(), it.root, it.kind) == (theirs.fingerprint(), theirs.root, theirs.kind)
+            };
+            if layers.iter().any(|it| is_same(it) && it.last >= last) {
+                continue;
+            }
+            let Some(ours) = layers.iter().rfind(|it| (it.first..=it.last).contains(&last)) else {
+                return Ok(false);
+            };
+            if unless_damaged(Checker::commit(store, ours, last).await)?.is_none() {
+                return Ok(false);
+            }
+        }
+        self.includes(store, other).await
     }
 
     /// Whether this is a tombstone of `other`'s history, and not of another that the database has had.

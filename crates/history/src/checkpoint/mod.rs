@@ -33,7 +33,9 @@ pub use self::lineage::Has;
 pub(crate) use self::owner::Checkpointer;
 pub use self::transfer::{Damage, Filled, LayerFolder, Supply};
 pub use self::watermark::Watermark;
+use crate::clock::after;
 use crate::manifest::Manifest;
+use crate::time::SKEW;
 use crate::{Commit, Dropped, Error, keys};
 
 /// A checkpoint's first bytes. The last is the format's version.
@@ -130,6 +132,19 @@ impl Checkpoint {
     pub fn last_change(&self) -> Timestamp {
         let recovered = self.manifest.extras.gaps.last().map(|gap| gap.resumed).unwrap_or_default();
         self.through.max(self.manifest.believed.time()).max(recovered)
+    }
+
+    /// The time that its cluster was sure had come.
+    pub fn believed(&self) -> Timestamp {
+        self.manifest.believed.time()
+    }
+
+    /// Has it answer for no time after `limit` that rests on its source's date alone. That date was then ahead, by an
+    /// amount that nobody knows, unless it is the other clock that is behind.
+    pub fn doubt_beyond(&mut self, limit: Timestamp) {
+        if self.through > after(limit, SKEW) {
+            self.through = self.through.min(self.manifest.closed_time.max(self.head().time));
+        }
     }
 
     /// Whether it says that a watermark of its database is not to be believed.

@@ -3,6 +3,7 @@
 //! Every step is safe to repeat, and what is done can be told from the stores. So a recovery that was interrupted is
 //! completed by running another.
 
+mod outage;
 mod plan;
 
 use std::cell::{Cell, RefCell};
@@ -12,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagefold_client::{Listing, Name};
+use pagefold_client::{Listing, Name, Partial};
 use pagefold_format::{DatabaseId, Timestamp, Version};
 use pagefold_history::{Checkpoint, Now, Supply};
 use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, Request, State};
@@ -20,6 +21,7 @@ use pagefold_store::PackStore;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use self::outage::Down;
 use self::plan::Plan;
 use crate::histories::{Source, Tip};
 use crate::rescue::{Choice, Rescue, salvage};
@@ -92,6 +94,10 @@ struct Recovery<'a> {
     options: &'a Options,
     own: Source<'a>,
     inventory: BTreeMap<DatabaseId, (Listing, State)>,
+    /// Nothing is done for a database that has, or had, an id in one of these groups.
+    down: Down,
+    /// Why the pack store could be surveyed only in part, if so.
+    outage: Option<Error>,
     now: Now,
     progress: &'a Progress,
     report: RefCell<Report>,
@@ -112,12 +118,16 @@ pub async fn recover(
     options: &Options,
     progress: &Progress,
 ) -> Result<Report, Error> {
-    let work = survey_and_recover(cluster, from.as_ref(), options, progress);
+    let work = |outage| survey_and_recover(cluster, from.as_ref(), options, progress, outage);
     if options.dry_run {
-        return work.await;
+        return work(None).await;
     }
     match cluster.step(Request::Lock).await {
-        Err(error) if error.is_too_old() => return work.await,
+        Err(error) if error.is_too_old() => return work(None).await,
+        // The lock needs every cell, and no database's safety rests on it.
+        Err(error @ pagefold_client::Error::Unavailable(_)) => {
+            return work(Some(error.into())).await;
+        }
         locked => locked?,
     };
     let done = Notify::new();
@@ -127,7 +137,7 @@ pub async fn recover(
             let _ = cluster.step(Request::Lock).await;
         }
     };
-    let (outcome, ()) = tokio::join!(work.inspect(|_| done.notify_one()), renew);
+    let (outcome, ()) = tokio::join!(work(None).inspect(|_| done.notify_one()), renew);
     let _ = cluster.step(Request::Unlock).await;
     outcome
 }
@@ -137,9 +147,10 @@ async fn survey_and_recover(
     from: Option<&Arc<dyn PackStore>>,
     options: &Options,
     progress: &Progress,
+    outage: Option<Error>,
 ) -> Result<Report, Error> {
     // In this order, a backup of this cluster is not ahead of it.
-    let other_survey = match from {
+    let mut other_survey = match from {
         Some(store) => Survey::of(&**store).await?,
         None => Survey::default(),
     };
@@ -148,18 +159,33 @@ async fn survey_and_recover(
             "there is nothing to recover there: it is no backup and no pack store".into(),
         ));
     }
-    let (own_store, own_survey) = (Arc::new(cluster.clone()) as _, Survey::of(cluster).await?);
-    let own = Source { store: &own_store, survey: &own_survey, is_own: true };
-    let other = from.map(|store| Source { store, survey: &other_survey, is_own: false });
+    other_survey.doubt_beyond(cluster.now().await?.latest);
+    let whole = match outage {
+        Some(error) => Err(error),
+        None => Survey::of(cluster).await,
+    };
 
     // In this order, a database that is in the first and not in the second has lost its name or been dropped.
-    let inventory = cluster.call(|admin| admin.inventory()?.whole()).await?;
+    let Partial { found, down } = cluster.call(|admin| admin.inventory()).await?;
     let names = cluster.call(|admin| admin.list()).await?;
     let named: BTreeMap<_, _> = names.into_iter().map(|listing| (listing.id, listing.name)).collect();
-    let inventory = inventory.into_iter().map(|entry| (entry.0.id, entry)).collect();
+    let inventory: BTreeMap<_, _> = found.into_iter().map(|entry| (entry.0.id, entry)).collect();
+    let mut down = down.into_iter().map(|(group, why)| (group, why.to_string())).collect();
+    let (own_survey, outage) = match whole {
+        Ok(survey) => (survey, None),
+        Err(error) => {
+            let ids = named.keys().chain(inventory.keys()).copied().chain(other_survey.ids_mentioned());
+            (outage::survey_from(cluster, ids.collect(), &mut down).await?, Some(error))
+        }
+    };
+    let own_store = Arc::new(cluster.clone()) as _;
+    let own = Source { store: &own_store, survey: &own_survey, is_own: true };
+    let other = from.map(|store| Source { store, survey: &other_survey, is_own: false });
     let now = cluster.now().await?;
     let (report, alone_from) = Default::default();
-    let recovery = Recovery { cluster, options, own, inventory, now, progress, report, alone_from };
+    let recovery =
+        Recovery { cluster, options, own, inventory, down, outage, now, progress, report, alone_from };
+    recovery.note_outage();
 
     let mut databases = BTreeMap::<DatabaseId, Tips>::new();
     for source in other.into_iter().chain([own]) {
@@ -180,7 +206,8 @@ async fn survey_and_recover(
         recovery.note_unreadable(own.survey, &databases, &BTreeMap::new()).await?;
     }
     databases.retain(|_, tips| tips.iter().any(|(_, tip)| options.includes(&tip.label.name)));
-    options.check_choices(&databases)?;
+    options.check_choices(&databases).map_err(|error| recovery.outage.clone().unwrap_or(error))?;
+    databases.retain(|origin, tips| recovery.is_in_reach(*origin, tips));
     if !options.dry_run {
         recovery.restore_names(&named).await;
     }
@@ -231,7 +258,10 @@ impl Recovery<'_> {
     /// Puts back in the catalog the databases that outlived it.
     async fn restore_names(&self, named: &BTreeMap<DatabaseId, Name>) {
         let is_nameless = |(it, state): &&(Listing, State)| {
-            *state == State::Live && !named.contains_key(&it.id) && self.options.includes(it.name.as_str())
+            *state == State::Live
+                && !self.down.contains_key(&it.group)
+                && !named.contains_key(&it.id)
+                && self.options.includes(it.name.as_str())
         };
         let restore = async |(listing, _): &(Listing, State)| {
             let restore = async {
@@ -260,7 +290,7 @@ impl Recovery<'_> {
         let rescues: Vec<_> =
             plans.into_iter().zip(cleared).filter_map(|(plan, ok)| ok.and(Some(plan.rescue))).collect();
         if !self.options.dry_run {
-            self.cluster.step(Request::Announce).await?;
+            self.announce(has_rival).await?;
             self.alone_from.set(has_rival.then(|| Instant::now() + TO_HEAR_OF_A_FENCE));
         }
         self.progress.expect(rescues.len());
@@ -287,6 +317,41 @@ impl Recovery<'_> {
             families.for_each_concurrent(PARALLEL_COPIES, |family| self.copy_family(family)).await;
         }
         Ok(())
+    }
+
+    /// Tells every server on the pack store of the fences, or in an outage those whose cells are up.
+    async fn announce(&self, has_rival: bool) -> Result<(), Error> {
+        match self.cluster.step(Request::Announce).await {
+            Err(error) if self.outage.is_none() => return Err(error.into()),
+            Err(error) if has_rival => {
+                self.note(format!(
+                    "a cluster that may be alive was not told in every cell, so stop it: {error}"
+                ));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Says what could not be asked. That fails the command unless only some databases are wanted.
+    fn note_outage(&self) {
+        let groups = self.down.iter().map(|(group, why)| format!("group {group} is not recovered: {why}"));
+        let rest = self.outage.iter().map(|why| format!("the pack store could not be searched whole: {why}"));
+        for text in groups.chain(rest) {
+            if self.options.only.is_empty() { self.note(text) } else { self.warn(text) }
+        }
+    }
+
+    /// Whether all groups answer in which a database may be. If not, it is named.
+    fn is_in_reach(&self, origin: DatabaseId, tips: &Tips) -> bool {
+        let folder = self.own.survey.folder(origin);
+        let mut groups = ids(tips).chain(folder.claims().iter().copied()).map(DatabaseId::group);
+        let down = groups.find(|group| self.down.contains_key(group));
+        // The group's own problem speaks for those that have always been in it.
+        if let Some(group) = down.filter(|it| *it != origin.group() || !self.options.only.is_empty()) {
+            self.note(format!("{} is not recovered: group {group} is down", name_in(tips)));
+        }
+        down.is_none()
     }
 
     /// Brings a database back if its packs can stay in place, and otherwise says what to copy.
@@ -435,6 +500,7 @@ impl Recovery<'_> {
             self.note(why.into());
         }
         lost.extend(named.iter().map(|(id, name)| (*id, name.to_string())));
+        lost.retain(|id, _| !self.down.contains_key(&id.group()));
         let known: BTreeSet<_> =
             databases.values().flat_map(ids).chain(self.inventory.keys().copied()).collect();
         for (id, name) in

@@ -10,8 +10,9 @@ use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Checkpoint, Damage, Folder, Supply};
 use pagefold_protocol::recovery::{Condition, Request, State};
 use pagefold_store::Objects;
+use tokio::time::Instant;
 
-use super::{Choose, Recovery, Tips, ids};
+use super::{Choose, Recovery, TO_HEAR_OF_A_FENCE, Tips, ids};
 use crate::Error;
 use crate::histories::{History, Tip, describe, histories};
 use crate::rescue::{Rescue, latest};
@@ -41,6 +42,11 @@ impl Recovery<'_> {
             match (self.examine(listing.id).await?, state) {
                 (Condition::Present, State::Recovering) => {
                     let (_, adopted) = tips.iter().find(|(_, tip)| tip.id == listing.id).unwrap_or(&tips[0]);
+                    // The run that adopted it had announced its fences, but may not have waited for them to be heard.
+                    if ids(tips).any(|id| self.silence(id).is_some()) {
+                        self.alone_from
+                            .set(self.alone_from.get().or(Some(Instant::now() + TO_HEAR_OF_A_FENCE)));
+                    }
                     return self.finish(listing.id, adopted).await.map(|()| Vec::new());
                 }
                 // It cannot be undropped, and only waits for the orphan scan.
@@ -161,6 +167,9 @@ impl Recovery<'_> {
     async fn plan_beside<'a>(&self, listing: &Listing, others: &Tips<'a>) -> Result<Vec<Plan<'a>>, Error> {
         let is_repair = self.options.verify || !self.options.only.is_empty();
         if others.is_empty() {
+            if is_repair {
+                self.repair(listing, others).await?;
+            }
             return Ok(Vec::new());
         }
         let ours = match self.own.survey.newest_of(listing.id).filter(|_| !is_repair) {
@@ -236,12 +245,11 @@ impl Recovery<'_> {
     async fn repair(&self, Listing { id, name, .. }: &Listing, others: &Tips<'_>) -> Result<(), Error> {
         let checkpoints: Vec<_> = others.iter().map(|(_, tip)| *tip).collect();
         let copied = |bytes| self.progress.add_copied(bytes);
-        let supply = Supply { store: &**others[0].0.store, checkpoints: &checkpoints, copied: &copied };
+        let store = others.first().filter(|_| !self.options.dry_run).map(|(source, _)| &**source.store);
+        let supply = store.map(|store| Supply { store, checkpoints: &checkpoints, copied: &copied });
         for attempt in 1..=REPAIR_ATTEMPTS {
             let Some(ours) = self.stored(*id).await? else { break };
-            let filled = ours
-                .inspect(&self.cluster.mending(), u64::MAX, (!self.options.dry_run).then_some(supply))
-                .await;
+            let filled = ours.inspect(&self.cluster.mending(), u64::MAX, supply).await;
             let is_clean = filled.as_ref().is_ok_and(|it| it.damage.is_empty());
             if !is_clean
                 && attempt < REPAIR_ATTEMPTS
@@ -261,9 +269,15 @@ impl Recovery<'_> {
                     self.warn(format!("{name} is repaired: {reason}, and was rebuilt"));
                     continue;
                 }
-                self.note(format!(
-                    "{name} is not repaired: {reason}. To have a copy beside it, choose {copies}"
-                ));
+                if !others.is_empty() {
+                    self.note(format!(
+                        "{name} is not repaired: {reason}. To have a copy beside it, choose {copies}"
+                    ));
+                } else if ours.is_unaware_of(damage) {
+                    self.note(format!(
+                        "{name} is not repaired: {reason}. That needs --from a backup that has it"
+                    ));
+                }
             }
             break;
         }

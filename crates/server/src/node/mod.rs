@@ -28,6 +28,7 @@ use crate::names::Recent;
 use crate::overload::{Backlog, DatabaseQuota};
 use crate::owner::{Owner, TurnSettings};
 use crate::ownership::{Quarantine, Standbys, Strain, keep_answering_release_requests};
+use crate::recovery::Borrowers;
 use crate::single_flight::SingleFlight;
 use crate::tenant::Tenants;
 use crate::upgrade::{OldestRunning, Upgrader};
@@ -51,6 +52,7 @@ pub struct Node {
     pub turns: TurnSettings,
     pub tenants: Tenants,
     pub quarantine: Quarantine,
+    pub borrowers: Borrowers,
     pub standbys: Standbys,
     pub backlog: Arc<Backlog>,
     pub takeovers: SingleFlight<DatabaseId, Result<bool, Refusal>>,
@@ -142,6 +144,7 @@ impl Node {
             turns,
             tenants: Tenants::default(),
             quarantine: Quarantine::default(),
+            borrowers: Borrowers::default(),
             standbys: Standbys::default(),
             backlog: Arc::default(),
             takeovers: SingleFlight::default(),

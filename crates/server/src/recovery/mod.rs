@@ -2,6 +2,7 @@
 //! that whatever it asks, no database that the cluster has is harmed.
 
 mod backups;
+mod borrowers;
 mod lock;
 mod packs;
 mod watch;
@@ -14,6 +15,7 @@ use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, Request, State};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 
+pub use self::borrowers::Borrowers;
 use self::lock::Lock;
 pub use self::watch::{announce, go_on_after_watermarks};
 use crate::groups::{self, Group};
@@ -152,6 +154,7 @@ impl Node {
                 if let Some(group) = self.groups.known(database) {
                     OwnershipRecord::key(&group, database).set(None).await?;
                 }
+                self.borrowers.forget().await;
                 // Other servers find out within seconds.
                 self.quarantine.remove(database);
                 self.evict(database);
@@ -337,6 +340,7 @@ impl Node {
         if self.examine(database).await? == Condition::Present || self.ownership(database).await?.is_some() {
             return Ok(());
         }
+        self.unless_borrowed(database).await?;
         let stores = self.groups.every_store().await?;
         self.archive.release(database, &stores).await.map_err(refusal::of)
     }

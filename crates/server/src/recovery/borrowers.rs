@@ -1,0 +1,95 @@
+//! Whether a database that has not been recovered still needs another's packs.
+//!
+//! A fork's references were in the commit store that was lost, so only its checkpoint tells.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagefold_format::DatabaseId;
+use pagefold_history::{Checkpoint, Folder};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::recovery::Condition;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::node::Node;
+use crate::refusal;
+
+/// A release asks about each of thousands of ids, and cannot have every checkpoint read for each.
+const REUSED_FOR: Duration = Duration::from_secs(10);
+
+/// The last reading of the pack store's checkpoints, and when it ended.
+#[derive(Default)]
+pub struct Borrowers(Mutex<Option<(Arc<Reading>, Instant)>>);
+
+/// The databases in the pack store, by their first ids.
+struct Reading(BTreeMap<DatabaseId, Database>);
+
+struct Database {
+    name: String,
+    /// The id of its newest checkpoint.
+    id: DatabaseId,
+    /// The other ids in whose folders that has layers.
+    lenders: BTreeSet<DatabaseId>,
+}
+
+impl Borrowers {
+    /// Has the next release read the checkpoints again.
+    pub async fn forget(&self) {
+        *self.0.lock().await = None;
+    }
+}
+
+impl Node {
+    /// Fails if a database that this cluster lacks has layers in the folder of `home`.
+    pub(super) async fn unless_borrowed(&self, home: DatabaseId) -> Result<(), Refusal> {
+        if self.lost_borrower(home).await?.is_none() {
+            return Ok(());
+        }
+        // It may have been recovered since the reading.
+        self.borrowers.forget().await;
+        self.lost_borrower(home).await?.map_or(Ok(()), |name| {
+            Err(Refusal::Invalid(format!(
+                "{name} needs packs of {home}, so recover it before any is released"
+            )))
+        })
+    }
+
+    async fn lost_borrower(&self, home: DatabaseId) -> Result<Option<String>, Refusal> {
+        let reading = self.recent_reading().await?;
+        for database in reading.0.values().filter(|it| it.lenders.contains(&home)) {
+            if self.examine(database.id).await? == Condition::Lost {
+                return Ok(Some(database.name.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn recent_reading(&self) -> Result<Arc<Reading>, Refusal> {
+        let mut last = self.borrowers.0.lock().await;
+        if let Some((reading, _)) = last.as_ref().filter(|(_, at)| at.elapsed() < REUSED_FOR) {
+            return Ok(reading.clone());
+        }
+        let folders = Folder::read_all(self.archive.pack_store()).await.map_err(refusal::of)?;
+        let mut all: Vec<_> = folders
+            .values()
+            .filter_map(|(folder, found)| Some((folder.is_fenced(), found.checkpoints.first()?)))
+            .collect();
+        // The last of each database counts. A fenced id may be that of a recovery which another has overtaken.
+        all.sort_by_key(|(is_fenced, it)| (!is_fenced || it.is_tombstone(), it.sequence()));
+        let databases = all.into_iter().map(|(_, it)| (it.origin(), self.database_in(it)));
+        let reading = Arc::new(Reading(databases.collect()));
+        *last = Some((reading.clone(), Instant::now()));
+        Ok(reading)
+    }
+
+    fn database_in(&self, checkpoint: &Checkpoint) -> Database {
+        // A recovery passes over a database whose drop can no longer be undone.
+        let now = self.archive.trusted_clock().now();
+        let is_gone = checkpoint.dropped().is_some_and(|dropped| dropped.until <= now);
+        let homes = checkpoint.layers().map(|layer| layer.home());
+        let lenders = homes.filter(|home| !is_gone && *home != checkpoint.id).collect();
+        Database { name: checkpoint.label.name.clone(), id: checkpoint.id, lenders }
+    }
+}
