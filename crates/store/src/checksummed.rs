@@ -21,6 +21,8 @@ const RECOGNIZABLE: usize = 9;
 const CHECKSUM_BYTES: usize = 8;
 /// How often a write is sent, if its guards fail only on how their values are stored.
 const ATTEMPTS: usize = 4;
+/// How often replicas are asked for their keys before they are taken to differ.
+const COMPARISONS: usize = 2;
 
 /// A commit store that gives no value which differs from the one that was written.
 pub struct Checksummed {
@@ -113,15 +115,28 @@ impl Checksummed {
         if self.are_confirmed(&read, range.clone(), limit).await {
             return Ok(read);
         }
-        let (mut answers, mut earlier) = (self.inner.scan_replicas(range, limit, true), Vec::new());
+        // No two answers are of the same moment, so sound replicas differ too if a key comes or goes meanwhile.
+        for _ in 0..COMPARISONS {
+            if let Some(entries) = self.agreed(range.clone(), limit).await {
+                return Ok(entries);
+            }
+        }
+        Err(StoreError::Unknown("its replicas differ on which keys there are".into()))
+    }
+
+    /// An answer whose keys two replicas have, or that of the only replica that there is.
+    async fn agreed(&self, range: Range<Bytes>, limit: usize) -> Option<Entries> {
+        let mut answers = self.inner.scan_replicas(range, limit, true);
+        let (mut earlier, mut replicas) = (Vec::new(), 0);
         while let Some(answer) = answers.next().await {
+            replicas += 1;
             let Ok(Ok(entries)) = answer.map(unwrap_all) else { continue };
             if earlier.iter().any(|other| keys(other).eq(keys(&entries))) {
-                return Ok(entries);
+                return Some(entries);
             }
             earlier.push(entries);
         }
-        Err(StoreError::Unknown("its replicas differ on which keys there are".into()))
+        earlier.pop().filter(|_| replicas == 1)
     }
 }
 
@@ -198,6 +213,8 @@ fn keys(entries: &Entries) -> impl Iterator<Item = &Bytes> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
     use futures::stream::{self, BoxStream};
 
     use super::*;
@@ -230,6 +247,50 @@ mod tests {
             self.0[2].write(writes.clone()).await?;
             self.0[1].write(writes.clone()).await?;
             self.0[0].write(writes).await
+        }
+    }
+
+    /// Sound replicas, in which a key is made before the second answer and another before the fifth.
+    struct Changing {
+        store: Memory,
+        replicas: usize,
+        answers: AtomicUsize,
+    }
+
+    #[async_trait]
+    impl CommitStore for Changing {
+        async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
+            self.store.get(key).await
+        }
+
+        async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Entries, StoreError> {
+            let answer = self.answers.fetch_add(1, Relaxed);
+            if [1, 4].contains(&answer) {
+                change(&self.store, Op::Put(format!("key{answer}").into(), "value".into())).await;
+            }
+            self.store.scan(range, limit).await
+        }
+
+        fn scan_replicas(
+            &self,
+            range: Range<Bytes>,
+            limit: usize,
+            _with_values: bool,
+        ) -> BoxStream<'_, Result<Entries, StoreError>> {
+            stream::iter(0..self.replicas).then(move |_| self.scan(range.clone(), limit)).boxed()
+        }
+
+        async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
+            self.store.write(writes).await
+        }
+    }
+
+    #[tokio::test]
+    async fn keys_that_are_made_between_two_reads_are_no_dispute() {
+        for (replicas, made) in [(1, 1), (2, 2)] {
+            let store = Changing { store: Memory::default(), replicas, answers: AtomicUsize::new(0) };
+            let store = Checksummed::new(Arc::new(store), || true);
+            assert_eq!(store.scan_confirmed("a".into().."z".into(), 9).await.unwrap().len(), made);
         }
     }
 
