@@ -10,10 +10,12 @@ refused. `security/revoked_or_read_token_shuts_out_writers`: its unfinished fram
 closed. A client looks whether its connection has been closed before it sends a commit, so that it gets `SQLITE_AUTH` and not an unknown outcome. A
 token with less than 2 s left gets no reservation.
 
-**Still open.** A commit that crosses the close on its way reports an unknown outcome (`security/revocation_leaves_outcome_unknown`). The 10 s and the
-look before sending only narrow that, and the client can't ask what became of it without a good token.
+A commit could still cross the close on its way (`security/revocation_leaves_outcome_unknown`), and the client can't ask what became of it without a good
+token. So the server says unasked, 10 s ahead, that the token is no good. A client that has heard so sends its next commit over a new connection. Earlier
+extensions pass over that frame, as they do a sign of life.
 
-**Test.** `a_revoked_token_loses_its_lock_and_its_connections_and_is_told_why` and `a_token_that_is_about_to_expire_gets_no_lock`.
+**Test.** `a_revoked_token_loses_its_lock_and_its_connections_and_is_told_why`, `a_commit_that_crosses_the_closing_of_a_revoked_connection_is_told_why` and
+`a_token_that_is_about_to_expire_gets_no_lock`.
 
 **Cost.** One more system call for each commit, not measured. In a token's last 2 s, whatever needs a lock gets `SQLITE_AUTH`. An extension of an
 earlier release that commits more than 10 s after its grant has ended reports an unknown outcome, though nothing is saved.

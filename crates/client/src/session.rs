@@ -2,14 +2,15 @@
 
 use std::str::FromStr;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use pagefold_format::{Epoch, Page, PageNo, Version};
-use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::ValidationMode;
 use pagefold_protocol::transaction::{
-    AdvisoryLock, Answer, Changes, Fetched, Lookup, Request, Snapshot, Want,
+    AbortReason, AdvisoryLock, Answer, Changes, Fetched, Lookup, Request, Snapshot, Want,
 };
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_transaction::ReadSet;
 
 use crate::cache::{Head, Moment};
@@ -37,6 +38,30 @@ pub trait BusyHandler {
 impl<F: FnMut() -> Option<Duration>> BusyHandler for F {
     fn more(&mut self) -> Option<Duration> {
         self()
+    }
+}
+
+/// A writer's wait for its tenant's memory, which the busy handler bounds as it does any wait for other writers.
+pub struct WaitForRoom {
+    allowed: Duration,
+}
+
+impl Default for WaitForRoom {
+    fn default() -> Self {
+        Self { allowed: GRACE }
+    }
+}
+
+impl WaitForRoom {
+    /// Pauses before the request is sent again. `None` once the busy handler has given up.
+    pub fn pause(&mut self, busy_handler: &mut dyn BusyHandler) -> Option<()> {
+        if self.allowed.is_zero() {
+            self.allowed = busy_handler.more()?;
+        }
+        let pause = self.allowed.min(GRACE);
+        self.allowed -= pause;
+        thread::sleep(pause);
+        Some(())
     }
 }
 
@@ -186,10 +211,18 @@ impl ClientSession {
         if is_for_reservation {
             self.remote.keep_alive()?;
         }
-        let mut deadline = self.process.network.deadline();
+        let is_for_reader = matches!(request, Request::Begin { writer_hints: None, .. });
+        let (mut deadline, mut wait_for_room) = (self.process.network.deadline(), WaitForRoom::default());
         let answer = loop {
             let may_retry = match self.await_once(request, is_concurrent, busy_handler, &mut deadline) {
                 Outcome::Answered(answer) => break Ok(answer),
+                Outcome::Again(reason) if !is_for_reader && self.must_wait_for_room(&reason) => {
+                    if wait_for_room.pause(busy_handler).is_none() {
+                        break Ok(Answer::Lost(AbortReason::NoTurn));
+                    }
+                    deadline.skip();
+                    continue;
+                }
                 Outcome::Again(reason) | Outcome::Lost(reason) => deadline.retry(&reason),
                 Outcome::Failed(error) => Err(error),
             };
@@ -207,6 +240,12 @@ impl ClientSession {
             self.remote.start_heartbeat();
         }
         answer
+    }
+
+    /// Whether a request that was put off for `reason` is to wait as it would for other writers. Those who have the memory
+    /// may be waiting for the holder of a lock, so that one goes on trying as it would in an outage.
+    pub fn must_wait_for_room(&self, reason: &str) -> bool {
+        reason == Refusal::NO_ROOM && !self.remote.is_holder()
     }
 
     /// Sends a request once. When the busy handler gives up, it has the owner answer at once.

@@ -110,3 +110,9 @@ pub enum Refusal {
     #[error("{0}")]
     Damaged(String),
 }
+
+impl Refusal {
+    /// The words of a [`Refusal::Later`] that is no outage: the tenant's other requests have its memory. Clients know it
+    /// by them, so they must not change.
+    pub const NO_ROOM: &str = "the server has no room for more of this tenant's requests";
+}

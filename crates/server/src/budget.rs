@@ -126,5 +126,5 @@ impl Drop for Charge {
 
 /// The refusal for a request that its tenant has no memory for.
 pub fn exhausted() -> Refusal {
-    Refusal::Later("the server has no room for more of this tenant's requests".into())
+    Refusal::Later(Refusal::NO_ROOM.into())
 }

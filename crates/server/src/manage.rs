@@ -54,7 +54,7 @@ impl Node {
                     if !grant.databases.is_everything() {
                         allow(grant, &self.name_of(database).await?, Access::Read)?;
                     }
-                    self.route(database, suspects, chosen).await
+                    self.route(database, suspects, chosen, grant.access).await
                 };
                 match route.await {
                     Err(Refusal::NoDatabase) => return Err(self.explain_absence(database).await),

@@ -10,6 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pagefold_access::Access;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::Destination;
 use pagefold_protocol::{Name, Refusal};
@@ -124,7 +125,7 @@ impl Node {
         database: Option<DatabaseId>,
     ) -> Result<Option<(DatabaseId, Destination)>, Refusal> {
         let Some(database) = database else { return Ok(None) };
-        match self.route(database, Vec::new(), false).await {
+        match self.route(database, Vec::new(), false, Access::Read).await {
             Err(Refusal::NoDatabase) => Ok(None),
             routed => Ok(Some((database, routed?))),
         }

@@ -49,19 +49,31 @@ impl Neighbourhood {
         self.names[1..].iter().map(|name| self.info(name).epoch).collect()
     }
 
-    /// Tells the other server that `owner` does not answer, until that one has taken the database. Returns its address.
-    fn take_from(&self, owner: &str, database: DatabaseId) -> String {
+    /// Tells the other server that `owner` does not answer. Returns that one's address if it has taken the database.
+    fn complain(&self, owner: &str, database: DatabaseId, access: &str) -> Option<String> {
         let mut addresses = [0, 1].map(|n| format!("127.0.0.1:{}", self.cluster.port() + n)).into_iter();
         let other = addresses.find(|address| address != owner).unwrap();
-        let mut client = Raw::connect_to(&other, Some(&self.keys.token("evil", "read")));
+        let mut client = Raw::connect_to(&other, Some(&self.keys.token("evil", access)));
         let route = Request::Cluster(Cluster::Route { database, suspects: vec![owner.into()], chosen: true });
-        eventually(|| match client.ask(&route) {
-            Ok(Answer::Admin(admin::Answer::Routed(to))) => {
-                to.destination == Destination::Owner(other.clone())
-            }
-            _ => false,
+        let Ok(Answer::Admin(admin::Answer::Routed(to))) = client.ask(&route) else { return None };
+        (to.destination == Destination::Owner(other.clone())).then_some(other)
+    }
+
+    /// Complains until it has.
+    fn take_from(&self, owner: &str, database: DatabaseId) -> String {
+        let mut taker = None;
+        eventually(|| {
+            taker = self.complain(owner, database, "write");
+            taker.is_some()
         });
-        other
+        taker.unwrap()
+    }
+
+    /// How often a server that was well has given `evil` up on a client's word.
+    fn releases(&self) -> usize {
+        let logs = files_in(&self.cluster.data().join("logs")).into_iter();
+        let logs: String = logs.map(|path| std::fs::read_to_string(path).unwrap()).collect();
+        logs.lines().filter(|line| line.contains("released, since") && line.contains("evil")).count()
     }
 }
 
@@ -82,4 +94,21 @@ fn so_does_one_about_an_owner_that_has_been_idle_for_so_long_that_its_lease_has_
     sleep(Duration::from_secs(15));
     servers.take_from(&owner, listing.id);
     assert_eq!(servers.epochs_of_others(), epochs);
+}
+
+#[test]
+fn a_read_token_can_have_its_database_moved_but_not_again_and_again() {
+    let servers = Neighbourhood::start();
+    let admin::Info { mut owner, listing, .. } = servers.info("evil");
+    let mut complain = || {
+        sleep(Duration::from_millis(300));
+        owner = servers.complain(&owner, listing.id, "read").unwrap_or(owner.clone());
+    };
+    eventually(|| {
+        complain();
+        servers.releases() > 0
+    });
+    let before = servers.releases();
+    (0..8).for_each(|_| complain());
+    assert_eq!(servers.releases(), before);
 }

@@ -1,6 +1,8 @@
 //! Lines of thousands of writers. One connection stands for all of their processes.
 
 use std::io::Write;
+use std::ops::Range;
+use std::time::Duration;
 
 use pagefold_format::row::Value;
 use pagefold_format::tree::{Action, BTree, Bound, Change, KeyRange, Projection};
@@ -12,7 +14,7 @@ use pagefold_protocol::transaction::{
     AdvisoryLock, Answer as Reply, Commit, Footprint, Position, Request as Step, Route, Snapshot, Want,
 };
 use pagefold_protocol::{Answer, At, Handle, Refusal, Request, frame};
-use pagefold_tests::Sql;
+use pagefold_tests::{Sql, is_busy};
 
 use crate::guarded::{Guarded, eventually};
 use crate::raw::Raw;
@@ -208,21 +210,46 @@ fn a_writer_that_waits_is_not_charged_for_its_answer() {
     assert!(charged(&server) < 32);
 }
 
-#[test]
-fn commits_that_wait_leave_their_tenant_room_for_its_other_databases() {
-    let (server, token) = start_with_metrics();
-    let [mut holder, mut line] = [(); 2].map(|()| Writers::connect(&server, &token));
-    holder.ask(lock()).unwrap();
-    // Each is charged for 200 pages.
-    let pages = 3..203;
-    for writer in 1..1000 {
+/// Sends a commit for each of some writers. It is short, and is charged for this many pages.
+fn send_commits(line: &mut Writers, writers: Range<u32>, pages: u32) {
+    let pages = 3..3 + pages;
+    for writer in writers {
         let mut commit = line.commit(writer);
         commit.footprint.allocated = pages.clone().collect();
         commit.writes = pages.clone().map(|page| (PageNo(page), Delta::image(&[0; 4096]))).collect();
         line.send(writer, Step::Commit(commit));
     }
+}
+
+#[test]
+fn commits_that_wait_leave_their_tenant_room_for_its_other_databases() {
+    let (server, token) = start_with_metrics();
+    let [mut holder, mut line] = [(); 2].map(|()| Writers::connect(&server, &token));
+    holder.ask(lock()).unwrap();
+    send_commits(&mut line, 1..1000, 200);
     assert!(matches!(line.receive(), Err(Refusal::Later(_))));
     server.open("ours/other", &token).unwrap().run("CREATE TABLE t AS SELECT randomblob(5000000)");
+}
+
+#[test]
+fn a_writer_that_finds_no_memory_to_wait_in_is_busy_when_its_own_timeout_says() {
+    let (server, token) = start_with_metrics();
+    let [committer, locker] = [(); 2].map(|()| server.open("ours/shop", &token).unwrap());
+    committer.run("BEGIN; INSERT INTO t VALUES (randomblob(100000))");
+    let [mut holder, mut line] = [(); 2].map(|()| Writers::connect(&server, &token));
+    holder.ask(lock()).unwrap();
+    // The smaller ones fill what the larger ones leave.
+    send_commits(&mut line, 1..400, 200);
+    send_commits(&mut line, 400..800, 1);
+    (800..810).for_each(|writer| line.send(writer, lock()));
+    line.client.send(2, &Request::Probe(None)).unwrap();
+    line.client.receive_under(2).unwrap().unwrap();
+    for (db, sql) in [(&committer, "COMMIT"), (&locker, "BEGIN EXCLUSIVE")] {
+        db.busy_timeout(Duration::from_millis(100)).unwrap();
+        assert!(is_busy(&db.execute_batch(sql).unwrap_err()));
+        let words = db.text("PRAGMA pagefold_error");
+        assert!(!words.contains("did not serve in time"), "{words}");
+    }
 }
 
 #[test]

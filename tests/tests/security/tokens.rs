@@ -1,7 +1,10 @@
 //! What each kind of token allows, through SQLite and the command.
 
-use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, SystemTime};
+use std::{fs, thread};
 
 use pagefold_protocol::Refusal;
 use pagefold_tests::*;
@@ -201,9 +204,44 @@ fn a_revoked_token_loses_its_lock_and_its_connections_and_is_told_why() {
     let good = server.keys.sign("second", &["--database=*", "--access=write"]);
     eventually(|| server.open("ours/shop", &good).is_ok_and(|db| db.execute_batch("DELETE FROM t").is_ok()));
     assert!(holder.client.is_closed_on());
-    // The other connection is closed at the same time. A commit that crosses that on its way has an unknown outcome.
-    std::thread::sleep(Duration::from_secs(2));
     open.iter().for_each(|db| assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_AUTH));
+}
+
+/// Passes connections on to a server, and tells when that has closed one. The client hears of it only once it has sent more.
+fn relay_with_late_close(listener: &TcpListener, port: u16, closed: &Sender<()>) {
+    for mut client in listener.incoming().map_while(Result::ok) {
+        let Ok(mut server) = TcpStream::connect(("127.0.0.1", port)) else { return };
+        let ([mut to_client, mut from_server], closed) =
+            ([&client, &server].map(|socket| socket.try_clone().unwrap()), closed.clone());
+        let answers = thread::spawn(move || {
+            _ = io::copy(&mut from_server, &mut to_client);
+            _ = closed.send(());
+        });
+        thread::spawn(move || {
+            let mut buffer = [0; 4096];
+            while let Ok(count @ 1..) = client.read(&mut buffer) {
+                _ = server.write_all(&buffer[..count]);
+                // Heartbeats and pins are shorter.
+                if answers.is_finished() && count > 500 {
+                    return;
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_commit_that_crosses_the_closing_of_a_revoked_connection_is_told_why() {
+    let (keys, listener) = (Keys::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = listener.local_addr().unwrap().to_string();
+    let server = Pagefold::serve_with(&[&keys.option("--token-keys", "trusted"), "--advertise", &address]);
+    let (port, (closed, closes)) = (server.port(), channel());
+    thread::spawn(move || relay_with_late_close(&listener, port, &closed));
+    let db = connect(&format!("{}&token={}", server.uri("shop"), keys.token("shop", "write"))).unwrap();
+    db.run("CREATE TABLE t(a); BEGIN; INSERT INTO t VALUES (randomblob(1000))");
+    fs::write(keys.path("trusted"), keys.generate("second")).unwrap();
+    closes.recv_timeout(Duration::from_secs(120)).unwrap();
+    assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_AUTH);
 }
 
 #[test]

@@ -13,6 +13,7 @@ use pagefold_transaction::{Conversion, FileState, PageSource, Parcel, Plan, Save
 
 use super::TransactionContext;
 use crate::net::{Deadline, Outcome};
+use crate::session::WaitForRoom;
 use crate::{At, BusyHandler, Error, cache};
 
 /// An owner reads all that a commit cuts off the file before it answers. It gets the usual time for each so many bytes.
@@ -147,6 +148,7 @@ impl TransactionContext<'_> {
         // The clock starts at the first failure, since a large commit can take any time.
         let (network, mut retries) = (self.session.process.network.clone(), None);
         let mut retry = |reason: &str| retries.get_or_insert_with(|| network.deadline()).retry(reason);
+        let mut wait_for_room = WaitForRoom::default();
         loop {
             let may_retry = match self.attempt(transaction.file(), plan, &parcel, busy_handler)? {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
@@ -162,6 +164,9 @@ impl TransactionContext<'_> {
                     retry("the commit was interrupted")
                 }
                 Outcome::Answered(_) => return Err(Error::Unknown(Error::unexpected_answer().to_string())),
+                Outcome::Again(reason) if self.session.must_wait_for_room(&reason) => {
+                    wait_for_room.pause(busy_handler).ok_or(Error::Busy(reason))
+                }
                 Outcome::Again(reason) | Outcome::Lost(reason) => retry(&reason),
                 Outcome::Failed(error) => Err(error),
             };

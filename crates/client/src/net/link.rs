@@ -41,6 +41,8 @@ struct State {
     probed: Option<Instant>,
     /// The longest silence that has ended lately, and when it did.
     past_silence: Option<(Duration, Instant)>,
+    /// Whether the server has said that the token is no good, and has carried out no request since.
+    is_denied: bool,
     failure: Option<String>,
 }
 
@@ -66,6 +68,7 @@ impl Link {
             heard: Instant::now(),
             probed: None,
             past_silence: None,
+            is_denied: false,
             failure: None,
         };
         Ok(Self {
@@ -207,6 +210,14 @@ impl Link {
         lock(&self.state).recent_silence()
     }
 
+    /// Has later requests take a new link, if the server will soon close this one for its token. Those that are under way
+    /// still get their responses.
+    pub fn retire_if_denied(&self) {
+        if lock(&self.state).is_denied {
+            self.broken.store(true, Ordering::Relaxed);
+        }
+    }
+
     /// Breaks the link, and tells everyone who waits on it.
     pub fn fail(&self, reason: &str) {
         self.broken.store(true, Ordering::Relaxed);
@@ -234,10 +245,7 @@ impl Link {
     fn deliver(&self, decoder: &mut Decoder) -> Result<(), FrameError> {
         while let Some(frame) = decoder.frame()? {
             self.version.get_or_init(|| decoder.version().expect("a frame has come"));
-            let sleeper = lock(&self.state).calls.get_mut(&frame.id).and_then(|slot| {
-                slot.response = Some(frame);
-                slot.sleeper.take()
-            });
+            let sleeper = lock(&self.state).put(frame);
             if let Some(thread) = sleeper {
                 thread.unpark();
             }
@@ -259,6 +267,18 @@ impl State {
     fn recent_silence(&self) -> Duration {
         let recent = self.past_silence.filter(|(_, ended)| ended.elapsed() < SILENCE_MEMORY);
         recent.map_or(Duration::ZERO, |(silence, _)| silence)
+    }
+
+    /// Keeps a response for its caller, and returns the thread to wake.
+    fn put(&mut self, frame: Frame<Response>) -> Option<Thread> {
+        match (frame.id, &frame.message) {
+            (frame::ONE_WAY, Err(Refusal::Denied(_))) => self.is_denied = true,
+            (frame::ONE_WAY, _) | (_, Err(_)) => {}
+            (_, Ok(_)) => self.is_denied = false,
+        }
+        let slot = self.calls.get_mut(&frame.id)?;
+        slot.response = Some(frame);
+        slot.sleeper.take()
     }
 
     fn take(&mut self, id: u32) -> Option<Frame<Response>> {

@@ -185,9 +185,13 @@ impl Remote {
         self.send_any(&request, deadline)
     }
 
-    /// Finds out whether the owner has closed the link. A commit that was sent over it would have an unknown outcome.
+    /// Finds out whether the owner has closed the link, or is about to. A commit that was sent over it would have an unknown
+    /// outcome.
     pub fn notice_hang_up(&self) {
-        self.route.current().inspect(|link| link.read_pending());
+        if let Some(link) = self.route.current() {
+            link.read_pending();
+            link.retire_if_denied();
+        }
     }
 
     /// Waits for a request that was sent, until the deadline.
@@ -244,6 +248,11 @@ impl Remote {
         let (network, description) = (Arc::downgrade(&self.network), description.map(Arc::new));
         self.network.heartbeat.watch(self.handle, KeptLock { network, name, description });
         self.claim = Some((name, self.route.current().as_ref().map(Arc::downgrade).unwrap_or_default()));
+    }
+
+    /// Whether it has been granted a lock that it would reclaim, or on which rows rest.
+    pub fn is_holder(&self) -> bool {
+        self.claim.is_some() || self.has_answered()
     }
 
     /// The holder of a predicate lock is about to commit.

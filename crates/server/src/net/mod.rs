@@ -215,7 +215,14 @@ impl Inbox<'_> {
     /// reclaim a lock, and so get one in the reserve.
     async fn await_grant(&mut self) -> io::Result<()> {
         self.follow_authorization();
+        let mut has_warned = false;
         while !self.join_tenant() {
+            // Or its client might send a commit just as the connection is closed, and could not ask what became of it.
+            if let Some(denial) = self.client_session.authorization.denial()
+                && !std::mem::replace(&mut has_warned, true)
+            {
+                send_unasked(self.outbox, self.decoder.version(), &Err(denial));
+            }
             if !self.handle_one().await? {
                 self.receive().await?;
             }
@@ -349,10 +356,14 @@ async fn await_slice<'a>(
         if let Ok(slice) = timeout(SIGN_OF_LIFE_EVERY, &mut slice).await {
             return slice;
         }
-        if version > Some(ProtocolVersion::V2) {
-            let sign = frame::encode(frame::ONE_WAY, &Response::Ok(Answer::Done));
-            outbox.send(sign.expect("it fits in a frame"));
-        }
+        send_unasked(outbox, version, &Ok(Answer::Done));
+    }
+}
+
+/// Sends a frame that answers no request, unless the client is too old to pass over it.
+fn send_unasked(outbox: &Outbox, version: Option<ProtocolVersion>, message: &Response) {
+    if version > Some(ProtocolVersion::V2) {
+        outbox.send(frame::encode(frame::ONE_WAY, message).expect("it fits in a frame"));
     }
 }
 

@@ -27,7 +27,7 @@ use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::names::Recent;
 use crate::overload::{Backlog, DatabaseQuota};
 use crate::owner::{Owner, TurnSettings};
-use crate::ownership::{Quarantine, Standbys, Strain, keep_answering_release_requests};
+use crate::ownership::{Quarantine, RecentReleases, Standbys, Strain, keep_answering_release_requests};
 use crate::recovery::Borrowers;
 use crate::single_flight::SingleFlight;
 use crate::tenant::Tenants;
@@ -54,6 +54,7 @@ pub struct Node {
     pub quarantine: Quarantine,
     pub borrowers: Borrowers,
     pub standbys: Standbys,
+    pub recent_releases: RecentReleases,
     pub backlog: Arc<Backlog>,
     pub takeovers: SingleFlight<DatabaseId, Result<bool, Refusal>>,
     pub seeding: SingleFlight<(), Result<(), Refusal>>,
@@ -146,6 +147,7 @@ impl Node {
             quarantine: Quarantine::default(),
             borrowers: Borrowers::default(),
             standbys: Standbys::default(),
+            recent_releases: RecentReleases::default(),
             backlog: Arc::default(),
             takeovers: SingleFlight::default(),
             seeding: SingleFlight::default(),

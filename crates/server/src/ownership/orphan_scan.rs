@@ -12,6 +12,7 @@ use std::mem::discriminant;
 use std::time::Duration;
 
 use futures::future::join_all;
+use pagefold_access::Access;
 use pagefold_format::Timestamp;
 use pagefold_protocol::Refusal;
 
@@ -76,7 +77,7 @@ impl Node {
             _ => Vec::new(),
         };
         for ownership in ownership_records.iter().filter(|ownership| are_alike(&ownership.state, state)) {
-            self.route(ownership.listing.id, suspects.clone(), true).await?;
+            self.route(ownership.listing.id, suspects.clone(), true, Access::Admin).await?;
         }
         if let OwnershipState::Held { lease, .. } = state
             && !searched.contains(lease)
@@ -102,7 +103,7 @@ impl Node {
             after = last.listing.id;
             let take = async |database| {
                 if self.archive.has_unfolded(database).await.map_err(refusal::of)? {
-                    self.route(database, suspects.to_vec(), true).await?;
+                    self.route(database, suspects.to_vec(), true, Access::Admin).await?;
                 }
                 Ok::<_, Refusal>(())
             };

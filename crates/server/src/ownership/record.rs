@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use pagefold_access::Grant;
+use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, PageSet, Timestamp};
 use pagefold_history::{DatabaseLabel, Dropped, Error, Follower, History};
 use pagefold_protocol::admin::{Destination, Listing, Manage};
@@ -115,12 +115,14 @@ impl OwnershipRecord {
 }
 
 impl Node {
-    /// Where a client should go for a database. If it has no live owner, this finds it one.
+    /// Where a client should go for a database. If it has no live owner, this finds it one. `access` is that of
+    /// whoever names the suspects.
     pub async fn route(
         &self,
         database: DatabaseId,
         mut suspects: Vec<String>,
         chosen: bool,
+        access: Access,
     ) -> Result<Destination, Refusal> {
         let group = self.groups.of(database).await?;
         // A server that is leaving still shows the way to the databases that it has handed over.
@@ -155,7 +157,12 @@ impl Node {
                 OwnershipState::Held { server, home, lease, nonce } => {
                     match self.judge(&group, *lease, server, &suspects).await? {
                         Verdict::Over => {}
-                        Verdict::Unused if release_requests::ask(&group, &ownership).await? => continue,
+                        Verdict::Unused
+                            if self.recent_releases.admit(&ownership, access)
+                                && release_requests::ask(&group, &ownership).await? =>
+                        {
+                            continue;
+                        }
                         Verdict::Unused | Verdict::InUse => return Ok(Destination::Owner(server.clone())),
                     }
                     let standby = if chosen { None } else { Standby::of(&group, database, *nonce).await? };
