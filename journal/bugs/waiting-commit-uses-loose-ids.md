@@ -5,9 +5,10 @@
 **Cause.** The setting was checked once, when the commit arrived.
 
 **Fix.** It is checked again as the commit enters the sequencer, and a change of a setting turns away the waiting commits that counted on it. Two more
-faults were found in the same reading, and have no test. A commit that changes nothing now weighs 1 KB in a write to the log, so that thousands can't
+faults were found in the same reading. A commit that changes nothing now weighs 1 KB in a write to the log, so that thousands can't
 overfill one. And a panic in one request no longer ends a reactor's admission queue.
 
-**Test.** `a_commit_that_waits_cannot_use_loose_ids_once_they_have_been_made_exact`.
+**Test.** `a_commit_that_waits_cannot_use_loose_ids_once_they_have_been_made_exact`, `commits_that_change_nothing_cannot_overfill_a_write_to_the_log` and
+`a_panic_does_not_end_the_admission_queue`.
 
 **Cost.** None.

@@ -584,6 +584,11 @@ impl<T, C> Sequencer<T, C> {
         self.validator.trim(IDLE_MEMORY);
     }
 
+    /// Forgets the oldest quarter of what the last commits changed, but keeps as much as an idle database does.
+    pub fn forget_some(&mut self) {
+        self.validator.forget_some(IDLE_MEMORY);
+    }
+
     /// About how much memory its clients have made it keep, apart from their requests.
     pub fn kept_bytes(&self) -> usize {
         self.validator.loose_id_bytes() + self.scheduler.bytes()

@@ -150,6 +150,16 @@ impl Validator {
         self.recent.trim(pages, self.saved);
     }
 
+    /// Forgets the oldest quarter of them, but keeps about this many changed pages.
+    pub fn forget_some(&mut self, least: usize) {
+        self.recent.forget_some(least, self.saved);
+    }
+
+    /// About how much memory those commits take.
+    pub fn recent_bytes(&self) -> usize {
+        self.recent.bytes()
+    }
+
     /// About how much memory the open allocations of loose ids take.
     pub fn loose_id_bytes(&self) -> usize {
         self.loose_ids.bytes()

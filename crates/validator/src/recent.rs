@@ -80,11 +80,29 @@ impl Recent {
                 }
             }
         }
-        if self.pages.capacity() > 4 * weight {
-            self.written.shrink_to_fit();
-            self.pages.shrink_to_fit();
-            self.counts.shrink_to_fit();
+        if self.pages.capacity().max(self.counts.capacity()) > 4 * weight {
+            self.shrink_to_fit();
         }
+    }
+
+    /// Forgets the oldest quarter, but keeps about `least` pages, and every commit after `saved`.
+    pub fn forget_some(&mut self, least: usize, saved: Version) {
+        self.trim(least.max(self.weight() * 3 / 4), saved);
+        self.shrink_to_fit();
+    }
+
+    fn shrink_to_fit(&mut self) {
+        self.written.shrink_to_fit();
+        self.pages.shrink_to_fit();
+        self.counts.shrink_to_fit();
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let in_bulk: usize = self.bulk.iter().map(|(_, pages)| pages.serialized_size()).sum();
+        let lists = self.pages.len() * size_of::<PageNo>() + self.counts.len() * size_of::<usize>();
+        // A hash table has about as much room again.
+        lists + 2 * self.written.len() * size_of::<(PageNo, Version)>() + in_bulk
     }
 
     fn weight(&self) -> usize {

@@ -1,7 +1,10 @@
 //! A page server without its sockets: the databases that it owns, and its chores.
 
 mod gaps;
+mod recent_changes;
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -305,6 +308,7 @@ impl Node {
             upgrader.keep_trying(),
             self.actions.keep_archiving(),
             self.keep_ticking(),
+            self.keep_bounding_recent_changes(),
             self.keep_reporting(),
             self.keep_count(),
             self.keep_patrolling(),
@@ -339,6 +343,13 @@ impl Node {
             let over: Vec<_> =
                 table.owners.iter().filter(|(_, owner_entry)| over(owner_entry)).map(|(id, _)| *id).collect();
             over.into_iter().for_each(|database| table.evict(database));
+        }
+    }
+
+    async fn keep_bounding_recent_changes(&self) {
+        loop {
+            sleep(Duration::from_secs(1)).await;
+            recent_changes::bound(&self.owners(), recent_changes::SERVER_BYTES).await;
         }
     }
 

@@ -65,6 +65,21 @@ impl ChangeFeed {
         self.0.write().trim(IDLE_MEMORY);
     }
 
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let Lists { pages, patches, patch_bytes, marks, .. } = &*self.0.read();
+        let lists = pages.len() * size_of::<PageNo>() + marks.len() * size_of::<Mark>();
+        lists + patches.len() * size_of::<Patch>() + patch_bytes
+    }
+
+    /// Forgets the oldest quarter, but keeps as much as an idle database does.
+    pub fn forget_some(&self) {
+        let mut lists = self.0.write();
+        let weight = lists.weight() * 3 / 4;
+        lists.trim(weight.max(IDLE_MEMORY));
+        lists.shrink_to_fit();
+    }
+
     /// What a cache that is current at `from` must learn to be current at `to`, if that is remembered.
     pub fn changes(&self, from: Version, to: Version) -> Option<Changes> {
         let lists = self.0.read();
@@ -133,11 +148,15 @@ impl Lists {
             self.patch_bytes -=
                 self.patches.drain(..patches).map(|it| it.delta.as_bytes().len()).sum::<usize>();
         }
-        if self.pages.capacity() > 4 * weight {
-            self.pages.shrink_to_fit();
-            self.patches.shrink_to_fit();
-            self.marks.shrink_to_fit();
+        if self.pages.capacity().max(self.patches.capacity()).max(self.marks.capacity()) > 4 * weight {
+            self.shrink_to_fit();
         }
+    }
+
+    fn shrink_to_fit(&mut self) {
+        self.pages.shrink_to_fit();
+        self.patches.shrink_to_fit();
+        self.marks.shrink_to_fit();
     }
 
     fn weight(&self) -> usize {

@@ -159,6 +159,7 @@ impl Owner {
         if let Some(receipt) = state.unsaved.receipts.iter_mut().find(|receipt| receipt.id == id) {
             return receipt.askers.push((reply, None));
         }
+        state.kept.note_writer(reply.charge.as_ref());
         if epoch == self.history.epoch() && state.barred.insert(id) && state.barred.len() > MAX_BARRED {
             return self.stop_locked(&mut state);
         }

@@ -27,6 +27,11 @@ impl KeptMemory {
         }
     }
 
+    /// A number that is the same for all of a tenant's accounts.
+    pub fn tenant(&self) -> Option<usize> {
+        self.budget.as_ref().map(|budget| Arc::as_ptr(budget).addr())
+    }
+
     /// Whether the sequencer has more than there is room for, and must take on no more.
     pub fn is_overdrawn(&self) -> bool {
         self.is_overdrawn

@@ -60,6 +60,8 @@ use crate::throttle::{Throttle, measure_task};
 const LAST_CALL: Duration = Duration::from_millis(500);
 /// It stops waiting sooner if none of them commits for this long, since all the others stand still meanwhile.
 const LAST_CALL_GAP: Duration = Duration::from_millis(20);
+/// So many barred ids take too little memory to be worth a new epoch.
+const FEW_BARRED: usize = 3000;
 
 /// The owner of one database for one epoch.
 pub struct Owner {
@@ -369,6 +371,23 @@ impl Owner {
         }
         kept.settle(sequencer, pins.is_empty() && sequencer.is_idle());
         uploads.retain(|caller, _| pins.holds(caller));
+    }
+
+    /// Whose memory it uses, and about how much of that its last commits and its barred ids take.
+    pub fn remembered_bytes(&self) -> (Option<usize>, usize) {
+        let (in_feed, state) = (self.change_feed.bytes(), self.state.lock());
+        let barred = state.barred.capacity() * size_of::<CommitId>();
+        (state.kept.tenant(), in_feed + state.sequencer.validator().recent_bytes() + barred)
+    }
+
+    /// Forgets the oldest quarter of those commits. Only the next epoch can do without the barred ids.
+    pub fn forget_some(&self) {
+        self.change_feed.forget_some();
+        let mut state = self.state.lock();
+        state.sequencer.forget_some();
+        if state.barred.len() > FEW_BARRED {
+            self.stop_locked(&mut state);
+        }
     }
 
     pub fn is_serving(&self) -> bool {

@@ -1,0 +1,25 @@
+//! Bounding what owners remember of their last commits.
+//!
+//! That is bounded for each database, but a tenant has thousands, and a short commit can name thousands of pages. It
+//! only saves time, so nobody is refused for it. Instead all of a tenant's owners forget their oldest commits, which leaves
+//! the most to the busiest.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use crate::owner::Owner;
+
+/// As in a [`Budget`](crate::budget::Budget), a tenant may have no more of this than it leaves free.
+pub const SERVER_BYTES: usize = 1 << 30;
+
+/// Has the owners forget some, whose tenants have more than their share of `limit`.
+pub async fn bound(owners: &[Arc<Owner>], limit: usize) {
+    let uses: Vec<_> = owners.iter().map(|owner| owner.remembered_bytes()).collect();
+    let mut by_tenant = HashMap::<_, usize>::new();
+    uses.iter().for_each(|(tenant, bytes)| *by_tenant.entry(tenant).or_default() += bytes);
+    let total: usize = by_tenant.values().sum();
+    for (owner, _) in owners.iter().zip(&uses).filter(|(_, (tenant, _))| by_tenant[tenant] + total > limit) {
+        owner.forget_some();
+        tokio::task::yield_now().await;
+    }
+}

@@ -1,0 +1,203 @@
+//! A server without its sockets, on one thread. Nothing else runs until a test waits, so requests pile up at will.
+
+use pagefold_access::Scope;
+use pagefold_format::{CommitId, Delta, Epoch, Label, PageNo};
+use pagefold_protocol::admin::{self, Cluster};
+use pagefold_protocol::frame::{self, Decoder, Frame};
+use pagefold_protocol::transaction::{self, Commit, Footprint, Request as Step};
+use pagefold_protocol::{Answer, At, Handle, Request, Response};
+use pagefold_store::{Memory, Objects};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::*;
+use crate::authorization::Security;
+use crate::groups::{CommitStores, Host};
+use crate::log::Log;
+use crate::overload::AdmissionQueue;
+use crate::reply::Peer;
+
+async fn start() -> Arc<Node> {
+    let start_log = |store| {
+        let (log, writer) = Log::new(store);
+        tokio::spawn(writer);
+        log
+    };
+    let start_renewals = |task| drop(tokio::spawn(task));
+    // Its lease never runs out.
+    let host = Host { uptime: || Duration::ZERO, start_log, start_renewals, ..Host::REAL };
+    let groups = Groups::new(CommitStores::Given(vec![Arc::new(Memory::default())]), host).unwrap();
+    let turns =
+        TurnSettings { lease: Duration::from_secs(60), forces_rows: false, schedules_at_random: false };
+    let (home, packs) = (groups.first(), Arc::new(Objects::memory()));
+    let node = Node::new("here".into(), None, groups, home, packs, Options::default(), turns);
+    node.announce().await.unwrap();
+    node
+}
+
+struct Client {
+    session: ClientSession,
+    frames: mpsc::UnboundedReceiver<Vec<u8>>,
+}
+
+impl Client {
+    fn connect(node: &Arc<Node>, queue: Arc<AdmissionQueue>) -> Self {
+        let (sender, frames) = mpsc::unbounded_channel();
+        Self {
+            session: ClientSession::new(node.clone(), Arc::new(sender), queue, &Security::default()),
+            frames,
+        }
+    }
+
+    /// Puts it in the tenant of this scope.
+    fn joining(mut self, node: &Node, scope: &str) -> Self {
+        self.session.authorization.budget = node.tenants.of(&Scope(scope.into())).budget.clone();
+        self
+    }
+
+    fn send(&mut self, message: Request) {
+        send(&mut self.session, message);
+    }
+
+    async fn receive(&mut self) -> Response {
+        let (frame, mut decoder) =
+            (timeout(Duration::from_secs(600), self.frames.recv()), Decoder::default());
+        decoder.extend(&[&frame::GREETING[..], &frame.await.expect("no answer came").unwrap()].concat());
+        decoder.frame().unwrap().unwrap().message
+    }
+
+    async fn assert_saved(&mut self) {
+        let answer = self.receive().await;
+        assert!(matches!(answer, Ok(Answer::Transaction(transaction::Answer::Saved { .. }))), "{answer:?}");
+    }
+
+    /// Makes a database of one page, at version 1.
+    async fn create(&mut self, name: &str) -> DatabaseId {
+        self.send(Request::Cluster(Cluster::Open {
+            name: name.parse().unwrap(),
+            create: true,
+            may_recall: false,
+        }));
+        let Ok(Answer::Admin(admin::Answer::Opened { database, .. })) = self.receive().await else {
+            panic!()
+        };
+        let mut first = resize(0, 1);
+        first.footprint.allocated.insert(1);
+        first.writes.push((PageNo::FIRST, Delta::image(&[1; 4096])));
+        self.commit(database, first).await;
+        database
+    }
+
+    async fn commit(&mut self, database: DatabaseId, commit: Commit) {
+        self.send(Request::Transaction(database, Handle(0), Step::Commit(commit)));
+        self.assert_saved().await;
+    }
+
+    /// Makes a database whose owner remembers this many times 16,000 pages, which were cut off its file.
+    async fn create_and_cut(&mut self, name: &str, cuts: u32) -> DatabaseId {
+        let database = self.create(name).await;
+        for (snapshot, left) in (1..).zip((0..=cuts).rev()) {
+            self.commit(database, resize(snapshot, 1 + left * 16_000)).await;
+        }
+        database
+    }
+}
+
+fn send(session: &mut ClientSession, message: Request) {
+    session.handle(Frame { id: 1, length: 0, message }, ProtocolVersion::CURRENT);
+}
+
+/// A commit that writes no page, and leaves the file with this many.
+fn resize(snapshot: u64, page_count: u32) -> Commit {
+    let (snapshot, id) = (Version(snapshot), CommitId(fastrand::u128(..)));
+    let footprint = Footprint {
+        snapshot,
+        reads: [1].into(),
+        page_count,
+        reshapes: true,
+        exact: true,
+        ..Footprint::default()
+    };
+    Commit { id, epoch: Epoch(1), seen: None, footprint, writes: Vec::new(), batches: 0 }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_that_change_nothing_cannot_overfill_a_write_to_the_log() {
+    const EACH: usize = 3000;
+    let node = start().await;
+    let mut clients = [(); 10].map(|()| Client::connect(&node, Arc::default()));
+    let (database, note) = (clients[0].create("shop").await, Label::truncated(&"x".repeat(1000)));
+    for index in 0..EACH * clients.len() {
+        let mut commit = resize(1, 1);
+        (commit.footprint.reshapes, commit.footprint.exact) = (false, false);
+        let request = Request::Noted(database, Handle(0), note.clone(), Step::Commit(commit));
+        clients[index % clients.len()].send(request);
+    }
+    for index in 0..EACH * clients.len() {
+        clients[index % clients.len()].assert_saved().await;
+    }
+}
+
+/// Stands for any bug on a request's way.
+struct Panicking;
+
+impl Peer for Panicking {
+    fn send(&self, _: Vec<u8>) {
+        panic!("this is meant to happen");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_panic_does_not_end_the_admission_queue() {
+    let (node, queue) = (start().await, Arc::<AdmissionQueue>::default());
+    let mut client = Client::connect(&node, queue.clone());
+    let database = client.create("shop").await;
+    let step =
+        Step::Begin { at: At::Latest, seen: Some(Version(1)), writer_hints: None, lookups: Vec::new() };
+    let begin = Request::Transaction(database, Handle(0), step);
+    // More than a round lets in.
+    (0..100).for_each(|_| client.send(begin.clone()));
+    let mut unlucky =
+        ClientSession::new(node.clone(), Arc::new(Panicking), queue.clone(), &Security::default());
+    send(&mut unlucky, begin);
+    tokio::spawn(async move { queue.keep().await });
+    for _ in 0..100 {
+        client.receive().await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenants_owners_remember_no_more_than_its_share_and_its_neighbours_forget_nothing() {
+    const LIMIT: usize = 5 << 20;
+    let node = start().await;
+    let [mut greedy, mut modest] =
+        ["greedy/*", "modest/*"].map(|scope| Client::connect(&node, Arc::default()).joining(&node, scope));
+    let small = node.owner(modest.create_and_cut("modest/shop", 1).await).unwrap();
+    for number in 0..8 {
+        greedy.create_and_cut(&format!("greedy/{number}"), 8).await;
+    }
+    let total = || node.owners().iter().map(|owner| owner.remembered_bytes().1).sum::<usize>();
+    let before = small.remembered_bytes();
+    assert!(total() > LIMIT * 3 / 4);
+    for _ in 0..10 {
+        recent_changes::bound(&node.owners(), LIMIT).await;
+    }
+    assert!(total() < LIMIT * 3 / 5);
+    assert_eq!(small.remembered_bytes(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_has_barred_many_ids_stops_if_its_tenant_has_too_much() {
+    let node = start().await;
+    let mut client = Client::connect(&node, Arc::default());
+    let database = client.create("shop").await;
+    for id in 0..5000 {
+        let resolve = Step::Resolve { id: CommitId(id), snapshot: Version(1), epoch: Epoch(1) };
+        client.send(Request::Transaction(database, Handle(0), resolve));
+        client.receive().await.unwrap();
+    }
+    for (limit, is_serving) in [(recent_changes::SERVER_BYTES, true), (100_000, false)] {
+        recent_changes::bound(&node.owners(), limit).await;
+        assert_eq!(node.owner(database).is_some(), is_serving);
+    }
+}
