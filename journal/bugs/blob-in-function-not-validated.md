@@ -10,6 +10,7 @@ write, unseen.
 
 A hook could read in the same way, and so could an application that had just reset SQLite's counts. But a blob that finds its row is traced as a statement's row is,
 so we now listen to rows while any statement is followed. One that finds none leaves `SQLITE_ERROR` on the connection. Either sign sends the statement to pages.
+So does a pre-update hook that has been set since it began (`what_a_pre_update_hook_is_shown_is_validated_though_it_was_set_inside_the_statement`).
 **Still open:** a blob that finds no row in those two places, if another call clears the error before we look. SQLite's own flag for blobs is not set by a miss either.
 
 **Test.** `what_a_deterministic_function_reads_through_a_blob_is_validated` and `what_a_blob_reads_inside_a_hook_or_after_a_reset_of_the_counts_is_validated`.

@@ -12,12 +12,12 @@ deletes the super-journal, so ours plays nothing back and ends in a sync that lo
 local file takes the exclusive lock there, and any later failure is an I/O error. SQLite would answer a busy lock by calling the busy handler until it
 tires, so the pager is given one that declines, for that one call. A savepoint is never dropped past the commit point beside another file. A refusal
 that rolls back is remembered until the unlock. Each repeat of a lost `COMMIT` beside a local file left a super-journal behind, so the trace callback
-rolls back instead. **Still open:** a build with `SQLITE_DEBUG` asserts that no sync is busy in a commit of several files, and ours can be if the main
-database is Pagefold's.
+rolls back instead. A build with `SQLITE_DEBUG` asserts that no sync is busy in a commit of several files, and so aborted at a conflict. There every
+such commit takes the lock first, and any later failure is an I/O error.
 
 **Test.** `a_commit_with_nothing_to_save_is_refused_before_any_file_commits`, `a_release_beside_an_attached_file_fails_whole_after_a_failed_read`,
 `a_busy_commit_saves_nothing_in_a_local_file_in_wal_mode` and `a_commit_that_is_refused_is_not_saved_by_its_rollback`. Also
-`a_commit_that_is_repeated_leaves_no_super_journal`.
+`a_commit_that_is_repeated_leaves_no_super_journal` and `a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions`.
 
 **Cost.** A commit behind a local file keeps other writers out for one more round trip. After one has lost, that connection's transactions take the
 lock as they begin to write. Not measured. It is one more write to SQLite's memory; with `PAGEFOLD_SQLITE_INTERNALS=off` these commits wait out the busy timeout first

@@ -462,14 +462,21 @@ impl<H: HostView> Machine<H> {
     /// Whether a read should be tried again, because SQLite would make a wrong answer or a silent loss of its failure.
     ///
     /// `sqlite3_serialize` puts zeros for the page, and an integrity check calls it damaged. A full-text index may
-    /// read as a statement with `RETURNING` is reset, and SQLite then rolls back the whole transaction.
+    /// read as a statement with `RETURNING` is reset, and SQLite then rolls back the whole transaction. A newer SQLite
+    /// keeps half of a schema for as long as a cursor is open, and calls the database corrupt meanwhile.
     pub fn must_wait_out(&self, host: Option<&H>, error: &Error) -> bool {
         let Some(host) = host else { return false };
         let has_written = self.lock >= codes::LOCK_RESERVED && !host.autocommit();
         let is_resetting = || has_written && self.being_reset(host).any(|it| it.sql().is_some());
+        let would_keep_half_a_schema = || {
+            host.keeps_schema_for_cursors()
+                && host.is_loading_schema()
+                && host.running().any(|it| it.is_blob() || it.sql().is_some() && it.may_be_at_a_row())
+        };
         matches!(error, Error::Unavailable(_) | Error::Busy(_))
             && (host.is_serializing()
-                || (host.is_checking_integrity() || is_resetting()) && !host.is_interrupted())
+                || (host.is_checking_integrity() || is_resetting() || would_keep_half_a_schema())
+                    && !host.is_interrupted())
     }
 
     /// Whether a read must not fail at all: a module is reading as a write is reset, and the trace callback is not

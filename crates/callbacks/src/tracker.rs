@@ -45,6 +45,7 @@ pub struct Run<H: HostView> {
     steps_before: u32,
     /// Whether the connection had no error as it began, so that any is news.
     began_without_error: bool,
+    began_without_hook: bool,
 }
 
 enum Kind {
@@ -118,9 +119,11 @@ impl<H: HostView> Run<H> {
         &self.program
     }
 
-    /// Whether a blob may have been opened since, and have found no row. No trace tells of that, but it leaves its error.
-    fn may_have_missed_blob(&self, host: &H) -> bool {
+    /// Whether the application has done something since of which no trace tells: set a pre-update hook, which is shown
+    /// whole rows, or opened a blob that has found no row, which leaves its error.
+    fn is_disturbed(&self, host: &H) -> bool {
         self.began_without_error && host.has_failed_call()
+            || self.began_without_hook && host.may_have_preupdate_hook()
     }
 
     /// Whether all that a statement has done since is one run of the program that was followed, with the same values.
@@ -194,6 +197,7 @@ impl<H: HostView> Tracker<H> {
             runs_before: statement.runs(),
             steps_before: self.hints.steps(statement),
             began_without_error: false,
+            began_without_hook: false,
         }
     }
 
@@ -220,7 +224,12 @@ impl<H: HostView> Tracker<H> {
             true => Kind::Write(None),
             false => Kind::Query(Accesses(self.hints.page_accesses(host).wrapping_add(accesses))),
         };
-        self.run = Some(Run { kind, began_without_error: !host.has_failed_call(), ..run });
+        self.run = Some(Run {
+            kind,
+            began_without_error: !host.has_failed_call(),
+            began_without_hook: !host.may_have_preupdate_hook(),
+            ..run
+        });
     }
 
     /// The client has found that SQLite is about to prepare it again for a new schema.
@@ -251,7 +260,7 @@ impl<H: HostView> Tracker<H> {
         is_predicate_locked: bool,
     ) -> Option<Account> {
         match &mut self.run {
-            Some(run) if run.may_have_missed_blob(host) => self.note_overlap(host, is_predicate_locked),
+            Some(run) if run.is_disturbed(host) => self.note_overlap(host, is_predicate_locked),
             Some(Run { statement: own, kind: Kind::Opening | Kind::Query(_), .. })
                 if *own == statement.id() =>
             {
@@ -315,7 +324,7 @@ impl<H: HostView> Tracker<H> {
 
         if !was_alone && matches!(run.kind, Kind::Query(_)) && !hears_every_read {
             Some(Next::AbandonUnheard)
-        } else if !was_alone || run.may_have_missed_blob(host) || !run.is_one_run_of(statement) {
+        } else if !was_alone || run.is_disturbed(host) || !run.is_one_run_of(statement) {
             Some(Next::Account(Account::Abandon))
         } else if statement.is_running() {
             self.run = Some(Run { kind: Kind::Reset { steps, accesses }, ..run });
@@ -338,8 +347,7 @@ impl<H: HostView> Tracker<H> {
         // statement, and left the commit to another.
         let is_sound = |run: &Run<H>| {
             (is_predicate_locked
-                || !run.may_have_missed_blob(host)
-                    && host.running().any(|it| it.writes() && run.is_one_run_of(it)))
+                || !run.is_disturbed(host) && host.running().any(|it| it.writes() && run.is_one_run_of(it)))
                 && match run.kind {
                     Kind::Write(at_first_row) => at_first_row.is_none_or(is_untouched),
                     Kind::Reset { accesses, .. } => is_untouched(accesses),

@@ -51,6 +51,12 @@ pub trait HostView {
     /// Whether the last call on it has given `SQLITE_ERROR`, as opening a blob does if there is no such row.
     fn has_failed_call(&self) -> bool;
 
+    /// Whether it has a pre-update hook, or that can't be told.
+    fn may_have_preupdate_hook(&self) -> bool;
+
+    /// Whether its SQLite drops no schema, nor half of one, while a cursor is open.
+    fn keeps_schema_for_cursors(&self) -> bool;
+
     /// How many rows its statements have changed.
     fn total_changes(&self) -> i64;
 

@@ -300,6 +300,7 @@ impl Database {
         // If the cache is spilling inside a transaction, there is no telling which files it will go on to write. And if
         // there turns out to be nothing to sync, this one is checked too late for any other database, be it later or in memory.
         let is_behind = self.is_behind_changes(host)
+            || host.forbids_busy_sync()
             || !host.autocommit() && host.earlier_files().next().is_some()
             || is_commit && !has_changes && !host.is_alone();
         self.locks_early = self.has_lost_behind && is_behind && may_have_changes;
@@ -689,9 +690,11 @@ impl Database {
         }
         self.commit(header).map_err(|failure| {
             // A retry would write the local file twice.
-            let half_saved = behind.filter(|_| failure.code == ffi::BUSY);
-            let failure = half_saved
-                .map_or(failure, |host| self.machine.end_at_commit(&host, ffi::IOERR_WRITE, HALF_SAVED));
+            let why = if behind.is_some() { HALF_SAVED } else { NOT_KEPT_OPEN };
+            let failure = behind
+                .or(self.host.filter(Host::forbids_busy_sync))
+                .filter(|_| failure.code == ffi::BUSY)
+                .map_or(failure, |host| self.machine.end_at_commit(&host, ffi::IOERR_WRITE, why));
             self.note_unsaved(failure)
         })
     }

@@ -22,6 +22,8 @@ use crate::{exclusive, ffi, file, trace, values};
 const LONGEST_EXPANSION: usize = 8 << 10;
 /// Nor is one that takes more memory than this, which counts the values that SQLite has copied.
 const LARGEST_STATEMENT: c_int = 256 << 10;
+/// The last release that is known to drop a half-loaded schema beside a cursor.
+const LAST_TO_DROP_SCHEMA_AT_ONCE: c_int = 3_051_999;
 
 /// A file's connection. It is only used from inside the file's methods, where SQLite holds the
 /// connection's mutex, so no statement or schema can go away meanwhile.
@@ -68,11 +70,6 @@ impl Host {
         const SQLITE_LIMIT_LENGTH: i32 = 0;
         // SAFETY: the connection is open, and a negative value leaves the limit as it is.
         unsafe { self.api.limit(self.db(), SQLITE_LIMIT_LENGTH, -1) as usize }
-    }
-
-    pub fn may_have_preupdate_hook(&self) -> bool {
-        // SAFETY: SQLite holds the connection's mutex.
-        unsafe { Internals::of(self.api).may_have_preupdate_hook(self.db()) }
     }
 
     pub fn can_restore_counters(&self) -> bool {
@@ -213,6 +210,13 @@ impl Host {
     /// The local files that commit before this one. In WAL mode, or with no journal, nothing can undo that.
     pub fn earlier_files(&self) -> impl Iterator<Item = Schema<'_>> {
         self.schemas().take_while(|schema| !schema.is_this_file()).filter(Schema::is_local_file)
+    }
+
+    /// Whether SQLite would abort the process if this file's commit were busy. With `SQLITE_DEBUG` it asserts that none of
+    /// several is.
+    pub fn forbids_busy_sync(&self) -> bool {
+        self.others().any(|other| other.is_writing() && other.is_shared_file())
+            && self.api.has_option(c"DEBUG")
     }
 
     /// How many others there are, unless one of them is in a transaction.
@@ -388,6 +392,16 @@ impl HostView for Host {
     fn has_failed_call(&self) -> bool {
         // SAFETY: the connection is open.
         unsafe { self.api.errcode(self.db()) == ffi::ERROR }
+    }
+
+    fn may_have_preupdate_hook(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { Internals::of(self.api).may_have_preupdate_hook(self.db()) }
+    }
+
+    fn keeps_schema_for_cursors(&self) -> bool {
+        // SAFETY: every version has this function.
+        unsafe { self.api.libversion_number() > LAST_TO_DROP_SCHEMA_AT_ONCE }
     }
 
     fn total_changes(&self) -> i64 {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use pagefold_bytecode::{Environment, Program, Unsupported, Value};
-use pagefold_callbacks::{StatementView, sql};
+use pagefold_callbacks::{HostView, StatementView, sql};
 
 use crate::host::{Host, Statement};
 use crate::internals::Listing;

@@ -13,20 +13,23 @@ use std::sync::LazyLock;
 use pagefold_tests::{Pagefold, Ports, Release, extension, output, repository};
 
 /// A folder with the newest SQLite in it, under the name by which Python asks for the system's.
-static NEWEST_SQLITE: LazyLock<PathBuf> = LazyLock::new(|| {
+static NEWEST_SQLITE: LazyLock<PathBuf> = LazyLock::new(|| build_sqlite(&[]));
+
+fn build_sqlite(options: &[&str]) -> PathBuf {
     let source = bundled_sqlite();
-    let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join(source.file_name().unwrap());
+    let folder =
+        Path::new(env!("CARGO_TARGET_TMPDIR")).join(source.file_name().unwrap()).join(options.concat());
     let (library, unfinished) = (folder.join("libsqlite3.so.0"), folder.join(std::process::id().to_string()));
     if !library.exists() {
         fs::create_dir_all(&folder).unwrap();
         let mut compiler = Command::new("cc");
         compiler.args(["FTS4", "FTS5", "RTREE"].map(|module| format!("-DSQLITE_ENABLE_{module}")));
-        compiler.args(["-shared", "-fPIC"]).arg(source.join("sqlite3/sqlite3.c"));
+        compiler.args(options).args(["-shared", "-fPIC"]).arg(source.join("sqlite3/sqlite3.c"));
         output(compiler.arg("-lm").arg("-o").arg(&unfinished));
         fs::rename(unfinished, library).unwrap();
     }
     folder
-});
+}
 
 /// The folder of the crate that has SQLite's source.
 fn bundled_sqlite() -> PathBuf {
@@ -39,9 +42,13 @@ fn bundled_sqlite() -> PathBuf {
 }
 
 fn run_in_every_way(program: &str, scenario: &str) {
+    run_on([None, Some(&*NEWEST_SQLITE)], program, scenario);
+}
+
+/// `None` stands for the system's SQLite.
+fn run_on<const N: usize>(libraries: [Option<&PathBuf>; N], program: &str, scenario: &str) {
     // Validation by rows makes other requests, and SQLite's cache is emptied between statements.
-    let ways =
-        [None, Some(&*NEWEST_SQLITE)].map(|library| [(library, None), (library, Some("--force-rows"))]);
+    let ways = libraries.map(|library| [(library, None), (library, Some("--force-rows"))]);
     let try_way = |(library, option): (Option<&PathBuf>, Option<&str>)| {
         // One claim for both, since `cargo test` may run every way of every test at once.
         let ports = Ports::claim();
@@ -144,6 +151,8 @@ cases! {
     an_unchanged_commit_whose_lock_cannot_be_confirmed_fails_and_frees_it,
     a_commit_that_is_repeated_leaves_no_super_journal,
     a_serialized_image_never_lacks_a_page,
+    a_schema_is_never_called_corrupt_after_an_outage_beside_a_cursor,
+    what_a_pre_update_hook_is_shown_is_validated_though_it_was_set_inside_the_statement,
     a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict,
     a_serialized_image_lacks_no_page_beside_a_cursor_or_a_trace_callback,
     an_applications_trace_callback_is_told_just_what_it_would_be_on_a_local_file,
@@ -178,4 +187,10 @@ cases! {
     a_database_under_a_shim_is_refused,
     a_local_file_recovers_from_a_crash_in_its_commit_wherever_it_is_opened_next,
     a_failed_write_inside_a_function_leaves_no_snapshot,
+}
+
+#[test]
+fn a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions() {
+    let case = "a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions";
+    run_on([Some(&build_sqlite(&["-DSQLITE_DEBUG"]))], "refusals.py", case);
 }

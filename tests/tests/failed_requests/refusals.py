@@ -331,6 +331,50 @@ def a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict():
             assert db.execute("PRAGMA integrity_check(t)").fetchall() == [("ok",)] and codes == [0], codes
 
 
+def a_schema_is_never_called_corrupt_after_an_outage_beside_a_cursor():
+    tables = "".join(f"CREATE TABLE t{n}(v /* {'x' * 200} */); INSERT INTO t{n} VALUES (1), (2), (3);" for n in range(6))
+    for k in every_k():
+        with clients(scenarios.in_memory(tables)) as (db, _), closing(db.execute("SELECT * FROM t0")):
+            assert failure_of(db, "BEGIN", "CREATE TABLE late(a)", "ROLLBACK", "PRAGMA shrink_memory") == 0
+            cases.proxy.arm(Fault.OUTAGE, k)
+            codes = {failure_of(db, "SELECT * FROM t5") & 0xFF for _ in range(2)}
+            assert codes <= {0, SQLITE_BUSY}, (k, codes)
+
+
+def what_a_pre_update_hook_is_shown_is_validated_though_it_was_set_inside_the_statement():
+    if not hasattr(SQLITE, "sqlite3_preupdate_hook"):
+        return
+    name = new_database(scenarios.in_memory("CREATE TABLE t(id INTEGER PRIMARY KEY, a, b); INSERT INTO t VALUES (1, 0, 0), (2, 0, 0)"))
+    with closing(connect(name, "other")) as other, closing(connect(name, "other")) as third:
+        db, shown = Raw(name), []
+        watch = ctypes.CFUNCTYPE(None)(lambda: shown.append("a row"))
+        start_watching = ctypes.CFUNCTYPE(None)(lambda: SQLITE.sqlite3_preupdate_hook(db.db, watch, None))
+        overlap(other, third)
+        assert db.run("SELECT * FROM t; BEGIN IMMEDIATE; ROLLBACK") == 0
+        SQLITE.sqlite3_update_hook(db.db, start_watching, None)
+        assert db.run("BEGIN IMMEDIATE; UPDATE t SET a = 1 WHERE id IN (1, 2)") == 0 and shown
+        has_other_committed = failure_of(other, "UPDATE t SET b = 1 WHERE id = 2") == 0
+        assert not has_other_committed or db.run("COMMIT") == SQLITE_BUSY
+        SQLITE.sqlite3_close(db.db)
+
+
+def a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions():
+    """The rival commits first, or else each request fails in turn."""
+    for k in itertools.chain([None], every_k()):
+        name = new_database(LOG)
+        with closing(local(name)) as outside, closing(cases.victim(name)) as db, closing(connect(name, "other")) as other:
+            assert failure_of(db, f"ATTACH './{name}.db' AS aux", "BEGIN", ADD, "INSERT INTO outbox VALUES (1)") == 0
+            if k is None:
+                other.execute("INSERT INTO log(n) VALUES (0)")
+            else:
+                cases.proxy.arm(Fault.REFUSAL, k)
+            code = failure_of(db, "COMMIT")
+            cases.proxy.disarm()
+            assert (code == SQLITE_BUSY) == db.in_transaction and (k is not None or code == SQLITE_BUSY), (k, code)
+            db.rollback()
+            assert added(other) == len(outside.execute("SELECT * FROM outbox").fetchall()) == (code == 0), (k, code)
+
+
 def no_row_is_handed_out_by_a_statement_whose_pages_cannot_be_kept():
     with clients(LOG) as (db, other):
         os.environ["TMPDIR"] = "/nonexistent"

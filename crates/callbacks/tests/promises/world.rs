@@ -99,6 +99,14 @@ impl HostView for Connection {
         false
     }
 
+    fn may_have_preupdate_hook(&self) -> bool {
+        false
+    }
+
+    fn keeps_schema_for_cursors(&self) -> bool {
+        false
+    }
+
     fn total_changes(&self) -> i64 {
         0
     }
