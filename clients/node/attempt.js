@@ -85,13 +85,15 @@ function markEffects(attempts) {
   for (const attempt of attempts) attempt.hasEffects = true;
 }
 
-// An effect beside a transaction that can still lose could leave the work half done. So it fails, and begins again under the lock.
-// That would keep it from writing the same database through another connection, so it goes on if the effect is in `database`.
+// An effect beside a transaction that can still lose could leave the work half done. So that takes the lock, or else begins again under it.
+// The lock would keep the work from writing the same database through another connection, so it goes on if the effect is in `database`.
 function prepareEffect(database) {
   const isAtRisk = (connection) => connection.canLose() && connection.db.name !== database;
   for (const attempt of underWay()) {
-    if (![...attempt.transactions].some((it) => isAtRisk(it) && it.transaction.attempts[0] === attempt)) continue;
-    if (!attempt.canRepeat()) continue;
+    const atRisk = [...attempt.transactions].filter((it) => isAtRisk(it) && it.transaction.attempts[0] === attempt);
+    const unlocked = atRisk.filter((it) => !it.takeLock());
+    const isDoomed = unlocked.some(({ transaction }) => transaction.isStale && transaction.hasWritten);
+    if (!(isDoomed || (unlocked.length && attempt.canRepeat()))) continue;
     attempt.hasLost = attempt.needsLock = true;
     throw busy("the transaction must begin again under the lock, before this has any effect");
   }

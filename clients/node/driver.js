@@ -15,8 +15,27 @@ const KINDS = Object.entries({
 });
 const SAVING = ["commit", "write", "script"];
 
-const { exec } = Database.prototype;
+// A script may go on after it.
+const BEGIN = /^\s*BEGIN(\s+(DEFERRED|IMMEDIATE))?(?=(\s+TRANSACTION)?\s*(;|$))/i;
+const LOCKS = /^\s*BEGIN\s+(IMMEDIATE|EXCLUSIVE)\b/i;
+
+const WAYS_TO_BEGIN = ["default", "deferred", "immediate", "exclusive"];
+const TAKE_LOCK = "PRAGMA pagefold_take_lock";
+const LONGEST_HOLD_MS = 1500;
+const IN_ANOTHERS = "the connection is in another request's transaction";
+const OVERTAKEN = "another writer has got ahead of the transaction, so roll back and try again";
+
+const { exec, prepare } = Database.prototype;
+const scratch = new Database(":memory:");
+const statements = Object.getPrototypeOf(scratch.prepare("SELECT 1"));
+const { get } = statements;
+scratch.close();
+
 const connections = new WeakMap();
+// Those whose transaction has the lock by our choice, and not the program's.
+const holders = new Set();
+// The connection for which a function from `db.transaction` is about to begin. That can't await, so nobody joins it.
+let beginsWithoutAwait = null;
 
 const kindOf = (sql) => KINDS.find(([, pattern]) => pattern.test(sql))[0];
 
@@ -41,18 +60,67 @@ class Connection {
     for (const attempt of underWay()) attempt.connections.add(this);
     // Knex gives such a connection to the next request with no ROLLBACK.
     if (this.transaction?.isLost && !this.isOwn() && kind !== "rollback") this.rollBack();
+    if (this.transaction?.isEvicted && this.concernsEvicted(kind)) return this.endEvicted(kind, run);
     if (this.isOwedRollback(kind) && !this.isOwn()) return run("SELECT 1");
+    if (SAVING.includes(kind) || LOCKS.test(sql)) this.clearWay();
     if (kind !== "read") this.admit(kind);
-    return this.report(kind, this.withLock(kind, sql), run);
+    if (!this.transaction) return this.open(kind, sql, run);
+    // A first read that is expected to lead to a write would wait for the lock.
+    if (kind === "read" && this.otherHolders().length) this.ask("PRAGMA schema_version");
+    // Our BEGIN has made a writer of it, whose COMMIT could be busy.
+    const isReader = kind === "commit" && this.transaction.hasMadeWay && !this.transaction.hasWritten;
+    return this.report(kind, isReader ? "ROLLBACK" : sql, run);
+  }
+
+  // Runs a statement that may begin a transaction. That must not lose if it can't be repeated, or may hold others' writes.
+  open(kind, sql, run) {
+    const [attempt] = underWay();
+    // Knex's pool lends a connection to one transaction at a time.
+    const isPrivate = beginsWithoutAwait === this.db || "__knexUid" in this.db;
+    beginsWithoutAwait = null;
+    const mustLock = attempt?.mayHaveSaved() || attempt?.takesLock || (!isPrivate && (!attempt || this.isShared));
+    const takesLock = (kind === "savepoint" || BEGIN.test(sql)) && mustLock && this.hasManyWriters() && this.clearWay();
+    try {
+      return takesLock && BEGIN.test(sql) ? this.beginLocked(kind, sql, run) : this.report(kind, sql, run);
+    } finally {
+      if (this.transaction) {
+        this.transaction.isPrivate = isPrivate;
+        if (takesLock && kind === "savepoint") this.takeLock();
+        if (takesLock && this.transaction.isLocked) this.hold(!LOCKS.test(sql));
+      }
+    }
+  }
+
+  beginLocked(kind, sql, run) {
+    try {
+      return this.report(kind, sql.replace(BEGIN, "BEGIN EXCLUSIVE"), run);
+    } catch (error) {
+      // It can't write, and so can't lose.
+      if (this.transaction || !String(error.code).startsWith("SQLITE_READONLY")) throw error;
+      return this.report(kind, sql, run);
+    }
+  }
+
+  hold(mayOnlyRead) {
+    const { transaction } = this;
+    holders.add(this);
+    if (!mayOnlyRead || underWay().length) return;
+    // A report must not keep other writers out for as long as it runs.
+    transaction.timer = setTimeout(() => {
+      this.follow([]);
+      if (this.transaction === transaction) this.makeWay();
+    }, LONGEST_HOLD_MS).unref();
   }
 
   // Notices that a transaction has begun or ended.
   follow(attempts, sql = "") {
     if (this.db.inTransaction && !this.transaction) {
-      this.transaction = { attempts, isLocked: /\bEXCLUSIVE\b/i.test(sql), hasWritten: false, isLost: false };
+      this.transaction = { attempts, isLocked: /\bBEGIN\s+EXCLUSIVE\b/i.test(sql), hasWritten: false, isLost: false };
       for (const attempt of attempts) attempt.transactions.add(this);
     } else if (!this.db.inTransaction && this.transaction) {
       this.release();
+      holders.delete(this);
+      clearTimeout(this.transaction.timer);
       this.transaction = null;
     }
   }
@@ -65,8 +133,60 @@ class Connection {
     return this.transaction !== null && this.transaction.attempts[0] === party()[0];
   }
 
+  ask(sql) {
+    try {
+      return get.call(prepare.call(this.db, sql).pluck());
+    } catch {
+      // The program's next statement will meet the same error.
+      return undefined;
+    }
+  }
+
+  hasManyWriters() {
+    if (process.env.PAGEFOLD_WRITERS !== "many" || this.db.readonly) return false;
+    // A local file has no answer to that.
+    return (this.isPagefold ??= prepare.call(this.db, "PRAGMA pagefold_stats").reader);
+  }
+
   canLose() {
-    return process.env.PAGEFOLD_WRITERS === "many" && !this.db.memory && !this.transaction.isLocked;
+    return !this.transaction.isLocked && this.hasManyWriters();
+  }
+
+  // Takes the lock for the open transaction, unless another writer has got ahead of it.
+  takeLock() {
+    if (this.otherHolders().length) return false;
+    // If it has no snapshot yet, the pragma has its first read take the lock.
+    let answer = this.ask(TAKE_LOCK);
+    if (answer === "later" && this.ask("SELECT 1 FROM sqlite_schema UNION ALL SELECT 1")) answer = this.ask(TAKE_LOCK);
+    Object.assign(this.transaction, { isLocked: answer === "locked", isStale: answer === "lost" });
+    if (this.transaction.isLocked) holders.add(this);
+    return this.transaction.isLocked;
+  }
+
+  otherHolders() {
+    for (const holder of holders) holder.follow([]);
+    return [...holders].filter((it) => it !== this && it.db.name === this.db.name);
+  }
+
+  // No holder in this thread can end while we wait for it. Returns whether none is left.
+  clearWay() {
+    // Work that can't be repeated needs the lock more than a stranger does.
+    const needsIt = (it) => (it.mayHaveSaved() || it.takesLock) && !it.isOver && !lineage().includes(it);
+    for (const holder of this.otherHolders()) if (!holder.transaction.attempts.some(needsIt)) holder.makeWay();
+    return !this.otherHolders().length;
+  }
+
+  // Releases a lock that we took, if the transaction has only read. That goes on, and is validated as any other is.
+  makeWay() {
+    if (this.transaction.hasWritten) return;
+    try {
+      exec.call(this.db, "PRAGMA pagefold_release_lock");
+    } catch {
+      // The driver runs nothing else in the middle of a query.
+      return;
+    }
+    Object.assign(this.transaction, { isLocked: false, hasMadeWay: true });
+    holders.delete(this);
   }
 
   rollBack() {
@@ -92,36 +212,58 @@ class Connection {
       }
       throw refusal();
     }
-    if (!isAnothers || this.transaction.isLost) return;
-    if (this.mustWait(kind)) throw busy("the connection is in another request's transaction");
+    if (!this.transaction || this.transaction.isLost) return;
+    if (isAnothers && this.transaction.attempts.some((it) => it.isAbandoned)) throw busy(IN_ANOTHERS);
+    if (this.mayLoseStrangersWrite()) this.protect(kind);
     // Their work is now saved or lost together. To repeat one would double it, or hide that the other's is gone.
-    markEffects([...this.transaction.attempts, ...lineage()]);
+    if (isAnothers) markEffects([...this.transaction.attempts, ...lineage()]);
   }
 
-  // Whether to stay out of another's transaction: it will be rolled back, or it may lose after this work has been answered.
-  mustWait(kind) {
-    const [{ attempts }, [attempt]] = [this.transaction, underWay()];
-    if (attempts.some((it) => it.isAbandoned)) return true;
-    const isAnotherRequests = attempts.some((it) => !it.isOver) && !attempts.some((it) => lineage().includes(it));
-    if (!isAnotherRequests || !this.canLose()) return false;
-    return attempt?.canRepeat() || this.turnAway(kind);
+  // Whether the running code may be answered, and its write then be lost with a transaction that is not its own.
+  mayLoseStrangersWrite() {
+    const { attempts, isPrivate } = this.transaction;
+    return !isPrivate && !attempts.some((it) => lineage().includes(it)) && this.canLose();
   }
 
-  // Whether to refuse a statement of code that will not be repeated. The transaction's own end may come from a queue or an event.
-  turnAway(kind) {
-    // TypeORM answers a refused SAVEPOINT with a ROLLBACK, which would end the other's transaction.
-    if (kind === "rollback" || kind === "rollbackTo") return this.transaction.hasRefusedSavepoint;
-    if (kind === "commit") return false;
-    this.transaction.hasRefusedSavepoint ||= kind === "savepoint";
-    this.isShared = true;
-    return true;
+  // Such code comes back later if it can, or else joins under the lock. If another writer has got ahead, it is too late for
+  // that, and the transaction gives way as if it had lost.
+  protect(kind) {
+    const owner = this.transaction.attempts.find((it) => !it.isOver);
+    if (owner && underWay()[0]?.canRepeat()) throw busy(IN_ANOTHERS);
+    // The transaction's own end may come from a queue or an event.
+    if (["begin", "commit", "rollback", "rollbackTo"].includes(kind)) return;
+    if (owner) this.isShared = true;
+    if (!this.transaction.isEvicted && this.takeLock()) return;
+    // Outside `retry` its own statements can't be told from others'. A local file in WAL mode is busy here too.
+    if (!owner) throw busy(OVERTAKEN);
+    this.evict();
   }
 
-  // Work that can no longer be repeated must not lose.
-  withLock(kind, sql) {
-    const [attempt] = underWay();
-    const mustLock = kind === "begin" && attempt && (attempt.mayHaveSaved() || attempt.takesLock || this.isShared);
-    return mustLock && /^[\s\w]*;?\s*$/.test(sql) ? "BEGIN EXCLUSIVE" : sql;
+  // Puts an empty transaction that has the lock in place of the open one. An ORM counts on there being one until it ends it.
+  evict() {
+    this.transaction.isEvicted = true;
+    exec.call(this.db, "ROLLBACK");
+    try {
+      exec.call(this.db, "BEGIN EXCLUSIVE");
+    } catch (error) {
+      exec.call(this.db, "BEGIN");
+      throw error;
+    }
+    this.transaction.isLocked = true;
+  }
+
+  // Whether a statement is part of the evicted transaction. TypeORM counts levels for all its callers together, so that may
+  // end with another's savepoint, and leave its COMMIT to the other.
+  concernsEvicted(kind) {
+    const { attempts, hasEnded } = this.transaction;
+    return lineage().includes(attempts[0]) || (!hasEnded && (kind === "rollback" || kind === "commit"));
+  }
+
+  // It can only be rolled back, and that saves what others have written in its place.
+  endEvicted(kind, run) {
+    if (kind !== "rollback" && kind !== "rollbackTo") throw busy(OVERTAKEN);
+    this.transaction.hasEnded = true;
+    return kind === "rollback" ? this.report("commit", "COMMIT", run) : run("SELECT 1");
   }
 
   report(kind, sql, run) {
@@ -164,11 +306,26 @@ function watch(db, kind, sql, run) {
   return connections.get(db).watch(kind, sql, run);
 }
 
-function watchDriver() {
-  const scratch = new Database(":memory:");
-  const statements = Object.getPrototypeOf(scratch.prepare("SELECT 1"));
-  scratch.close();
+function withoutAwait(db, run) {
+  return function (...args) {
+    beginsWithoutAwait = db;
+    try {
+      return run.apply(this, args);
+    } finally {
+      beginsWithoutAwait = null;
+    }
+  };
+}
 
+function watchDriver() {
+  const { transaction } = Database.prototype;
+  Database.prototype.transaction = function (work) {
+    const plain = transaction.call(this, work);
+    const ways = WAYS_TO_BEGIN.map((name) => [name, { value: withoutAwait(this, plain[name]) }]);
+    const properties = { ...Object.fromEntries(ways), database: { value: this, enumerable: true } };
+    for (const [, { value }] of ways) Object.defineProperties(value, properties);
+    return properties.default.value;
+  };
   Database.prototype.exec = function (script) {
     const kind = /;\s*\S/.test(script) ? "script" : kindOf(script);
     return watch(this, kind, script, (sql) => exec.call(this, sql));

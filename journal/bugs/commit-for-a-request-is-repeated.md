@@ -1,6 +1,6 @@
 # A request was repeated after a thread or a queue had committed for it
 
-**How it showed.** The documents admitted it, and no script showed it.
+**How it showed.** The documents admitted it. `programs/unnoticed_commit_is_repeated` showed what a first fix left.
 
 **Cause.** Only commits in the request's own context were counted.
 
@@ -8,14 +8,20 @@
 same connection. Their later transactions take the lock, or they would be left half done. A commit, a script or a `with` block on SQLAlchemy's
 `raw_connection()` counts as the request's own, but for a script that only reads or sets pragmas
 (`test_a_script_that_only_sets_pragmas_keeps_no_request_from_being_served_again`).
-**Still open,** since they are not noticed: a commit that comes after the request has failed, one in another request's context, and one on a bare `sqlite3`
-connection, which we can't tell from another program's.
+The extension counts every commit that no driver of ours reports, so one on a bare `sqlite3` connection is noticed too, also by `@pagefold.retry`.
+A request's threads and its jobs in a `ThreadPoolExecutor` are followed: what they save is its own, and it is not repeated while one is at work.
 
-**Test.** In `tests/tests/clients/middleware.py`: `test_a_request_is_not_served_again_if_a_thread_may_have_saved_something_for_it`. In `package.js`:
-"a handler is not run again if a queue may have saved something for it". Also the test after each, and
-`test_a_commit_on_the_drivers_own_connection_is_not_repeated`.
-What is still open is shown by `programs/unnoticed_commit_is_repeated`, which is expected to fail.
+So a bare connection in the same process can no longer stand in for another server. `programs/never_retry_is_ignored` has one in a control, and
+`unnoticed_commit_is_repeated` had one, which hid what is still open. The tests now use another process.
 
-**Cost.** A request takes the lock after a background job of its process has committed. If its transaction was open by then and loses, it now fails,
-where it was repeated. In Node, put `retry` round every
-handler and job that writes.
+**Still open.** A job that is put in a queue, and commits after the request has lost or as part of another (`programs/queued_job_is_repeated`, which is expected
+to fail). No fix is possible short of never repeating, which is `writers=one`: a view that has appended to a list or sent a message looks to a driver like one that has not.
+
+**Test.** In `tests/tests/clients/middleware.py`: `test_a_request_is_not_served_again_if_a_thread_may_have_saved_something_for_it`,
+`test_a_commit_on_a_bare_connection_is_not_repeated`, the test after each, `test_a_commit_on_the_drivers_own_connection_is_not_repeated` and
+`test_a_request_is_not_served_again_if_its_thread_has_served_another_that_saved_something`. In `package.py`:
+`test_nor_is_one_that_has_committed_on_a_bare_connection`. In `package.js`: "a handler is not run again if a queue may have saved something for it", and the next.
+
+**Cost.** A request takes the lock after a background job or a bare connection of its process has committed. If its transaction was open by then and loses, it now fails,
+where it was repeated. So does one that has started a thread which goes on. In Node, put `retry` round every handler and job that writes.
+The Python package needs the extension of its own release, which it comes with.

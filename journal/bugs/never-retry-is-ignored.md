@@ -6,6 +6,8 @@
 
 **Fix.** The wrapper calls `note_effects()` itself, and is async if the view is.
 
-**Test.** In `tests/tests/clients/middleware.py`: `test_never_retry_holds_wherever_it_is_put`.
+**Test.** In `tests/tests/clients/middleware.py`: `test_never_retry_holds_wherever_it_is_put`. The script can no longer reach its fault:
+its control needs a view to be repeated after it has committed on a bare connection, [which is now noticed](commit-for-a-request-is-repeated.md).
+The test has the same views, and checks both that each runs once and that it has the lock.
 
 **Cost.** Such views now take the lock, as the documents said.

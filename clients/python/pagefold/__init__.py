@@ -11,7 +11,7 @@ import sqlite3
 from datetime import datetime
 from urllib.parse import quote, urlencode
 
-from ._attempt import Transaction, attempts, is_busy, must_lock, note_effects, watch_commit
+from ._attempt import Transaction, attempts, is_busy, make_way, must_lock, note_effects, watch_commit
 from ._load import EXTENSION, load
 
 __all__ = ["EXTENSION", "connect", "is_busy", "note_effects", "retry", "transaction", "uri"]
@@ -67,11 +67,15 @@ def transaction(db, work, *, timeout=30.0):
 
     @retry(timeout=timeout)
     def attempt():
-        db.execute("BEGIN EXCLUSIVE" if must_lock() else "BEGIN IMMEDIATE")
-        opened = Transaction(db, is_locked=must_lock())
+        make_way(db)
+        takes_lock = must_lock(db)
+        db.execute("BEGIN EXCLUSIVE" if takes_lock else "BEGIN IMMEDIATE")
+        opened = Transaction(db, is_watched=False)
+        if takes_lock:
+            opened.note_lock()
         try:
             result = work()
-            with watch_commit(db):
+            with watch_commit(db), opened.committing():
                 db.execute("COMMIT")
             return result
         except sqlite3.Error as error:

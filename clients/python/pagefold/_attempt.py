@@ -1,6 +1,7 @@
 """Running work again after a busy error, for as long as none of it has been saved.
 
 The Django backend and the SQLAlchemy dialect report their statements and commits to the attempt that is under way.
+The extension counts the commits of all other connections. Work that can't be repeated takes the exclusive lock instead.
 """
 
 import math
@@ -8,11 +9,18 @@ import random
 import re
 import sqlite3
 import tempfile
+import threading
 import time
-from contextlib import contextmanager
-from contextvars import ContextVar
+from contextlib import contextmanager, suppress
+from contextvars import Context, ContextVar
+
+from . import _threads
+from ._load import set_reporting, unreported_commits
 
 _MOST_IN_MEMORY = 2 << 20
+
+# For how many seconds a transaction that may only be reading keeps other writers out. They usually wait for 5.
+_LONGEST_HOLD = 1.5
 
 # The attempts that the running code is part of, from the outside in. A task or a thread with a copy can outlive them.
 _lineage = ContextVar("pagefold_attempts", default=())
@@ -25,6 +33,7 @@ _HARMLESS = re.compile(
     r"[\s(]*(SELECT|BEGIN|SAVEPOINT|ROLLBACK|EXPLAIN|PRAGMA(?!.*\b(user_version|application_id)\s*[=(]))\b",
     re.IGNORECASE | re.DOTALL,
 )
+_LOCKS = re.compile(r"\s*BEGIN\s+(IMMEDIATE|EXCLUSIVE)\b", re.IGNORECASE)
 _RELEASE = re.compile(r"\s*RELEASE\b", re.IGNORECASE)
 
 
@@ -33,6 +42,12 @@ def is_busy(error):
     while error is not None and not isinstance(error, sqlite3.Error):
         error = error.__cause__
     return getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_BUSY
+
+
+def _busy(message):
+    error = sqlite3.OperationalError(message)
+    error.sqlite_errorcode, error.sqlite_errorname = sqlite3.SQLITE_BUSY, "SQLITE_BUSY"
+    return error
 
 
 class Restart(BaseException):
@@ -52,11 +67,14 @@ class Attempt:
         self.has_lost = False
         #: It has done something, or may have, that must not be done twice.
         self.has_effects = False
-        #: How many such things.
-        self.effects = 0
+        #: One of those was a write.
+        self.has_saved = False
         #: It has called `note_effects`.
         self.has_said_so = False
+        #: The threads that it has started, and the jobs that it has given to pools.
+        self.helpers = []
         self.is_restarting = self.is_over = False
+        self._thread, self._unreported = threading.get_ident(), unreported_commits(is_request)
 
     def __enter__(self):
         self.token = _lineage.set((*_under_way(), self))
@@ -65,14 +83,26 @@ class Attempt:
     def __exit__(self, _, error, __):
         _lineage.reset(self.token)
         self.is_over = True
+        # A session may be left open, or a response streamed from it.
+        for transaction in list(self.transactions):
+            transaction.make_way()
         return isinstance(error, Restart) and error.args[0] is self
 
     def may_have_saved(self):
-        # A thread or a queue may have been working for this request.
-        return self.has_effects or (self.is_request and _last_stray_commit >= self.began)
+        # Any thread or queue may have been working for a request.
+        if self.is_request or threading.get_ident() == self._thread:
+            self.has_saved |= unreported_commits(self.is_request) != self._unreported
+        return self.has_saved or (self.is_request and _last_stray_commit >= self.began)
+
+    def may_have_effects(self):
+        return self.has_effects or self.may_have_saved()
+
+    def insists_on_lock(self, db):
+        return self.has_said_so or bool(self.to_lock and database_of(db) in self.to_lock)
 
     def can_repeat(self):
-        return not self.may_have_saved() and time.monotonic() <= self.deadline
+        # Helpers first, since one may commit as it ends.
+        return _threads.have_ended(self.helpers) and not self.may_have_effects() and time.monotonic() <= self.deadline
 
     def should_repeat(self):
         """For work that has failed, in whatever way its framework reports a busy error."""
@@ -97,19 +127,62 @@ def current():
     return next(reversed(_under_way()), None)
 
 
-def must_lock():
-    """Work that can no longer be repeated must not lose, or it would be left half done."""
-    return (attempt := current()) is not None and (attempt.may_have_saved() or bool(attempt.to_lock))
+def follow_threads():
+    _threads.follow(_under_way)
+
+
+def must_lock(db, will_write=True):
+    """Whether a transaction that is beginning on `db` is to take the lock.
+
+    Work that can no longer be repeated must not lose, or it would be left half done. That goes for one that begins with a
+    mere read too, once there is a first half. But the work's own other connection must not keep it out.
+    """
+    attempt = current()
+    if attempt is None or not (attempt.may_have_effects() or attempt.to_lock):
+        return False
+    if will_write:
+        make_way(db)
+    elif not (attempt.may_have_saved() or attempt.insists_on_lock(db)):
+        return False
+    return not _others(db, lambda it: it.is_locked or it._has_written)
+
+
+def _others(db, matters):
+    """The work's transactions on other connections to this one's database."""
+    others = [it for attempt in _under_way() for it in list(attempt.transactions) if it.db is not db and matters(it)]
+    return [it for it in others if database_of(it.db) == database_of(db)]
+
+
+def _holders(db):
+    return _others(db, lambda it: it.is_locked)
+
+
+def begin_reading(db):
+    """Gives a transaction its snapshot as a reader. One that is expected to write would wait for whoever has the lock."""
+    sqlite3.Cursor(db).execute("PRAGMA schema_version").fetchall()
+
+
+def make_way(db):
+    """Comes before `db` writes or locks."""
+    for holder in _holders(db):
+        holder.make_way()
 
 
 class Transaction:
     """An open transaction on an `sqlite3.Connection`, until `end` is called."""
 
-    def __init__(self, db, *, is_locked=False, is_block=True, ends_with_view=False):
+    def __init__(self, db, *, is_locked=False, is_block=True, ends_with_view=False, is_watched=True):
+        #: Whether `note_statement` hears of its statements.
+        self.is_watched = is_watched
         self.db, self.is_locked, self.ends_with_view = db, is_locked, ends_with_view
         #: The program has asked for it, as opposed to one that a framework begins for any read.
         self.is_block = is_block
         self.attempt, self._changes, self._has_written = current(), db.total_changes, False
+        #: `take_lock` has found that what it has read has changed.
+        self.is_stale = False
+        #: It has the lock by our choice, and not the program's.
+        self._may_release = self._has_made_way = False
+        self._timer, self._mutex = None, threading.RLock()
         if self.attempt:
             self.attempt.transactions.add(self)
 
@@ -122,9 +195,66 @@ class Transaction:
     def may_write(self):
         return self.is_block or self.has_written()
 
+    def note_lock(self):
+        """We have taken the lock for it. If that was on a guess, it must not be held while the program sends mail, say."""
+        self.is_locked = self._may_release = True
+        if self._timer is None and not self._needs_lock() and sqlite3.threadsafety == 3:
+            self._timer = threading.Timer(_LONGEST_HOLD, self._lapse)
+            self._timer.daemon = True
+            # It is no helper of the attempt's.
+            Context().run(self._timer.start)
+
+    def _needs_lock(self):
+        it = self.attempt
+        return not self.is_watched or it is None or it.has_said_so or (self.is_block and (it.has_effects or it.to_lock))
+
+    def _lapse(self):
+        if not self._needs_lock():
+            self.make_way()
+
+    def take_lock(self):
+        """Takes the lock now, unless another writer has got ahead."""
+        ask = lambda sql: sqlite3.Cursor(self.db).execute(sql).fetchall()
+        with suppress(sqlite3.Error):
+            if (answer := _text(ask("PRAGMA pagefold_take_lock"))) == "later":
+                ask("SELECT 1 FROM sqlite_schema LIMIT 1")
+                answer = _text(ask("PRAGMA pagefold_take_lock"))
+            self.is_stale = answer == "lost"
+            if answer == "locked":
+                self.note_lock()
+        return self.is_locked
+
+    def make_way(self):
+        """Releases a lock that we took, if it has only read. It goes on, and is validated as any other is."""
+        with self._mutex, suppress(sqlite3.ProgrammingError):
+            if self._may_release and not self._has_written:
+                sqlite3.Cursor(self.db).execute("PRAGMA pagefold_release_lock")
+                self.is_locked = self._may_release = False
+                self._has_made_way = True
+
+    @contextmanager
+    def committing(self):
+        """Our BEGIN has made a writer of it. If it has only read, its commit must not be busy for that."""
+        try:
+            yield
+        except Exception as error:
+            if not (is_busy(error) and self._has_made_way and not self.has_written()):
+                raise
+            self.db.rollback()
+
     def end(self):
+        # The timer must not use a connection that is being closed, or has gone on to another transaction.
+        with self._mutex:
+            self._may_release = False
+        if self._timer:
+            self._timer.cancel()
         if self.attempt:
             self.attempt.transactions.discard(self)
+
+
+def _text(rows):
+    """A pragma's answer, whatever the connection's `text_factory`."""
+    return next((it if isinstance(it, str) else it.decode() for it, in rows), None)
 
 
 def database_of(db):
@@ -138,19 +268,26 @@ def database_of(db):
 
 
 def at_risk(attempt, db, matters):
-    """The databases, other than that of `db`, on which the attempt has a transaction that can still lose."""
+    """The attempt's transactions that can still lose, on databases other than that of `db`."""
     others = [it for it in list(attempt.transactions) if it.db is not db and not it.is_locked]
-    names = {name for it in others if (name := database_of(it.db)) is not None and matters(it)}
+    others = [it for it in others if database_of(it.db) is not None and matters(it)]
     # The lock would keep out the request's own second connection.
-    return names - {database_of(db)} if names and db else names
+    return [it for it in others if db is None or database_of(it.db) != database_of(db)]
 
 
-def prepare_effect(db=None, matters=Transaction.may_write):
+def prepare_effect(db=None, matters=lambda transaction: True):
     """Comes before an effect, in `db` or outside. Were a transaction to lose after it, the work would be half done."""
     for attempt in _under_way():
-        if not attempt.may_have_saved() and (names := at_risk(attempt, db, matters) - attempt.to_lock):
-            attempt.to_lock |= names
-            attempt.is_restarting = True
+        for transaction in [] if attempt.is_restarting else at_risk(attempt, db, matters):
+            name = database_of(transaction.db)
+            if _holders(transaction.db) or transaction.take_lock():
+                continue
+            if not attempt.may_have_effects() and name not in attempt.to_lock:
+                attempt.to_lock.add(name)
+                attempt.is_restarting = True
+            elif transaction.is_stale and transaction.has_written() and not attempt.is_restarting:
+                attempt.has_lost = True
+                raise _busy(f"a transaction on {name} has lost a conflict, so the rest of the work must not be done")
         # Also if the program has caught it once.
         if attempt.is_restarting:
             raise Restart(attempt)
@@ -159,7 +296,6 @@ def prepare_effect(db=None, matters=Transaction.may_write):
 def mark_effects():
     for attempt in _under_way():
         attempt.has_effects = True
-        attempt.effects += 1
 
 
 def note_effects():
@@ -167,7 +303,7 @@ def note_effects():
 
     In a transaction that could still lose it does not return: the work begins again, under the lock.
     """
-    prepare_effect(matters=lambda transaction: True)
+    prepare_effect()
     mark_effects()
     for attempt in _under_way():
         attempt.has_said_so = True
@@ -175,13 +311,16 @@ def note_effects():
 
 def note_write(db=None):
     """Comes before a write whose outcome we shall not see."""
+    if db:
+        make_way(db)
     prepare_effect(db)
     _note_saved()
 
 
 def _note_saved():
     global _last_stray_commit
-    mark_effects()
+    for attempt in *_under_way(), *_threads.helped():
+        attempt.has_effects = attempt.has_saved = True
     if not any(attempt.is_request for attempt in _under_way()):
         _last_stray_commit = time.monotonic()
 
@@ -201,20 +340,21 @@ def is_write(sql):
 @contextmanager
 def _watch(on_saved):
     """Any outcome but a busy error may have saved something."""
-    attempt, is_lost = current(), False
+    attempt, is_lost, was_reporting = current(), False, set_reporting(True)
     try:
         yield
     except Exception as error:
         is_lost = is_busy(error)
         raise
     finally:
+        set_reporting(was_reporting)
         if not is_lost:
             on_saved()
         elif attempt:
             attempt.has_lost = True
 
 
-def watch_commit(db, has_written=True, has_hooks=False, matters=Transaction.may_write):
+def watch_commit(db, has_written=True, has_hooks=False, matters=lambda transaction: True):
     """Goes round a commit. The caller must roll back if it raises anything."""
 
     def note_reader():
@@ -224,12 +364,18 @@ def watch_commit(db, has_written=True, has_hooks=False, matters=Transaction.may_
 
     if not (has_written or has_hooks):
         return _watch(note_reader)
+    if has_written:
+        make_way(db)
     prepare_effect(db, matters)
     return _watch(_note_saved if has_written else mark_effects)
 
 
 def watch_statement(db, sql):
     """Goes round a statement on an `sqlite3.Connection`. It is a commit if it leaves no transaction open."""
+    if is_write(sql) or _LOCKS.match(sql):
+        make_way(db)
+    elif db.in_transaction and _holders(db):
+        begin_reading(db)
     if not db.in_transaction and is_write(sql):
         prepare_effect(db)
     return _watch(lambda: not db.in_transaction and is_write(sql) and _note_saved())
@@ -237,6 +383,7 @@ def watch_statement(db, sql):
 
 def watch_batch(db):
     """Outside a transaction each statement commits for itself, so a batch that is busy may be half done."""
+    make_way(db)
     if not db.in_transaction:
         note_write(db)
     return _watch(lambda: None)

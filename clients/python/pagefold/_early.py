@@ -2,9 +2,7 @@
 
 import re
 import sqlite3
-import sys
-import traceback
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 
 from . import _attempt
 
@@ -15,10 +13,6 @@ _BEGINS_ON_A_FILE = re.compile(_COMMENTS + r"(INSERT|UPDATE|DELETE|REPLACE|SAVEP
 # Each connection's `Transaction`.
 transactions = {}
 
-# The places in the program where a transaction has begun with a read after its request's first effect, and gone on to write.
-_writers = set()
-_MOST_WRITERS = 10_000
-
 
 class Transaction(_attempt.Transaction):
     def __init__(self, db):
@@ -26,39 +20,18 @@ class Transaction(_attempt.Transaction):
         self.is_empty = True
         #: On a local file there would be no transaction yet.
         self.is_early = True
-        #: Where it began, if that was after an effect and without the lock, and how many effects there had been.
-        self.place = self.effects = None
 
     def prepare(self, sql):
         if self.is_early and _SETS_FOREIGN_KEYS.match(sql):
             return self._outside()
-        if self.is_empty and not self.has_written() and self._must_lock(sql):
+        will_write = self.is_block or _attempt.is_write(sql)
+        if self.is_empty and not self.has_written() and _attempt.must_lock(self.db, will_write):
             self.db.rollback()
-            self._begin(lock=True)
+            self._begin(True, will_write)
         self.is_empty = False
         self.is_early &= not _BEGINS_ON_A_FILE.match(sql)
         self.note_statement(sql)
-        if self.place is not None and self.has_written():
-            self._learn()
         return nullcontext()
-
-    def _must_lock(self, sql):
-        if not _attempt.must_lock():
-            return False
-        # Not for any read, since a session reads its objects again after each commit.
-        attempt = _attempt.current()
-        is_asked = attempt.has_said_so or (attempt.to_lock and _attempt.database_of(self.db) in attempt.to_lock)
-        if is_asked or self.is_block or _attempt.is_write(sql):
-            return True
-        self.place, self.effects = _place(sql), attempt.effects
-        return self.place in _writers
-
-    def _learn(self):
-        """Has the next transaction from its place take the lock, unless that would keep out the request's own second connection."""
-        attempt = _attempt.current()
-        if attempt and attempt.effects == self.effects and len(_writers) < _MOST_WRITERS:
-            _writers.add(self.place)
-        self.place = None
 
     @contextmanager
     def _outside(self):
@@ -70,29 +43,22 @@ class Transaction(_attempt.Transaction):
         try:
             yield
         finally:
-            self._begin(self.is_locked)
+            self._begin(self.is_locked, self.may_write())
 
-    def _begin(self, lock):
+    def _begin(self, lock, will_write):
         self.is_locked = False
         try:
             if lock:
-                with _attempt.watch_statement(self.db, "BEGIN"):
+                with _attempt.watch_statement(self.db, "BEGIN") if will_write else suppress(sqlite3.Error):
                     sqlite3.Cursor(self.db).execute("BEGIN EXCLUSIVE")
-                self.is_locked = True
+                    self.note_lock()
         finally:
             if not self.db.in_transaction:
                 sqlite3.Cursor(self.db).execute("BEGIN")
-
-
-def _place(sql):
-    """Stands for a statement and the program's calls that led to it. SQLAlchemy's own differ once it has compiled that."""
-    calls = traceback.walk_stack(sys._getframe())
-    own = ((frame.f_code.co_filename, line) for frame, line in calls if not _is_sqlalchemys(frame))
-    return hash((sql, *own))
-
-
-def _is_sqlalchemys(frame):
-    return str(frame.f_globals.get("__name__")).startswith("sqlalchemy.")
+        # A read is never refused for want of the lock.
+        if lock and not self.is_locked:
+            with suppress(sqlite3.Error):
+                _attempt.begin_reading(self.db)
 
 
 class _Cursor(sqlite3.Cursor):
@@ -156,9 +122,10 @@ def end(db):
 
 
 def commit(db, is_writer):
+    transaction = transactions.get(db)
     # SQLite keeps a refused transaction open, but SQLAlchemy takes it for ended and pools it.
     try:
-        with _attempt.watch_commit(db, is_writer):
+        with _attempt.watch_commit(db, is_writer), transaction.committing() if transaction else nullcontext():
             plain(db).commit()
     except (sqlite3.Error, _attempt.Restart):
         db.rollback()

@@ -9,6 +9,14 @@ from pathlib import Path
 #: The path of libpagefold.so, for other bindings such as apsw.
 EXTENSION = str(Path(__file__).with_name("libpagefold.so"))
 
+_library = ctypes.PyDLL(EXTENSION)
+#: Says whether we report what this thread commits from now on, and returns what was said before.
+set_reporting = _library.pagefold_set_reporting
+set_reporting.argtypes, set_reporting.restype = [ctypes.c_bool], ctypes.c_bool
+#: How many other commits the process has made, or with `False` this thread.
+unreported_commits = _library.pagefold_unreported_commits
+unreported_commits.argtypes, unreported_commits.restype = [ctypes.c_bool], ctypes.c_uint64
+
 
 def load():
     with closing(sqlite3.connect(":memory:")) as db:

@@ -47,9 +47,10 @@ class Dialect(SQLiteDialect_pysqlite):
 
     def do_commit(self, connection):
         db = _unwrap(connection)
-        has_written = _early.has_written(db)
-        _early.end(db)
-        _early.commit(db, has_written)
+        try:
+            _early.commit(db, _early.has_written(db))
+        finally:
+            _early.end(db)
 
     def do_rollback(self, connection):
         _early.end(_unwrap(connection))
@@ -87,6 +88,7 @@ class RetryMiddleware:
 
     def __init__(self, application, *, timeout=10.0):
         self.application, self.timeout = application, timeout
+        _attempt.follow_threads()
         if not event.contains(Engine, "before_cursor_execute", _note_other_databases):
             event.listen(Engine, "before_cursor_execute", _note_other_databases)
 

@@ -3,4 +3,6 @@
 //! This is a crate of its own because Cargo gives every build of a shared library the same file name. If
 //! `pagefold-sqlite` were one, builds with different features would overwrite each other's.
 
-pub use pagefold_sqlite::{sqlite3_pagefold_auto_init, sqlite3_pagefold_init};
+pub use pagefold_sqlite::{
+    pagefold_set_reporting, pagefold_unreported_commits, sqlite3_pagefold_auto_init, sqlite3_pagefold_init,
+};

@@ -724,6 +724,23 @@ impl Database {
         confirmed.map_err(|failure| self.machine.confirmation_failed(self.host.as_ref(), failure, is_alone))
     }
 
+    /// Takes the exclusive lock for the open transaction. Says whether that is now sure to commit, to lose, or neither.
+    pub fn lock_now(&mut self) -> &'static str {
+        if !self.machine.is_locked() {
+            // It has no snapshot yet, and will take that under the lock.
+            (self.wants_exclusive, self.locks_early) = (true, true);
+            "later"
+        } else if self.machine.check().is_ok()
+            && self.connection.make_exclusive(false, &mut self.waiter).is_ok()
+        {
+            "locked"
+        } else if self.connection.has_stale_reads() {
+            "lost"
+        } else {
+            "unlocked"
+        }
+    }
+
     fn commit_failed(&mut self, error: Error) -> Failure {
         self.machine.commit_failed(self.host.as_ref(), error)
     }
@@ -763,7 +780,11 @@ impl Database {
         let size = u64::from(header.page_count) * header.page_size.bytes() as u64;
         let shortened =
             if (1..self.connection.size()).contains(&size) { self.connection.truncate(size) } else { Ok(()) };
+        let commits = self.connection.stats().commits;
         let result = shortened.and_then(|()| self.connection.commit(&mut self.waiter));
+        if self.connection.stats().commits > commits || matches!(result, Err(Error::Unknown(_))) {
+            crate::unreported::note_commit();
+        }
 
         let may_succeed_at_once = match &result {
             Err(Error::Busy(_)) => self.connection.retries_by_pages(),

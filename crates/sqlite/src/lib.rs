@@ -49,6 +49,8 @@ mod too_late;
 #[allow(unsafe_code)]
 mod trace;
 mod tracker;
+#[allow(unsafe_code)]
+mod unreported;
 mod values;
 #[allow(unsafe_code)]
 mod vfs;
@@ -57,3 +59,4 @@ mod wal;
 pub use entry::{sqlite3_pagefold_auto_init, sqlite3_pagefold_init};
 #[cfg(feature = "rusqlite")]
 pub use register::{load, register};
+pub use unreported::{pagefold_set_reporting, pagefold_unreported_commits};

@@ -1,7 +1,7 @@
 //! Our own pragmas, and those of SQLite's that we must know about or refuse.
 
 use jiff::Timestamp;
-use pagefold_callbacks::{During, EXCLUSIVE_MODE_REFUSED, Failure, sql};
+use pagefold_callbacks::{During, EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView, sql};
 use pagefold_format::Label;
 
 use crate::database::{Database, MEASURES, RESERVED};
@@ -60,6 +60,14 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
         ("pagefold_error", None) => Ok(Some(database.last_error.clone())),
         ("pagefold_fallback", None) => Ok(Some(connection.last_fallback().into())),
         ("pagefold_stats", None) => Ok(serde_json::to_string(&connection.stats()).ok()),
+        // The next two are for our own packages, which decide when work must not lose.
+        ("pagefold_take_lock", None) => Ok(Some(database.lock_now().into())),
+        ("pagefold_release_lock", None) => {
+            if !database.host.is_some_and(|host| host.running().any(|it| it.writes())) {
+                connection.release_lock();
+            }
+            Ok(None)
+        }
         ("pagefold_falsify_hints", Some(seed)) if let Ok(seed) = seed.parse() => {
             database.machine.tracker.hints.falsify(seed);
             Ok(None)

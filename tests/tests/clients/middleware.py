@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import contextvars
 import io
 import logging
+import multiprocessing
 import sqlite3
+import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
@@ -56,6 +59,26 @@ ledger.execute("CREATE TABLE payment(x)")
 urlpatterns = []
 
 
+def run_as_rival(sql):
+    rival.execute(sql)
+
+
+# A commit of this process might be the request's own.
+another_server = multiprocessing.get_context("fork").Pool(1)
+
+
+def elsewhere(sql):
+    another_server.apply(run_as_rival, [sql])
+
+
+def is_locked():
+    try:
+        hasty.executescript("BEGIN EXCLUSIVE; ROLLBACK")
+    except sqlite3.OperationalError:
+        return True
+    return False
+
+
 def afterwards(get_response):
     def middleware(request):
         response = get_response(request)
@@ -78,6 +101,10 @@ class Case(unittest.TestCase):
         rival.executescript("UPDATE counter SET n = 0; DELETE FROM log")
         ledger.execute("DELETE FROM payment")
         self.attempts = 0
+        self.hold_locks_for(600)
+
+    def hold_locks_for(self, seconds):
+        pagefold._attempt._LONGEST_HOLD = seconds
 
     def add_one_under_the_lock(self, execute):
         [(n,)] = execute("SELECT n FROM counter").fetchall()
@@ -89,7 +116,7 @@ class Case(unittest.TestCase):
         [(n,)] = execute("SELECT n FROM counter").fetchall()
         self.attempts += 1
         if self.attempts <= 2:
-            rival.execute("UPDATE counter SET n = n + 10")
+            elsewhere("UPDATE counter SET n = n + 10")
         execute(f"UPDATE counter SET n = {n + 1}")
 
     def assert_ended(self, count, attempts, lines=0):
@@ -245,6 +272,36 @@ class Django(Case):
             self.assertEqual((self.serve(view).status_code, payments()), (200, 1))
             self.assert_ended(1, attempts=1, lines=1)
 
+    def test_a_request_that_is_overtaken_before_its_first_effect_begins_again_under_the_lock(self):
+        @transaction.atomic
+        def view(request):
+            [(n,)] = execute("SELECT n FROM counter").fetchall()
+            if n == 0:
+                elsewhere("UPDATE counter SET n = 10")
+            execute("INSERT INTO payment VALUES (1)", "ledger")
+            self.add_one_under_the_lock(execute)
+            return HttpResponse()
+
+        self.assertEqual((self.serve(view).status_code, payments()), (200, 1))
+        self.assert_ended(11, attempts=1)
+
+    def test_one_that_cannot_begin_again_has_no_effect_once_it_is_sure_to_lose(self):
+        def view_beside(sql):
+            @transaction.atomic
+            def view(request):
+                [(n,)] = execute("SELECT n FROM counter").fetchall()
+                rival.execute(sql)
+                execute(f"UPDATE counter SET n = {n + 1}")
+                with transaction.atomic("ledger"):
+                    execute("INSERT INTO payment VALUES (1)", "ledger")
+                return HttpResponse()
+
+            return view
+
+        self.assertEqual((self.serve(view_beside("UPDATE counter SET n = 10")).status_code, payments()), (500, 0))
+        self.assertEqual((self.serve(view_beside("INSERT INTO log VALUES (1)")).status_code, payments()), (200, 1))
+        self.assert_ended(11, attempts=0, lines=1)
+
     def test_a_request_that_is_atomic_on_two_databases_takes_the_lock_only_if_it_writes_both(self):
         self.make_requests_atomic("default", "ledger")
         pay = lambda: execute("INSERT INTO payment VALUES (1)", "ledger")
@@ -259,7 +316,7 @@ class Django(Case):
 
             return view
 
-        for steps, paid, added, attempts in ([], 0, 0, 1), ([pay], 1, 0, 1), ([add], 0, 1, 1), ([pay, add], 1, 1, 2):
+        for steps, paid, added, attempts in ([], 0, 0, 1), ([pay], 1, 0, 1), ([add], 0, 1, 1), ([pay, add], 1, 1, 1):
             self.setUp()
             self.assertEqual((self.serve(view_of(*steps)).status_code, payments()), (200, paid))
             self.assert_ended(added, attempts)
@@ -277,6 +334,43 @@ class Django(Case):
 
         self.assertEqual(self.serve(view).status_code, 200)
         self.assert_ended(0, attempts=1, lines=1)
+        self.assertEqual(self.serve(never_retry(view)).status_code, 200)
+        self.assert_ended(0, attempts=2, lines=2)
+
+    def test_a_commit_on_a_bare_connection_is_not_repeated(self):
+        pay = lambda: ledger.execute("INSERT INTO payment VALUES (1)")
+        log = lambda: rival.execute("INSERT INTO log VALUES (1)")
+        for save, paid, lines in (pay, 1, 0), (log, 0, 1):
+
+            @transaction.atomic
+            def view(request):
+                save()
+                self.work()
+
+            self.setUp()
+            self.assertEqual((self.serve(view).status_code, payments()), (500, paid))
+            self.assert_ended(10, attempts=1, lines=lines)
+
+    def test_a_request_is_not_served_again_while_a_thread_or_a_job_of_its_own_may_still_commit(self):
+        def in_thread(job):
+            thread = threading.Thread(target=job)
+            thread.start()
+            return thread.join
+
+        pay = lambda: answered.wait() and ledger.execute("INSERT INTO payment VALUES (1)")
+        with ThreadPoolExecutor(1) as pool:
+            for start in in_thread, lambda job: pool.submit(job).result:
+                self.setUp()
+                answered, waits = threading.Event(), []
+                response = self.serve(lambda request: waits.append(start(pay)) or self.work() or HttpResponse())
+                answered.set()
+                for wait in waits:
+                    wait()
+                self.assertEqual((response.status_code, payments()), (500, 1))
+
+            self.setUp()
+            self.assertEqual(self.serve(lambda request: pool.submit(int).result() or self.work() or HttpResponse()).status_code, 200)
+            self.assert_ended(21, attempts=3)
 
     def test_a_request_is_not_served_again_if_a_thread_may_have_saved_something_for_it(self):
         def view(request):
@@ -331,16 +425,22 @@ class Django(Case):
 
 class SQLAlchemy(Case):
     engine = sqlalchemy.create_engine("sqlite+pagefold:///requests")
-
-    def setUp(self):
-        super().setUp()
-        # Each case stands for a new process, which has yet to learn which reads lead to writes.
-        pagefold._early._writers.clear()
+    hasty_engine = sqlalchemy.create_engine("sqlite+pagefold:///requests?timeout=0.1")
 
     def work(self):
         with self.engine.connect() as db:
             self.add_one_and_lose_twice(db.exec_driver_sql)
             db.commit()
+
+    def be_busy(self):
+        """Fails as a request that has saved something still can: for want of the lock."""
+        self.attempts += 1
+        rival.execute("BEGIN EXCLUSIVE")
+        try:
+            with self.hasty_engine.begin() as db:
+                db.exec_driver_sql("UPDATE counter SET n = 1")
+        finally:
+            rival.execute("ROLLBACK")
 
     def serve(self, before=lambda: None, makes_error_page=True, teardown=lambda: None, headers=None, work=None):
         """The statuses that the server was given, and the body."""
@@ -369,7 +469,10 @@ class SQLAlchemy(Case):
             self.assertEqual(self.serve(**options), ("200 OK", b"hello"))
             self.assert_ended(21, attempts=3)
 
-    def test_a_request_that_has_saved_something_anywhere_is_not(self):
+    def test_a_request_that_could_not_get_the_lock_is_served_again(self):
+        self.assertEqual(self.serve(work=lambda: self.attempts or self.be_busy())[0], "200 OK")
+
+    def test_a_request_that_has_saved_something_anywhere_is_not_served_again(self):
         def write(engine, sql):
             with engine.begin() as db:
                 db.exec_driver_sql(sql)
@@ -380,8 +483,8 @@ class SQLAlchemy(Case):
             (sqlalchemy.create_engine("sqlite://"), "CREATE TABLE t(a)", 0),
         ]:
             self.setUp()
-            self.assertEqual(self.serve(lambda: write(engine, sql))[0], "500 Internal Server Error")
-            self.assert_ended(10, attempts=1, lines=lines)
+            self.assertEqual(self.serve(lambda: write(engine, sql), work=self.be_busy)[0], "500 Internal Server Error")
+            self.assert_ended(0, attempts=1, lines=lines)
 
         self.setUp()
         response = self.serve(teardown=lambda: write(self.engine, "INSERT INTO log VALUES (1)"))
@@ -417,7 +520,9 @@ class SQLAlchemy(Case):
             lambda: (pay(), in_sessions_block()),
             lambda: (pay(), in_session("DELETE FROM log")),
             lambda: (pagefold.note_effects(), pay(), in_session("SELECT * FROM log")),
+            lambda: (pay(), in_session("SELECT * FROM log")),
             lambda: in_block(pay),
+            lambda: in_session("SELECT * FROM log", pay),
             lambda: in_session("DELETE FROM log", pay),
             lambda: in_session("SELECT * FROM log", lambda: (pagefold.note_effects(), pay())),
         ]:
@@ -443,8 +548,8 @@ class SQLAlchemy(Case):
         scripts = lambda db: db.executescript(insert), lambda db: db.executescript(f"SELECT 1; {insert}"), before_script
         for way in lambda db: (db.cursor().execute(insert), db.commit()), *scripts, in_block:
             self.setUp()
-            self.serve(lambda: save(way))
-            self.assert_ended(10, attempts=1, lines=1)
+            self.serve(lambda: save(way), work=self.be_busy)
+            self.assert_ended(0, attempts=1, lines=1)
 
     def test_a_script_that_only_sets_pragmas_keeps_no_request_from_being_served_again(self):
         def prepare():
@@ -454,45 +559,87 @@ class SQLAlchemy(Case):
         self.assertEqual(self.serve(prepare)[0], "200 OK")
         self.assert_ended(21, attempts=3)
 
-    def test_a_read_after_a_commit_takes_the_lock_once_it_has_been_seen_to_lead_to_a_write(self):
-        def work(then):
+    def after_a_commit(self, then):
+        def work():
             with Session(self.engine) as session:
                 session.execute(sqlalchemy.text("INSERT INTO log VALUES (1)"))
                 session.commit()
                 then(session.connection().exec_driver_sql)
                 session.commit()
 
-        def add_one(execute):
-            [(n,)] = execute("SELECT n FROM counter").fetchall()
-            if n:
-                self.assertRaises(sqlite3.OperationalError, hasty.execute, "UPDATE counter SET n = 10")
-            execute(f"UPDATE counter SET n = {n + 1}")
+        return self.serve(work=work)[0]
 
-        def only_read(execute):
+    def log_in_block(self):
+        with self.engine.begin() as db:
+            db.exec_driver_sql("INSERT INTO log VALUES (1)")
+
+    def test_a_read_after_a_commit_takes_the_lock(self):
+        self.assertEqual(self.after_a_commit(self.add_one_under_the_lock), "200 OK")
+        self.assert_ended(1, attempts=1, lines=1)
+
+    def test_but_does_not_keep_it_while_the_request_does_something_else(self):
+        def read_and_wait(execute):
             execute("SELECT n FROM counter").fetchall()
-            rival.execute("UPDATE counter SET n = n + 10")
+            elsewhere("UPDATE counter SET n = 10")
 
-        def with_second_connection(execute):
-            execute("SELECT n FROM counter").fetchall()
-            with self.engine.begin() as db:
-                db.exec_driver_sql("INSERT INTO log VALUES (1)")
-            execute("UPDATE counter SET n = n + 100")
-
-        for then in [add_one, only_read, with_second_connection] * 2:
-            self.assertEqual(self.serve(work=lambda: work(then))[0], "200 OK")
-        self.assert_ended(222, attempts=0, lines=8)
-
-    def test_reading_after_a_commit_takes_no_lock(self):
-        def work():
-            with Session(self.engine) as session:
-                session.execute(sqlalchemy.text("INSERT INTO log VALUES (1)"))
-                session.commit()
-                session.execute(sqlalchemy.text("SELECT * FROM log")).all()
-                rival.execute("UPDATE counter SET n = 10")
-
-        self.assertEqual(self.serve(work=work)[0], "200 OK")
+        self.hold_locks_for(0.1)
+        self.assertEqual(self.after_a_commit(read_and_wait), "200 OK")
         self.assert_ended(10, attempts=0, lines=1)
+
+        # What it has read is still validated.
+        self.setUp()
+        self.hold_locks_for(0.1)
+        then = lambda execute: (read_and_wait(execute), execute("UPDATE counter SET n = 1"))
+        self.assertEqual(self.after_a_commit(then), "500 Internal Server Error")
+        self.assert_ended(10, attempts=0, lines=1)
+
+    def test_nor_once_the_request_has_ended(self):
+        with Session(self.engine) as session:
+            self.serve(work=lambda: (self.log_in_block(), session.scalar(sqlalchemy.text("SELECT n FROM counter"))))
+            elsewhere("UPDATE counter SET n = 10")
+
+    def test_a_request_does_not_lock_out_its_own_second_connection(self):
+        def read_in_session():
+            with Session(self.engine) as session:
+                session.scalar(sqlalchemy.text("SELECT n FROM counter"))
+
+        def beside(second):
+            def then(execute):
+                execute("SELECT n FROM counter").fetchall()
+                second()
+                execute("UPDATE counter SET n = n + 100")
+                read_in_session()
+
+            return then
+
+        for second in self.log_in_block, lambda: (read_in_session(), self.assertTrue(is_locked())):
+            self.assertEqual(self.after_a_commit(beside(second)), "200 OK")
+        self.assert_ended(200, attempts=0, lines=3)
+
+    def test_nor_does_it_after_a_background_job_has_committed(self):
+        def report():
+            contextvars.Context().run(self.log_in_block)
+            with self.engine.begin() as db:
+                db.exec_driver_sql("SELECT n FROM counter").all()
+                self.log_in_block()
+
+        self.assertEqual(self.serve(work=report)[0], "200 OK")
+        self.assert_ended(0, attempts=0, lines=2)
+
+    def test_a_request_is_not_served_again_if_its_thread_has_served_another_that_saved_something(self):
+        def work():
+            with self.engine.connect() as db:
+                db.exec_driver_sql("SELECT n FROM counter").all()
+                thread = threading.Thread(target=lambda: self.serve(work=self.log_in_block))
+                thread.start()
+                thread.join()
+                self.add_one_and_lose_twice(db.exec_driver_sql)
+                db.commit()
+
+        self.assertEqual(self.serve(work=work)[0], "500 Internal Server Error")
+        self.assert_ended(10, attempts=1, lines=1)
 
 
 logging.getLogger("django.request").addHandler(logging.NullHandler())
-unittest.main()
+with another_server:
+    unittest.main()

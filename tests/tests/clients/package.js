@@ -1,9 +1,10 @@
 // What the package for Node promises beyond its example.
 
 const assert = require("node:assert/strict");
-const { execFileSync } = require("node:child_process");
+const { execFile, execFileSync } = require("node:child_process");
 const { once } = require("node:events");
 const { after, beforeEach, test } = require("node:test");
+const { promisify } = require("node:util");
 const { Worker } = require("node:worker_threads");
 const Database = require("better-sqlite3");
 const pagefold = require("pagefold");
@@ -38,13 +39,13 @@ function gate() {
 }
 
 // A transaction that stays open while `work` waits, as TypeORM's does.
-async function byHand(work) {
-  db.exec("BEGIN");
+async function byHand(work, on = db) {
+  on.exec("BEGIN");
   try {
     await work();
-    db.exec("COMMIT");
+    on.exec("COMMIT");
   } catch (error) {
-    db.exec("ROLLBACK");
+    on.exec("ROLLBACK");
     throw error;
   }
 }
@@ -75,7 +76,7 @@ test("a handler that has saved something keeps other writers out of its next tra
   await pagefold.retry(() => {
     db.prepare("INSERT INTO log VALUES ('once')").run();
     db.transaction(() => {
-      assert.throws(() => hasty.exec("UPDATE counter SET n = 10"), pagefold.isBusy);
+      assert.throws(() => outside(() => hasty.exec("UPDATE counter SET n = 10")), pagefold.isBusy);
       db.exec("UPDATE counter SET n = 1");
     })();
   })();
@@ -158,9 +159,101 @@ test("a request waits for another's transaction on its connection, and is not lo
   assert.deepEqual([count(), lines()], [21, 1]);
 });
 
-test("a write that can't wait is never lost with another request's transaction", async () => {
-  const afterAnEffect = (work) => pagefold.retry(() => (pagefold.noteEffects(), work()))();
-  for (const otherRequest of [afterAnEffect, async (work) => work()]) {
+const afterAnEffect = (work) => pagefold.retry(() => (pagefold.noteEffects(), work()))();
+const HASTY = `new (require("better-sqlite3"))("counter.db", { timeout: 100 }).exec("UPDATE counter SET n = 0")`;
+const runHasty = () => execFileSync(process.execPath, ["--require", "pagefold/register", "--eval", HASTY], { stdio: "pipe" });
+const inTimer = async (work) => work();
+
+test("a write that can't wait is neither refused nor lost when it meets a request's transaction", async () => {
+  for (const otherRequest of [afterAnEffect, inTimer]) {
+    for (const isOvertaken of [false, true]) {
+      db.exec("UPDATE counter SET n = 0; DELETE FROM log");
+      const [shared, written] = [new Database("counter.db", { timeout: 60_000 }), gate()];
+      const addOne = async () => {
+        shared.prepare("UPDATE counter SET n = ?").run(count(shared) + 1);
+        await written;
+        shared.exec("INSERT INTO log VALUES ('the rest')");
+      };
+      const first = pagefold.retry(() => byHand(addOne, shared))().then(() => 1, (error) => (assert(pagefold.isBusy(error)), 0));
+      if (isOvertaken) interfere();
+      await otherRequest(() => shared.exec("INSERT INTO log VALUES (1)"));
+      assert.throws(() => hasty.exec("UPDATE counter SET n = 0"), pagefold.isBusy);
+      written.open();
+      assert.deepEqual([await first, count(), lines()], isOvertaken ? [0, 10, 1] : [1, 1, 2]);
+      shared.close();
+    }
+  }
+});
+
+test("TypeORM goes on saving after that", async () => {
+  const source = await new (require("typeorm").DataSource)({ type: "better-sqlite3", database: "counter.db" }).initialize();
+  const [read, written] = [gate(), gate()];
+  const addOne = async (it) => {
+    const [{ n }] = await it.query("SELECT n FROM counter");
+    read.open();
+    await written;
+    await it.query("UPDATE counter SET n = ?", [n + 1]);
+  };
+  const log = (it) => it.query("INSERT INTO log VALUES (1)");
+  const first = pagefold.retry(() => source.transaction(addOne))();
+  await read;
+  interfere();
+  await assert.rejects(source.transaction((it) => log(it).then(() => assert.fail("not valid"))), /not valid/);
+  await source.transaction(log);
+  written.open();
+  await assert.rejects(first, pagefold.isBusy);
+  await source.transaction(log);
+  assert.deepEqual([count(), lines()], [10, 2]);
+  await source.destroy();
+});
+
+test("no write is lost with a transaction that began outside retry, since that takes the lock", async () => {
+  for (const otherRequest of [(work) => pagefold.retry(work)(), afterAnEffect, inTimer]) {
+    db.exec("UPDATE counter SET n = 0; DELETE FROM log");
+    const written = gate();
+    const job = byHand(() => (db.prepare("UPDATE counter SET n = ?").run(count(db) + 1), written));
+    assert.throws(() => hasty.exec("UPDATE counter SET n = 10"), pagefold.isBusy);
+    await otherRequest(insertLine);
+    written.open();
+    await job;
+    assert.deepEqual([count(), lines()], [1, 1]);
+  }
+  db.exec("SAVEPOINT outermost");
+  assert.throws(runHasty, /SQLITE_BUSY/);
+  db.exec("RELEASE outermost");
+});
+
+test("such a transaction keeps nobody out while it only reads, and loses no update for that", async () => {
+  await byHand(() => (count(db), interfere()));
+  await assert.rejects(byHand(() => (count(db), interfere(), insertLine())), pagefold.isBusy);
+  // The last write could be a timer's, and the transaction could still lose.
+  await assert.rejects(byHand(() => (count(db), rival.exec("CREATE TABLE unrelated(a)"), insertLine())), pagefold.isBusy);
+  const program = `new (require("better-sqlite3"))("counter.db", { timeout: 60000 }).exec("UPDATE counter SET n = n + 10")`;
+  await byHand(() => (count(db), promisify(execFile)(process.execPath, ["--require", "pagefold/register", "--eval", program])));
+  db.pragma("query_only = 1");
+  await byHand(() => count(db)).finally(() => db.pragma("query_only = 0"));
+  assert.deepEqual([count(), lines()], [30, 0]);
+});
+
+test("one that nobody can join takes no lock", async () => {
+  attempts = 1;
+  assert.throws(addOneAndLoseTwice.immediate, pagefold.isBusy);
+  await knex.transaction(async (transaction) => {
+    await pagefold.retry(() => transaction("log").insert({ line: 1 }))();
+    interfere();
+  });
+  assert.deepEqual([count(), lines()], [20, 1]);
+});
+
+test("a handler does not lock out its own second connection", async () => {
+  for (const before of [() => outside(insertLine), insertLine]) {
+    await pagefold.retry(() => (before(), db.transaction(() => (count(db), rival.exec("INSERT INTO log VALUES (1)")))()))();
+  }
+  assert.equal(lines(), 4);
+});
+
+test("requests' transactions take the lock on a connection where one has been joined", async () => {
+  for (const otherRequest of [afterAnEffect, inTimer]) {
     db.exec("UPDATE counter SET n = 0; DELETE FROM log");
     const shared = new Database("counter.db", { timeout: 60_000 });
     const insert = () => shared.exec("INSERT INTO log VALUES (1)");
@@ -172,23 +265,20 @@ test("a write that can't wait is never lost with another request's transaction",
       shared.exec("COMMIT");
     });
 
-    attempts = 0;
-    const [refused, joined] = [gate(), gate()];
-    const first = addOne(() => attempts++ || (interfere(), refused));
-    // The last two are how TypeORM begins a transaction inside another, and gives it up.
-    for (const work of [insert, () => shared.exec("SAVEPOINT inner"), () => shared.exec("ROLLBACK")]) {
-      await assert.rejects(otherRequest(work), pagefold.isBusy);
-    }
-    refused.open();
+    const [nested, joined] = [gate(), gate()];
+    const first = addOne(() => nested);
+    // That is how TypeORM begins a transaction inside another.
+    await otherRequest(() => (shared.exec("SAVEPOINT inner"), shared.exec("RELEASE inner")));
+    nested.open();
     await first;
-    assert.deepEqual([count(), lines()], [11, 0]);
 
     const second = addOne(() => joined);
+    assert.throws(runHasty, /SQLITE_BUSY/);
     await otherRequest(insert);
     assert.throws(() => hasty.exec("UPDATE counter SET n = 0"), pagefold.isBusy);
     joined.open();
     await second;
-    assert.deepEqual([count(), lines()], [12, 1]);
+    assert.deepEqual([count(), lines()], [2, 1]);
 
     // What has joined is rolled back with the rest, so a repeat would hide its loss.
     attempts = 0;
@@ -255,8 +345,15 @@ test("a handler whose first effect comes inside a transaction is not left half d
   for (const effect of [pay, ledger.transaction(pay), pagefold.noteEffects]) await pagefold.retry(buy)(effect);
   assert.deepEqual([count(), attempts, ledger.prepare("SELECT count(*) FROM payment").pluck().get()], [3, 3, 2]);
 
-  const catchesAll = pagefold.retry(() => (async () => buy(pagefold.noteEffects))().then(() => 200, () => 500));
-  assert.deepEqual([await catchesAll(), await catchesAll(), count(), attempts], [500, 200, 4, 4]);
+  const catchesAll = pagefold.retry((effect) => (async () => buy(effect))().then(() => 200, () => 500));
+  assert.deepEqual([await catchesAll(pagefold.noteEffects), count(), attempts], [200, 4, 4]);
+
+  // It is too late for the lock once another writer has got ahead.
+  const overtaken = () => (count(db) % 20 < 10 && interfere(), pagefold.noteEffects());
+  await pagefold.retry(buy)(overtaken);
+  assert.deepEqual([count(), attempts], [15, 5]);
+  db.exec("UPDATE counter SET n = 0");
+  assert.deepEqual([await catchesAll(overtaken), await catchesAll(overtaken), count(), attempts], [500, 200, 11, 6]);
 });
 
 test("a job that schedules its own next run can go on for ever", { timeout: 60_000 }, async () => {

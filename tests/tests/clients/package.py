@@ -72,7 +72,17 @@ class Package(unittest.TestCase):
             self.assertRaises(OperationalError, pagefold.retry(work, timeout=5))
         self.assertEqual(count(), 2)
 
-    def test_one_that_has_committed_only_reads_is(self):
+    def test_nor_is_one_that_has_committed_on_a_bare_connection(self):
+        @pagefold.retry
+        @transaction.atomic
+        def work():
+            pagefold.connect("aside", isolation_level=None).execute(f"CREATE TABLE t{self.attempts}(a)")
+            self.add_one_and_lose_twice(connection.cursor().execute)
+
+        self.assertRaises(OperationalError, work)
+        self.assertEqual((count(), self.attempts), (10, 1))
+
+    def test_a_function_that_has_committed_only_reads_is_run_again(self):
         engine = sqlalchemy.create_engine("sqlite+pagefold:///counter")
 
         @pagefold.retry

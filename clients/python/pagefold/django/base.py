@@ -1,6 +1,6 @@
 import os
 import sqlite3
-from contextlib import closing
+from contextlib import closing, nullcontext
 
 from django.db.backends.base.client import BaseDatabaseClient
 from django.db.backends.base.creation import BaseDatabaseCreation
@@ -64,6 +64,7 @@ class Cursor(base.SQLiteCursorWrapper):
             return super().executemany(query, param_list)
 
     def executescript(self, script):
+        self._note(script)
         _attempt.note_write(self.connection)
         return super().executescript(script)
 
@@ -97,16 +98,17 @@ class DatabaseWrapper(base.DatabaseWrapper):
         return cursor
 
     def _start_transaction_under_autocommit(self):
-        if must_lock := _attempt.must_lock():
+        if must_lock := _attempt.must_lock(self.connection):
             self.cursor().execute("BEGIN EXCLUSIVE")
         else:
             super()._start_transaction_under_autocommit()
         self._end_transaction()
+        is_asked_for = getattr(self, "transaction_mode", None) == "EXCLUSIVE"
         self.open_transaction = _attempt.Transaction(
-            self.connection,
-            is_locked=must_lock or getattr(self, "transaction_mode", None) == "EXCLUSIVE",
-            ends_with_view=self.settings_dict["ATOMIC_REQUESTS"],
+            self.connection, is_locked=is_asked_for, ends_with_view=self.settings_dict["ATOMIC_REQUESTS"]
         )
+        if must_lock and not is_asked_for:
+            self.open_transaction.note_lock()
 
     def _commit(self):
         own = self.open_transaction
@@ -118,8 +120,10 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
         try:
             # Even one that wrote nothing counts, if its `on_commit` hooks are about to run.
-            with _attempt.watch_commit(self.connection, has_written, bool(self.run_on_commit), matters):
-                super()._commit()
+            has_hooks = bool(self.run_on_commit)
+            with self.wrap_database_errors, _attempt.watch_commit(self.connection, has_written, has_hooks, matters):
+                with own.committing() if own else nullcontext():
+                    super()._commit()
         except _attempt.Restart:
             # Django rolls back only after a database's error, and would commit as it returns to autocommit.
             self.rollback()

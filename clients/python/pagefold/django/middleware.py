@@ -3,7 +3,7 @@
     MIDDLEWARE = ["pagefold.django.middleware.RetryMiddleware", ...]
 
 Once a request has saved something it can't be repeated. Its later transactions then take the exclusive lock,
-so that they can't lose and leave it half done. If one is open already, the request begins again under the lock instead.
+so that they can't lose and leave it half done. So does one that is open already, or else the request begins again.
 """
 
 import functools
@@ -52,6 +52,7 @@ class RetryMiddleware:
 
     def __init__(self, get_response):
         self.get_response = get_response
+        _attempt.follow_threads()
 
     def __call__(self, request):
         if hasattr(request, "session") or request._read_started:

@@ -37,6 +37,20 @@ impl Connection {
         self.active().is_some_and(|(_, context)| context.reservation.is_held)
     }
 
+    /// Whether the transaction is sure to lose, since what it has read has changed.
+    pub fn has_stale_reads(&mut self) -> bool {
+        self.active().is_some_and(|(transaction, mut context)| {
+            matches!(context.check_reads(transaction), Err(Error::Conflict { .. }))
+        })
+    }
+
+    /// Gives the lock up. The transaction goes on, and is validated like any other.
+    pub fn release_lock(&mut self) {
+        if let Some((_, mut context)) = self.active().filter(|(_, context)| context.reservation.is_held) {
+            context.release_turn();
+        }
+    }
+
     /// Has the transaction fail if it loses the lock to another writer, even one that changes nothing that it has read.
     pub fn insist_on_lock(&mut self) {
         if let Some((_, context)) = self.active() {

@@ -76,7 +76,8 @@ impl TransactionContext<'_> {
         transaction.check_as_reader(self)
     }
 
-    fn check_reads(&mut self, transaction: &mut Transaction) -> Result<(), Error> {
+    /// Fails if what a transaction has read has changed since.
+    pub fn check_reads(&mut self, transaction: &mut Transaction) -> Result<(), Error> {
         transaction.file().status().check()?;
         let seen = Some(transaction.file().snapshot().version);
         let request = Request::Begin { at: At::Latest, seen, writer_hints: None, lookups: Vec::new() };

@@ -1,0 +1,61 @@
+"""Following the threads that a request starts, and the jobs that it gives to pools. They may commit after it has failed."""
+
+import functools
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextvars import Context
+
+# For how many seconds a failed request waits for them.
+_SETTLING = 0.2
+
+_HELPED = "_pagefold_attempts"
+
+
+def helped():
+    """The attempts that this thread is working for."""
+    return getattr(threading.current_thread(), _HELPED, ())
+
+
+def have_ended(helpers):
+    """Each helper is a function that says whether it is still at work."""
+    deadline = time.monotonic() + _SETTLING
+    while any(is_working() for is_working in list(helpers)):
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.001)
+    return True
+
+
+@functools.cache
+def follow(under_way):
+    """Python has no hook for this, so it wraps two methods. `under_way` gives the attempts of the running code."""
+    plain_start, plain_submit = threading.Thread.start, ThreadPoolExecutor.submit
+
+    @functools.wraps(plain_start)
+    def start(thread):
+        if attempts := under_way():
+            setattr(thread, _HELPED, attempts)
+        for attempt in attempts:
+            attempt.helpers.append(thread.is_alive)
+        return plain_start(thread)
+
+    @functools.wraps(plain_submit)
+    def submit(pool, job, /, *arguments, **options):
+        if not (attempts := under_way()):
+            return plain_submit(pool, job, *arguments, **options)
+        # A thread that the pool starts for this outlives the job.
+        future = Context().run(plain_submit, pool, functools.partial(_help, attempts, job), *arguments, **options)
+        for attempt in attempts:
+            attempt.helpers.append(lambda: not future.done())
+        return future
+
+    threading.Thread.start, ThreadPoolExecutor.submit = start, submit
+
+
+def _help(attempts, job, /, *arguments, **options):
+    setattr(threading.current_thread(), _HELPED, attempts)
+    try:
+        return job(*arguments, **options)
+    finally:
+        setattr(threading.current_thread(), _HELPED, ())
