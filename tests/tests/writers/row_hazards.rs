@@ -554,6 +554,31 @@ fn a_rollback_that_fits_two_places_in_one_snapshot_commits_at_once_as_pages() {
     }
 }
 
+/// It writes a new page with nothing in SQLite's cache, as a rollback to a savepoint does.
+#[test]
+fn making_a_table_beside_other_writers_is_not_taken_for_a_rollback() {
+    let (_pagefold, db, other) = two_writers(COUNTERS);
+    db.run("ATTACH ':memory:' AS scratch");
+    // The process learns from the first round that these statements write.
+    for _ in 0..2 {
+        for work in [
+            "UPDATE u SET n = 1; CREATE TABLE made(n)",
+            "BEGIN IMMEDIATE; CREATE TABLE made(n); UPDATE u SET n = 1; COMMIT",
+            "BEGIN IMMEDIATE; UPDATE u SET n = 1; CREATE TABLE made(n); COMMIT",
+            "BEGIN IMMEDIATE; UPDATE u SET n = 1; SAVEPOINT s; CREATE TABLE undone(n); UPDATE u SET n = 2;
+             ROLLBACK TO s; CREATE TABLE made(n); COMMIT",
+        ] {
+            db.run(work);
+            assert_eq!(other.number("SELECT sum(n) FROM u WHERE NOT EXISTS (SELECT * FROM made)"), 1);
+            assert_eq!(other.number("SELECT count(*) FROM sqlite_schema WHERE name = 'undone'"), 0);
+            other.check();
+            // A free page would be read before it is used.
+            other.run("DROP TABLE made; UPDATE u SET n = 0; VACUUM");
+            db.run("SELECT * FROM u");
+        }
+    }
+}
+
 /// How long this thread has run for. Other work on the machine hardly adds to that.
 fn thread_time() -> Duration {
     let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();

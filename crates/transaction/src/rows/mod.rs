@@ -623,12 +623,14 @@ impl RowTransaction {
         number: PageNo,
         page: &Page,
     ) -> Result<bool, Error> {
-        if !file.status.is_paged() && self.running.is_none() && !self.cache.has_pages {
+        let was_given = self.cache.given.contains(number.0);
+        let is_new = !was_given && number.0 > file.view.shape().page_count;
+        // `CREATE TABLE` may write its new page without having read any but the first.
+        let may_be_playback = !is_new || self.log.generation_of(number, page).is_some();
+        if !file.status.is_paged() && self.running.is_none() && !self.cache.has_pages && may_be_playback {
             self.playback.insert(number, page.clone());
             return Ok(false);
         }
-        let was_given = self.cache.given.contains(number.0);
-        let is_new = !was_given && number.0 > file.view.shape().page_count;
         // No flush plays the journal back. A statement may well return a page to what it once held.
         match self.log.generation_of(number, page).filter(|_| !self.cache.is_flushing) {
             Some(generation) if generation < self.overlay.generation() => {
