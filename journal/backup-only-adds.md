@@ -134,3 +134,10 @@ the clocks. Without those steps, 6 of 12 fail on a restore, and one because `rec
 
 Its first 200 seeds found two faults in how a history comes back beside another, and none in what the backup kept. One history was taken for
 another with the same version number, and a copy took the name of a database that was only dropped.
+
+## Tried once, by hand
+
+- **A backup in S3,** on Ceph's gateway, of 40 MB with a fork and a drop: a run that was killed, two at once, `--verify`, the expiry of the drop, and a recovery from it all worked.
+  A missing bucket and the cluster's own were refused.
+- **Collection on a full disk.** With a folder of packs that had no byte left, `gc` and `status` failed and said why, while reads, commits and `verify` went on. Collection
+  writes a new base before it deletes anything, so it frees nothing until there is room for that. It then did.

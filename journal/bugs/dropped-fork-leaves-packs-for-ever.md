@@ -6,6 +6,6 @@
 
 **Fix.** A delete syncs the folder.
 
-**Test.** None in the suite, which can't cut the power. The reproduction is the only check.
+**Test.** `a_pack_that_is_deleted_is_gone_from_the_disk_before_the_drop_is_done` looks for the `fsync`. Only the reproduction cuts the power.
 
 **Cost.** One `fsync` for each pack that is deleted from a folder. Not measured.

@@ -32,6 +32,24 @@ pub fn print(text: impl Display) -> anyhow::Result<()> {
     }
 }
 
+/// Standard output for much text. Like [`print`], it lets the command go on if the reader has gone.
+pub struct Stream(pub io::StdoutLock<'static>);
+
+impl Write for Stream {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        unless_closed(self.0.write(bytes), bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        unless_closed(self.0.flush(), ())
+    }
+}
+
+fn unless_closed<T>(written: io::Result<T>, otherwise: T) -> io::Result<T> {
+    written
+        .or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(otherwise) } else { Err(error) })
+}
+
 static STOPS_WHEN_CLOSED: AtomicBool = AtomicBool::new(false);
 
 /// For a command whose only work is to print, perhaps without end.

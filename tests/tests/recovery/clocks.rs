@@ -275,3 +275,19 @@ fn a_dropped_database_is_recovered_though_the_source_and_the_new_machine_are_bot
     new.command(&["recover", "--from", text(&backup)]);
     new.command(&["undrop", "dropped"]);
 }
+
+#[test]
+fn a_container_whose_date_and_uptime_are_ahead_ends_no_window_in_a_backup() {
+    const CONTAINER: [&str; 4] = ["--map-root-user", "--time", "--boottime=63072000", "--fork"];
+    if !Command::new("unshare").args(CONTAINER).arg("true").status().is_ok_and(|it| it.success()) {
+        return pagefold_tests::skip("there are no time namespaces");
+    }
+    let (real, wrong) = (Pagefold::serve(), Machine::ahead_by(TWO_YEARS));
+    let backup = real.path("backup");
+    let back_up = ["backup", "--to", text(&backup)];
+    real.open("shop").run("CREATE TABLE t(x)");
+    real.command(&["drop", "shop"]);
+    real.command(&back_up);
+    output(wrong.server.client("unshare").args(CONTAINER).arg(wrong.clock.program()).args(back_up));
+    assert_eq!(names(&recovered(text(&backup)), &["--dropped"]), ["shop"]);
+}

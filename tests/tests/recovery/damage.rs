@@ -316,3 +316,30 @@ fn a_repair_of_all_names_a_damaged_database_that_the_backup_lacks() {
         assert!(complaint(&pagefold, arguments).contains("late is not repaired"));
     }
 }
+
+#[test]
+fn a_diff_that_meets_damage_fails_though_nobody_reads_it_by_then() {
+    let mut pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE a(x); CREATE TABLE z AS SELECT 2 AS n, randomblob(2000000) AS x");
+    pagefold.command(&["gc", "shop"]);
+    // The blob's pages stay as they are, so they are not read until its row is to be shown.
+    db.run("INSERT INTO a VALUES (zeroblob(100000)); UPDATE z SET n = 3");
+    drop(db);
+    pagefold.stop();
+    flip(&packs_in(&packs_of(&pagefold)).into_iter().max_by_key(|it| it.metadata().unwrap().len()).unwrap());
+    let _ = fs::remove_dir_all(pagefold.data().join("cache"));
+    pagefold.start();
+    let status = |more: &[&str]| {
+        let (_, writer) = std::io::pipe().unwrap();
+        let mut diff = pagefold.client(binary());
+        diff.args(["diff", "shop", "--from", "2", "--json"])
+            .args(more)
+            .stdout(writer)
+            .output()
+            .unwrap()
+            .status
+    };
+    assert!(!status(&[]).success());
+    assert!(status(&["--table", "a"]).success());
+}

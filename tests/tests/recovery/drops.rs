@@ -3,7 +3,7 @@
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use pagefold_tests::{Pagefold, Sql, binary, connect};
+use pagefold_tests::{Pagefold, Release, Sql, binary, connect};
 
 use crate::record::Record;
 use crate::*;
@@ -132,4 +132,33 @@ fn a_dropped_database_is_recovered_up_to_its_drop() {
     assert!(recover(&pagefold, &[])["shop"] > idle);
     pagefold.command(&["undrop", "shop"]);
     assert_eq!(connect(&format!("{}&at={idle}", pagefold.uri("shop"))).unwrap().version(), last.version);
+}
+
+#[test]
+fn a_pack_that_is_deleted_is_gone_from_the_disk_before_the_drop_is_done() {
+    const SPY: &str = r#"#include <stdio.h>
+        #include <unistd.h>
+        int fsync(int file) {
+            char link[40], path[4096] = "";
+            sprintf(link, "/proc/self/fd/%d", file);
+            readlink(link, path, sizeof path - 1);
+            return dprintf(2, "synced %s\n", path) < 0;
+        }"#;
+    let folder = tempfile::tempdir().unwrap();
+    let [library, program] = ["spy.so", "pagefold"].map(|name| folder.path().join(name));
+    let script = format!("#!/bin/sh\nLD_PRELOAD={} exec {} \"$@\"\n", text(&library), binary().display());
+    fs::write(folder.path().join("spy.c"), SPY).unwrap();
+    fs::write(folder.path().join("script"), script).unwrap();
+    let build = "cc -shared -fPIC -o spy.so spy.c && install script pagefold";
+    output(Command::new("sh").args(["-c", build]).current_dir(&folder));
+    let pagefold = Pagefold::serve_release(&Release { binary: program, ..Release::current() }, &[]);
+    pagefold.open("shop").run("CREATE TABLE t(x)");
+    pagefold.command(&["gc", "shop"]);
+
+    let log = || fs::read_to_string(pagefold.path("log")).unwrap();
+    let before = log().len();
+    pagefold.command(&["drop", "shop", "--forever", "--yes"]);
+    // Its own folders have gone with it.
+    let synced = format!("synced {}\n", text(&packs_of(&pagefold).canonicalize().unwrap()));
+    assert!(packs_in(&packs_of(&pagefold)).is_empty() && log()[before..].contains(&synced));
 }

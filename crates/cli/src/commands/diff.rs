@@ -39,17 +39,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut diff =
         Diff::open(admin()?.inspect(args.name.as_str())?, args.from, args.to, args.table.as_deref())?;
     drop(comparing);
-    let mut out = BufWriter::new(io::stdout().lock());
+    let mut out = BufWriter::new(output::Stream(io::stdout().lock()));
     let written = match (args.json, args.sql) {
         (true, _) => write_json(&mut diff, &mut out),
         (_, true) => diff.write_script(&mut out),
         _ => write_tables(&mut diff, &mut out),
     };
-    match written {
-        Ok(()) => out.flush().map_err(output::failed),
-        Err(Error::Io(error)) => Err(output::failed(error)),
-        Err(error) => Err(error.into()),
-    }
+    written?;
+    Ok(out.flush()?)
 }
 
 pub fn moment(snapshot: Snapshot) -> Value {

@@ -71,7 +71,7 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
-        if matches!(self, Self::Log(_) | Self::Diff(_) | Self::Top(_)) {
+        if matches!(self, Self::Log(_) | Self::Top(_)) {
             crate::output::stop_when_closed();
         }
         match self {

@@ -273,3 +273,28 @@ impl Checkpoint {
         manifest.forget_old_damage();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pagefold_store::MAX_WRITE_BYTES;
+
+    use super::*;
+    use crate::keys;
+    use crate::manifest::Manifest;
+
+    #[test]
+    fn the_longest_manifest_that_a_backup_makes_fits_in_one_write_to_the_commit_store() {
+        let (long, short) = (u64::MAX, u32::MAX);
+        let fields = ([long; 3], Kind::Changes, [long; 5], [short; 4], long);
+        let layer: Layer = keys::decode(&keys::encode(&fields)).unwrap();
+        // The source's own layers come on top of those that are kept, each of which may be damaged and follow a gap.
+        let mut manifest =
+            Manifest { layers: vec![layer; 2 * MOST_KEPT_LAYERS], ..Manifest::new(Timestamp(0)) };
+        let (version, time) = (Version(long), Timestamp(long));
+        manifest.extras.gaps =
+            vec![Gap { after: version, through: time, resumes: version, resumed: time }; MOST_KEPT_LAYERS];
+        manifest.extras.damaged = (0..MOST_KEPT_LAYERS as u64).map(|it| long - it).collect();
+        // A write has the old manifest as its guard.
+        assert!(2 * manifest.encode().len() < MAX_WRITE_BYTES);
+    }
+}
