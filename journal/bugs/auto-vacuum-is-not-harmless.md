@@ -9,11 +9,16 @@
 text, so the trace callback replaces the integer in the row. Byte 72 of the header, which SQLite reserves, keeps the setting for other connections.
 It is set by the commit that makes the file, by `VACUUM` and by `import`. SQLite's own `auto_vacuum` would have made all writers conflict.
 
-**Still open.** With the application's own trace callback, or with `PAGEFOLD_SQLITE_INTERNALS=off`, the counts are as before. The pragma can be renamed as it
-is prepared to one that the file answers with an integer. But `sqlite3_serialize` prepares the same one, can't be told apart then, and would copy too few pages.
+With the application's own trace callback, or `PAGEFOLD_SQLITE_INTERNALS=off`, the counts stayed as before (`programs/auto_vacuum_counts_free_pages`). Ours now goes in
+front of the application's. Where the row still can't be changed, a snapshot that is taken for the pragma alone gets a page 1 with those counts, and any other use of
+it fails. Inside a transaction SQLite needs the true page, so there the pragma is refused as it is prepared, if there are free pages.
 
-**Test.** `with_auto_vacuum_the_counts_leave_out_free_pages_on_every_connection`, and `import_turns_auto_vacuum_off_in_the_copy_alone`.
-What is still open is shown by `programs/auto_vacuum_counts_free_pages`, which is expected to fail.
+**Still open.** There, a count that was prepared before the transaction can't be refused. A file could answer the pragma itself, but with a text, under the wrong column's
+name, and to `sqlite3_serialize` too, which would copy too few pages.
+
+**Test.** `with_auto_vacuum_the_counts_leave_out_free_pages_on_every_connection`, `with_auto_vacuum_no_count_includes_free_pages_whatever_can_be_heard`, and
+`import_turns_auto_vacuum_off_in_the_copy_alone`. What is still open is shown by `programs/auto_vacuum_counts_free_pages`, which is expected to fail.
 
 **Cost.** One more write to SQLite's private memory, and one byte of the header that earlier releases keep and ignore. In a database that 0f4ad6b has made, only a
 connection that runs either pragma gets the new counts, until `PRAGMA auto_vacuum = FULL; VACUUM` has been run once. Speed was not measured.
+With the internals off, a program that asks for its size inside a transaction, as diskcache does, now gets an error once pages are free. So does `sqlite3_serialize` there.

@@ -6,10 +6,13 @@
 
 **Fix.** Such a transaction asks the owner whether it still has the lock. If not, it is busy unless its snapshot is still the newest version.
 
-**Still open.** After `BEGIN EXCLUSIVE` on a connection with attached databases, an unchanged one is not checked. SQLite tells it of the commit only once
-the others have been saved, and with two files it ignores the answer. Failing there was tried. `BEGIN IMMEDIATE` with `writers=one` is checked in time.
+After `BEGIN EXCLUSIVE` with attached databases, SQLite tells an unchanged one of the commit only once the others have been saved, and with two files it ignores the
+answer (`programs/lost_mutex_with_attached_commits`). So the trace callback asks as `COMMIT` starts. If the lock is lost it rolls back, and `COMMIT` gives `SQLITE_INTERRUPT`.
 
-**Test.** `a_holder_that_has_changed_nothing_is_told_if_another_has_committed_meanwhile`.
+**Still open** on an unheard connection, where SQLite makes no earlier call. Failing at the late one was tried.
+
+**Test.** `a_holder_that_has_changed_nothing_is_told_if_another_has_committed_meanwhile` and
+`a_holder_with_attached_databases_is_told_of_a_lost_lock_before_any_of_them_is_saved`.
 What is still open is shown by `programs/lost_mutex_with_attached_commits`, which is expected to fail.
 
 **Cost.** Up to two more round trips for a transaction that takes the lock and commits no change.

@@ -5,7 +5,7 @@ seen (`programs/replaced_file_keeps_old_data`).
 
 **Cause.** Only `open` was watched, and the extension never looked at what lay in the file's place.
 
-**Fix.** Under `pagefold run`, the C library's functions that remove, rename, link over or empty a listed file fail with `EPERM`, and so does renaming a folder with
+**Fix.** Under `pagefold run`, the C library's functions that remove, rename, link over or empty a listed file, `fopen` among them, fail with `EPERM`, and so does renaming a folder with
 one in it. A listed file gets a note as it is opened, so that a program which first looks whether it exists, or removes its folder, comes to that refusal.
 For what goes round those functions, an open fails if a file that had a note no longer is one, or if a database has been written there since the extension was loaded.
 The sign of a note is `FILE.imported` or an empty `FILE.noted`. That goes with its folder, or with `rm app.db*`, and a file that

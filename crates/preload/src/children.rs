@@ -28,14 +28,14 @@ unsafe extern "C" {
 }
 
 interpose! {
-    fn execve(path: Text, words: List, given: List) => |next| guarded(given, |it| next(path, words, it));
-    fn execvpe(name: Text, words: List, given: List) => |next| guarded(given, |it| next(name, words, it));
-    fn fexecve(file: c_int, words: List, given: List) => |next| guarded(given, |it| next(file, words, it));
-    fn execv(path: Text, words: List) => |next| if lacks_guard(environ) { execve(path, words, environ) } else { next(path, words) };
-    fn execvp(name: Text, words: List) => |next| if lacks_guard(environ) { execvpe(name, words, environ) } else { next(name, words) };
-    fn posix_spawn(child: Opaque, path: Text, actions: Opaque, options: Opaque, words: List, given: List) =>
+    fn execve(path: Text, words: List, given: List) -> c_int => |next| guarded(given, |it| next(path, words, it));
+    fn execvpe(name: Text, words: List, given: List) -> c_int => |next| guarded(given, |it| next(name, words, it));
+    fn fexecve(file: c_int, words: List, given: List) -> c_int => |next| guarded(given, |it| next(file, words, it));
+    fn execv(path: Text, words: List) -> c_int => |next| if lacks_guard(environ) { execve(path, words, environ) } else { next(path, words) };
+    fn execvp(name: Text, words: List) -> c_int => |next| if lacks_guard(environ) { execvpe(name, words, environ) } else { next(name, words) };
+    fn posix_spawn(child: Opaque, path: Text, actions: Opaque, options: Opaque, words: List, given: List) -> c_int =>
         |next| guarded(given, |it| next(child, path, actions, options, words, it));
-    fn posix_spawnp(child: Opaque, name: Text, actions: Opaque, options: Opaque, words: List, given: List) =>
+    fn posix_spawnp(child: Opaque, name: Text, actions: Opaque, options: Opaque, words: List, given: List) -> c_int =>
         |next| guarded(given, |it| next(child, name, actions, options, words, it));
 }
 

@@ -76,9 +76,9 @@ fn path_at<'a>(address: *const c_void) -> Option<&'a CStr> {
 
 /// Defines each function of the C library anew. Its body is given the one that we hide.
 macro_rules! interpose {
-    ($(fn $name:ident($($argument:ident: $type:ty),*) => |$next:ident| $body:expr;)*) => {$(
+    ($(fn $name:ident($($argument:ident: $type:ty),*) -> $result:ty => |$next:ident| $body:expr;)*) => {$(
         #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name($($argument: $type),*) -> c_int {
+        unsafe extern "C" fn $name($($argument: $type),*) -> $result {
             use std::ffi::c_void;
             use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
@@ -97,7 +97,7 @@ macro_rules! interpose {
             }
             // SAFETY: the C library has the function, with this signature and contract.
             unsafe {
-                let $next = std::mem::transmute::<*mut c_void, unsafe extern "C" fn($($type),*) -> c_int>(NEXT.load(Relaxed));
+                let $next = std::mem::transmute::<*mut c_void, unsafe extern "C" fn($($type),*) -> $result>(NEXT.load(Relaxed));
                 $body
             }
         }

@@ -7,8 +7,9 @@ use std::ffi::{CStr, OsStr, c_char, c_int, c_uint};
 use std::mem::MaybeUninit;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::ptr::null_mut;
 
-use libc::AT_FDCWD;
+use libc::{AT_FDCWD, FILE, O_CREAT, O_TRUNC};
 use pagefold_client::{Files, Resolved, note};
 use walkdir::WalkDir;
 
@@ -18,7 +19,7 @@ use crate::setting::FILES;
 /// Defines each function, which fails if its condition holds and otherwise calls the one that we hide.
 macro_rules! refuse_if {
     ($(fn $name:ident($($argument:ident: $type:ty),*) => $is_refused:expr;)*) => {
-        interpose! { $(fn $name($($argument: $type),*) => |next| if $is_refused { -1 } else { next($($argument),*) };)* }
+        interpose! { $(fn $name($($argument: $type),*) -> c_int => |next| if $is_refused { -1 } else { next($($argument),*) };)* }
     };
 }
 
@@ -37,6 +38,18 @@ refuse_if! {
     fn truncate64(path: Text, length: libc::off64_t) => is_emptying_refused(AT_FDCWD, path);
     fn openat(folder: c_int, path: Text, flags: c_int, mode: libc::mode_t) => is_open_refused(folder, path, flags);
     fn openat64(folder: c_int, path: Text, flags: c_int, mode: libc::mode_t) => is_open_refused(folder, path, flags);
+    fn creat(path: Text, mode: libc::mode_t) => is_open_refused(AT_FDCWD, path, O_CREAT | O_TRUNC);
+    fn creat64(path: Text, mode: libc::mode_t) => is_open_refused(AT_FDCWD, path, O_CREAT | O_TRUNC);
+}
+
+// These do not come to our `open`.
+interpose! {
+    fn fopen(path: Text, mode: Text) -> *mut FILE => |next| if is_stream_refused(path, mode) { null_mut() } else { next(path, mode) };
+    fn fopen64(path: Text, mode: Text) -> *mut FILE => |next| if is_stream_refused(path, mode) { null_mut() } else { next(path, mode) };
+    fn freopen(path: Text, mode: Text, old: *mut FILE) -> *mut FILE =>
+        |next| if is_stream_refused(path, mode) { null_mut() } else { next(path, mode, old) };
+    fn freopen64(path: Text, mode: Text, old: *mut FILE) -> *mut FILE =>
+        |next| if is_stream_refused(path, mode) { null_mut() } else { next(path, mode, old) };
 }
 
 /// A path as the functions that end in `at` take it.
@@ -86,10 +99,21 @@ unsafe fn is_removal_refused(folder: c_int, path: Text) -> bool {
 unsafe fn is_open_refused(folder: c_int, path: Text, flags: c_int) -> bool {
     // SAFETY: the path is a C string, or null.
     unsafe {
-        if flags & libc::O_CREAT != 0 {
+        if flags & O_CREAT != 0 {
             reserve_if_new(folder, path);
         }
-        flags & libc::O_TRUNC != 0 && is_emptying_refused(folder, path)
+        flags & O_TRUNC != 0 && is_emptying_refused(folder, path)
+    }
+}
+
+unsafe fn is_stream_refused(path: Text, mode: Text) -> bool {
+    // SAFETY: both are C strings, or null.
+    unsafe {
+        match mode.cast::<u8>().as_ref() {
+            Some(b'w') => is_open_refused(AT_FDCWD, path, O_CREAT | O_TRUNC),
+            Some(b'a') => is_open_refused(AT_FDCWD, path, O_CREAT),
+            _ => false,
+        }
     }
 }
 

@@ -5,14 +5,22 @@
 //! the free pages out, as if they had been given back at once.
 //!
 //! A file's own answer to a pragma is a text, fixed as it is prepared. So the number is replaced as its row is traced.
+//! Where that can't be done, a snapshot that is taken for the pragma alone gets a page 1 that has those counts. Inside a
+//! transaction SQLite needs the true ones, so the pragma is refused.
 
 use std::sync::Mutex;
 
-use pagefold_callbacks::{Event, HostView, StatementView, sql};
-use pagefold_format::header;
+use pagefold_callbacks::{Event, Failure, HostView, StatementView, sql};
+use pagefold_format::Shape;
+use pagefold_format::header::{self, Header};
 
 use crate::database::Database;
 use crate::host::{Host, Statement};
+use crate::{ffi, internals};
+
+pub const COUNT_IS_OPEN: &str = "PRAGMA page_count or freelist_count is still open, and must be reset first";
+const CANNOT_COUNT: &str = "this count would include the free pages that auto_vacuum leaves out; use the pragma outside a \
+    transaction, or use a certified SQLite without PAGEFOLD_SQLITE_INTERNALS=off";
 
 /// Whether one file's counts leave out its free pages.
 #[derive(Default)]
@@ -25,6 +33,12 @@ pub struct AutoVacuum {
     has_vacuumed: bool,
     /// Whether we are asking for the true number of free pages.
     is_counting: bool,
+    /// Whether the trace callback has heard us ask, and may change a row.
+    can_replace: bool,
+    /// Whether the snapshot is for a count whose row can't be changed.
+    is_for_count: bool,
+    /// Whether its page 1 has left out the free pages.
+    pub is_shortened: bool,
 }
 
 impl AutoVacuum {
@@ -42,6 +56,26 @@ impl AutoVacuum {
     /// SQLite has read page 1.
     pub fn note_first_page(&mut self, page: &[u8]) {
         self.is_in_header = header::hides_free_pages(page);
+    }
+
+    /// SQLite has a new snapshot. Says whether it must read page 1 again.
+    pub fn note_snapshot(&mut self, is_for_count: bool) -> bool {
+        (self.is_for_count, self.is_shortened) = (is_for_count && !self.is_counting, false);
+        self.is_for_count
+    }
+
+    /// Takes the free pages out of a page 1 that is read for a count alone, and says whether it has.
+    pub fn shorten(&mut self, page: &mut [u8]) -> bool {
+        let header = Header::parse(page).filter(|_| self.is_for_count && self.hides_free_pages());
+        let Some(header) = header.filter(|it| it.free_count < it.page_count) else { return false };
+        let (page_size, page_count) = (header.page_size, header.page_count - header.free_count);
+        header::stamp(
+            page,
+            header.change_counter,
+            &Shape { page_size, page_count, free_count: 0, first_free: None },
+        );
+        self.is_shortened = true;
+        true
     }
 
     /// What to save in place of a page 1 that SQLite writes, if anything. As on a local file, the setting changes only if
@@ -66,25 +100,68 @@ pub fn is_count(statement: Statement<'_>) -> bool {
     statement.is_pragma("page_count") || statement.is_pragma("freelist_count")
 }
 
+/// Whether the snapshot that is being taken is for such a statement alone, whose row the trace callback can't change.
+/// `heard` is the statement that it has heard start.
+pub fn is_unchangeable(host: &Host, heard: Option<usize>) -> bool {
+    let is_asking = |it: Statement<'_>| is_count(it) && !it.may_be_at_a_row() && is_about(it, host);
+    (heard.is_none() || internals::is_allowed() != Ok(true))
+        && host.autocommit()
+        && host.running().any(is_asking)
+        && host.serializer().is_none()
+}
+
+/// Fails if a count that is being prepared would include free pages that it should not. The file must not be in use.
+pub fn check_count(cell: &Mutex<Database>) -> Result<(), Failure> {
+    let would_be_wrong = || {
+        let mut database =
+            cell.try_lock().ok().filter(|it| !it.auto_vacuum.is_counting && !it.is_shortened())?;
+        let (host, is_locked) = (database.host?, database.machine.is_locked());
+        // With no lock, page 1 may have yet to be read.
+        let may_hide = if is_locked { database.auto_vacuum.hides_free_pages() } else { !host.autocommit() };
+        (may_hide && !host.can_listen_again()).then_some(())?;
+        database.auto_vacuum.can_replace = false;
+        drop(database);
+        let has_free_pages = count_free_pages(cell, &host)? > 0;
+        let auto_vacuum = &cell.try_lock().ok()?.auto_vacuum;
+        Some(has_free_pages && auto_vacuum.hides_free_pages() && !auto_vacuum.can_replace)
+    };
+    if would_be_wrong() == Some(true) { Err(Failure::new(ffi::ERROR, CANNOT_COUNT)) } else { Ok(()) }
+}
+
+/// Only SQLite knows what the transaction has freed so far.
+fn count_free_pages(cell: &Mutex<Database>, host: &Host) -> Option<i64> {
+    cell.try_lock().ok()?.auto_vacuum.is_counting = true;
+    let free = host.pragma_number("freelist_count");
+    let mut database = cell.try_lock().ok()?;
+    database.auto_vacuum.is_counting = false;
+    free.or_else(|| Some(database.connection.free_count().into()))
+}
+
+/// Stops any other statement while SQLite has a page 1 that is only good for the counts. It would take pages for missing.
+pub fn keep_out(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> {
+    let mut database = cell.try_lock().ok().filter(|it| it.is_shortened())?;
+    let host = database.host.filter(|host| !is_count(starting) || host.serializer().is_some())?;
+    database.last_error = COUNT_IS_OPEN.into();
+    host.interrupt();
+    Some(())
+}
+
 /// Takes an event of such a statement, once every file has heard of it. This file must not be in use.
 pub fn hear(cell: &Mutex<Database>, event: Event, statement: Statement<'_>) -> Option<()> {
     let mut database = cell.try_lock().ok()?;
     let host = database.host.filter(|host| is_about(statement, host))?;
+    database.auto_vacuum.can_replace = internals::is_allowed() == Ok(true);
     match event {
         // Page 1 may have yet to be read.
         Event::Start | Event::NestedStart => database.dry_runs.hear_rows(&host),
+        Event::Row if database.is_shortened() || !database.auto_vacuum.can_replace => {}
         // `sqlite3_serialize` copies as many pages as it is told of.
         Event::Row if database.auto_vacuum.hides_free_pages() && host.serializer().is_none() => {
             if statement.is_pragma("freelist_count") {
                 return statement.replace_number(|_| 0);
             }
-            database.auto_vacuum.is_counting = true;
             drop(database);
-            // Only SQLite knows what the transaction has freed so far.
-            let free = host.pragma_number("freelist_count");
-            let mut database = cell.try_lock().ok()?;
-            database.auto_vacuum.is_counting = false;
-            let free = free.unwrap_or_else(|| database.connection.free_count().into());
+            let free = count_free_pages(cell, &host)?;
             statement.replace_number(|pages| pages - free)?;
         }
         Event::Row | Event::End => {}

@@ -14,7 +14,7 @@ use pagefold_client::{Connection, Error, Obstacle, Purpose, Writers};
 use pagefold_format::header::{self, Header};
 
 use crate::attached::{Mailbox, PADDED};
-use crate::auto_vacuum::AutoVacuum;
+use crate::auto_vacuum::{self, AutoVacuum, COUNT_IS_OPEN};
 use crate::busy_handler::Waiter;
 use crate::file::Contents;
 use crate::guards::Guards;
@@ -28,6 +28,8 @@ const NO_AUTO_VACUUM: &str = "Pagefold does not support auto_vacuum, which makes
     conflict; free pages take no space here, and `pagefold import` converts a file that has it";
 const TWO_DATABASES: &str = "one transaction cannot write two Pagefold databases atomically; nothing \
     was saved, so write each in a transaction of its own";
+const NO_JOURNAL: &str = "journal_mode is OFF for this attached database, and a request for WAL can't be heard \
+    on this connection; nothing was saved in it, so ask for DELETE or MEMORY";
 const SHIM: &str =
     "Pagefold cannot keep its promises under a VFS shim; open the database with vfs=pagefold itself";
 const HALF_SAVED: &str =
@@ -215,13 +217,28 @@ impl Database {
                 self.earlier_files_have_journals =
                     self.earlier_files_have_journals && !statement.is_pragma("journal_mode");
                 // With `:memory:` for a main database there is no file to hear of it from.
-                self.may_lack_journal |= self.is_unguarded && statement.is_pragma("journal_mode");
+                self.may_lack_journal |=
+                    self.is_unguarded && statement.asks_for_journal_mode(&["o", "of", "off"]);
+                self.check_lock_before(statement, &host);
                 let (failure, recovery) = self.machine.note_start(&host, statement)?;
                 self.failed(failure);
                 return Some(recovery);
             }
         }
         None
+    }
+
+    /// Fails the transaction if this is its `COMMIT`, and it has changed nothing here and lost the lock. After `BEGIN EXCLUSIVE`
+    /// SQLite would tell this file of the commit only once the others are saved, and might ignore the answer.
+    fn check_lock_before(&mut self, statement: Statement<'_>, host: &Host) {
+        let is_due = self.machine.is_above(ffi::LOCK_RESERVED)
+            && statement.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end"]))
+            && host.has_other_writer()
+            && (self.had_journal || host.schema().is_some_and(|it| !it.has_journal()))
+            && self.machine.check().is_ok();
+        if is_due && let Err(error) = self.connection.check_lock() {
+            self.machine.fail(error);
+        }
     }
 
     /// Stops a write that is starting on pages which could not be flushed, and would only be called read-only.
@@ -293,7 +310,8 @@ impl Database {
     fn before_writing_out(&mut self, host: &Host) -> Result<(), Error> {
         let has_journal = host.schema().is_some_and(|it| it.has_journal());
         let has_changes = has_journal && !self.had_journal;
-        let may_have_changes = has_journal || self.may_lack_journal();
+        // Any changes that have no journal would be refused there.
+        let may_have_changes = has_journal || self.may_lack_journal() && !self.may_have_missed_wal(host);
         // A lone statement hears of a failure at the second phase, unless several files commit.
         let is_commit = host.is_committing()
             || host.autocommit() && host.has_other_writer() && !host.running().any(Statement::begins);
@@ -389,6 +407,11 @@ impl Database {
         }
         begun.map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
         self.mailbox.set_padded(self.connection.is_padded());
+        let has_free_pages = purpose == Purpose::Read && self.connection.free_count() > 0;
+        let is_for_count = |host: Host| auto_vacuum::is_unchangeable(&host, self.machine.stepping());
+        if self.auto_vacuum.note_snapshot(has_free_pages && self.host.is_some_and(is_for_count)) {
+            self.machine.distrust_cache();
+        }
         self.rerun.begin(
             self.host.as_ref().filter(|_| purpose != Purpose::Read),
             self.machine.stepping(),
@@ -466,6 +489,9 @@ impl Database {
     fn begin_write(&mut self) -> Result<(), Error> {
         self.machine.check()?;
         self.leftover.check()?;
+        if self.is_shortened() {
+            return Err(Error::Busy(COUNT_IS_OPEN.into()));
+        }
         let (host, writers) = (self.host.as_ref(), self.connection.writers());
         // A write that joins one which has stopped halfway can be refused only by the trace callback.
         let is_heard = |host: &Host| {
@@ -488,6 +514,8 @@ impl Database {
             }
         }
         self.connection.begin_write()?;
+        // A request for WAL may have gone unheard, and SQLite would have kept `OFF` for it.
+        host.filter(|host| host.has_foreign_main()).and_then(Host::journal_mode).inspect(|it| it.leave_off());
         self.had_journal = host.and_then(Host::schema).is_some_and(|it| it.has_journal());
         if self.taken_for.take().is_some_and(|step| Some(step) == self.writing_step()) {
             self.connection.note_current();
@@ -585,7 +613,7 @@ impl Database {
 
     /// Something is being prepared that would swallow a failed read, and can still be stopped.
     pub fn before_inspection(&mut self) -> Result<(), Failure> {
-        if self.machine.is_locked() { self.check_read() } else { Ok(()) }
+        if self.machine.is_locked() && !self.is_shortened() { self.check_read() } else { Ok(()) }
     }
 
     /// SQLite is about to use a page for a query or a blob, be it one from its own cache.
@@ -609,6 +637,11 @@ impl Database {
         machine.heed(checked);
     }
 
+    /// Whether SQLite has been given a page 1 that leaves out the free pages, and is good for nothing but the counts.
+    pub fn is_shortened(&self) -> bool {
+        self.machine.is_locked() && self.auto_vacuum.is_shortened
+    }
+
     /// Whether a predicate lock keeps a page from whoever is asking for it.
     fn is_kept_out(&mut self) -> bool {
         let Some(host) = self.host.filter(|_| self.connection.is_predicate_locked()) else { return false };
@@ -625,6 +658,9 @@ impl Database {
 
     /// The same, but it leaves any report of an earlier failure for later.
     fn check_snapshot(&mut self) -> Result<(), Failure> {
+        if self.is_shortened() {
+            return Err(Failure::new(ffi::BUSY_SNAPSHOT, COUNT_IS_OPEN));
+        }
         if self.is_kept_out() {
             // This code fails the one statement, and rolls nothing back.
             return Err(Failure::new(ffi::BUSY_SNAPSHOT, RESERVED));
@@ -773,6 +809,9 @@ impl Database {
         if header.auto_vacuum {
             return Err(Failure::new(ffi::ERROR, NO_AUTO_VACUUM));
         }
+        if self.host.is_some_and(|host| self.may_have_missed_wal(&host)) {
+            return Err(Failure::new(ffi::ERROR, NO_JOURNAL));
+        }
         if self.another_is_written() {
             return Err(Failure::new(ffi::ERROR, TWO_DATABASES));
         }
@@ -833,6 +872,15 @@ impl Database {
         })
     }
 
+    /// Whether this commit has had no journal, though the application may have asked for WAL and counted on a rollback.
+    fn may_have_missed_wal(&self, host: &Host) -> bool {
+        host.has_foreign_main()
+            && host.schema().is_some_and(|it| !it.has_journal())
+            && !host.is_between_statements()
+            && !host.running().any(|it| it.sql().is_none() || Some(it.id()) == self.machine.stepping())
+            && host.journal_mode().is_none()
+    }
+
     /// Whether a write here would join one to another Pagefold database, whose commit can't report that this is refused.
     fn would_doom_an_answer(&self) -> bool {
         self.host.is_some_and(|host| {
@@ -844,7 +892,8 @@ impl Database {
 
     pub fn may_lack_journal(&self) -> bool {
         let is_deaf = self.is_unguarded && !self.has_heard_all();
-        self.may_lack_journal || self.mailbox.may_lack_journal() || is_deaf
+        let guess = self.may_lack_journal || self.mailbox.may_lack_journal() || is_deaf;
+        guess && self.host.as_ref().and_then(Host::journal_mode).is_none_or(|mode| mode.is_off())
     }
 
     pub fn note_journal_mode(&mut self, mode: &str) {
@@ -954,6 +1003,9 @@ impl Contents for Database {
         }
         if offset == 0 && buffer.len() > header::LENGTH {
             self.auto_vacuum.note_first_page(buffer);
+            if self.auto_vacuum.shorten(buffer) {
+                self.machine.distrust_cache();
+            }
         }
         if let Some(host) =
             self.host.filter(|_| offset == 0 && found > header::LENGTH && self.connection.tracks_rows())

@@ -21,6 +21,7 @@ pub const FCNTL_BUSYHANDLER: c_int = 15;
 pub const FCNTL_MMAP_SIZE: c_int = 18;
 pub const FCNTL_SYNC: c_int = 21;
 pub const FCNTL_COMMIT_PHASETWO: c_int = 22;
+pub const FCNTL_VFS_POINTER: c_int = 27;
 pub const FCNTL_JOURNAL_POINTER: c_int = 28;
 pub const FCNTL_PDB: c_int = 30;
 

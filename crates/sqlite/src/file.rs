@@ -13,7 +13,7 @@ use crate::database::Database;
 use crate::host::{Host, Statement};
 use crate::journal::Journal;
 use crate::tracker::IdleFile;
-use crate::{attached, ffi, internals, leftover, pragma, wal};
+use crate::{attached, auto_vacuum, ffi, internals, leftover, pragma, wal};
 
 /// What a database and a journal have in common.
 pub trait Contents {
@@ -137,6 +137,7 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     }
     if event == Event::Start {
         wal::hear(cell, statement);
+        auto_vacuum::keep_out(cell, statement);
     }
     let Ok(mut database) = cell.try_lock() else { return };
     if event == Event::End && leftover::will_fail_at_reset(database.host, statement) {
@@ -362,21 +363,26 @@ unsafe fn ignore_auto_vacuum(file: *mut ffi::File, [_, name, value]: &[*mut c_ch
     }
 }
 
-/// Acts on `journal_mode=WAL`, and gives the code with which that fails, if it does. The argument is that of `SQLITE_FCNTL_PRAGMA`.
-unsafe fn refusal_of_wal(
+/// Acts on the pragmas that need statements of our own, and gives the code with which that fails, if it does. The argument is
+/// that of `SQLITE_FCNTL_PRAGMA`.
+unsafe fn refusal_of_pragma(
     file: *mut ffi::File,
     [answer, name, value]: &mut [*mut c_char; 3],
 ) -> Option<c_int> {
     // SAFETY: the file is an open database of ours, and the name and any value are C strings.
     let (open, name, value) =
-        unsafe { (&*file.cast::<Open<Database>>(), optional(*name)?, optional(*value)?) };
-    let asks = name.to_bytes().eq_ignore_ascii_case(b"journal_mode") && wal::is_named_by(value.to_bytes());
-    let restore = || {
-        let Err(failure) = wal::restore_journals(&open.contents) else { return ffi::OK };
+        unsafe { (&*file.cast::<Open<Database>>(), lower_case(*name)?, optional(*value)) };
+    let act = match (&*name, value) {
+        ("journal_mode", Some(mode)) if wal::is_named_by(mode.to_bytes()) => wal::restore_journals,
+        ("page_count" | "freelist_count", _) => auto_vacuum::check_count,
+        _ => return None,
+    };
+    let code = guard(ffi::IOERR, || {
+        let Err(failure) = act(&open.contents) else { return ffi::OK };
         *answer = open.api.string(&failure.message);
         failure.code
-    };
-    asks.then(|| guard(ffi::IOERR, restore)).filter(|code| *code != ffi::OK)
+    });
+    (code != ffi::OK).then_some(code)
 }
 
 unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argument: *mut c_void) -> c_int {
@@ -395,7 +401,7 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
             unread.map(|host| host.run_pragma("schema_version"));
         }
         if operation == ffi::FCNTL_PRAGMA
-            && let Some(code) = refusal_of_wal(file, &mut *argument.cast())
+            && let Some(code) = refusal_of_pragma(file, &mut *argument.cast())
         {
             return code;
         }

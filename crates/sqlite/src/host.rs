@@ -13,7 +13,7 @@ use pagefold_format::Key;
 
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::internals::{self, Counters, ForeignCode, Internals, Listing};
+use crate::internals::{self, Counters, ForeignCode, Internals, JournalMode, Listing};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
 use crate::{exclusive, ffi, file, trace, values};
@@ -118,7 +118,12 @@ impl Host {
         unsafe { trace::listen_again(self.api, self.db(), self) };
     }
 
-    /// Whether it is known to have done so. Some statements may then have gone unheard.
+    /// Whether that can be done with this SQLite.
+    pub fn can_listen_again(&self) -> bool {
+        Internals::of(self.api).trace_hook().is_some()
+    }
+
+    /// Whether the application is known to have set one. Some statements may then have gone unheard.
     pub fn has_own_trace(&self) -> bool {
         // SAFETY: SQLite holds the connection's mutex.
         unsafe { trace::was_replaced(self.api, self.db()) }
@@ -207,6 +212,17 @@ impl Host {
         self.schemas().find(Schema::is_this_file)
     }
 
+    /// This file's `journal_mode`, unless we must keep out of SQLite's memory.
+    pub fn journal_mode(&self) -> Option<JournalMode> {
+        // SAFETY: the file is that database's, and SQLite holds the connection's mutex.
+        unsafe { JournalMode::find(self.api, self.db(), self.schema()?.name, self.file) }
+    }
+
+    /// Whether the main database is not Pagefold's, so that no file of ours is shown a pragma that names no database.
+    pub fn has_foreign_main(&self) -> bool {
+        self.schemas().next().is_some_and(|main| !main.is_pagefold())
+    }
+
     /// The local files that commit before this one. In WAL mode, or with no journal, nothing can undo that.
     pub fn earlier_files(&self) -> impl Iterator<Item = Schema<'_>> {
         self.schemas().take_while(|schema| !schema.is_this_file()).filter(Schema::is_local_file)
@@ -288,7 +304,7 @@ impl Host {
 
     /// Whether that pragma was run, without naming a database, while nobody could refuse it.
     pub fn locks_exclusively(&self) -> bool {
-        if self.schemas().next().is_none_or(|main| main.is_pagefold()) {
+        if !self.has_foreign_main() {
             return false;
         }
         let (api, mut statement) = (self.api, null_mut());
@@ -475,6 +491,14 @@ impl Statement<'_> {
 
     pub fn raw(self) -> *mut ffi::Stmt {
         self.raw
+    }
+
+    /// Whether it is `PRAGMA journal_mode`, with one of these words in it.
+    pub fn asks_for_journal_mode(self, modes: &[&str]) -> bool {
+        let is_named = |piece: &[u8]| match piece {
+            [b'\'' | b'"' | b'`' | b'[', mode @ .., _] | mode => sql::is_any(mode, modes),
+        };
+        self.is_pragma("journal_mode") && sql::pieces(self.sql().unwrap_or_default()).any(is_named)
     }
 
     /// Resets it, and says whether that has succeeded. Only if it was busy, or if SQLite is about to do the same.

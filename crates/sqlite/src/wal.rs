@@ -4,15 +4,17 @@
 
 use std::sync::Mutex;
 
-use pagefold_callbacks::{Failure, StatementView, sql};
+use pagefold_callbacks::{Failure, sql};
 
 use crate::database::Database;
 use crate::ffi;
 use crate::host::Statement;
 
 /// SQLite takes the start of a mode's name for the mode.
+const WAL: [&str; 3] = ["w", "wa", "wal"];
+
 pub fn is_named_by(mode: &[u8]) -> bool {
-    sql::is_any(mode, &["w", "wa", "wal"])
+    sql::is_any(mode, &WAL)
 }
 
 /// Gives a journal to each of the connection's Pagefold databases that has none.
@@ -32,10 +34,7 @@ pub fn restore_journals(cell: &Mutex<Database>) -> Result<(), Failure> {
 
 /// Told of each statement's start. A pragma that names no database is shown to the main one's file alone.
 pub fn hear(cell: &Mutex<Database>, statement: Statement<'_>) {
-    let is_wal = |piece: &[u8]| match piece {
-        [b'\'' | b'"', mode @ .., _] | mode => is_named_by(mode),
-    };
-    if statement.is_pragma("journal_mode") && sql::pieces(statement.sql().unwrap_or_default()).any(is_wal) {
+    if statement.asks_for_journal_mode(&WAL) {
         // If the mode stays, the pragma does as on a local file.
         _ = restore_journals(cell);
     }

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""With `auto_vacuum`, a program that deletes rows until `page_count` falls deletes them all, if it has a trace callback of its own.
+"""With `auto_vacuum` and PAGEFOLD_SQLITE_INTERNALS=off, a `freelist_count` that a driver has kept counts the free pages inside a transaction.
 
-So does one with PAGEFOLD_SQLITE_INTERNALS=off. `freelist_count` never reaches 0 either. The control has neither, and keeps most rows.
-Cause: the mode stays 0, and our trace callback takes the free pages out of both answers by writing to SQLite's private memory.
+So a loop of `incremental_vacuum` never ends there. The control has the internals on.
+Cause: its row can't be changed, and a file can refuse a pragma only as it is prepared.
 """
 from lib import *
 
@@ -10,17 +10,12 @@ serve()
 PROGRAM = '''
     import sqlite3, sys
     db = sqlite3.connect(sys.argv[1] + '.db', isolation_level=None)
-    if sys.argv[1] == 'callback':
-        db.set_trace_callback(lambda sql: None)
-    number = lambda sql: db.execute(sql).fetchall()[0][0]
-    db.executescript("""PRAGMA auto_vacuum = FULL; CREATE TABLE log(id INTEGER PRIMARY KEY, line);
-        WITH RECURSIVE c(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM c WHERE i < 1000) INSERT INTO log SELECT i, zeroblob(1000) FROM c""")
-    limit = number('PRAGMA page_count') * 9 // 10
-    while number('PRAGMA page_count') > limit and number('SELECT count(*) FROM log'):
-        db.execute('DELETE FROM log WHERE id IN (SELECT id FROM log ORDER BY id LIMIT 50)')
-    print(number('SELECT count(*) FROM log'))
+    free = lambda: db.execute('PRAGMA freelist_count').fetchall()[0][0]
+    db.executescript('PRAGMA auto_vacuum = INCREMENTAL; CREATE TABLE log AS SELECT zeroblob(100000)')
+    free(), db.executescript('BEGIN; DELETE FROM log; PRAGMA incremental_vacuum')
+    print(free())
 '''
-rows_kept = lambda name, **env: int(must(call(under_run('*.db=*') + python(PROGRAM, name), cwd=TMP, **env)))
-need(rows_kept('control') >= 800, 'the control failed')
-kept = {'own callback': rows_kept('callback'), 'internals off': rows_kept('off', PAGEFOLD_SQLITE_INTERNALS='off')}
-verdict(min(kept.values()) < 800, 'rows of 1000 that are left after shrinking by a tenth: %s' % kept)
+free = lambda name, **env: must(call(under_run('*.db=*') + python(PROGRAM, name), cwd=TMP, **env))
+need(free('control') == '0', 'the control failed')
+left = free('off', PAGEFOLD_SQLITE_INTERNALS='off')
+verdict(left != '0', 'free pages after incremental_vacuum: ' + left)

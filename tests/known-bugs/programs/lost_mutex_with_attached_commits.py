@@ -2,6 +2,7 @@
 """With an attached database, a holder of BEGIN EXCLUSIVE that has lost the lock and changed nothing is never told.
 
 It is frozen, another takes the lock and commits, and its own COMMIT then succeeds. So two were inside a mutex at once, and neither knows.
+It takes a trace callback of its own that ours is not in front of: one that is set just before, or any with PAGEFOLD_SQLITE_INTERNALS=off.
 The control has nothing attached, and is busy.
 Cause: SQLite tells an unchanged file of the commit only once the others are saved, and with two files it ignores the answer.
 """
@@ -13,6 +14,7 @@ serve()
 def is_told(name, *attach):
     holder, other = (Shell(name + '.db', '*.db=*', timeout=20) for _ in range(2))
     holder.must('CREATE TABLE job(turn)', 'INSERT INTO job VALUES (0)', *attach, 'BEGIN EXCLUSIVE', 'SELECT * FROM job')
+    holder.do('db.set_trace_callback(lambda sql: None)')
     holder.process.send_signal(signal.SIGSTOP)
     other.must('BEGIN EXCLUSIVE', 'UPDATE job SET turn = turn + 1', 'COMMIT')
     holder.process.send_signal(signal.SIGCONT)

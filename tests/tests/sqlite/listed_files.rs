@@ -112,6 +112,7 @@ fn a_program_cannot_remove_or_replace_a_listed_file() {
         "mv tenants/acme gone",
         "mv old tenants/old",
         ": >shop.db",
+        "tee shop.db",
         "cp old/a.db shop.db",
         "/usr/bin/python3 -c \"import shutil; shutil.copy('old/a.db', 'shop.db')\"",
     ] {
@@ -260,6 +261,9 @@ fn a_template_that_a_program_copies_to_a_new_listed_file_is_not_ignored() {
             "{template}"
         );
     }
+    let by_stream =
+        "tee tenants/ed.db <shop.db.imported >/dev/null; sqlite3 tenants/ed.db 'CREATE TABLE t(n)'";
+    assert!(complaint(&mut shell(&pagefold, &files, by_stream)).contains("has been replaced"));
     output(&mut shell(&pagefold, &files, "touch tenants/di.db; sqlite3 tenants/di.db 'CREATE TABLE t(n)'"));
     assert!(!pagefold.path("tenants/di.db-wal").exists());
     pagefold.command(&["import", "--retire", "tenants/bob.db", "tenants/bob"]);

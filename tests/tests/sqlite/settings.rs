@@ -202,6 +202,36 @@ fn auto_vacuum_has_no_effect_in_a_process_that_keeps_the_extension_out_of_sqlite
     assert_eq!(pagefold_tests::output(&mut shell), "0\n0\n");
 }
 
+/// Runs a part of `unheard_settings.py`, with and without SQLite's private memory.
+fn unheard(part: &str) {
+    let pagefold = Pagefold::serve();
+    for internals in ["on", "off"] {
+        let mut python = pagefold.client("/usr/bin/python3");
+        python.args(["-c", include_str!("unheard_settings.py"), part]).arg(pagefold_tests::extension());
+        pagefold_tests::output(python.env("PAGEFOLD_SQLITE_INTERNALS", internals));
+    }
+}
+
+#[test]
+fn with_auto_vacuum_no_count_includes_free_pages_whatever_can_be_heard() {
+    unheard("counts");
+}
+
+#[test]
+fn a_request_for_wal_that_goes_unheard_never_saves_what_was_rolled_back() {
+    unheard("wal");
+}
+
+#[test]
+fn a_reader_of_an_attached_database_is_not_busy_for_having_set_its_journal_mode() {
+    unheard("reader");
+}
+
+#[test]
+fn exclusive_locking_leaves_no_stale_answer_under_the_applications_trace_callback() {
+    unheard("exclusive");
+}
+
 #[test]
 fn a_backup_from_a_file_with_auto_vacuum_is_refused() {
     let pagefold = Pagefold::serve();

@@ -40,11 +40,16 @@ impl Frozen {
         Self(process)
     }
 
-    /// Wakes it, and says whether its COMMIT succeeds. If not, that must be busy.
-    fn commits(mut self) -> bool {
+    /// Wakes it, and has it commit.
+    fn commit(mut self) -> std::process::Output {
         kill_process(Pid::from_child(&self.0), Signal::CONT).unwrap();
         self.0.stdin.take().unwrap().write_all(b"COMMIT;\n").unwrap();
-        let output = self.0.wait_with_output().unwrap();
+        self.0.wait_with_output().unwrap()
+    }
+
+    /// Says whether that succeeds. If not, it must be busy.
+    fn commits(self) -> bool {
+        let output = self.commit();
         let error = String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success() || error.contains("database is locked (5)"), "{error}");
         output.status.success()
@@ -192,6 +197,40 @@ fn a_long_report_that_was_taken_for_a_writer_lets_the_writers_in() {
     other.busy_timeout(Duration::from_secs(20)).unwrap();
     other.run(DEPOSIT);
     assert_eq!(db.number(BALANCE), 1);
+}
+
+#[test]
+fn a_reader_that_was_taken_for_a_writer_does_not_wait_out_a_long_transaction() {
+    let pagefold = bank("60s");
+    let (db, other) = (open_one(&pagefold), open_one(&pagefold));
+    let read = "BEGIN; SELECT balance AS glance FROM accounts WHERE id = 1";
+    db.run(read);
+    other.run(DEPOSIT);
+    assert!(is_busy(&db.execute_batch(DEPOSIT).unwrap_err()));
+    db.run("ROLLBACK");
+    other.run("BEGIN IMMEDIATE");
+    db.busy_timeout(Duration::from_secs(40)).unwrap();
+    let began = std::time::Instant::now();
+    db.run(&format!("{read}; COMMIT"));
+    assert!(began.elapsed() < Duration::from_secs(30));
+}
+
+#[test]
+fn a_holder_with_attached_databases_is_told_of_a_lost_lock_before_any_of_them_is_saved() {
+    let pagefold = bank("50ms");
+    let audit = pagefold.open("audit");
+    audit.run("CREATE TABLE log(line)");
+    for (work, other) in
+        [("", DEPOSIT), ("INSERT INTO log VALUES (1);", DEPOSIT), ("", "BEGIN EXCLUSIVE; END")]
+    {
+        let hold = format!(
+            ".open file:db?vfs=pagefold\nATTACH 'file:audit?vfs=pagefold' AS audit; BEGIN EXCLUSIVE; {work}"
+        );
+        let holder = Frozen::after(&pagefold, &hold);
+        open_one(&pagefold).run(other);
+        assert_eq!(holder.commit().status.success(), other != DEPOSIT, "{work}");
+        assert_eq!(audit.number("SELECT count(*) FROM log"), 0);
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! - A statement's bound values. `sqlite3_expanded_sql` rounds reals, cuts a text at a NUL, and takes 45 ms for each
 //!   megabyte of a blob.
 //! - A setter for a connection's `changes` and `total_changes` (`counters`). A statement that is run again must count once.
+//! - A file's `journal_mode`, from inside a call to that file (`pager`).
 //! - Whether a connection has a pre-update hook (`preupdate`).
 //! - A way to change the number that a pragma gives (`answer`).
 //! - A getter for a connection's trace callback (`trace_hook`).
@@ -18,6 +19,7 @@
 mod answer;
 mod counters;
 mod interruption;
+mod pager;
 mod preupdate;
 mod program;
 mod proof;
@@ -32,6 +34,7 @@ use pagefold_client::Obstacle;
 
 pub use self::answer::replace_number;
 pub use self::counters::Counters;
+pub use self::pager::JournalMode;
 pub use self::program::{ForeignCode, Layout, Listing};
 #[cfg(test)]
 pub use self::proof::is_explained_by;

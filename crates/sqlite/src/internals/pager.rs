@@ -1,0 +1,62 @@
+//! A file's `journal_mode`.
+//!
+//! The pragma would tell, but it may load the schema, and so can't be run inside one of SQLite's calls to that file.
+
+use std::ffi::CStr;
+use std::ptr::null_mut;
+
+use super::Internals;
+use crate::api::Api;
+use crate::ffi;
+
+const DELETE: u8 = 0;
+const OFF: u8 = 2;
+const WAL: u8 = 5;
+
+/// A pager's allocation starts with itself and its cache, which are shorter than this, and goes on with its file.
+const LONGEST_PAGER: usize = 2048;
+
+/// The start of `Pager`.
+#[repr(C)]
+struct Pager {
+    vfs: *mut ffi::Vfs,
+    _exclusive_mode: u8,
+    journal_mode: u8,
+}
+
+/// Where a pager has its mode. It must not be kept beyond the call of SQLite's in which it was found.
+pub struct JournalMode(*mut u8);
+
+impl JournalMode {
+    /// `file` must be the open file of the connection's database `schema`, and the caller must hold the connection's mutex.
+    pub unsafe fn find(api: Api, db: *mut ffi::Db, schema: &CStr, file: *mut ffi::File) -> Option<Self> {
+        Internals::of(api).layout()?;
+        let mut vfs: *mut ffi::Vfs = null_mut();
+        // SAFETY: a file's name is preceded by its pager's address and four zeros, as `sqlite3_database_file_object` reads
+        // them. That address is followed only if it lies just before the file.
+        unsafe {
+            api.file_control(db, schema.as_ptr(), ffi::FCNTL_VFS_POINTER, (&raw mut vfs).cast());
+            let name =
+                Some(api.db_filename(db, schema.as_ptr())).filter(|it| !it.is_null() && it.read() != 0)?;
+            let pager = name.sub(4).cast::<*mut Pager>().sub(1).read_unaligned();
+            let is_pager = (size_of::<Pager>()..LONGEST_PAGER)
+                .contains(&file.addr().wrapping_sub(pager.addr()))
+                && (*pager).vfs == vfs
+                && (*pager).journal_mode <= WAL;
+            is_pager.then(|| Self(&raw mut (*pager).journal_mode))
+        }
+    }
+
+    pub fn is_off(&self) -> bool {
+        // SAFETY: the pager is still open.
+        unsafe { self.0.read() == OFF }
+    }
+
+    /// Only before a transaction's first change. SQLite itself then does no more than this to leave `OFF`.
+    pub fn leave_off(&self) {
+        if self.is_off() {
+            // SAFETY: the pager is still open.
+            unsafe { self.0.write(DELETE) }
+        }
+    }
+}
