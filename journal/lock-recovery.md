@@ -35,14 +35,14 @@ None of this decides whether a commit is right. A holder's commit still has to f
 A holder reclaims over every new link, ahead of its next request, and need not know whether the owner is new. An owner that still has the
 reservation under an older link moves it. It knows the holder by its handle, and each process starts its handles at a random number.
 An older extension's don't, so its lock is moved only once the old link is known to be broken.
-A link that is closed in good order means a death, and frees the reservation at once. One that is reset keeps it for 1.5 s, and so does one that is
+A link that is closed in good order means a death, and frees the reservation at once. One that is reset keeps it for 1.5 s, and so does one that came through a proxy, or is
 found closed as the owner wakes from a pause. The extension resets the links that it gives up. Neither silence nor the grace period counts
 while the owner is paused, or cannot reach the commit store.
 
 A predicate lock has no name. A new owner asks its claimant to send the request again, checks that against the newest version, and takes over
 its loose ids, having issued none of its own yet. That check can't fail for a true holder, since a predicate lock is not announced until every commit that
 was ordered before it is durable. Any number of holders may come, so the grace period then runs its full time. A good claim of the exclusive lock
-overrides them. A claim lengthens the period only if a page has to be read from the store for it, and all claims together by at most 30 s.
+overrides them. Of two that exclude each other, the one that was confirmed later wins, whichever comes first. A claim lengthens the period only if a page has to be read from the store for it, and all claims together by at most 30 s.
 A holder that was frozen for 3 s, or has been told that it has nothing, does not describe its lock unless an owner has confirmed it since. All of this uses the messages of version 4, and a server of 0f4ad6b just answers that the claimant has nothing.
 
 ## Options
@@ -74,6 +74,6 @@ A process that dies with an answer unread resets its socket, and then keeps the 
 
 ## What is still open
 
-- A proxy that closes the server's side of a connection in good order can't be told from a death.
+- A proxy that closes the server's side of a connection in good order can't be told from a death, unless the advertised address shows that there is one.
 - A holder that is cut off can't tell that from the death of its owner. If its predicate lock lapses, it hears nothing from that owner again, and the cut
-  ends inside the next one's grace period, it [gets the lock back](bugs/lapsed-predicate-lock-is-reclaimed.md) as long as its statement is still valid, and may keep out a true holder of the same rows.
+  ends inside the next one's grace period, it [gets the lock back](bugs/lapsed-predicate-lock-is-reclaimed.md) as long as its statement is still valid, and no true holder claims the same rows.

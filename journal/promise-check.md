@@ -64,7 +64,7 @@ No server crashed or stuck, and the neighbour stopped nobody. It used only SQL, 
 - **(a)** A reset [passed for a death](bugs/reset-connection-loses-lock.md) if a write was the one to hear of it. Fixed in 606deeb.
 - **(b)** A row is given if its token has 2 s left. A series kept the commit waiting for 6 s, and the token ended meanwhile. The next use failed. [**Open.**](bugs/known-returning-row-is-lost.md)
 - **(c)** With loose ids, statements with `RETURNING` can all fall back to the exclusive lock, at the start or after a failover, and stay there while the load lasts. If they keep their rows open for long,
-  the line outgrows `busy_timeout`, and some writers are busy time after time. 0f4ad6b does the same. From reading, each holder takes the ids of those who wait for a predicate lock, who then ask for the whole database too. [**Open.**](bugs/returning-stays-under-lock.md)
+  the line outgrows `busy_timeout`, and some writers are busy time after time. 0f4ad6b does the same. From reading, each holder takes the ids of those who wait for a predicate lock, who then ask for the whole database too. [Fixed since.](bugs/returning-stays-under-lock.md)
 
 Seed 11 lost no row and starved no writer, but neither (b) nor (c) has been fixed.
 

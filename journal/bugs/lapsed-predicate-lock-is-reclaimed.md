@@ -10,12 +10,15 @@ It came with the fix of [failover-loses-returned-row](failover-loses-returned-ro
 A holder that is cut off can't tell that from a slow failover. So each claim says for how long it has gone unconfirmed, in the field of the lock's name that a predicate lock
 does not use. If the last commit came over 1 s after that moment, the new owner does not give back a lock with loose `AUTOINCREMENT` ids. All else about a statement is checked anew.
 
-**Still open.** That comparison uses the time of day of two owners, so it can be misled if the last one's clock was behind by more than half a second. And a holder that was cut off can still come before
-a true holder of the same rows, whose row is then lost with an error at its next use. Each takes a cut that outlasts the lock and ends inside a grace period. The cure is a name
-for each predicate lock and a durable record of those that lapse, which takes a new message and a new field in the manifest.
+A holder that was cut off could still come before the true holder of the same rows, whose row was then lost (`client/lapsed_holder_reclaims_first`). But two locks that exclude each other
+were not held at once. So a claim now displaces one that was last confirmed over a second earlier, by the new owner's own clock. Nobody commits during the grace period,
+so it is not too late for that. No predicate lock is confirmed until that period is over, or the false claim would look the younger.
 
-**Test.** `a_predicate_lock_that_has_lapsed_in_a_freeze_is_not_reclaimed_from_the_next_owner`, the same `…_in_a_partition_…`, and those of `net/confidence.rs`.
-The true holder's loss is shown by `client/lapsed_holder_reclaims_first`, which is expected to fail.
+**Still suspected.** The comparison with the last commit uses the time of day of two owners, so it can be misled if the last one's clock was behind by more than half a second.
+That takes a cut that outlasts the lock and ends inside a grace period too.
+
+**Test.** `a_predicate_lock_that_has_lapsed_in_a_freeze_is_not_reclaimed_from_the_next_owner`, the same `…_in_a_partition_…`, those of `net/confidence.rs`, and
+`a_holder_whose_lock_has_lapsed_does_not_keep_out_the_true_one_after_a_failover`.
 
 **Cost.** A holder that is frozen for over 3 s across a failover loses its predicate lock, as it would under one owner. One with loose `AUTOINCREMENT` ids also loses it in a failover if it had
 had no answer for the second before the last commit, or if the last owner's clock was over a second ahead and the failover is slow.

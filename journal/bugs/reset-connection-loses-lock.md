@@ -12,9 +12,11 @@ owner's grace period. It heard of a holder only by whole messages.
 neither as silence nor toward the grace period. Part of a request counts as a renewal.
 The kernel reports a reset only once, so a write that hears of it closes the connection itself. At first it did not, and under load the next read now and then took the end for a death.
 
-**Still open.** A proxy that closes the server's side in good order still costs the holder its lock (`server/orderly_close_loses_lock`). That is
-how a death looks too, so only a reset is given time.
+A proxy that closed the server's side in good order still cost the holder its lock (`server/orderly_close_loses_lock`), since that is how a death looks too.
+Now any end of a connection counts as a reset if it came in at another port or IP address than the server advertises.
+
+**Still open.** A proxy that the address does not show, such as one behind a name with the same port, can't be told from a death without making every death cost time.
 
 **Test.** `writers/reclaiming.rs`, `a_write_that_hears_of_a_reset_closes_the_outbox`, and `a_holder_whose_link_breaks_keeps_the_lock_only_if_it_comes_back_soon` in the sequencer.
 
-**Cost.** A death that reaches the server as a reset frees the lock after 1.5 s instead of at once. Handles start at a random number, which adds up to four bytes to a request.
+**Cost.** A death that reaches the server as a reset, or through a proxy or a mapped port, frees the lock after 1.5 s instead of at once. Handles start at a random number, which adds up to four bytes to a request.

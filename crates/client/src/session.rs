@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::{Epoch, Page, PageNo, Version};
 use pagefold_protocol::rows::ValidationMode;
 use pagefold_protocol::transaction::{
-    AbortReason, AdvisoryLock, Answer, Changes, Fetched, Lookup, Request, Snapshot, Want,
+    AbortReason, AdvisoryLock, Answer, Changes, Fetched, LockName, Lookup, Request, Snapshot, Want,
 };
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_transaction::ReadSet;
@@ -214,7 +214,12 @@ impl ClientSession {
         let is_for_reader = matches!(request, Request::Begin { writer_hints: None, .. });
         let (mut deadline, mut wait_for_room) = (self.process.network.deadline(), WaitForRoom::default());
         let answer = loop {
+            let asked = Instant::now();
             let may_retry = match self.await_once(request, is_concurrent, busy_handler, &mut deadline) {
+                Outcome::Answered(answer) if is_for_reservation => match self.has_lapsed(&answer, asked) {
+                    Ok(true) => deadline.retry("the lock lapsed before this process heard that it had it"),
+                    result => break result.map(|_| answer),
+                },
                 Outcome::Answered(answer) => break Ok(answer),
                 Outcome::Again(reason) if !is_for_reader && self.must_wait_for_room(&reason) => {
                     if wait_for_room.pause(busy_handler).is_none() {
@@ -246,6 +251,16 @@ impl ClientSession {
     /// may be waiting for the holder of a lock, so that one goes on trying as it would in an outage.
     pub fn must_wait_for_room(&self, reason: &str) -> bool {
         reason == Refusal::NO_ROOM && !self.remote.is_holder()
+    }
+
+    /// Whether an answer grants a reservation that has ended since. It may have lain unread while this process was frozen.
+    fn has_lapsed(&mut self, answer: &Answer, asked: Instant) -> Result<bool, Error> {
+        let name = match answer {
+            Answer::Locked { name, .. } => name.unwrap_or(LockName::NONE),
+            Answer::PredicateLocked => LockName::NONE,
+            _ => return Ok(false),
+        };
+        self.remote.confirm_grant(name, asked).map(|is_held| !is_held)
     }
 
     /// Sends a request once. When the busy handler gives up, it has the owner answer at once.

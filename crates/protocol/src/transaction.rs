@@ -175,6 +175,9 @@ pub const RESERVED_MARGIN_BYTES: u64 = 64 << 20;
 /// A holder's process is heard from ten times a second. This is long enough for TCP to resend a packet three times.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A reservation outlasts its grant, and its holder's last word, by more than this, even if its link is reset.
+pub const SURELY_HELD: Duration = Duration::from_secs(1);
+
 /// What the holder of the exclusive lock shows to reclaim it. No two writers have the same at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockName {
@@ -188,7 +191,10 @@ impl LockName {
     /// That of every predicate lock. Its holder is known by its handle, and no generation is 0.
     pub const PREDICATE: Self = Self { generation: 0, version: Version(0) };
 
-    /// The same, from a holder who has had no word of its lock for so long. It has no version, so that field says this.
+    /// That of no lock, for a caller that only asks whether it has one.
+    pub const NONE: Self = Self { generation: u64::MAX, version: Version(u64::MAX) };
+
+    /// That of a predicate lock whose holder has had no word of it for so long. It has no version, so that field says this.
     pub fn unconfirmed_for(time: Duration) -> Self {
         Self { version: Version(time.as_micros() as u64), ..Self::PREDICATE }
     }

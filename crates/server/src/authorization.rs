@@ -21,6 +21,9 @@ use crate::tenant::{Tenant, Tenants};
 const LOOK_AT_CLOCK_EVERY: Duration = Duration::from_secs(10);
 /// A token that has less time left than this gets no reservation. Its statement could hand out rows, and then not commit.
 const LEAST_FOR_A_RESERVATION: Duration = Duration::from_secs(2);
+/// For so long after its token has expired, the holder of a reservation may still save the rows that it has handed out.
+const OVERTIME: Duration = Duration::from_secs(10);
+const LOOK_AT_HOLDERS_EVERY: Duration = Duration::from_millis(20);
 
 /// How a server guards itself. The keys can change while it runs. The default lets anyone in.
 #[derive(Clone, Default)]
@@ -39,6 +42,8 @@ pub struct Authorization {
     keyring: Option<watch::Receiver<Keyring>>,
     token: Option<Token>,
     grant: Result<Arc<Grant>, Refusal>,
+    /// What that was, if it has only expired, and its key is still trusted.
+    expired: Option<Arc<Grant>>,
     /// Whether it has yet to show a good token. Until then the three below are an unauthenticated peer's.
     is_unauthenticated: bool,
     pub tenant: Arc<Tenant>,
@@ -72,6 +77,7 @@ impl Authorization {
             keyring: security.keyring.clone(),
             token: None,
             grant,
+            expired: None,
             is_unauthenticated: true,
             tenant: tenants.unauthenticated_peers.clone(),
             budget: Tenants::unauthenticated_budget(),
@@ -102,7 +108,8 @@ impl Authorization {
                 self.verify();
             }
             if self.grant.as_ref().is_ok_and(|grant| time_left(grant).is_zero()) {
-                self.grant = Err(denied("the token has expired; ask for a new one"));
+                let denial = denied("the token has expired; ask for a new one");
+                self.expired = std::mem::replace(&mut self.grant, Err(denial)).ok();
             }
         }
         let grant = self.grant.as_ref().map_err(Refusal::clone)?;
@@ -115,15 +122,24 @@ impl Authorization {
         Ok(grant)
     }
 
-    /// Returns once the present grant has expired or been revoked, whether or not the client says anything.
-    pub fn end_of_grant(&self) -> impl Future<Output = ()> + use<> {
+    /// The grant that has just expired, as of the last call of [`Authorization::grant`].
+    pub fn grant_in_overtime(&self) -> Option<&Arc<Grant>> {
+        self.expired.as_ref().filter(|grant| has_overtime_left(grant))
+    }
+
+    /// Returns once the present grant has expired or been revoked, whether or not the client says anything. One that has
+    /// expired lasts into its overtime for as long as `has_reservation`.
+    pub fn end_of_grant<F: Fn() -> bool>(&self, has_reservation: F) -> impl Future<Output = ()> + use<F> {
         let (keyring, token, grant) = (self.keyring.clone(), self.token.clone(), self.grant.clone());
         async move {
             let (Some(mut keyring), Some(token)) = (keyring, token) else { return pending().await };
             let Ok(grant) = grant else { return };
-            while let left = time_left(&grant).min(LOOK_AT_CLOCK_EVERY)
-                && !left.is_zero()
-            {
+            loop {
+                let left = match time_left(&grant) {
+                    left if !left.is_zero() => left.min(LOOK_AT_CLOCK_EVERY),
+                    _ if has_overtime_left(&grant) && has_reservation() => LOOK_AT_HOLDERS_EVERY,
+                    _ => return,
+                };
                 match timeout(left, keyring.changed()).await {
                     Ok(Ok(())) if keyring.borrow().verify(&token.0).is_err() => return,
                     Ok(Err(_)) => tokio::time::sleep(left).await,
@@ -154,6 +170,7 @@ impl Authorization {
 
     fn verify(&mut self) {
         if let (Some(keyring), Some(token)) = (&mut self.keyring, &self.token) {
+            self.expired = None;
             self.grant = keyring.borrow_and_update().verify(&token.0).map(Arc::new).map_err(denied);
         }
     }
@@ -180,6 +197,10 @@ pub fn allow_reservation(grant: &Grant) -> Result<(), Refusal> {
         return Err(denied("the token is about to expire; ask for a new one"));
     }
     Ok(())
+}
+
+fn has_overtime_left(grant: &Grant) -> bool {
+    Duration::from_micros(SystemClock.wall().0) < Duration::from_secs(grant.expires).saturating_add(OVERTIME)
 }
 
 fn time_left(grant: &Grant) -> Duration {

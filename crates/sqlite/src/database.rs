@@ -21,6 +21,7 @@ use crate::guards::Guards;
 use crate::host::{Host, Statement};
 use crate::leftover::Leftover;
 use crate::rerun::Rerun;
+use crate::spill::{Spill, UNSPILLED_BYTES};
 use crate::tracker::{DryRuns, StatementAccounts};
 use crate::{ffi, obstacle, purpose};
 
@@ -79,6 +80,7 @@ pub struct Database {
     pub guards: Guards,
     pub leftover: Leftover,
     pub auto_vacuum: AutoVacuum,
+    pub spill: Spill,
     /// What `max_page_count` has been set to.
     pub page_limit: Option<u64>,
     /// For tests of what happens while statements go unheard: whether a replaced trace callback is left as it is.
@@ -136,6 +138,7 @@ impl Database {
             guards: Guards::default(),
             leftover: Leftover::default(),
             auto_vacuum: AutoVacuum::default(),
+            spill: Spill::default(),
             page_limit: None,
             stays_deaf: false,
             mailbox: Mailbox::default(),
@@ -530,6 +533,9 @@ impl Database {
             Some((statement.id(), statement.steps()))
         });
         (self.writer, self.unanswered) = (process::id(), reserver);
+        if let Some((room, page_size)) = reserver.and_then(|_| self.connection.room()) {
+            self.connection.set_room_aside(self.spill.limit(room, page_size) - UNSPILLED_BYTES);
+        }
         self.look_for_bulk();
         Ok(())
     }
@@ -1069,6 +1075,7 @@ impl Contents for Database {
         if std::mem::take(&mut self.needs_every_read) || self.is_unguarded && !pragmas.is_empty() {
             pragmas.push(CHECK_EVERY_READ);
         }
+        pragmas.append(&mut self.spill.due);
         self.host.filter(|_| !pragmas.is_empty()).map(|host| (host, pragmas))
     }
 

@@ -45,6 +45,7 @@ mod query;
 #[allow(unsafe_code)]
 mod register;
 mod rerun;
+mod spill;
 mod too_late;
 #[allow(unsafe_code)]
 mod trace;

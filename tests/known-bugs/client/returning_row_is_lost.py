@@ -1,13 +1,10 @@
 #!/usr/bin/python3
 """INSERT ... RETURNING outside a transaction gives its row, and its commit then fails. Only the connection's next use says so.
 
-  token     the token expires between the row and the reset
-  size      it takes the database over 64 MiB past its limit, with a large cache_size
-  no_spill  the same with the default cache and PRAGMA cache_spill = OFF
+  token     the token expires after the row, and over 10 s before the reset
   pause     the process is stopped for over 3 s, and another writer takes the id
   outage    the commit reaches no owner within PAGEFOLD_TIMEOUT
-Cause: SQLite commits only as the statement ends. An expiry, a pause and an outage come after the row, and a statement that spills no page
-makes no call to the file before it.
+Cause: SQLite commits only as the statement ends. An expiry, a pause and an outage come after the row.
 """
 from lib import *
 open(TMP + '/trusted', 'w').write(pf('token', 'keygen', TMP + '/key').stdout)
@@ -17,11 +14,10 @@ server = serve('--token-keys', TMP + '/trusted')
 os.chdir(TMP)
 
 
-def is_lost(name, extra='', before=(), value='1', meanwhile=lambda: None):
+def is_lost(name, extra='', meanwhile=lambda: None):
     elsewhere(name, 'CREATE TABLE t(id INTEGER PRIMARY KEY, who, v)')
     app = Db(name, extra, timeout=200)
-    [app.execute(sql) for sql in before]
-    insert = app.prepare("INSERT INTO t(who, v) VALUES ('mine', %s) RETURNING id" % value)
+    insert = app.prepare("INSERT INTO t(who, v) VALUES ('mine', 1) RETURNING id")
     has_row = insert.step() == ROW
     has_row and meanwhile()
     insert.finalize()
@@ -51,10 +47,7 @@ def is_lost_in_outage():
 
 
 need(not is_lost('control', meanwhile=lambda: rival('control')), 'a row is lost with no trigger')
-small = '&token=' + token('--max-database-size', '4MB')
-lost = {'token': is_lost('token', '&token=' + token('--expires', '4s'), meanwhile=lambda: time.sleep(6)),
-        'size': is_lost('size', small, ['PRAGMA cache_size = -200000'], 'zeroblob(90000000)'),
-        'no_spill': is_lost('no_spill', small, ['PRAGMA cache_spill = OFF'], 'zeroblob(90000000)'),
+lost = {'token': is_lost('token', '&token=' + token('--expires', '4s'), meanwhile=lambda: time.sleep(16)),
         'pause': is_lost_in_pause(),
         'outage': is_lost_in_outage()}
 verdict(any(lost.values()), 'the row was given and is not saved: %s' % lost)

@@ -4,14 +4,16 @@
 docs/clients.md says that the holder "may think for as long as it likes". The control resets the connection instead, which the lock outlasts.
 
 Cause: the owner keeps a reservation for 1.5 s after a reset, but takes an orderly close for the end of the process, since that is what a
-death looks like, and waiters should not wait for the dead.
+death looks like, and waiters should not wait for the dead. It makes an exception if its advertised address shows a proxy, but a name
+with its own port shows none.
 """
 from lib import *
 import select, struct
 
-serve(7702, '--advertise', '127.0.0.1:7703')
-os.environ['PAGEFOLD_URL'] = 'pagefold://127.0.0.1:7703'
-listener, links = socket.create_server(('127.0.0.1', 7703)), []
+# The resolver takes this name for 127.0.0.2.
+serve(7702, '--advertise', '127.2:7702')
+os.environ['PAGEFOLD_URL'] = 'pagefold://127.2:7702'
+listener, links = socket.create_server(('127.0.0.2', 7702)), []
 OTHER = """
 import sqlite3, sys
 c = sqlite3.connect(':memory:'); c.enable_load_extension(True); c.load_extension(sys.argv[1] + '/libpagefold')

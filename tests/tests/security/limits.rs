@@ -66,6 +66,36 @@ fn a_statement_that_would_go_far_past_the_limit_fails_before_its_first_row() {
 }
 
 #[test]
+fn no_setting_of_the_cache_lets_a_statement_give_a_row_far_past_the_limit() {
+    let server = Guarded::start();
+    let cases = [
+        ("cache_size = -200000", 1, 80),
+        ("cache_spill = OFF", 1, 80),
+        ("cache_spill = 50000", 1, 80),
+        // It spills, but too little of it.
+        ("cache_size = -100000", 60, 140),
+    ];
+    for (pragma, limit, megabytes) in cases {
+        let token = token_with(&server.keys, &format!("--max-database-size={limit}MiB"));
+        let db = server.open("ours/shop", &token).unwrap();
+        db.run(&format!("PRAGMA {pragma}"));
+        let add =
+            |bytes| db.query_row("INSERT INTO t VALUES (zeroblob(?1)) RETURNING rowid", [bytes], |_| Ok(()));
+        assert!(add(megabytes << 20).is_err(), "a row was given with {pragma}");
+        add(10).unwrap();
+    }
+}
+
+#[test]
+fn a_large_cache_is_left_alone_far_from_the_limit() {
+    let server = Guarded::start();
+    let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
+    db.run("PRAGMA cache_size = 200000");
+    db.query_row("INSERT INTO t VALUES (2) RETURNING rowid", [], |_| Ok(())).unwrap();
+    assert_eq!(db.number("PRAGMA cache_size"), 200000);
+}
+
+#[test]
 fn what_is_spilled_past_the_limit_after_the_first_row_does_not_cost_that_row() {
     let server = Guarded::start_with(&["--max-database-size=1MiB"]);
     let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();

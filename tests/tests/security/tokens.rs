@@ -260,3 +260,51 @@ fn a_token_that_is_about_to_expire_gets_no_lock() {
     eventually(|| server.command(&token, "list").is_err());
     assert!(last_granted.elapsed().unwrap() > Duration::from_millis(1500));
 }
+
+/// Has a connection do `work` shortly before its token expires, and returns once that has.
+fn across_expiry<T>(server: &Guarded, mut work: impl FnMut(&str) -> Option<T>) -> T {
+    // On a slow machine the token may be gone before it is used, so try longer ones.
+    let (done, expiry) = [5, 15, 40]
+        .into_iter()
+        .find_map(|seconds| {
+            let token = server
+                .keys
+                .sign("first", &["--database=*", "--access=write", &format!("--expires={seconds}s")]);
+            let expiry = SystemTime::now() + Duration::from_secs(seconds);
+            Some((work(&token)?, expiry))
+        })
+        .unwrap();
+    std::thread::sleep(expiry.duration_since(SystemTime::now()).unwrap_or_default() + Duration::from_secs(1));
+    done
+}
+
+#[test]
+fn a_row_that_is_out_is_saved_though_its_token_expires_and_nothing_else_is() {
+    let server = Guarded::start();
+    let (db, other, rows) = across_expiry(&server, |token| {
+        let db = &*Box::leak(Box::new(server.open("ours/shop", token).ok()?));
+        let other = server.open("ours/shop", token).ok()?;
+        let insert = Box::leak(Box::new(db.prepare("INSERT INTO t VALUES (2) RETURNING rowid").ok()?));
+        let mut rows = insert.raw_query();
+        rows.next().ok()?;
+        Some((db, other, rows))
+    });
+    assert_eq!(code(other.execute_batch("SELECT * FROM t")), SQLITE_AUTH);
+    drop(rows);
+    assert_eq!(server.open("ours/shop", &server.keys.token("*", "read")).unwrap().number(COUNT), 2);
+    assert_eq!(code(db.execute_batch("INSERT INTO t VALUES (3)")), SQLITE_AUTH);
+}
+
+#[test]
+fn a_transaction_under_the_lock_ends_with_its_token() {
+    let server = Guarded::start();
+    let db = across_expiry(&server, |token| {
+        let db = server.open("ours/shop", token).ok()?;
+        db.execute_batch("BEGIN EXCLUSIVE; INSERT INTO t VALUES (2)").ok().map(|()| db)
+    });
+    let next = server.open("ours/shop", &server.keys.token("*", "write")).unwrap();
+    next.busy_timeout(Duration::from_secs(7)).unwrap();
+    next.run("BEGIN EXCLUSIVE; COMMIT");
+    assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_AUTH);
+    assert_eq!(next.number(COUNT), 1);
+}

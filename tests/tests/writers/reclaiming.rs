@@ -1,8 +1,8 @@
 //! A live holder keeps its reservation through a reset connection, a paused server and a failover.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::process::Stdio;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -38,6 +38,13 @@ impl Relay {
 
     fn reset(&self) {
         self.reset_from(0);
+    }
+
+    /// Closes the server's side of each connection in good order.
+    fn close(&self) {
+        for server in self.sockets.lock().unwrap().drain(..).skip(1).step_by(2) {
+            let _ = server.shutdown(Shutdown::Write);
+        }
     }
 
     /// Spares so many of the oldest sockets.
@@ -94,6 +101,19 @@ impl Shop {
         let db = self.open();
         (0..5).for_each(|_| db.query_row(INSERT, ["practice"], |_| Ok(())).unwrap());
         db
+    }
+
+    /// Runs a script that has a connection `db`, and `insert`. Its own arguments start at the fourth.
+    fn python(&self, script: &str, arguments: &[&str]) -> Child {
+        const PRELUDE: &str = "
+import sqlite3, sys
+loader = sqlite3.connect(':memory:'); loader.enable_load_extension(True); loader.load_extension(sys.argv[1])
+db, insert = sqlite3.connect(sys.argv[2], uri=True, isolation_level=None, timeout=120), sys.argv[3]
+";
+        let mut python = self.pagefold.client("/usr/bin/python3");
+        python.args(["-c", &format!("{PRELUDE}{script}")]).arg(extension());
+        python.args([&self.uri, &INSERT.replace("?1", "?")]).args(arguments);
+        python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
     }
 
     /// Returns once the database has a new owner.
@@ -154,6 +174,11 @@ impl Shop {
 #[test]
 fn a_holder_keeps_the_lock_through_a_reset_connection() {
     Shop::new("exact").keeps_the_lock(|shop| shop.relay.reset());
+}
+
+#[test]
+fn a_holder_keeps_the_lock_when_a_proxy_closes_its_connection_in_good_order() {
+    Shop::new("exact").keeps_the_lock(|shop| shop.relay.close());
 }
 
 #[test]
@@ -251,24 +276,95 @@ fn a_predicate_lock_that_has_lapsed_in_a_partition_is_not_reclaimed_from_the_nex
     lapsed_lock_is_not_reclaimed(false);
 }
 
-fn lapsed_lock_is_not_reclaimed(is_frozen: bool) {
-    const SCRIPT: &str = "
-import sqlite3, sys
-loader = sqlite3.connect(':memory:'); loader.enable_load_extension(True); loader.load_extension(sys.argv[1])
-db = sqlite3.connect(sys.argv[2], uri=True, isolation_level=None, timeout=120)
-for _ in range(5): db.execute(sys.argv[3], ['practice']).fetchall()
-rows = db.execute(sys.argv[3], ['sleeper'])
+/// A process that has been given a row by `INSERT`, and resets the statement once its input ends.
+const HOLDER: &str = "
+for _ in range(5): db.execute(insert, ['practice']).fetchall()
+db.execute(sys.argv[4])
+rows = db.execute(insert, [sys.argv[5]])
 print(rows.lastrowid, flush=True); sys.stdin.read()
 rows.close()";
+
+fn next_line(process: &mut Child) -> String {
+    let bytes = std::iter::repeat_with(|| {
+        let mut byte = [0];
+        process.stdout.as_mut().unwrap().read_exact(&mut byte).unwrap();
+        char::from(byte[0])
+    });
+    bytes.take_while(|it| *it != '\n').collect()
+}
+
+fn signal(process: &Child, signal: Signal) {
+    kill_process(Pid::from_child(process), signal).unwrap();
+}
+
+#[test]
+fn a_waiter_that_was_frozen_through_its_turn_does_not_begin_beside_the_holder() {
+    frozen_waiter_waits_again("db.execute('BEGIN EXCLUSIVE')");
+}
+
+#[test]
+fn a_waiter_that_was_frozen_through_its_turn_gets_no_row_beside_the_holder() {
+    frozen_waiter_waits_again("rows = db.execute(insert, ['waiter'])");
+}
+
+fn frozen_waiter_waits_again(statement: &str) {
+    let shop = Shop::new("exact");
+    let holder = shop.open();
+    holder.run("BEGIN EXCLUSIVE");
+    let script = format!(
+        "db.execute('SELECT * FROM orders').fetchall(); print(flush=True)\n{statement}\nimport os; os._exit(0)"
+    );
+    let mut waiter = shop.python(&script, &[]);
+    next_line(&mut waiter);
+    thread::sleep(Duration::from_millis(500));
+    signal(&waiter, Signal::STOP);
+    holder.run("COMMIT; BEGIN EXCLUSIVE");
+    signal(&waiter, Signal::CONT);
+    thread::sleep(Duration::from_secs(1));
+    let has_gone_on = waiter.try_wait().unwrap().is_some();
+    holder.run("COMMIT");
+    assert!(waiter.wait().unwrap().success());
+    assert!(!has_gone_on, "two connections have had the lock at once");
+}
+
+#[test]
+fn a_holder_whose_lock_has_lapsed_does_not_keep_out_the_true_one_after_a_failover() {
+    let mut shop = Shop::new("exact");
+    shop.open().run("DROP TABLE orders; CREATE TABLE orders(id INTEGER PRIMARY KEY, who)");
+    let script = format!("db.execute('SELECT * FROM orders').fetchall(); print(flush=True); input(){HOLDER}");
+    let mut holder = shop.python(&script, &["DELETE FROM orders", "true"]);
+    next_line(&mut holder);
+    let spared = shop.relay.sockets.lock().unwrap().len();
+    let mut lapsed = shop.python(HOLDER, &["DELETE FROM orders", "lapsed"]);
+    let id = next_line(&mut lapsed);
+    shop.relay.is_shut.store(true, SeqCst);
+    shop.relay.reset_from(spared);
+    writeln!(holder.stdin.as_ref().unwrap()).unwrap();
+    assert_eq!(next_line(&mut holder), id);
+
+    shop.pagefold.kill();
+    shop.pagefold.start();
+    signal(&holder, Signal::STOP);
+    shop.relay.is_shut.store(false, SeqCst);
+    thread::sleep(Duration::from_millis(700));
+    signal(&holder, Signal::CONT);
+    // It returns once the grace period is over, and either holder keeps it out.
+    let rival = shop.open();
+    rival.busy_timeout(Duration::ZERO).unwrap();
+    rival.execute_batch("BEGIN EXCLUSIVE").unwrap_err();
+    drop(lapsed.stdin.take());
+    assert!(holder.wait().unwrap().success() && lapsed.wait().unwrap().success());
+    assert_eq!(shop.open().text("SELECT group_concat(who) FROM orders"), "true");
+}
+
+fn lapsed_lock_is_not_reclaimed(is_frozen: bool) {
     let mut shop = Shop::new("loose");
     let rival = shop.open();
     let own_sockets = shop.relay.sockets.lock().unwrap().len();
-    let mut python = shop.pagefold.client("/usr/bin/python3");
-    python.args(["-c", SCRIPT]).arg(extension()).args([&shop.uri, &INSERT.replace("?1", "?")]);
-    let mut sleeper = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    let id = BufReader::new(sleeper.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let mut sleeper = shop.python(HOLDER, &["", "sleeper"]);
+    let id = next_line(&mut sleeper);
     if is_frozen {
-        kill_process(Pid::from_child(&sleeper), Signal::STOP).unwrap();
+        signal(&sleeper, Signal::STOP);
     } else {
         shop.relay.is_shut.store(true, SeqCst);
         shop.relay.reset_from(own_sockets);
@@ -281,7 +377,7 @@ rows.close()";
     shop.pagefold.kill();
     shop.relay.is_shut.store(false, SeqCst);
     shop.restart();
-    kill_process(Pid::from_child(&sleeper), Signal::CONT).unwrap();
+    signal(&sleeper, Signal::CONT);
     assert!(sleeper.wait().unwrap().success());
     let reused = shop.open().number(&format!("SELECT count(*) FROM orders WHERE id = {id}"));
     assert_eq!(reused, 0, "AUTOINCREMENT has given {id} twice");

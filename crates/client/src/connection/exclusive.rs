@@ -55,6 +55,7 @@ impl Connection {
     pub fn insist_on_lock(&mut self) {
         if let Some((_, context)) = self.active() {
             context.reservation.is_insisted_on = true;
+            context.session.remote.note_insistence();
         }
     }
 
@@ -73,6 +74,22 @@ impl Connection {
         };
         context.release_turn();
         Err(Error::Invalid(FULL.into()))
+    }
+
+    /// By how many bytes the lock's holder may lengthen the file, and the size of a page.
+    pub fn room(&mut self) -> Option<(u64, u64)> {
+        let (transaction, context) = self.active()?;
+        let shape = transaction.file().view().shape();
+        let room = context.reservation.longest_file?.saturating_sub(shape.file_size());
+        Some((room, shape.page_size.bytes() as u64))
+    }
+
+    /// Keeps so much of that for pages that SQLite has yet to spill.
+    pub fn set_room_aside(&mut self, bytes: u64) {
+        if let Some((_, context)) = self.active() {
+            context.reservation.longest_file =
+                context.reservation.longest_file.map(|it| it.saturating_sub(bytes));
+        }
     }
 
     /// Fails a write that takes the file far past its limit, while no row is out. A statement that is so large spills

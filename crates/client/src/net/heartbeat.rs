@@ -18,7 +18,7 @@ use super::confidence::Confidence;
 use super::link::Link;
 use super::route::Route;
 use super::{Network, Outcome, Remote};
-use crate::lock;
+use crate::{Error, lock};
 
 /// A fifth of the time for which a server before version 4 lets one who is alone be silent.
 const PERIOD: Duration = Duration::from_millis(100);
@@ -51,6 +51,8 @@ struct Beating {
     /// Whether the next period is to send a message. Short transactions without a reservation never cost one.
     is_due: bool,
     kept_lock: Option<KeptLock>,
+    /// Whether the application would hear if the commit under that lock failed.
+    is_insisted_on: bool,
     confidence: Confidence,
     /// The thread that is reclaiming that. It waits for an answer, and so notices when the owner fails.
     reclaiming: Option<JoinHandle<()>>,
@@ -82,6 +84,7 @@ impl Heartbeat {
                 beat,
                 is_due: beat == Beat::Renewal,
                 kept_lock: None,
+                is_insisted_on: false,
                 confidence: Confidence::new(Instant::now()),
                 reclaiming: None,
             },
@@ -100,6 +103,10 @@ impl Heartbeat {
     /// A connection is about to send a commit, which ends its reservation before it is saved.
     pub fn note_commit(&self, handle: Handle) {
         lock(&self.0).connections.entry(handle).and_modify(|it| it.confidence.note_commit());
+    }
+
+    pub fn note_insistence(&self, handle: Handle) {
+        lock(&self.0).connections.entry(handle).and_modify(|it| it.is_insisted_on = true);
     }
 
     pub fn stop(&self, handle: Handle) {
@@ -183,6 +190,13 @@ impl Heartbeat {
                 {
                     remote.ask_once(description, &mut deadline);
                 }
+            }
+            // Once a token has expired, its lock is kept only for the sake of rows that are out. The token gets no other.
+            Outcome::Failed(Error::Denied(_))
+                if lock(&self.0).connections.get(&handle).is_some_and(|it| it.is_insisted_on)
+                    && may_go_on() =>
+            {
+                remote.tell(&transaction::Request::End { blamed: None })
             }
             _ => {}
         }

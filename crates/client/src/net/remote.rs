@@ -3,11 +3,11 @@
 use std::cell::Cell;
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagefold_format::{DatabaseId, Label, Version};
 use pagefold_protocol::admin::Manage;
-use pagefold_protocol::transaction::LockName;
+use pagefold_protocol::transaction::{LockName, SURELY_HELD};
 use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction};
 
 use super::background;
@@ -65,6 +65,8 @@ enum Reservation {
 
 /// How long a commit that is owed waits between its tries, once it has tried for the usual time.
 const OWED_PAUSE: Duration = Duration::from_millis(100);
+/// If so many answers in a row are slow, then it is the owner that is, and this process is being heard from.
+const MOST_CONFIRMATIONS: usize = 3;
 
 impl Remote {
     pub(super) fn new(network: Arc<Network>, route: Arc<Route>, handle: Handle) -> Self {
@@ -255,6 +257,11 @@ impl Remote {
         self.claim.is_some() || self.has_answered()
     }
 
+    /// Tells that no rows rest on the lock that is being kept.
+    pub fn note_insistence(&self) {
+        self.network.heartbeat.note_insistence(self.handle);
+    }
+
     /// The holder of a predicate lock is about to commit.
     pub fn note_commit(&self) {
         self.network.heartbeat.note_commit(self.handle);
@@ -262,7 +269,27 @@ impl Remote {
 
     /// Whether the owner confirms that lock. One that has no name can't be asked about.
     pub fn has_lock_still(&mut self) -> Result<bool, Error> {
-        let Some((name, _)) = self.claim else { return Ok(false) };
+        self.claim.as_ref().map(|(name, _)| *name).map_or(Ok(false), |name| self.has_lock(name))
+    }
+
+    /// Whether a reservation that was granted some time after `asked` is still held. An answer is good only for a moment
+    /// from its question, since nothing tells how long it has lain unread.
+    pub fn confirm_grant(&mut self, name: LockName, mut asked: Instant) -> Result<bool, Error> {
+        for _ in 0..MOST_CONFIRMATIONS {
+            if asked.elapsed() < SURELY_HELD || self.is_before(ProtocolVersion::V4) {
+                break;
+            }
+            asked = Instant::now();
+            // Or it could be confirmed in its last moment.
+            self.tell(&transaction::Request::Renew);
+            if !self.has_lock(name)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn has_lock(&mut self, name: LockName) -> Result<bool, Error> {
         Ok(matches!(self.ask(&transaction::Request::ReclaimLock(name))?, transaction::Answer::Reserved(true)))
     }
 

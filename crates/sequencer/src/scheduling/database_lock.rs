@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use pagefold_protocol::transaction::WriterHints;
 
 use super::lock_table::{Lock, Mode, Resource};
-use super::tuning::exclusive::{DRAIN, LONGEST_DRAIN, UPGRADE_HEAD_START};
+use super::tuning::exclusive::{DRAIN, FIRST_MOMENT, LONGEST_DRAIN, UPGRADE_HEAD_START};
 use super::writer::Wait;
 use super::{Scheduler, WriterId};
 
@@ -91,11 +91,13 @@ impl Scheduler {
         let is_patient = self.is_patient(id, now);
         let obstacles = self
             .locks
-            .obstacles(id, locks, rank.strict(), |other| is_patient || self.cannot_be_passed(other));
+            .obstacles(id, locks, rank.strict(), |other| is_patient || self.cannot_be_passed(other, now));
         let was_queued = self.is_queued(id);
         let is_inside = self.grant_or_queue(id, locks, rank, obstacles, now).is_none();
         if is_inside {
-            self.writers.entry(id).and_modify(|writer| writer.entry = None);
+            self.writers
+                .entry(id)
+                .and_modify(|writer| (writer.entry, writer.let_in) = (None, was_queued.then_some(now)));
             if is_alone && self.sole.is_none() {
                 (self.sole, self.is_sole_for_lock) = (Some(id), entry == Entry::Lock);
                 if !self.is_sole_for_lock {
@@ -118,18 +120,24 @@ impl Scheduler {
         })
     }
 
-    fn cannot_be_passed(&self, id: WriterId) -> bool {
+    fn cannot_be_passed(&self, id: WriterId, now: Instant) -> bool {
         // Commits that have waited for the last one who was alone go before the next, however long its line is.
         let is_due = || self.is_committing(id) && self.ready.contains(&id);
         self.is_sole(id)
             || self.writers.get(&id).is_some_and(|it| it.entry.is_some() || it.is_reserved)
+            || self.has_just_been_let_in(id, now)
             || is_due()
+    }
+
+    /// Its turn must be of some use. If it were sent to the back for the exclusive lock, that line would never end.
+    pub(super) fn has_just_been_let_in(&self, id: WriterId, now: Instant) -> bool {
+        self.writers.get(&id).and_then(|writer| writer.let_in).is_some_and(|since| now < since + FIRST_MOMENT)
     }
 
     /// Has one who has waited long enough for those inside ask again.
     pub(super) fn end_long_drains(&mut self, now: Instant) {
         let has_waited_enough = |id: &WriterId| {
-            self.awaited_by(*id).is_some_and(|(other, _)| !self.cannot_be_passed(other))
+            self.awaited_by(*id).is_some_and(|(other, _)| !self.cannot_be_passed(other, now))
                 && !self.is_patient(*id, now)
         };
         let overdue: Vec<_> = self.locks.waiters(Resource::Database).filter(has_waited_enough).collect();

@@ -50,7 +50,7 @@ impl Scheduler {
             return Prospect::Clear;
         }
         // Predicate locks need not pass the entry queue, so a stream of them could keep it shut.
-        if self.sole.is_some() || self.is_entry_queue_overdue(now) {
+        if self.sole.is_some() || self.is_entry_queue_overdue(now) && !self.has_just_been_let_in(id, now) {
             return Prospect::Refused;
         }
         // A commit that waits goes first, or a stream of predicate locks would keep it out for ever.

@@ -92,6 +92,8 @@ pub mod exclusive {
     /// inside after that is likely to lose.
     pub const DRAIN: Duration = Duration::from_millis(500);
     pub const LONGEST_DRAIN: Duration = Duration::from_secs(3);
+    /// One that has waited to come in is left this long to ask for a predicate lock, however long the next has waited.
+    pub const FIRST_MOMENT: Duration = Duration::from_millis(100);
     /// One that is inside already goes before all who wait to come in.
     pub const UPGRADE_HEAD_START: Duration = LARGEST_BUDGET;
     /// A running transaction that asks for it with no more reads than this does so for a change of the schema.

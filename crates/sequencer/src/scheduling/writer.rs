@@ -22,6 +22,8 @@ pub struct Writer {
     pub membership: Option<Membership>,
     /// What it wants of the entry queue, until it has passed that.
     pub entry: Option<Entry>,
+    /// When it did, if it had had to wait there.
+    pub let_in: Option<Instant>,
     /// Present while it has a request in the lock table that has not been granted.
     pub queued: Option<Queued>,
     /// The roots of the trees that it has yet to lock, once that has been decided.
@@ -136,6 +138,7 @@ impl Writer {
             last_heartbeat: now,
             membership: None,
             entry: None,
+            let_in: None,
             queued: None,
             trees_to_lock: None,
             has_yielded: false,

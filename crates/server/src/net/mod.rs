@@ -103,6 +103,7 @@ async fn serve(
     }
     // Or the greeting, which tells a client of another version what is wrong, could be lost with the connection.
     socket.writable().await?;
+    let is_relayed = is_relayed(&node.address, socket.local_addr()?);
     let (socket, writer) = socket.into_split();
     let ciphertext = session.is_some().then(|| vec![0; 16 << 10]);
     let outbox = Arc::new(Outbox::new(writer, session, Tenants::unauthenticated_budget()));
@@ -112,6 +113,7 @@ async fn serve(
     let tenant = client_session.authorization.tenant.clone();
     let inbox = Inbox {
         socket,
+        is_relayed,
         ciphertext,
         decoder: Decoder::default(),
         charge,
@@ -129,6 +131,14 @@ async fn serve(
     };
     outbox.close();
     result
+}
+
+/// Whether a connection has come in at another address than clients are given. Of a name, only the port can be compared.
+fn is_relayed(advertised: &str, own: SocketAddr) -> bool {
+    match advertised.parse::<SocketAddr>() {
+        Ok(given) => (given.ip().to_canonical(), given.port()) != (own.ip().to_canonical(), own.port()),
+        Err(_) => !advertised.ends_with(&format!(":{}", own.port())),
+    }
 }
 
 /// Does `work`, unless that takes longer than an unauthenticated peer may stay, or its place is needed.
@@ -167,6 +177,8 @@ fn look_for_watcher(first: [u8; 1], node: &Node) {
 /// The receiving half of a connection.
 struct Inbox<'a> {
     socket: OwnedReadHalf,
+    /// Whether a proxy may stand in between. It can close a connection in good order though its client lives.
+    is_relayed: bool,
     /// With TLS, where bytes arrive before they are opened.
     ciphertext: Option<Vec<u8>>,
     decoder: Decoder,
@@ -197,7 +209,7 @@ impl Inbox<'_> {
         as_unauthenticated(&mut unauthenticated_peer, introduction).await?;
         drop(unauthenticated_peer);
         loop {
-            let end_of_grant = self.client_session.authorization.end_of_grant();
+            let end_of_grant = self.client_session.end_of_grant();
             tokio::select! {
                 biased;
                 () = end_of_grant => self.client_session.expel(),
@@ -274,7 +286,7 @@ impl Inbox<'_> {
         match &self.ciphertext {
             _ if count == 0 => {
                 // A reset is reported once, and a write may have been the one to hear of it.
-                self.client_session.has_closed = self.outbox.is_open();
+                self.client_session.has_closed = self.outbox.is_open() && !self.is_relayed;
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             Some(ciphertext) => {
@@ -373,4 +385,17 @@ fn has_hung_up(socket: &OwnedReadHalf) -> bool {
 
 fn no_room() -> io::Error {
     io::Error::other("its tenant has used up its share of memory")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_connection_is_relayed_only_if_it_comes_in_at_another_address_than_is_advertised() {
+        for own in ["10.0.0.1:7433", "[::ffff:10.0.0.1]:7433"].map(|it| it.parse().unwrap()) {
+            assert!(!is_relayed("10.0.0.1:7433", own) && !is_relayed("db1.example.com:7433", own));
+            assert!(is_relayed("10.0.0.2:7433", own) && is_relayed("db1.example.com:17433", own));
+        }
+    }
 }

@@ -11,6 +11,7 @@ use pagefold_protocol::admin::Cluster;
 use pagefold_protocol::frame::Frame;
 use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
 use pagefold_protocol::{recovery, transaction};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Node, OwnerEntry};
@@ -34,6 +35,8 @@ const WAITER_BYTES: usize = 4 << 10;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 const LEAVING_SLICE: Duration = Duration::from_millis(1);
 
+type OwnerEntries = BTreeMap<DatabaseId, Weak<OwnerEntry>>;
+
 /// A connected client. Dropping it tells the owners that it has gone.
 pub struct ClientSession {
     node: Arc<Node>,
@@ -42,7 +45,7 @@ pub struct ClientSession {
     peer: Arc<dyn Peer>,
     admission_queue: Arc<AdmissionQueue>,
     /// The owners that it has used. Looking here first keeps the node's table off a transaction's path.
-    owner_entries: BTreeMap<DatabaseId, Weak<OwnerEntry>>,
+    owner_entries: Arc<Mutex<OwnerEntries>>,
     /// Whether the client has closed the connection in good order, as its kernel does when it dies.
     pub has_closed: bool,
     /// When the owners are next to hear that a long request is still coming.
@@ -64,7 +67,7 @@ impl ClientSession {
             node,
             peer,
             admission_queue,
-            owner_entries: BTreeMap::new(),
+            owner_entries: Arc::default(),
             has_closed: false,
             next_progress: Instant::now(),
         }
@@ -152,6 +155,7 @@ impl ClientSession {
         }
         self.next_progress = Instant::now() + PROGRESS_INTERVAL;
         self.owner_entries
+            .lock()
             .values()
             .filter_map(Weak::upgrade)
             .for_each(|owner_entry| owner_entry.owner.note_progress(self.id));
@@ -159,8 +163,13 @@ impl ClientSession {
 
     /// Whether any of the process's writers has a reservation here.
     pub fn has_reservation(&self) -> bool {
-        let mut owner_entries = self.owner_entries.values().filter_map(Weak::upgrade);
-        owner_entries.any(|owner_entry| owner_entry.owner.has_holder_on(self.id))
+        has_holder_on(&self.owner_entries, self.id)
+    }
+
+    /// See [`Authorization::end_of_grant`].
+    pub fn end_of_grant(&self) -> impl Future<Output = ()> + use<> {
+        let (owner_entries, peer) = (self.owner_entries.clone(), self.id);
+        self.authorization.end_of_grant(move || has_holder_on(&owner_entries, peer))
     }
 
     /// Refuses a request that there was no memory to read.
@@ -180,7 +189,8 @@ impl ClientSession {
     fn leave_owners(&mut self, has_closed: bool) {
         self.admission_queue.withdraw(|caller| caller.peer == self.id);
         let (peer, throttle, began) = (self.id, self.authorization.tenant.throttle.clone(), Instant::now());
-        let mut left = std::mem::take(&mut self.owner_entries).into_values().filter_map(|it| it.upgrade());
+        let mut left =
+            std::mem::take(&mut *self.owner_entries.lock()).into_values().filter_map(|it| it.upgrade());
         while began.elapsed() < LEAVING_SLICE {
             let Some(entry) = left.next() else { return };
             measure(throttle.as_deref(), || entry.owner.disconnected(peer, has_closed));
@@ -252,7 +262,14 @@ impl ClientSession {
             Request::Cluster(_) => (None, Access::Read),
         };
         let owner_entry = database.and_then(|database| self.owner_entry(database));
-        let grant = self.authorization.grant(&self.node.tenants)?;
+        let grant = match self.authorization.grant(&self.node.tenants) {
+            Ok(grant) => grant,
+            Err(denial) => {
+                let is_owed =
+                    |_: &_| owner_entry.as_ref().is_some_and(|it| is_owed(request, &it.owner, self.id));
+                self.authorization.grant_in_overtime().filter(is_owed).ok_or(denial)?
+            }
+        };
         if let Some(owner_entry) = &owner_entry {
             allow(grant, &owner_entry.owner.ownership().listing.name, needed)?;
             if let Request::Transaction(_, _, Lock { .. } | PredicateLock(_)) = request {
@@ -309,17 +326,41 @@ impl ClientSession {
     }
 
     fn owner_entry(&mut self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {
-        let known = self
-            .owner_entries
+        let mut owner_entries = self.owner_entries.lock();
+        let known = owner_entries
             .get(&database)
             .and_then(Weak::upgrade)
             .filter(|owner_entry| owner_entry.is_serving());
         known.or_else(|| {
-            self.owner_entries.remove(&database);
+            owner_entries.remove(&database);
             self.node
                 .owner_entry(database)
-                .inspect(|owner_entry| drop(self.owner_entries.insert(database, Arc::downgrade(owner_entry))))
+                .inspect(|owner_entry| drop(owner_entries.insert(database, Arc::downgrade(owner_entry))))
         })
+    }
+}
+
+fn has_holder_on(owner_entries: &Mutex<OwnerEntries>, peer: PeerId) -> bool {
+    owner_entries.lock().values().filter_map(Weak::upgrade).any(|entry| entry.owner.has_holder_on(peer))
+}
+
+/// Whether a request is a step toward saving rows that a reservation's holder has handed out. A commit that insists on the
+/// exclusive lock is none, since its application hears if it fails.
+fn is_owed(request: &Request, owner: &Owner, peer: PeerId) -> bool {
+    use transaction::Request::*;
+    let Request::Transaction(_, handle, step) = request else { return false };
+    let caller = Caller { peer, handle: *handle };
+    match step {
+        CommitLocked(..) | ConvertLock { .. } => owner.has_predicate_lock(caller),
+        Commit(_)
+        | CommitRows(..)
+        | Stage(_)
+        | Fetch { .. }
+        | FreePages(_)
+        | Renew
+        | ConfirmReservation
+        | End { .. } => owner.has_reservation(caller),
+        _ => false,
     }
 }
 

@@ -10,7 +10,8 @@
 //! at that version gets a new generation. At most one claim is good, and the grace period ends with it.
 //!
 //! The holder of a predicate lock is asked to describe it, and it is checked anew. Nobody knows how many there are, so
-//! the grace period then runs its time.
+//! the grace period then runs its time. If two claims exclude each other, one lock had ended before the other was granted.
+//! The one that was confirmed later wins, whichever comes first, and so none is confirmed during the grace period.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, Version};
 use pagefold_history::{Clock, SystemClock};
 use pagefold_protocol::rows::{MaxRowid, PredicateLock};
-use pagefold_protocol::transaction::{AbortReason, Answer, LockName};
+use pagefold_protocol::transaction::{AbortReason, Answer, LockName, SURELY_HELD};
 use pagefold_protocol::{Handle, ProtocolVersion, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
@@ -40,8 +41,6 @@ const MOST_STALLS: usize = 8;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// But no more often than this, since that and storing the next one each cost a write of the manifest.
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(10);
-/// A reservation outlasts its holder's last word by more than this, even if its link is reset.
-const SURELY_HELD: Duration = Duration::from_secs(1);
 /// More than can have predicate locks at once.
 const MOST_INVITED: usize = 4096;
 
@@ -52,8 +51,8 @@ pub struct LockRecovery {
     /// The last exclusive lock, unless it was given back.
     last_grant: Option<Grant>,
     grace: Option<Grace>,
-    /// Those who have been asked to describe their predicate locks, and whether each may have been overtaken.
-    invited: HashMap<Caller, bool>,
+    /// Those who have been asked to describe their predicate locks.
+    invited: HashMap<Caller, EarlierLock>,
     last_use: Instant,
     next_removal: Instant,
 }
@@ -65,6 +64,15 @@ struct Grant {
     version: Version,
 }
 
+/// What is known of a predicate lock from the last owner.
+#[derive(Clone, Copy)]
+pub struct EarlierLock {
+    /// When an owner last said that it was held, by this one's clock.
+    confirmed: Instant,
+    /// Whether it may have lapsed before the last commit.
+    may_be_overtaken: bool,
+}
+
 /// A grace period. It does not run out while no holder could reach the owner.
 struct Grace {
     ends: Instant,
@@ -73,11 +81,19 @@ struct Grace {
     stalls: usize,
     /// By how much claims may still lengthen it.
     time_for_claims: Duration,
+    /// When each predicate lock that has been given back was last confirmed.
+    restored: HashMap<WriterId, Instant>,
 }
 
 impl Grace {
     fn new(now: Instant) -> Self {
-        Self { ends: now + GRACE_PERIOD, checked: now, stalls: 0, time_for_claims: MOST_TIME_FOR_CLAIMS }
+        Self {
+            ends: now + GRACE_PERIOD,
+            checked: now,
+            stalls: 0,
+            time_for_claims: MOST_TIME_FOR_CLAIMS,
+            restored: HashMap::new(),
+        }
     }
 
     fn extend(&mut self, now: Instant) {
@@ -134,10 +150,16 @@ impl LockRecovery {
         self.last_grant.take_if(|grant| grant.holder == Some(caller));
     }
 
-    /// Whether a caller's request for a predicate lock describes one that it has from the last owner. If so, says
-    /// whether that may have lapsed before the last commit.
-    pub fn take_invitation(&mut self, caller: Caller) -> Option<bool> {
+    /// Whether a caller's request for a predicate lock describes one that it has from the last owner.
+    pub fn take_invitation(&mut self, caller: Caller) -> Option<EarlierLock> {
         self.invited.remove(&caller)
+    }
+
+    /// Of several claims by one caller, the weakest counts. Only its heartbeat knows how old its lock is.
+    fn invite(&mut self, caller: Caller, claim: EarlierLock) {
+        let known = self.invited.entry(caller).or_insert(claim);
+        known.confirmed = known.confirmed.min(claim.confirmed);
+        known.may_be_overtaken |= claim.may_be_overtaken;
     }
 
     fn is_last_name(&self, name: LockName) -> bool {
@@ -247,9 +269,14 @@ impl Owner {
             && lock_recovery.is_in_grace(now())
             && lock_recovery.invited.len() < MOST_INVITED
         {
-            *lock_recovery.invited.entry(caller).or_default() |= self.may_have_overtaken(unconfirmed);
+            let confirmed = now().checked_sub(unconfirmed).ok_or_else(in_grace)?;
+            lock_recovery.invite(
+                caller,
+                EarlierLock { confirmed, may_be_overtaken: self.may_have_overtaken(unconfirmed) },
+            );
             return Ok(Answer::NotSaved(self.history.epoch()));
         }
+        let may_be_displaced = is_held && unconfirmed.is_some() && lock_recovery.is_in_grace(now());
         if has_returned {
             holder_throttles.note(caller, throttle);
             self.proceed(state);
@@ -257,7 +284,7 @@ impl Owner {
         }
         // This is also how a holder learns that its owner has been replaced.
         self.lease.check()?;
-        Ok(Answer::Reserved(is_held))
+        if may_be_displaced { Err(in_grace()) } else { Ok(Answer::Reserved(is_held)) }
     }
 
     /// Whether the last commit came so late that a reservation which has gone unconfirmed for so long may have lapsed by
@@ -273,6 +300,11 @@ impl Owner {
         let (State { sequencer, lock_recovery, .. }, past) = (state, InMemory(&self.history));
         if let Some(old) = lock_recovery.earlier_self(caller, name, sequencer) {
             sequencer.transfer_reservation(old, caller.into(), &past, now());
+            if let Some(Grace { restored, .. }) = &mut lock_recovery.grace
+                && let Some(confirmed) = restored.remove(&old)
+            {
+                restored.insert(caller.into(), confirmed);
+            }
         } else if lock_recovery.accepts(name, now()) {
             sequencer.restore_lock(caller.into(), &past, now()).map_err(|_| moving())?;
         } else {
@@ -289,12 +321,12 @@ impl Owner {
         &self,
         caller: Caller,
         mut wanted: Box<PredicateLock>,
-        may_be_overtaken: bool,
+        claim: EarlierLock,
         throttle: Option<Arc<Throttle>>,
     ) -> Result<Answer, Refusal> {
         // All else is checked anew. But a row that has had such an id, and has been deleted, leaves no trace.
         let must_be_unused = |it: &MaxRowid| matches!(it, MaxRowid::Loose(of, _) if of.sequence.is_some());
-        if may_be_overtaken && wanted.rows.max_rowids.iter().any(must_be_unused) {
+        if claim.may_be_overtaken && wanted.rows.max_rowids.iter().any(must_be_unused) {
             return Ok(Answer::Lost(AbortReason::NoTurn));
         }
         // Nobody commits during the grace period.
@@ -311,7 +343,7 @@ impl Owner {
             wanted.snapshot = head;
         }
         for _ in 0..MOST_LOADS {
-            match self.try_to_restore(caller, &wanted, throttle.clone())? {
+            match self.try_to_restore(caller, &wanted, claim, throttle.clone())? {
                 Ok(()) => return Ok(Answer::PredicateLocked),
                 Err(Rejection::Missing(page)) => drop(load(page).await?),
                 Err(_) => break,
@@ -324,15 +356,30 @@ impl Owner {
         &self,
         caller: Caller,
         wanted: &PredicateLock,
+        claim: EarlierLock,
         throttle: Option<Arc<Throttle>>,
     ) -> Result<Result<(), Rejection>, Refusal> {
         let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *self.serving()?;
-        if !lock_recovery.is_in_grace(now()) {
+        let is_in_grace = lock_recovery.is_in_grace(now());
+        let Some(Grace { restored, .. }) = lock_recovery.grace.as_mut().filter(|_| is_in_grace) else {
             return Ok(Err(Rejection::Unreservable));
+        };
+        restored.retain(|holder, _| sequencer.has_reservation(*holder));
+        loop {
+            match sequencer.restore_predicate_lock(caller.into(), wanted, &InMemory(&self.history), now()) {
+                Ok(()) => break,
+                Err(Rejection::Reserved(other))
+                    if restored.get(&other).is_some_and(|theirs| *theirs + SURELY_HELD < claim.confirmed) =>
+                {
+                    restored.remove(&other);
+                    sequencer.end(other, None, now());
+                }
+                Err(rejection) => return Ok(Err(rejection)),
+            }
         }
-        let restored =
-            sequencer.restore_predicate_lock(caller.into(), wanted, &InMemory(&self.history), now());
-        Ok(restored.inspect(|()| holder_throttles.note(caller, throttle)))
+        restored.insert(caller.into(), claim.confirmed);
+        holder_throttles.note(caller, throttle);
+        Ok(Ok(()))
     }
 
     /// Lets the grace period run out, and starts to remove the generation if no reservation has been out for a while.

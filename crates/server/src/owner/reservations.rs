@@ -76,6 +76,10 @@ impl Owner {
         self.state.lock().sequencer.has_reservation(caller.into())
     }
 
+    pub fn has_predicate_lock(&self, caller: Caller) -> bool {
+        self.state.lock().sequencer.validator().reservations.has_predicate_lock(caller.into())
+    }
+
     /// Whether any of a process's writers has one.
     pub fn has_holder_on(&self, peer: PeerId) -> bool {
         self.state.lock().sequencer.validator().reservations.holders().any(|holder| holder.link == peer.0)
@@ -99,10 +103,10 @@ impl Owner {
         reply: Reply,
     ) {
         let invitation = self.state.lock().lock_recovery.take_invitation(caller);
-        if let Some(may_be_overtaken) = invitation {
+        if let Some(claim) = invitation {
             let throttle = reply.throttle.clone();
             return self.later(reply, async move |owner| {
-                owner.restore_predicate_lock(caller, wanted, may_be_overtaken, throttle).await
+                owner.restore_predicate_lock(caller, wanted, claim, throttle).await
             });
         }
         if let Err(refusal) = self.admit_commit(limits) {

@@ -143,6 +143,24 @@ fn the_lock_waits_for_predicate_locks_and_predicate_locks_are_refused_beside_it(
 }
 
 #[test]
+fn a_writer_in_a_long_line_for_the_lock_gets_its_predicate_lock_when_its_turn_comes() {
+    for asks in [true, false] {
+        let mut db = locked();
+        assert_eq!([db.begin(2, false), db.lock_database(3)], [Waiting; 2]);
+        db.pass(10 * SECOND);
+        db.roll_back(1);
+        db.pass(STEP);
+        assert_eq!([db.outcome(2), db.outcome(3)], [Granted, Waiting]);
+        if asks {
+            assert_eq!(db.predicate_lock(2, &db.increment(1)), PredicateLocked);
+            db.roll_back(2);
+        }
+        db.pass(SECOND / 5);
+        assert_eq!(db.outcome(3), Locked);
+    }
+}
+
+#[test]
 fn a_running_transaction_gets_the_lock_unless_what_it_has_read_has_changed() {
     let mut db = locked();
     let snapshot = db.saved();
