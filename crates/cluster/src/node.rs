@@ -42,6 +42,11 @@ pub trait Service: Send + Sync {
         Ok(())
     }
 
+    /// Tells the others that it can't write, so that they wait for it only if they must.
+    async fn stand_aside(&self, _node: &Node) -> Result<()> {
+        Ok(())
+    }
+
     /// Succeeds if the running node answers and has caught up. Changes nothing.
     async fn check(&self, node: &Node) -> Result<()>;
 
@@ -319,6 +324,8 @@ impl Node {
         self.state.send_modify(|state| state.cannot_write = written.is_err());
         if let Err(why) = &written {
             self.wait_for(format!("{why:#}"));
+            // It is tried again with the next start.
+            let _ = self.service.stand_aside(self).await;
         }
         written?;
         process::trim_log(&self.log());

@@ -21,6 +21,8 @@ use crate::process;
 
 pub const USUAL_COPIES: u8 = 2;
 const GUARDED_COPIES: u8 = 3;
+/// Raising the guard makes a map for each pool, and each start or stop of an OSD a few more.
+const MOST_GUARDED_MAPS: usize = 64;
 const PERMIT: &str = "client.unguard-";
 
 /// By now a monitor that is left out has dropped its sessions, and any command that was sent to it has been killed.
@@ -51,22 +53,52 @@ pub fn is_up(map: &OsdMap) -> bool {
 }
 
 /// Fails unless the guard has done its work.
-pub fn check_compared(here: &Machine, map: &OsdMap, placement: &Placement) -> Result<()> {
-    let suspects: Vec<_> = map.osds.iter().filter(|osd| osd.is_suspect() && osd.is_in()).collect();
+pub async fn check(node: &Node, map: &OsdMap, placement: &Placement) -> Result<()> {
+    let Err(why) = check_compared(node.machine(), map, placement, None) else { return Ok(()) };
+    let before = map_before_unwritable(node, map).await?.ok_or(why)?;
+    check_compared(node.machine(), map, placement, Some(&before))
+}
+
+/// If all that is missing is one OSD that can't write, the last map in which it was up and the guard was not.
+async fn map_before_unwritable(node: &Node, map: &OsdMap) -> Result<Option<OsdMap>> {
+    let absent: Vec<_> =
+        map.osds.iter().filter(|osd| osd.is_unwritable() || (osd.is_in() && !osd.is_up())).collect();
+    let ([osd], true) = (&absent[..], absent.iter().all(|osd| osd.is_unwritable())) else { return Ok(None) };
+    for epoch in (1..osd.down_at).rev().take(MOST_GUARDED_MAPS) {
+        let earlier: OsdMap = ask(node, &format!("osd dump {epoch}")).await?;
+        if !changes(&earlier, GUARDED_COPIES).is_empty() {
+            return Ok(Some(earlier));
+        }
+    }
+    Ok(None)
+}
+
+/// `before` is what [`map_before_unwritable`] gives.
+fn check_compared(
+    here: &Machine,
+    map: &OsdMap,
+    placement: &Placement,
+    before: Option<&OsdMap>,
+) -> Result<()> {
+    let is_excused = |osd: &OsdEntry| before.is_some() && osd.is_unwritable();
+    let suspects: Vec<_> =
+        map.osds.iter().filter(|osd| osd.is_suspect() && osd.is_in() && !is_excused(osd)).collect();
+    let is_settled =
+        |group: &Group| group.is_active() || before.is_some_and(|before| two_took_every_write(before, group));
     // The previous release marks no suspects. Racks are named only once it is gone, and until then the guard is for all.
     let is_compared = if here.rack.is_some() && !map.osds.iter().any(OsdEntry::is_suspect) {
         // It was raised late, for one that has been cleared since.
         true
     } else if suspects.is_empty() || here.rack.is_none() {
         let since = map.osds.iter().map(|osd| osd.down_at).fold(map.pools_changed_at()?, u64::max);
-        placement.all_since(since, Group::is_active)
+        placement.all_since(since, is_settled)
     } else {
         let since = suspects.iter().map(|osd| osd.up_from).fold(map.pools_changed_at()?, u64::max);
         let is_in_question = |group: &Group| {
             suspects.iter().any(|osd| group.up.contains(&osd.id) || group.acting.contains(&osd.id))
         };
         let is_cleared =
-            |group: &Group| !is_in_question(group) || group.is_active() || has_witness(map, group);
+            |group: &Group| !is_in_question(group) || is_settled(group) || has_witness(map, group);
         suspects.iter().all(|osd| osd.is_up()) && placement.all_since(since, is_cleared)
     };
     ensure!(
@@ -76,15 +108,33 @@ pub fn check_compared(here: &Machine, map: &OsdMap, placement: &Placement) -> Re
     Ok(())
 }
 
+/// Whether two OSDs have agreed on a group, and no write that the third acknowledged was made without either of them.
+/// At most one disk is old, so the other then has all that the third could add.
+///
+/// The monitors' record must show it, since an old disk does not know what it has missed.
+fn two_took_every_write(before: &OsdMap, group: &Group) -> bool {
+    let whole_at = group.last_epoch_clean;
+    // Before a group goes on without an OSD, its primary has the monitors note the epoch.
+    let last_peering = before.osds.iter().map(|osd| osd.up_thru).max().unwrap_or(0);
+    let took_part = |osd: &&OsdEntry| {
+        (1..=whole_at).contains(&osd.up_from) && (osd.is_up() || osd.down_at > last_peering)
+    };
+    let witnesses = before.osds.iter().filter(took_part).filter(|osd| group.acting.contains(&osd.id));
+    group.is_whole() && is_unmoved(before, group) && witnesses.count() >= USUAL_COPIES.into()
+}
+
+/// Otherwise an OSD may have been given the group after it was last whole.
+fn is_unmoved(map: &OsdMap, group: &Group) -> bool {
+    map.osds.iter().all(|osd| osd.is_in() || osd.down_at <= group.last_epoch_clean)
+}
+
 /// Whether a group has peered with an OSD that has been up ever since the group was whole. No write was acknowledged
 /// without that one, so the third copy can have nothing that it lacks.
 fn has_witness(map: &OsdMap, group: &Group) -> bool {
     let whole_at = group.last_epoch_clean;
     let is_witness = |osd: &OsdEntry| osd.is_up() && !osd.is_suspect() && osd.up_from <= whole_at;
-    // Otherwise it may have been given the group later.
-    let is_unmoved = map.osds.iter().all(|osd| osd.is_in() || osd.down_at <= whole_at);
     group.has_history()
-        && is_unmoved
+        && is_unmoved(map, group)
         && map.osds.iter().any(|osd| group.acting.contains(&osd.id) && is_witness(osd))
 }
 
@@ -137,11 +187,14 @@ pub async fn lower(node: &Node) -> Result<()> {
     let lowered = async {
         let (map, placement) = tokio::try_join!(OsdMap::look(node), Placement::look(node))?;
         if is_up(&map) {
-            check_compared(node.machine(), &map, &placement)?;
+            check(node, &map, &placement).await?;
             tell_permitted("osd unset noout").await?;
             try_join_all(changes(&map, USUAL_COPIES).iter().map(|change| tell_permitted(change))).await?;
         }
-        let cleared = map.osds.iter().filter(|osd| osd.is_suspect() && (osd.is_up() || !osd.is_in()));
+        let cleared = map
+            .osds
+            .iter()
+            .filter(|osd| osd.is_suspect() && (osd.is_up() || !osd.is_in() || osd.is_unwritable()));
         let cleared: Vec<_> = cleared.map(|osd| format!("osd.{}", osd.id)).collect();
         if !cleared.is_empty() {
             tell_permitted(&format!("osd unset-group noout {}", cleared.join(" "))).await?;
@@ -223,7 +276,7 @@ mod tests {
             json!({"epoch": 21, "osds": (0..4).map(osd).collect::<Value>(), "pools": [], "flags_set": []});
         let placement = json!({"pg_ready": true, "pg_stats": groups.iter().map(group).collect::<Value>()});
         let here = Machine { rack: Some("r1".into()), ..Machine::default() };
-        check_compared(&here, &from_value(map).unwrap(), &from_value(placement).unwrap()).is_ok()
+        check_compared(&here, &from_value(map).unwrap(), &from_value(placement).unwrap(), None).is_ok()
     }
 
     #[test]
@@ -245,7 +298,25 @@ mod tests {
         let group =
             json!({"state": "undersized+peered", "reported_epoch": 21, "up": [0, 1], "acting": [0, 1]});
         let placement = from_value(json!({"pg_ready": true, "pg_stats": [group]})).unwrap();
-        check_compared(&Machine { rack: Some("r1".into()), ..Machine::default() }, &map, &placement).unwrap();
+        check_compared(&Machine { rack: Some("r1".into()), ..Machine::default() }, &map, &placement, None)
+            .unwrap();
+    }
+
+    #[test]
+    fn two_osds_speak_for_an_unwritable_third_only_if_neither_missed_a_write() {
+        // The group was whole at epoch 10, and some primary last peered at 12.
+        let are_enough = |up: u8, up_from: u64, down_at: u64| {
+            let osd = |id: OsdId, up: u8, up_from: u64, down_at: u64| json!({"osd": id, "uuid": Uuid::nil(), "up": up, "in": 1, "up_from": up_from, "up_thru": 12, "down_at": down_at});
+            let osds = [osd(0, 1, 5, 0), osd(1, 1, 5, 0), osd(2, up, up_from, down_at)];
+            let before = json!({"epoch": 14, "osds": osds, "pools": [], "flags_set": []});
+            let group = json!({"state": "undersized+peered", "reported_epoch": 21, "last_epoch_clean": 10,
+                "up": [1, 2], "acting": [1, 2]});
+            two_took_every_write(&from_value(before).unwrap(), &from_value(group).unwrap())
+        };
+        assert!(are_enough(1, 5, 0));
+        assert!(are_enough(0, 5, 13), "it was marked down only after the power had failed");
+        assert!(!are_enough(0, 5, 12), "the others went on without it");
+        assert!(!are_enough(1, 12, 11), "it had not caught up again");
     }
 
     #[test]

@@ -149,6 +149,11 @@ impl OsdEntry {
     pub fn is_suspect(&self) -> bool {
         self.state.iter().any(|word| word == "noout")
     }
+
+    /// Whether its supervisor has said that its disk is full or read-only. It takes that back before it starts it.
+    pub fn is_unwritable(&self) -> bool {
+        !self.is_up() && self.state.iter().any(|word| word == "noin")
+    }
 }
 
 impl Placement {

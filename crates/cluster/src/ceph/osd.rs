@@ -8,7 +8,7 @@
 //! - A disk with data starts freely only once every placement group answers without it.
 //! - Otherwise the [`guard`] goes up first, and a disk that is known to be old waits for the others.
 //! - A disk that cannot start is given up if it is damaged, and two others have agreed on every placement group that it had.
-//! - A disk that cannot be written is kept, and the guard waits for it, since it may have the only current copy.
+//! - A disk that cannot be written is kept, and the guard waits for it if it may have the only current copy.
 //! - A disk that the monitors do not know is never touched. It is they that have lost their data.
 
 use std::collections::BTreeMap;
@@ -81,13 +81,7 @@ impl Osd {
 #[async_trait]
 impl Service for Osd {
     async fn prepare(&self, node: &Node, failures: u32) -> Result<Command> {
-        let mut map = OsdMap::fetch(node).await?;
-        // After a power loss nobody is left to report that it is down.
-        let stale: Vec<OsdId> = identities(node, &map).filter(|osd| osd.is_up()).map(|osd| osd.id).collect();
-        for id in stale {
-            tell(node, &format!("osd down {id}")).await?;
-            map = OsdMap::fetch(node).await?;
-        }
+        let map = mark_down(node, false).await?;
         disk::check_not_foreign(node, &map)?;
         if failures > 0 || identity(node, &map).is_none() {
             restore_small_files(node).await;
@@ -123,6 +117,10 @@ impl Service for Osd {
         files::replace(&probe, b"yes").and_then(|()| files::remove(&probe))
     }
 
+    async fn stand_aside(&self, node: &Node) -> Result<()> {
+        mark_down(node, true).await.map(drop)
+    }
+
     async fn check(&self, node: &Node) -> Result<()> {
         let (map, placement) = tokio::try_join!(OsdMap::fetch(node), Placement::fetch(node))?;
         check_copies(node, &map, &placement)
@@ -138,7 +136,7 @@ impl Service for Osd {
         disk::note_monitors(node, &map)?;
         let placement = Placement::fetch(node).await?;
         if guard::is_up(&map) {
-            guard::check_compared(node.machine(), &map, &placement)?;
+            guard::check(node, &map, &placement).await?;
         }
         if guard::is_up(&map) || me.is_suspect() {
             CephQuery::LowerGuard.request::<()>(node).await?;
@@ -158,6 +156,24 @@ impl Service for Osd {
         }
         Ok(())
     }
+}
+
+/// Tells the monitors that a stopped OSD is down, and whether its disk is unwritable. Returns the map that says so.
+async fn mark_down(node: &Node, is_unwritable: bool) -> Result<OsdMap> {
+    let map = OsdMap::fetch(node).await?;
+    let verb = if is_unwritable { "set-group" } else { "unset-group" };
+    let mut changes = Vec::new();
+    for osd in identities(node, &map) {
+        // After a power loss nobody is left to report that it is down.
+        changes.extend(osd.is_up().then(|| format!("osd down {}", osd.id)));
+        // An id that it has given up holds nobody up.
+        let is_due = osd.is_unwritable() != is_unwritable && (osd.is_in() || !is_unwritable);
+        changes.extend(is_due.then(|| format!("osd {verb} noin osd.{}", osd.id)));
+    }
+    for change in &changes {
+        tell(node, change).await?;
+    }
+    if changes.is_empty() { Ok(map) } else { OsdMap::fetch(node).await }
 }
 
 /// The first half of the UUID of every disk that this node has had. The monitors can thus tell us

@@ -41,7 +41,7 @@ pub async fn keep_watching(node: &Node) -> Infallible {
         // The OSD that it was raised for may have stopped looking, as when the raising came late.
         if let Some((map, placement)) = &outage
             && guard::is_up(map)
-            && guard::check_compared(node.machine(), map, placement).is_ok()
+            && guard::check(node, map, placement).await.is_ok()
             && let Err(why) = CephQuery::LowerGuard.request::<()>(node).await
         {
             tracing::info!("the guard stays up for now: {why:#}");

@@ -344,3 +344,24 @@ async fn after_a_power_loss_two_osds_wait_for_a_third_that_cannot_write_and_know
     rig.until_well().await;
     assert_eq!(count(&rig, "late").await, PACKS);
 }
+
+#[tokio::test]
+async fn after_a_power_loss_two_osds_that_took_every_write_answer_though_one_is_old_and_the_third_cannot_write()
+ {
+    let mut rig = Rig::start(false).await;
+    save(&rig, "early").await;
+    rig.back_up("osd1");
+    save(&rig, "late").await;
+    rig.power_off().await;
+    rig.swap_disk("osd1");
+    let disks = hold_disks(&rig);
+    // Not even root can make a file where a folder is.
+    let obstacle = rig.path("osd0/writable.new");
+    fs::create_dir(&obstacle).unwrap();
+    rig.power_on().await;
+    rig.until_told("osd0", "cannot write").await;
+    assert_eq!(count(&rig, "late").await, PACKS);
+    fs::remove_dir(obstacle).unwrap();
+    rig.until_well().await;
+    assert!(none_is_erased(&disks));
+}
