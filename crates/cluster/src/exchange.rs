@@ -29,8 +29,8 @@ struct Line {
     mac: Option<[u8; 32]>,
 }
 
-/// Users' data in an answer.
-#[derive(Serialize, Deserialize)]
+/// Users' data in a question or an answer.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Encrypted {
     nonce: [u8; NONCE_LEN],
     base64: String,

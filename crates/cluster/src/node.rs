@@ -101,6 +101,8 @@ pub struct State {
     pub failing: bool,
     /// Whether it waits for a disk that can be written, so that nobody should count on it meanwhile.
     pub cannot_write: bool,
+    /// Whether the copies of its group differ, and an operator must say which is right.
+    pub is_disputed: bool,
     /// See [`ReplicaPosition::salvaged`].
     pub salvaged: Position,
     /// What it is waiting for.
@@ -427,7 +429,7 @@ impl Node {
     pub fn went_down(&self) {
         self.state.send_modify(|state| {
             (state.alive, state.admitted, state.settled) = (false, false, false);
-            state.salvaged = Position::Empty;
+            (state.salvaged, state.is_disputed) = (Position::Empty, false);
         });
     }
 

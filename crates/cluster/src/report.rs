@@ -77,6 +77,10 @@ enum Question {
     Snapshot(String),
     /// Has the first etcd member's supervisor see to it that the second can be filled from a sound store.
     ChooseSource(String, String),
+    /// What tells an etcd member's store from others, if it is a copy that nobody has checked.
+    UncheckedCopy(String),
+    /// Whether an etcd member's log shows that a key has been deleted.
+    Deleted(String, Encrypted),
     /// A neighbour's answer, for one that cannot reach it.
     Relay(String, Box<Question>),
 }
@@ -154,6 +158,17 @@ pub async fn snapshot_index(links: &Links, member: &NodePlan) -> Result<u64> {
 pub async fn choose_source(links: &Links, member: &NodePlan, newcomer: &NodePlan) -> Result<bool> {
     let question = Question::ChooseSource(member.name.clone(), newcomer.name.clone());
     ask(links.plan(), member.machine, question, SLOW_QUESTION_LIMIT).await
+}
+
+/// Asks an etcd member's supervisor for [`etcd::unchecked_copy`].
+pub async fn unchecked_copy(links: &Links, member: &NodePlan) -> Result<Option<String>> {
+    ask_any_way(links, member.machine, Question::UncheckedCopy(member.name.clone()), SETTLED_LIMIT).await
+}
+
+/// Asks an etcd member's supervisor for [`etcd::has_deleted`].
+pub async fn has_deleted(links: &Links, member: &NodePlan, key: &[u8]) -> Result<bool> {
+    let key = Encrypted::new(&links.plan().key(EXCERPT_KEY), key.into())?;
+    ask_any_way(links, member.machine, Question::Deleted(member.name.clone(), key), SLOW_QUESTION_LIMIT).await
 }
 
 /// Fails only if a machine can't be reached. Its kernel connects even if its supervisor is busy or of an earlier release.
@@ -298,6 +313,10 @@ impl Reporter {
             Question::ChooseSource(name, newcomer) => {
                 call.answer(self.choose_source(&name, &newcomer).await).await
             }
+            Question::UncheckedCopy(name) => {
+                call.answer(self.node(&name).map(|it| etcd::unchecked_copy(&it.folder()))).await
+            }
+            Question::Deleted(name, key) => call.answer(self.has_deleted(&name, key).await).await,
             Question::Relay(name, question) => call.answer(self.relay(&name, *question).await).await,
         }
     }
@@ -319,6 +338,11 @@ impl Reporter {
         let folder = self.node(member)?.folder();
         let excerpt = tokio::task::spawn_blocking(move || etcd::excerpt(&folder, index)).await??;
         Encrypted::new(&self.plan.key(EXCERPT_KEY), excerpt.encode_to_vec())
+    }
+
+    async fn has_deleted(&self, member: &str, key: Encrypted) -> Result<bool> {
+        let (folder, key) = (self.node(member)?.folder(), key.decrypt(&self.plan.key(EXCERPT_KEY))?);
+        Ok(tokio::task::spawn_blocking(move || etcd::has_deleted(&folder, &key)).await??)
     }
 
     async fn choose_source(&self, member: &str, newcomer: &str) -> Result<bool> {

@@ -3,8 +3,10 @@
 //! One with an empty or unusable disk never comes back as itself. It leaves the group, joins again
 //! as a learner under a new identity, and gets its vote when it has caught up.
 
+mod comparison;
 mod frames;
 pub mod generation;
+mod origin;
 pub mod refill;
 mod salvage;
 mod snapshots;
@@ -25,10 +27,12 @@ use pagefold_store::{CommitStore, Etcd, MAX_WRITE_BYTES, MAX_WRITE_OPS, Write};
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
 
+pub use self::origin::unchecked_copy;
 use self::salvage::Receiver;
 pub use self::salvage::{Excerpt, excerpt};
 pub use self::store::snapshot_index;
 use self::wal::Tail;
+pub use self::wal::has_deleted;
 use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
 use crate::plan::{NodePlan, VOTERS};
@@ -107,6 +111,7 @@ impl Service for Member {
         let member = client(node, &node.me)?;
         let complaints = member.complaints().await?;
         ensure!(complaints.is_empty(), "{}", complaints.join("; "));
+        ensure!(!node.state.borrow().is_disputed, comparison::DISPUTED);
         member.confirm_current().await.context("it is behind, or its group has no majority")
     }
 
@@ -117,6 +122,7 @@ impl Service for Member {
             files::remove(&joining_mark(node))?;
         }
         confirm_current(node).await?;
+        origin::accept_first(&node.folder())?;
         node.mark_founded()
     }
 
@@ -130,13 +136,7 @@ impl Service for Member {
     }
 
     async fn find_damage(&self, node: &Node) -> &'static str {
-        let members = [&node.me].into_iter().chain(node.plan.peers(&node.me));
-        let clients: Result<Vec<_>> = members.map(|member| client(node, member)).collect();
-        // If they cannot be made, the member's check says why.
-        let Ok([member, first, second]) = clients.as_deref() else { return std::future::pending().await };
-        let goes_before =
-            [0, 1].map(|n| node.plan.peers(&node.me).nth(n).is_some_and(|it| it.name < node.me.name));
-        store::until_it_differs(member, [first, second], goes_before).await;
+        comparison::until_it_differs(node).await;
         "its keys or values differ from those of another member"
     }
 
@@ -228,12 +228,14 @@ async fn needs_new_identity(node: &Node, failures: u32) -> Result<bool> {
 /// The member may have stopped on a failed `fsync`. A file that can't be read is left for it to fail on.
 async fn write_files_again(node: &Node) -> Result<()> {
     let folder = node.folder();
+    let is_own = origin::unchecked_copy(&folder).is_none();
     let write = |path: &PathBuf| match pagefold_store::files::write_again(path) {
         Err(error) if files::is_damage(&error) && !is_readable(path) => Ok(()),
         written => written,
     };
     let written = spawn_blocking(move || wal::open_files(&folder)?.iter().try_for_each(write)).await?;
-    written.context("its files cannot be written")
+    written.context("its files cannot be written")?;
+    if is_own { origin::accept(&node.folder(), origin::identity(&node.folder())) } else { Ok(()) }
 }
 
 fn is_readable(path: &Path) -> bool {

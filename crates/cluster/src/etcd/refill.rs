@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, bail};
 use futures::future::{join_all, select_ok};
 
-use super::store::{self, Comparison};
+use super::comparison::{self, Comparison};
 use super::{client, group, hand_over, read_tail};
 use crate::node::Node;
 use crate::plan::NodePlan;
@@ -44,7 +44,7 @@ pub async fn choose_source(node: &Node, newcomer: &NodePlan) -> Result<bool> {
     let peers: Vec<_> = node.plan.peers(newcomer).collect();
     let [first, second] = peers[..] else { bail!("its group does not have three members") };
     let members = [client(node, first)?, client(node, second)?];
-    match store::compare(members.each_ref()).await.context("the other two must be compared first")? {
+    match comparison::compare(node, [first, second]).await.context("the other two must be compared first")? {
         Comparison::Same => Ok(true),
         Comparison::Disputed => Ok(false),
         Comparison::Sound(sound) => {

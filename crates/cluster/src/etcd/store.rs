@@ -2,23 +2,11 @@
 //!
 //! etcd keeps no checksums there. It crashes on most damage, but a flipped bit in a key or a value it just serves.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::time::Duration;
-
-use anyhow::{Result, ensure};
-use futures::future::try_join_all;
-use pagefold_store::etcd::MemberClient;
-use tokio::time::{Instant, sleep};
-
-/// Each comparison reads all three stores.
-const COMPARISON_INTERVAL: Duration = Duration::from_secs(600);
-const FIRST_RETRY: Duration = Duration::from_millis(200);
-const LAST_RETRY: Duration = Duration::from_secs(30);
 
 /// The file is bbolt's. Its first two pages each name the root of a recent version.
 const PAGE_BYTES: usize = 4096;
@@ -106,96 +94,6 @@ pub fn snapshot_index(folder: &Path) -> io::Result<u64> {
         }
     }
     Ok(latest)
-}
-
-/// What comes of comparing the stores of two running members.
-pub enum Comparison {
-    Same,
-    /// They differ, and only this one passes its checksums.
-    Sound(usize),
-    /// They differ, and nothing shows which is right.
-    Disputed,
-}
-
-/// Fails if it cannot be told just now.
-pub async fn compare(members: [&MemberClient; 2]) -> Result<Comparison> {
-    let hashes = hashes(members).await?;
-    if hashes[0].is_some() && hashes[0] == hashes[1] {
-        return Ok(Comparison::Same);
-    }
-    Ok(match tokio::try_join!(members[0].passes_checksums(), members[1].passes_checksums())? {
-        (true, false) => Comparison::Sound(0),
-        (false, true) => Comparison::Sound(1),
-        _ => Comparison::Disputed,
-    })
-}
-
-/// Compares a running member with the other two, at once and then now and again. Ends if it must be replaced.
-///
-/// `goes_before` says for each of them whether this one is replaced first, if both have the same damage.
-pub async fn until_it_differs(member: &MemberClient, others: [&MemberClient; 2], goes_before: [bool; 2]) {
-    let (mut was_suspect, mut since) = (false, Instant::now());
-    loop {
-        match must_be_replaced(member, others, goes_before).await {
-            Ok(true) if was_suspect => return,
-            Ok(true) => was_suspect = true,
-            Ok(false) => {
-                sleep(COMPARISON_INTERVAL).await;
-                (was_suspect, since) = (false, Instant::now());
-            }
-            Err(_) => sleep((since.elapsed() / 4).clamp(FIRST_RETRY, LAST_RETRY)).await,
-        }
-    }
-}
-
-/// Two equal stores prove little, since one may be a copy of the other. So checksums come before the vote.
-/// Fails if it cannot be told just now, or while another has to go first.
-async fn must_be_replaced(
-    member: &MemberClient,
-    others: [&MemberClient; 2],
-    goes_before: [bool; 2],
-) -> Result<bool> {
-    let hashes = hashes([member, others[0], others[1]]).await?;
-    let twin = (0..2).find(|other| hashes[0].is_some() && hashes[0] == hashes[1 + other]);
-    let do_others_agree = hashes[1].is_some() && hashes[1] == hashes[2];
-    if twin.is_some() && do_others_agree {
-        return Ok(false);
-    }
-    ensure!(twin.is_some() || do_others_agree, "all three differ");
-    let rival = others[twin.map_or(0, |twin| 1 - twin)];
-    let (is_sound, is_rival_sound) = tokio::try_join!(member.passes_checksums(), rival.passes_checksums())?;
-    let is_outvoted = twin.is_none();
-    let is_worse = if is_sound == is_rival_sound { is_outvoted } else { is_rival_sound };
-    ensure!(is_worse && twin.is_none_or(|twin| goes_before[twin]), "another must be replaced first");
-    Ok(true)
-}
-
-/// A checksum of each member's store, all as of one revision. One that has fallen behind for good has none.
-async fn hashes<const N: usize>(members: [&MemberClient; N]) -> Result<Vec<Option<u32>>> {
-    let revisions = async || try_join_all(members.map(MemberClient::current_revision)).await;
-    let before = revisions().await?;
-    let revision = before.iter().copied().max().unwrap_or(0);
-    // Each has now applied all that any had, so it can be behind only if it made something else of it.
-    let after = revisions().await?;
-    let at = async |asked| {
-        let hash = async |n: usize| match after[n] >= revision {
-            true => members[n].hash(asked).await.map(Some),
-            false => Ok(None),
-        };
-        try_join_all((0..N).map(hash)).await
-    };
-    let hashes = match at(revision).await {
-        Ok(hashes) => hashes,
-        // An idle group compacts its newest revision too, which can then be asked for only as the newest.
-        Err(why) => {
-            let hashes = at(0).await?;
-            ensure!(revisions().await? == before, why);
-            hashes
-        }
-    };
-    let compactions: BTreeSet<_> = hashes.iter().flatten().map(|hash| hash.compacted).collect();
-    ensure!(compactions.len() <= 1, "one of them was compacted meanwhile");
-    Ok(hashes.into_iter().map(|hash| hash.map(|it| it.hash)).collect())
 }
 
 #[cfg(test)]

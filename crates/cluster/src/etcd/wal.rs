@@ -195,3 +195,9 @@ pub fn last_entries<T>(
     }
     Ok(entries)
 }
+
+/// Whether the last write in a member's log that concerns a key is meant to delete it.
+pub fn has_deleted(folder: &Path, key: &[u8]) -> io::Result<bool> {
+    let entries = last_entries(folder, 0, |entry| pagefold_store::etcd::entry_deletes(entry, key))?;
+    Ok(entries.into_iter().rev().find_map(|(_, deletes)| deletes).unwrap_or(false))
+}

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 /// Damage lands within this much of a file's start, where its data is.
 const FRONT_BYTES: u64 = 8 << 20;
+const PAGE_BYTES: usize = 4096;
+const LEAF: [u8; 2] = [2, 0];
 
 #[derive(Clone, Copy, Debug)]
 pub enum Damage {
@@ -18,6 +20,11 @@ pub enum Damage {
     FlipEvery(usize),
     /// One bit in each place that has this text.
     FlipIn(&'static str),
+    /// Every record of a key, or only those of its deletion, from the pages of an etcd member's store.
+    Vanish {
+        key: &'static str,
+        only_deletion: bool,
+    },
 }
 
 impl Damage {
@@ -46,6 +53,39 @@ impl Damage {
                 assert!(!places.is_empty(), "{path:?} does not have {text:?}");
                 places.into_iter().for_each(flip);
             }
+            Self::Vanish { key, only_deletion } => {
+                let start = [&[b'\n', key.len() as u8], key.as_bytes()].concat();
+                let is_lost = |name: &[u8], value: &[u8]| {
+                    value.starts_with(&start) && (!only_deletion || name.ends_with(b"t"))
+                };
+                let lost: usize =
+                    front.chunks_exact_mut(PAGE_BYTES).map(|page| drop_records(page, is_lost)).sum();
+                assert!(lost > 0, "{path:?} does not have {key:?}");
+                file.write_all_at(&front, 0).unwrap();
+            }
         }
     }
+}
+
+/// Takes records out of the list in one of bbolt's pages, if it is a leaf, and says how many.
+fn drop_records(page: &mut [u8], is_lost: impl Fn(&[u8], &[u8]) -> bool) -> usize {
+    let count = usize::from(u16::from_le_bytes([page[10], page[11]]));
+    if page[8..10] != LEAF || count >= PAGE_BYTES / 16 {
+        return 0;
+    }
+    let mut kept = 0;
+    for at in (1..=count).map(|n| 16 * n) {
+        // After its flags come the distance to its name, and the name's length.
+        let number =
+            |field: usize| u32::from_le_bytes(*page[at + 4 * field..].first_chunk().unwrap()) as usize;
+        let name = at + number(1);
+        let record = page.get(name..).and_then(|rest| rest.split_at_checked(number(2)));
+        if !record.is_some_and(|(name, value)| is_lost(name, value)) {
+            kept += 1;
+            page.copy_within(at..at + 16, 16 * kept);
+            page[16 * kept + 4..][..4].copy_from_slice(&((name - 16 * kept) as u32).to_le_bytes());
+        }
+    }
+    page[10..12].copy_from_slice(&(kept as u16).to_le_bytes());
+    count - kept
 }

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use prost::Message;
 
 use super::channel::Channel;
 use super::tls::Credentials;
 use super::wire::{
-    HashRequest, Member, MemberAddRequest, MemberListRequest, MemberPromoteRequest, MemberRemoveRequest,
-    MoveLeaderRequest, RangeRequest, Request, StatusRequest, StoreHash,
+    Entry, HashRequest, KeyValue, Member, MemberAddRequest, MemberListRequest, MemberPromoteRequest,
+    MemberRemoveRequest, MoveLeaderRequest, RangeRequest, Request, StatusRequest, StoreHash, TxnRequest,
 };
 use crate::{StoreError, checksummed};
 
@@ -16,6 +17,8 @@ const CALL_LIMIT: Duration = Duration::from_secs(2);
 /// Long enough to read the largest store that we allow.
 const HASH_LIMIT: Duration = Duration::from_secs(120);
 const SCAN_KEYS: i64 = 128;
+/// The first key, and as the end of a range, none.
+const UNBOUNDED: Bytes = Bytes::from_static(&[0]);
 
 /// A connection to one member.
 pub struct MemberClient {
@@ -51,7 +54,7 @@ impl MemberClient {
 
     /// Like [`MemberClient::confirm_current`], and gives the revision that this member's store has reached.
     pub async fn current_revision(&self) -> Result<i64, StoreError> {
-        let found = self.call(RangeRequest { key: Bytes::from_static(&[0]), ..Default::default() }).await?;
+        let found = self.call(RangeRequest { key: UNBOUNDED, ..Default::default() }).await?;
         found
             .header
             .map(|header| header.revision)
@@ -65,22 +68,43 @@ impl MemberClient {
 
     /// Reads all that this member has, and says whether every value fits its checksum.
     pub async fn passes_checksums(&self) -> Result<bool, StoreError> {
-        // As an end, this means that there is none.
-        let everything = Bytes::from_static(&[0]);
-        let mut request = RangeRequest {
-            key: everything.clone(),
-            range_end: everything,
-            limit: SCAN_KEYS,
-            keys_only: false,
-        };
+        let mut start = UNBOUNDED;
         loop {
-            let found = self.channel.call_within(HASH_LIMIT, &request).await?.kvs;
-            if !found.iter().all(|it| it.key >= request.key && checksummed::is_sound(&it.key, &it.value)) {
+            let found = self.read(&start, &UNBOUNDED, SCAN_KEYS).await?;
+            if !found.iter().all(|it| it.key >= start && checksummed::is_sound(&it.key, &it.value)) {
                 return Ok(false);
             }
             let Some(last) = found.last() else { return Ok(true) };
-            request.key = [&last.key[..], &[0]].concat().into();
+            start = after(last);
         }
+    }
+
+    /// The first key of this member's for which another has neither the same value nor a later one.
+    ///
+    /// Writes go on meanwhile. So a key counts only if this member has it both before and after the other is read.
+    pub async fn key_lacked_by(&self, other: &Self) -> Result<Option<Bytes>, StoreError> {
+        let mut start = UNBOUNDED;
+        loop {
+            let before = self.read(&start, &UNBOUNDED, SCAN_KEYS).await?;
+            let Some(end) = before.last().map(after).filter(|end| *end > start) else { return Ok(None) };
+            let theirs = other.read(&start, &end, 0).await?;
+            let is_covered = |mine: &KeyValue| {
+                let is_later = |it: &KeyValue| is_same_life(it, mine) && it.version > mine.version;
+                theirs.iter().any(|it| it.key == mine.key && (it.value == mine.value || is_later(it)))
+            };
+            for mine in before.iter().filter(|mine| !is_covered(mine)) {
+                if self.read(&mine.key, &after(mine), 1).await?.iter().any(|it| is_same_life(it, mine)) {
+                    return Ok(Some(mine.key.clone()));
+                }
+            }
+            start = end;
+        }
+    }
+
+    /// A limit of 0 is none.
+    async fn read(&self, start: &Bytes, end: &Bytes, limit: i64) -> Result<Vec<KeyValue>, StoreError> {
+        let request = RangeRequest { key: start.clone(), range_end: end.clone(), limit, keys_only: false };
+        Ok(self.channel.call_within(HASH_LIMIT, &request).await?.kvs)
     }
 
     /// Lists the group's members as of some moment during the call.
@@ -109,4 +133,29 @@ impl MemberClient {
     async fn call<R: Request>(&self, request: R) -> Result<R::Response, StoreError> {
         Ok(self.channel.call_within(CALL_LIMIT, &request).await?)
     }
+}
+
+/// The first key that can follow an entry's.
+fn after(entry: &KeyValue) -> Bytes {
+    [&entry.key[..], &[0]].concat().into()
+}
+
+/// Whether a key has not been deleted between two reads of it.
+fn is_same_life(first: &KeyValue, second: &KeyValue) -> bool {
+    first.key == second.key && first.create_revision == second.create_revision
+}
+
+/// Whether an entry of a member's log is meant to delete a key, or to write it. Gives nothing if it does neither.
+pub fn entry_deletes(entry: &Bytes, key: &[u8]) -> Option<bool> {
+    txn_deletes(&Entry::decode(entry.clone()).ok()?.data?.txn?, key)
+}
+
+fn txn_deletes(txn: &TxnRequest, key: &[u8]) -> Option<bool> {
+    txn.success.iter().rev().find_map(|op| match (&op.put, &op.delete_range, &op.txn) {
+        (Some(put), ..) => (put.key == key).then_some(false),
+        (_, Some(range), _) => {
+            (range.key == key || (range.key < key && range.range_end > key)).then_some(true)
+        }
+        (.., txn) => txn_deletes(txn.as_ref()?, key),
+    })
 }

@@ -18,7 +18,7 @@ use futures::stream::{BoxStream, FuturesUnordered};
 
 use self::channel::Failure;
 use self::leader::Leader;
-pub use self::member::MemberClient;
+pub use self::member::{MemberClient, entry_deletes};
 use self::queue::ReadQueue;
 pub use self::tls::Credentials;
 use self::wire::{

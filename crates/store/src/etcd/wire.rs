@@ -49,6 +49,11 @@ pub struct ResponseHeader {
 pub struct KeyValue {
     #[prost(bytes = "bytes", tag = 1)]
     pub key: Bytes,
+    #[prost(int64, tag = 2)]
+    pub create_revision: i64,
+    /// How often it has been written since then.
+    #[prost(int64, tag = 4)]
+    pub version: i64,
     #[prost(bytes = "bytes", tag = 5)]
     pub value: Bytes,
 }
@@ -228,4 +233,17 @@ pub struct MemberRemoveRequest {
 pub struct MemberPromoteRequest {
     #[prost(uint64, tag = 1)]
     pub id: u64,
+}
+
+/// An entry of a member's log, from `raft.proto`.
+#[derive(Message)]
+pub struct Entry {
+    #[prost(message, optional, tag = 4)]
+    pub data: Option<InternalRaftRequest>,
+}
+
+#[derive(Message)]
+pub struct InternalRaftRequest {
+    #[prost(message, optional, tag = 6)]
+    pub txn: Option<TxnRequest>,
 }
