@@ -126,6 +126,17 @@ impl Machines {
         until(|| Some(self.command(arguments)).filter(|output| !output.status.success()));
     }
 
+    /// Waits until the first machine's supervisor says this in a node's row.
+    fn until_a_is_told(&self, name: &str, words: &str) {
+        until(|| {
+            let supervisor = format!("{}.1:{}", self.network, PORT + 1);
+            let said = self.command(&["status", "--json", "--supervisor", &supervisor]).stdout;
+            let rows: Vec<Value> = serde_json::from_slice(&said).unwrap_or_default();
+            let is_told = rows.iter().any(|row| row["name"] == name && row.to_string().contains(words));
+            (!is_told).then_some(rows)
+        });
+    }
+
     fn pause_owners_gateway(&self) -> Pid {
         let info: Value = serde_json::from_slice(&self.command(&["info", "shop", "--json"]).stdout).unwrap();
         let lists = NAMES.map(|name| fs::read(self.path(name).join("nodes.json")).unwrap());
@@ -267,6 +278,29 @@ fn a_dead_machine_is_replaced_at_a_new_address_while_commits_go_on() {
         machines.until_it_commits();
         machines.start(machine);
     }
+}
+
+#[test]
+fn with_one_machine_dead_another_restarts_only_with_the_disk_that_it_stopped_with() {
+    let mut machines = Machines::without_ceph();
+    machines.start_all();
+    machines.kill(2);
+    machines.configure(|config| {
+        config.replace(&format!("{}.3", machines.network), &format!("{}.33", machines.network))
+    });
+    let [disk, old] = ["a/a-etcd0", "old"].map(|name| machines.path(name));
+    machines.until_it_commits();
+    machines.stop(0);
+    assert!(Command::new("cp").arg("-a").args([&disk, &old]).status().unwrap().success());
+    machines.start(0);
+    machines.until_it_commits();
+    machines.until_a_is_told("a-etcd0", "\"healthy\":true");
+
+    machines.stop(0);
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(&old, &disk).unwrap();
+    machines.start(0);
+    machines.until_a_is_told("a-etcd0", "all three must be present");
 }
 
 pagefold_tests::test_earlier_releases!(machines_are_upgraded_one_at_a_time_under_old_and_new_clients,);

@@ -19,6 +19,7 @@ mod leadership;
 mod links;
 mod local;
 mod node;
+mod parting;
 mod plan;
 mod process;
 mod rejoin;

@@ -18,7 +18,7 @@ use crate::links::Links;
 use crate::plan::{Machine, NodePlan, Plan, Role};
 use crate::process::Daemon;
 use crate::rejoin::{self, Admission, Disk, Position, ReplicaPosition};
-use crate::{ceph, etcd, files, process, report, server};
+use crate::{ceph, etcd, files, parting, process, report, server};
 
 const PROOF_LIMIT: Duration = Duration::from_secs(3);
 /// Within this, `pagefold status` can still say which node it was that gave no answer.
@@ -105,6 +105,8 @@ pub struct State {
     pub is_disputed: bool,
     /// See [`ReplicaPosition::salvaged`].
     pub salvaged: Position,
+    /// What another voter said of its disk as it stopped.
+    pub note: Option<parting::Note>,
     /// What it is waiting for.
     pub waiting: Option<String>,
 }
@@ -155,10 +157,16 @@ impl Node {
             () = self.keep_running(&mut daemon) => {}
             () = stop => {}
         }
+        let sole_peer = parting::sole_peer(self).await;
         if let Some(daemon) = &mut daemon {
             process::stop(&mut daemon.child, self.grace()).await;
         }
         self.went_down();
+        if let Some(peer) = sole_peer
+            && let Err(why) = parting::leave_note(self, peer).await
+        {
+            tracing::warn!("{} will start again only when all three are present: {why:#}", self.me.name);
+        }
     }
 
     /// Says in plain words what is wrong with the node, if anything.
@@ -181,7 +189,8 @@ impl Node {
         let State { admitted: running, failing, cannot_write, salvaged, .. } = *self.state.borrow();
         let (founded, failing) = (self.founded_mark().exists(), failing || cannot_write);
         let (name, cut_off_from) = (self.me.name.clone(), self.cut_off_from(&self.me));
-        Ok(ReplicaPosition { name, disk, running, founded, failing, salvaged, cut_off_from })
+        let keeps_note = self.state.borrow().note.is_some();
+        Ok(ReplicaPosition { name, disk, running, founded, failing, salvaged, keeps_note, cut_off_from })
     }
 
     /// Applies the rule of [`rejoin`] to a voter. `covered` proves that the group works without it.
@@ -226,8 +235,12 @@ impl Node {
             self.state.send_modify(|state| state.salvaged = Position::At(u64::MAX, u64::MAX));
             return Ok(Admission::Needed { term: 0 });
         }
-        let settled =
-            join_all(self.plan.peers(&self.me).map(|peer| report::is_settled(&self.links, peer))).await;
+        let settled = self.ask_if_peers_are_settled().await;
+        for (peer, _) in self.plan.peers(&self.me).zip(&settled).filter(|(_, it)| matches!(it, Ok(true))) {
+            if let Some(term) = parting::term_if_unchanged(self, peer).await {
+                return Ok(Admission::Needed { term });
+            }
+        }
         // After a restart of everything, nobody can give the proof, and asking would only cost time.
         let worth_asking = settled.into_iter().any(|settled| settled.unwrap_or(true));
         if worth_asking && let Ok(Ok(())) = timeout(PROOF_LIMIT, covered()).await {
@@ -235,6 +248,9 @@ impl Node {
         }
         let others = (self.positions_of_peers().await)
             .context("its disk may be old and its group has no majority, so all three must be present")?;
+        for (peer, _) in self.plan.peers(&self.me).zip(&others).filter(|(_, it)| it.keeps_note) {
+            report::keep_note(&self.links, peer, None).await?;
+        }
         let mut me = self.replica_position().await?;
         if let Some(source) = rejoin::salvage_source(&me, others.each_ref()) {
             if let Some(peer) = self.plan.peers(&self.me).find(|peer| peer.name == source.name) {
@@ -245,6 +261,11 @@ impl Node {
             me = self.replica_position().await?;
         }
         rejoin::admit(&me, others.each_ref())
+    }
+
+    /// In the order of [`Plan::peers`].
+    pub async fn ask_if_peers_are_settled(&self) -> Vec<Result<bool>> {
+        join_all(self.plan.peers(&self.me).map(|peer| report::is_settled(&self.links, peer))).await
     }
 
     async fn positions_of_peers(&self) -> Result<[ReplicaPosition; 2]> {
@@ -429,7 +450,7 @@ impl Node {
     pub fn went_down(&self) {
         self.state.send_modify(|state| {
             (state.alive, state.admitted, state.settled) = (false, false, false);
-            (state.salvaged, state.is_disputed) = (Position::Empty, false);
+            (state.salvaged, state.is_disputed, state.note) = (Position::Empty, false, None);
         });
     }
 

@@ -64,6 +64,9 @@ pub struct ReplicaPosition {
     /// For this start, it has copied what it could from a damaged disk that reaches this far.
     #[serde(default)]
     pub salvaged: Position,
+    /// Whether it keeps a note by which another voter could start without asking; see [`crate::parting`].
+    #[serde(default)]
+    pub keeps_note: bool,
     /// The voters that it can't talk to, as far as whoever decides can see. Only progress depends on this.
     #[serde(skip)]
     pub cut_off_from: Vec<String>,
@@ -80,7 +83,8 @@ impl Disk {
         self.reach() > self.position
     }
 
-    fn has_commits_of(&self, other: &Self) -> bool {
+    /// Whether it has all that another knew to be committed.
+    pub fn has_commits_of(&self, other: &Self) -> bool {
         match (other.remains.committed, self.position) {
             (None, _) => true,
             (Some(committed), Position::At(first, second)) => first >= committed.0 && second >= committed.1,

@@ -26,6 +26,7 @@ use crate::etcd::{self, Excerpt};
 use crate::exchange::{self, Call, Encrypted, Unreachable};
 use crate::links::{Links, View};
 use crate::node::Node;
+use crate::parting::{self, Note};
 use crate::plan::{NodePlan, Plan, Role};
 use crate::rejoin::ReplicaPosition;
 
@@ -81,6 +82,10 @@ enum Question {
     UncheckedCopy(String),
     /// Whether an etcd member's log shows that a key has been deleted.
     Deleted(String, Encrypted),
+    /// Has a voter keep another's [`Note`], or drop it.
+    KeepNote(String, Option<Note>),
+    /// The [`Note`] that the first voter keeps for the second, and whether that uses it up.
+    FindNote(String, String, bool),
     /// A neighbour's answer, for one that cannot reach it.
     Relay(String, Box<Question>),
 }
@@ -169,6 +174,22 @@ pub async fn unchecked_copy(links: &Links, member: &NodePlan) -> Result<Option<S
 pub async fn has_deleted(links: &Links, member: &NodePlan, key: &[u8]) -> Result<bool> {
     let key = Encrypted::new(&links.plan().key(EXCERPT_KEY), key.into())?;
     ask_any_way(links, member.machine, Question::Deleted(member.name.clone(), key), SLOW_QUESTION_LIMIT).await
+}
+
+/// Has a voter's supervisor run [`parting::keep_note`].
+pub async fn keep_note(links: &Links, keeper: &NodePlan, note: Option<Note>) -> Result<()> {
+    ask_any_way(links, keeper.machine, Question::KeepNote(keeper.name.clone(), note), MACHINE_LIMIT).await
+}
+
+/// Has a voter's supervisor run [`parting::find_note`] for another.
+pub async fn find_note(
+    links: &Links,
+    keeper: &NodePlan,
+    voter: &NodePlan,
+    use_up: bool,
+) -> Result<Option<Note>> {
+    let question = Question::FindNote(keeper.name.clone(), voter.name.clone(), use_up);
+    ask_any_way(links, keeper.machine, question, MACHINE_LIMIT).await
 }
 
 /// Fails only if a machine can't be reached. Its kernel connects even if its supervisor is busy or of an earlier release.
@@ -317,6 +338,12 @@ impl Reporter {
                 call.answer(self.node(&name).map(|it| etcd::unchecked_copy(&it.folder()))).await
             }
             Question::Deleted(name, key) => call.answer(self.has_deleted(&name, key).await).await,
+            Question::KeepNote(name, note) => {
+                call.answer(self.node(&name).map(|it| parting::keep_note(it, note))).await
+            }
+            Question::FindNote(name, voter, use_up) => {
+                call.answer(async { parting::find_note(self.node(&name)?, &voter, use_up).await }.await).await
+            }
             Question::Relay(name, question) => call.answer(self.relay(&name, *question).await).await,
         }
     }

@@ -20,11 +20,8 @@ pub enum Damage {
     FlipEvery(usize),
     /// One bit in each place that has this text.
     FlipIn(&'static str),
-    /// Every record of a key, or only those of its deletion, from the pages of an etcd member's store.
-    Vanish {
-        key: &'static str,
-        only_deletion: bool,
-    },
+    /// Every record of this key, from the pages of an etcd member's store.
+    Vanish(&'static str),
 }
 
 impl Damage {
@@ -53,13 +50,10 @@ impl Damage {
                 assert!(!places.is_empty(), "{path:?} does not have {text:?}");
                 places.into_iter().for_each(flip);
             }
-            Self::Vanish { key, only_deletion } => {
+            Self::Vanish(key) => {
                 let start = [&[b'\n', key.len() as u8], key.as_bytes()].concat();
-                let is_lost = |name: &[u8], value: &[u8]| {
-                    value.starts_with(&start) && (!only_deletion || name.ends_with(b"t"))
-                };
                 let lost: usize =
-                    front.chunks_exact_mut(PAGE_BYTES).map(|page| drop_records(page, is_lost)).sum();
+                    front.chunks_exact_mut(PAGE_BYTES).map(|page| drop_records(page, &start)).sum();
                 assert!(lost > 0, "{path:?} does not have {key:?}");
                 file.write_all_at(&front, 0).unwrap();
             }
@@ -67,8 +61,8 @@ impl Damage {
     }
 }
 
-/// Takes records out of the list in one of bbolt's pages, if it is a leaf, and says how many.
-fn drop_records(page: &mut [u8], is_lost: impl Fn(&[u8], &[u8]) -> bool) -> usize {
+/// Takes the records that start so out of the list in one of bbolt's pages, if it is a leaf, and says how many.
+fn drop_records(page: &mut [u8], start: &[u8]) -> usize {
     let count = usize::from(u16::from_le_bytes([page[10], page[11]]));
     if page[8..10] != LEAF || count >= PAGE_BYTES / 16 {
         return 0;
@@ -79,8 +73,7 @@ fn drop_records(page: &mut [u8], is_lost: impl Fn(&[u8], &[u8]) -> bool) -> usiz
         let number =
             |field: usize| u32::from_le_bytes(*page[at + 4 * field..].first_chunk().unwrap()) as usize;
         let name = at + number(1);
-        let record = page.get(name..).and_then(|rest| rest.split_at_checked(number(2)));
-        if !record.is_some_and(|(name, value)| is_lost(name, value)) {
+        if !page.get(name + number(2)..).is_some_and(|record| record.starts_with(start)) {
             kept += 1;
             page.copy_within(at..at + 16, 16 * kept);
             page[16 * kept + 4..][..4].copy_from_slice(&((name - 16 * kept) as u32).to_le_bytes());

@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::damage::Damage::{self, FlipEvery, FlipIn, Remove, Truncate, Zero};
+use crate::damage::Damage::{self, FlipEvery, FlipIn, Remove, Truncate, Vanish, Zero};
 use crate::rig::{Rig, until};
 
 const MEMBERS: [&str; 3] = ["etcd0", "etcd1", "etcd2"];
@@ -414,10 +414,15 @@ async fn until_every_member_is_sound(rig: &Rig) {
 /// Stores `log/last`, and waits until every member's store has it.
 async fn store_last_record(rig: &Rig) {
     put(&checked(rig), "log/last").await;
+    until_written_out(rig, &MEMBERS).await;
+}
+
+/// Waits until these members' stores have all that has been written so far.
+async fn until_written_out(rig: &Rig, members: &[&str]) {
     // By the second, the page with the first is no longer being written.
     for key in ["later/1", "later/2"] {
         put(&checked(rig), key).await;
-        for member in MEMBERS {
+        for member in members {
             rig.until_a_file_has(&format!("{member}/member/snap/db"), key).await;
         }
     }
@@ -508,7 +513,53 @@ async fn a_log_of_few_large_entries_does_not_grow_for_ever() {
             .await;
     }
     // etcd removes the files before a snapshot by itself.
+    until(async || has_snapshot(&rig).then_some(()).ok_or("there is no snapshot")).await;
+}
+
+fn has_snapshot(rig: &Rig) -> bool {
     let is_snapshot = |file: fs::DirEntry| file.path().extension().is_some_and(|it| it == "snap");
-    let has_snapshot = || fs::read_dir(rig.path("etcd0/member/snap")).unwrap().flatten().any(is_snapshot);
-    until(async || has_snapshot().then_some(()).ok_or("there is no snapshot")).await;
+    fs::read_dir(rig.path("etcd0/member/snap")).unwrap().flatten().any(is_snapshot)
+}
+
+/// Leaves `etcd2` far behind while `log/last` is written, damages the store of `etcd0`, and has that sent to `etcd2`.
+async fn spread(has_checksum: bool, to_store: Damage) -> Rig {
+    let rig = Rig::start(true).await;
+    rig.signal("etcd2", Signal::STOP);
+    let store = store(&rig);
+    put(&store, "filler").await;
+    while !has_snapshot(&rig) {
+        join_all((0..100).map(|_| put(&store, "filler"))).await;
+    }
+    put(&Checksummed::new(Arc::new(store), move || has_checksum), "log/last").await;
+    until_written_out(&rig, &MEMBERS[..1]).await;
+    rig.signal("etcd0", Signal::STOP);
+    damage(&rig, "etcd0", &[(STORE, to_store)]);
+    // A paused member gives no word of its disk.
+    rig.lift_rule("etcd0");
+    rig.crash(&["etcd0"]).await;
+    until(async || member(&rig, 0).confirm_current().await).await;
+    rig.signal("etcd1", Signal::STOP);
+    rig.signal("etcd2", Signal::CONT);
+    until(async || member(&rig, 2).confirm_current().await).await;
+    rig.signal("etcd1", Signal::CONT);
+    rig
+}
+
+async fn has_key(rig: &Rig, number: usize, key: &'static str) -> bool {
+    until(async || Etcd::new(&url(rig, number)).unwrap().get(key.into()).await).await.is_some()
+}
+
+#[tokio::test]
+async fn a_record_that_vanishes_from_one_store_and_its_copy_comes_back_from_the_third() {
+    let rig = spread(true, Vanish("log/last")).await;
+    for number in 0..MEMBERS.len() {
+        until(async || has_key(&rig, number, "log/last").await.then_some(()).ok_or(number)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_copy_does_not_outvote_the_third_where_nothing_shows_which_is_right() {
+    let rig = spread(false, FlipIn("log/last")).await;
+    rig.until_told("etcd1", "nothing shows which is right").await;
+    assert!(has_key(&rig, 1, "log/last").await);
 }

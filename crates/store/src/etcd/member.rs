@@ -159,3 +159,27 @@ fn txn_deletes(txn: &TxnRequest, key: &[u8]) -> Option<bool> {
         (.., txn) => txn_deletes(txn.as_ref()?, key),
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::wire::{DeleteRangeRequest, InternalRaftRequest, PutRequest, RequestOp};
+    use super::*;
+
+    #[test]
+    fn the_last_operation_on_a_key_says_whether_an_entry_deletes_it() {
+        let range = DeleteRangeRequest { key: "log/".into(), range_end: "log/5".into() };
+        let success = vec![
+            RequestOp { delete_range: Some(range), ..Default::default() },
+            RequestOp {
+                put: Some(PutRequest { key: "log/2".into(), value: "".into() }),
+                ..Default::default()
+            },
+        ];
+        let write =
+            RequestOp { txn: Some(TxnRequest { compare: Vec::new(), success }), ..Default::default() };
+        let txn = Some(TxnRequest { compare: Vec::new(), success: vec![write] });
+        let entry = Entry { data: Some(InternalRaftRequest { txn }) }.encode_to_vec().into();
+        let found = ["log/1", "log/2", "log/5"].map(|key| entry_deletes(&entry, key.as_bytes()));
+        assert_eq!(found, [Some(true), Some(false), None]);
+    }
+}
