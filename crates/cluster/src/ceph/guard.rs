@@ -12,11 +12,11 @@ use futures::future::try_join_all;
 use serde::Deserialize;
 use uuid::Uuid;
 
-use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
+use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement, family};
 use super::query::CephQuery;
 use super::{ASK_LIMIT, ask, program, tell};
 use crate::node::Node;
-use crate::plan::{Machine, VOTERS};
+use crate::plan::{Machine, Role, VOTERS};
 use crate::process;
 
 pub const USUAL_COPIES: u8 = 2;
@@ -52,39 +52,53 @@ pub fn is_up(map: &OsdMap) -> bool {
     map.pools.iter().any(|pool| pool.min_size == GUARDED_COPIES)
 }
 
+/// The one OSD that a cell lacks, if it is not about to start.
+struct Absence {
+    id: OsdId,
+    /// The last map in which it was up and the guard was not.
+    before: OsdMap,
+}
+
 /// Fails unless the guard has done its work.
 pub async fn check(node: &Node, map: &OsdMap, placement: &Placement) -> Result<()> {
     let Err(why) = check_compared(node.machine(), map, placement, None) else { return Ok(()) };
-    let before = map_before_unwritable(node, map).await?.ok_or(why)?;
-    check_compared(node.machine(), map, placement, Some(&before))
+    let absence = find_absence(node, map).await.ok().flatten().ok_or(why)?;
+    check_compared(node.machine(), map, placement, Some(&absence))
 }
 
-/// If all that is missing is one OSD that can't write, the last map in which it was up and the guard was not.
-async fn map_before_unwritable(node: &Node, map: &OsdMap) -> Result<Option<OsdMap>> {
+async fn find_absence(node: &Node, map: &OsdMap) -> Result<Option<Absence>> {
+    let is_on_silent_machine = |osd: &OsdEntry| {
+        let owner = node.cell().with_role(Role::Osd).find(|it| family(&node.plan, it) == osd.family());
+        owner.is_some_and(|it| node.links.is_silent(&node.plan.machines[it.machine].name))
+    };
+    let is_away = |osd: &OsdEntry| osd.is_unwritable() || is_on_silent_machine(osd);
     let absent: Vec<_> =
-        map.osds.iter().filter(|osd| osd.is_unwritable() || (osd.is_in() && !osd.is_up())).collect();
-    let ([osd], true) = (&absent[..], absent.iter().all(|osd| osd.is_unwritable())) else { return Ok(None) };
+        map.osds.iter().filter(|osd| !osd.is_up() && (osd.is_in() || is_away(osd))).collect();
+    let osd = match absent[..] {
+        [osd] if is_away(osd) => osd,
+        _ => return Ok(None),
+    };
     for epoch in (1..osd.down_at).rev().take(MOST_GUARDED_MAPS) {
-        let earlier: OsdMap = ask(node, &format!("osd dump {epoch}")).await?;
-        if !changes(&earlier, GUARDED_COPIES).is_empty() {
-            return Ok(Some(earlier));
+        let before: OsdMap = ask(node, &format!("osd dump {epoch}")).await?;
+        if !changes(&before, GUARDED_COPIES).is_empty() {
+            return Ok(Some(Absence { id: osd.id, before }));
         }
     }
     Ok(None)
 }
 
-/// `before` is what [`map_before_unwritable`] gives.
 fn check_compared(
     here: &Machine,
     map: &OsdMap,
     placement: &Placement,
-    before: Option<&OsdMap>,
+    absence: Option<&Absence>,
 ) -> Result<()> {
-    let is_excused = |osd: &OsdEntry| before.is_some() && osd.is_unwritable();
+    let is_absent = |osd: &OsdEntry| absence.is_some_and(|absence| absence.id == osd.id);
     let suspects: Vec<_> =
-        map.osds.iter().filter(|osd| osd.is_suspect() && osd.is_in() && !is_excused(osd)).collect();
-    let is_settled =
-        |group: &Group| group.is_active() || before.is_some_and(|before| two_took_every_write(before, group));
+        map.osds.iter().filter(|osd| osd.is_suspect() && osd.is_in() && !is_absent(osd)).collect();
+    let is_settled = |group: &Group| {
+        group.is_active() || absence.is_some_and(|absence| two_took_every_write(map, absence, group))
+    };
     // The previous release marks no suspects. Racks are named only once it is gone, and until then the guard is for all.
     let is_compared = if here.rack.is_some() && !map.osds.iter().any(OsdEntry::is_suspect) {
         // It was raised late, for one that has been cleared since.
@@ -112,7 +126,7 @@ fn check_compared(
 /// At most one disk is old, so the other then has all that the third could add.
 ///
 /// The monitors' record must show it, since an old disk does not know what it has missed.
-fn two_took_every_write(before: &OsdMap, group: &Group) -> bool {
+fn two_took_every_write(map: &OsdMap, Absence { id, before }: &Absence, group: &Group) -> bool {
     let whole_at = group.last_epoch_clean;
     // Before a group goes on without an OSD, its primary has the monitors note the epoch.
     let last_peering = before.osds.iter().map(|osd| osd.up_thru).max().unwrap_or(0);
@@ -120,12 +134,14 @@ fn two_took_every_write(before: &OsdMap, group: &Group) -> bool {
         (1..=whole_at).contains(&osd.up_from) && (osd.is_up() || osd.down_at > last_peering)
     };
     let witnesses = before.osds.iter().filter(took_part).filter(|osd| group.acting.contains(&osd.id));
-    group.is_whole() && is_unmoved(before, group) && witnesses.count() >= USUAL_COPIES.into()
+    let is_unmoved =
+        before.osds.iter().chain(&map.osds).all(|osd| osd.id == *id || has_kept_share(osd, group));
+    group.is_whole() && is_unmoved && witnesses.count() >= USUAL_COPIES.into()
 }
 
-/// Otherwise an OSD may have been given the group after it was last whole.
-fn is_unmoved(map: &OsdMap, group: &Group) -> bool {
-    map.osds.iter().all(|osd| osd.is_in() || osd.down_at <= group.last_epoch_clean)
+/// Otherwise another OSD may have been given the group after it was last whole.
+fn has_kept_share(osd: &OsdEntry, group: &Group) -> bool {
+    osd.is_in() || osd.down_at <= group.last_epoch_clean
 }
 
 /// Whether a group has peered with an OSD that has been up ever since the group was whole. No write was acknowledged
@@ -134,7 +150,7 @@ fn has_witness(map: &OsdMap, group: &Group) -> bool {
     let whole_at = group.last_epoch_clean;
     let is_witness = |osd: &OsdEntry| osd.is_up() && !osd.is_suspect() && osd.up_from <= whole_at;
     group.has_history()
-        && is_unmoved(map, group)
+        && map.osds.iter().all(|osd| has_kept_share(osd, group))
         && map.osds.iter().any(|osd| group.acting.contains(&osd.id) && is_witness(osd))
 }
 
@@ -303,7 +319,7 @@ mod tests {
     }
 
     #[test]
-    fn two_osds_speak_for_an_unwritable_third_only_if_neither_missed_a_write() {
+    fn two_osds_speak_for_an_absent_third_only_if_neither_missed_a_write() {
         // The group was whole at epoch 10, and some primary last peered at 12.
         let are_enough = |up: u8, up_from: u64, down_at: u64| {
             let osd = |id: OsdId, up: u8, up_from: u64, down_at: u64| json!({"osd": id, "uuid": Uuid::nil(), "up": up, "in": 1, "up_from": up_from, "up_thru": 12, "down_at": down_at});
@@ -311,7 +327,8 @@ mod tests {
             let before = json!({"epoch": 14, "osds": osds, "pools": [], "flags_set": []});
             let group = json!({"state": "undersized+peered", "reported_epoch": 21, "last_epoch_clean": 10,
                 "up": [1, 2], "acting": [1, 2]});
-            two_took_every_write(&from_value(before).unwrap(), &from_value(group).unwrap())
+            let absence = Absence { id: 0, before: from_value(before).unwrap() };
+            two_took_every_write(&absence.before, &absence, &from_value(group).unwrap())
         };
         assert!(are_enough(1, 5, 0));
         assert!(are_enough(0, 5, 13), "it was marked down only after the power had failed");

@@ -10,6 +10,7 @@ use uuid::Uuid;
 use super::ask;
 use super::query::CephQuery;
 use crate::node::Node;
+use crate::plan::{NodePlan, Plan};
 
 pub type OsdId = i64;
 
@@ -79,6 +80,12 @@ pub struct Group {
     pub acting: Vec<OsdId>,
 }
 
+/// The first half of the UUID of every disk that this node has had. The monitors can thus tell us
+/// the old ids of a node whose whole machine was replaced.
+pub fn family(plan: &Plan, osd: &NodePlan) -> u64 {
+    Uuid::new_v5(&plan.id, osd.name.as_bytes()).as_u64_pair().0
+}
+
 /// For each OSD, a number that changes whenever the manager hears from it.
 pub async fn report_counts(node: &Node) -> Result<BTreeMap<OsdId, u64>> {
     #[derive(Deserialize)]
@@ -137,6 +144,11 @@ impl OsdMap {
 }
 
 impl OsdEntry {
+    /// See [`family`].
+    pub fn family(&self) -> u64 {
+        self.uuid.as_u64_pair().0
+    }
+
     pub fn is_up(&self) -> bool {
         self.up == 1
     }

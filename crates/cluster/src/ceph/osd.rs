@@ -29,11 +29,11 @@ use super::disk::{self, SMALLEST_BYTES};
 use super::gateway::INDEX_POOL;
 use super::guard::{self, USUAL_COPIES};
 use super::keys::daemon_keyring;
-use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement};
+use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement, family};
 use super::query::CephQuery;
 use super::{SETUP_LIMIT, ask, daemon, program, racks, tell};
 use crate::node::{Node, Service};
-use crate::plan::{NodePlan, Plan, Role};
+use crate::plan::Role;
 use crate::{files, process};
 
 /// After this many failed starts in a row, its disk is given up if the others can spare it.
@@ -176,15 +176,9 @@ async fn mark_down(node: &Node, is_unwritable: bool) -> Result<OsdMap> {
     if changes.is_empty() { Ok(map) } else { OsdMap::fetch(node).await }
 }
 
-/// The first half of the UUID of every disk that this node has had. The monitors can thus tell us
-/// the old ids of a node whose whole machine was replaced.
-fn family(plan: &Plan, osd: &NodePlan) -> u64 {
-    Uuid::new_v5(&plan.id, osd.name.as_bytes()).as_u64_pair().0
-}
-
 fn identities<'a>(node: &Node, map: &'a OsdMap) -> impl Iterator<Item = &'a OsdEntry> {
     let family = family(&node.plan, &node.me);
-    map.osds.iter().filter(move |osd| osd.uuid.as_u64_pair().0 == family)
+    map.osds.iter().filter(move |osd| osd.family() == family)
 }
 
 /// Who the disk says it is. `None` if it is empty, or was replaced and forgotten long ago.
@@ -202,10 +196,8 @@ fn check_copies(node: &Node, map: &OsdMap, placement: &Placement) -> Result<()> 
     let me = joined(node, map)?;
     // A copy that is missing because another node is down is reported there, and not by all who share with it.
     let families: Vec<_> = node.cell().with_role(Role::Osd).map(|osd| family(&node.plan, osd)).collect();
-    let is_another_down = map
-        .osds
-        .iter()
-        .any(|osd| osd.is_in() && !osd.is_up() && families.contains(&osd.uuid.as_u64_pair().0));
+    let is_another_down =
+        map.osds.iter().any(|osd| osd.is_in() && !osd.is_up() && families.contains(&osd.family()));
     let lacks_only_anothers = |group: &Group| {
         let has_mine = group.is_active() && group.is_whole() && group.acting.contains(&me.id);
         is_another_down && group.is("undersized") && has_mine
