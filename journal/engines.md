@@ -107,3 +107,8 @@ Three monitors, a manager, three OSDs and a gateway are ready 12 s after `cluste
 a restart, on a loaded machine. Idle, they use about 7% of a core together. An OSD is a sparse file, whose
 allocator we set to best fit so that it reuses holes: after 1.2 GB had been written and deleted, 40 MB at a
 time, the file took 99 MB.
+
+## etcd's quota
+
+We feared that a group which reached its quota would stay full for good: nothing clears the alarm, and a fold needs a write. With the quota at 60 MB and the pack store away, etcd 3.4.23 took 139 MB, raised no
+alarm, and went on as usual afterwards. Each of our writes is a transaction within a transaction, which its quota seems not to count. So what bounds a store is the servers' limit on their unfolded logs.

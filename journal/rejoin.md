@@ -20,7 +20,7 @@ An old disk cannot be told from a slow one by looking at it, so the rule has to 
 | start all three together once all are present | B and X can still elect each other first |
 | **start only when no majority could lack a committed write** | chosen |
 
-These were weighed on paper; only the last was built. A voter (`src/rejoin.rs`) starts in one of two ways.
+These were weighed on paper; only the last was built. A voter (`src/rejoin.rs`) starts in one of three ways.
 
 **Covered.** While it is stopped, the other two commit a write that changes nothing. Both then hold everything
 before it, and have seen every term in which it could have voted, so whatever it has forgotten cannot matter. A
@@ -38,6 +38,9 @@ A disk can also forget a *vote*. A candidate that is paused with that vote in it
 leader of the same term. Candidates record a term before they ask for votes, so a needed member is first given the
 highest term on the three disks, with its vote in that term spent. And a leader sends an entry before it stores it, so
 a member that is paused, or still takes itself for the leader, gives no word of its disk.
+
+**Unchanged.** A voter that is stopped cleanly while it has a majority with only one other tells that one's supervisor how far its disk reaches (`src/parting.rs`). If it returns with just that disk, it has forgotten
+nothing, provided that it has not run since. So the note is used up by a start, is void once its keeper's log has grown, and is dropped by whoever compares all three disks.
 
 ### May it vote while it is behind?
 
@@ -97,7 +100,7 @@ involved, and nobody waits for a dead supervisor: the monitors drop a silent ses
 
 ## The price, and what is assumed
 
-- With one machine gone and another restarted, the group waits for the first, for its empty replacement, or for
+- With one machine gone and another restarted after a crash, the group waits for the first, for its empty replacement, or for
   an operator's override. While `min_size` is 3, a placement group with any OSD down waits too.
 - At most one disk of three is bad at a time, counting one whose replacement has not finished.
   [damaged-disks.md](damaged-disks.md) extends both rules to a disk that cannot run at all.

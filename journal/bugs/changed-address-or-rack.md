@@ -8,11 +8,13 @@ before the third had been replaced.
 **Fix.** A monitor announces its address whenever its group works without it, and an etcd member that its group knows by another address joins anew. An OSD has caught up only
 once Ceph has its machine in the right rack, and moves it there itself. Monitors place only machines that have no rack yet, since their configuration may be the older.
 
-The manual now starts the new machine first. Its old order can't be made to work: a voter that restarts with the third away may have an old disk, and
-the other may have missed the commits that it forgot, which is the hard case of [rejoin.md](../rejoin.md). So `new_address_stops_cluster` still stops at that order, and its control is the manual's procedure.
-
-**Still open.** The old order still stops the cluster until the new machine runs (`cluster/new_address_stops_cluster`).
+A voter that restarts with the third away may have an old disk, which is the hard case of [rejoin.md](../rejoin.md). So one that is stopped cleanly while the third is away now leaves a note
+of its disk with the one that remains (`parting.rs`). If it comes back with that disk, and can't have run in between, it starts at once. Two OSDs that have both
+taken every write likewise [go on without a third](one-bad-disk-keeps-cluster-down.md) whose machine is silent. The machines may thus be restarted before the new one runs.
+With two of three away, nothing commits during each such restart, so the manual starts the new machine first.
 
 **Test.** `a_machine_keeps_its_disks_and_moves_to_another_address_and_rack`, and `a_dead_machine_is_replaced_at_a_new_address_while_commits_go_on` for the manual's order.
+`with_one_machine_dead_another_restarts_only_with_the_disk_that_it_stopped_with` has the other order.
 
-**Cost.** One more of Ceph's commands at each start of a monitor or an OSD. Operators must follow the new order.
+**Cost.** One more of Ceph's commands at each start of a monitor or an OSD. Supervisors have two new questions and an optional field. With a machine away, stopping another takes a few
+seconds longer, and at most 16 s. Not measured. The note needs this release on both machines.

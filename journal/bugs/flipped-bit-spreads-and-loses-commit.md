@@ -9,9 +9,7 @@ that store, the two outvoted the third, and an acknowledged commit was gone with
 checksums is made the leader. If that does not tell, the member waits. The comparison of all three also goes by checksums first, so two stores with the same damage are
 replaced in turn, as when the copy was sent to a member that was only cut off. It now works on an idle group too. Last, a takeover fails as damaged if the record that `head` names is neither in the log nor folded.
 
-**Still open.** Damage that no checksum shows, such as a record that has vanished whole, can still be sent to a member that was cut off and not
-restarted, since etcd fills that one by itself. The sound member is then outvoted and erased (`cluster/vanished_record_spreads`). The takeover's check
-reports the loss if it is the log's last record, but does not prevent it.
+Damage that no checksum shows has [its own entry](vanished-record-spreads.md).
 
 **Test.** `a_member_is_not_filled_from_a_leader_with_a_flipped_bit`, `two_members_with_the_same_damage_do_not_outvote_the_sound_one`,
 `a_log_that_has_lost_its_last_record_is_damaged_and_not_merely_shorter`.

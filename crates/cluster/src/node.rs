@@ -101,8 +101,8 @@ pub struct State {
     pub failing: bool,
     /// Whether it waits for a disk that can be written, so that nobody should count on it meanwhile.
     pub cannot_write: bool,
-    /// Whether the copies of its group differ, and an operator must say which is right.
-    pub is_disputed: bool,
+    /// How the copies of its group differ, if an operator must say which is right.
+    pub dispute: Option<String>,
     /// See [`ReplicaPosition::salvaged`].
     pub salvaged: Position,
     /// What another voter said of its disk as it stopped.
@@ -450,7 +450,7 @@ impl Node {
     pub fn went_down(&self) {
         self.state.send_modify(|state| {
             (state.alive, state.admitted, state.settled) = (false, false, false);
-            (state.salvaged, state.is_disputed, state.note) = (Position::Empty, false, None);
+            (state.salvaged, state.dispute, state.note) = (Position::Empty, None, None);
         });
     }
 

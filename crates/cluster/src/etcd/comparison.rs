@@ -23,9 +23,6 @@ const COPY_INTERVAL: Duration = Duration::from_secs(3);
 const FIRST_RETRY: Duration = Duration::from_millis(200);
 const LAST_RETRY: Duration = Duration::from_secs(30);
 
-pub const DISPUTED: &str = "the stores of its group differ, and nothing shows which is right; \
-    see \"Damaged disks\" in docs/operations.md";
-
 /// What comes of comparing two stores.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Comparison {
@@ -38,11 +35,21 @@ pub enum Comparison {
 }
 
 /// What comes of comparing a member with the other two.
-#[derive(PartialEq)]
 enum Finding {
     AllAgree,
     MustBeReplaced,
-    Disputed,
+    /// The name of the one whose store differs from the other two.
+    Disputed(String),
+}
+
+impl Finding {
+    fn dispute(&self) -> Option<String> {
+        let Self::Disputed(odd) = self else { return None };
+        Some(format!(
+            "the store of {odd} differs from the other two, and nothing shows which is right; \
+             see \"Damaged disks\" in docs/operations.md"
+        ))
+    }
 }
 
 /// Compares two members of a node's group. Fails if it cannot be told just now.
@@ -87,7 +94,7 @@ pub async fn until_it_differs(node: &Node) {
         let (copies, store) = (unchecked_copies(node).await, origin::identity(&node.folder()));
         let finding = compare_all(node).await;
         if let Ok(finding) = &finding {
-            node.state.send_modify(|state| state.is_disputed = *finding == Finding::Disputed);
+            node.state.send_modify(|state| state.dispute = finding.dispute());
         }
         match finding {
             Ok(Finding::MustBeReplaced) if was_suspect => return,
@@ -99,7 +106,7 @@ pub async fn until_it_differs(node: &Node) {
                 let _ = timeout(COMPARISON_INTERVAL, until_another_copy(node, &copies)).await;
                 (was_suspect, since) = (false, Instant::now());
             }
-            Ok(Finding::Disputed) | Err(_) => {
+            Ok(Finding::Disputed(_)) | Err(_) => {
                 sleep((since.elapsed() / 4).clamp(FIRST_RETRY, LAST_RETRY)).await;
             }
         }
@@ -138,7 +145,7 @@ async fn compare_all(node: &Node) -> Result<Finding> {
         Comparison::Disputed => {
             let copies = try_join_all(twins.map(|twin| report::unchecked_copy(&node.links, members[twin])));
             if copies.await?.iter().any(Option::is_some) {
-                return Ok(Finding::Disputed);
+                return Ok(Finding::Disputed(members[odd].name.clone()));
             }
             true
         }

@@ -19,7 +19,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use futures::future::{select_ok, try_join_all};
 use pagefold_store::etcd::MemberClient;
@@ -111,7 +111,9 @@ impl Service for Member {
         let member = client(node, &node.me)?;
         let complaints = member.complaints().await?;
         ensure!(complaints.is_empty(), "{}", complaints.join("; "));
-        ensure!(!node.state.borrow().is_disputed, comparison::DISPUTED);
+        if let Some(dispute) = node.state.borrow().dispute.clone() {
+            bail!(dispute);
+        }
         member.confirm_current().await.context("it is behind, or its group has no majority")
     }
 

@@ -560,6 +560,6 @@ async fn a_record_that_vanishes_from_one_store_and_its_copy_comes_back_from_the_
 #[tokio::test]
 async fn a_copy_does_not_outvote_the_third_where_nothing_shows_which_is_right() {
     let rig = spread(false, FlipIn("log/last")).await;
-    rig.until_told("etcd1", "nothing shows which is right").await;
+    rig.until_told("etcd1", "the store of etcd1 differs from the other two").await;
     assert!(has_key(&rig, 1, "log/last").await);
 }
