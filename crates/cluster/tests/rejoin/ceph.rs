@@ -349,9 +349,12 @@ async fn after_a_power_loss_two_osds_wait_for_a_third_that_cannot_write_and_know
 async fn after_a_power_loss_two_osds_that_took_every_write_answer_though_one_is_old_and_the_third_cannot_write()
  {
     let mut rig = Rig::start(false).await;
+    // On a busy machine Ceph might go on without one for a moment, and the third would then be needed.
+    until(async || ceph(&rig, "osd set nodown").await).await;
     save(&rig, "early").await;
     rig.back_up("osd1");
     save(&rig, "late").await;
+    rig.until_well().await;
     rig.power_off().await;
     rig.swap_disk("osd1");
     let disks = hold_disks(&rig);
