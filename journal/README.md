@@ -108,7 +108,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [etcd's log was bounded by entries and not by bytes](bugs/etcd-log-fills-its-disk.md)
 - [A write that the disk had failed was acknowledged](bugs/failed-fsync-is-acknowledged.md)
 - [A failover lost a row that `RETURNING` had given](bugs/failover-loses-returned-row.md)
-- [Three safeguards give busy errors where nothing was at stake](bugs/false-busy-errors-of-the-safeguards.md)
+- [A reader of an attached database was busy for having set a `journal_mode`](bugs/attached-reader-is-busy.md)
 - [A sound schema was called corrupt, or changed](bugs/false-corrupt-schema.md)
 - [Recovered databases in two groups shared packs](bugs/family-split-across-groups-loses-packs.md)
 - [A recovery on a new machine whose date was ahead collected all history](bugs/fast-clock-eats-recovered-history.md)
