@@ -158,4 +158,5 @@ From the figures above and the prior studies; none of this was run.
 
 Back-pressure is for each server: commits are refused at 384 MiB of unfolded log, or 256 MiB of one database's. With
 the pack store down, more than 20 busy servers on one etcd group could still fill its 8 GB, in 40 minutes at the peak's
-rate. etcd then refuses writes, and loses nothing, but needs an operator. So 1,000 servers call for 50 groups, not 8.
+rate. etcd's quota does not stop that: with one of 12 MB, etcd 3.4.23 took 69 MB of commits and raised no alarm, probably because it
+counts no put in a nested transaction. So only its disk bounds it, and 1,000 servers call for 50 groups, not 8.

@@ -365,8 +365,10 @@ impl Node {
                 .map(|owner_entry| (owner_entry.owner.clone(), owner_entry.weigh(period)))
                 .collect();
             self.load.store(loads.iter().map(|(_, load)| load).sum(), Relaxed);
-            match async { self.report().await.and(self.members.refresh(&self.members.home).await) }.await {
-                Ok(()) => self.balance(loads, period, &mut strain).await,
+            strain.measure(period, &self.groups.conditions().lag);
+            let reported = if strain.is_starved() { Ok(()) } else { self.report().await };
+            match reported.and(self.members.refresh(&self.members.home).await) {
+                Ok(()) => self.balance(loads, &mut strain).await,
                 Err(refusal) => tracing::debug!(%refusal, "could not report to the cluster"),
             }
             // Every server asks the first group this, so each does it seldom. A failure can wait as long.

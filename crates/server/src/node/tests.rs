@@ -1,7 +1,7 @@
 //! A server without its sockets, on one thread. Nothing else runs until a test waits, so requests pile up at will.
 
 use pagefold_access::Scope;
-use pagefold_format::{CommitId, Delta, Epoch, Label, PageNo};
+use pagefold_format::{CommitId, Delta, Epoch, Label, PageNo, Timestamp};
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::frame::{self, Decoder, Frame};
 use pagefold_protocol::transaction::{self, Commit, Footprint, Request as Step};
@@ -17,20 +17,51 @@ use crate::log::Log;
 use crate::overload::AdmissionQueue;
 use crate::reply::Peer;
 
+/// What servers share. Its clock is the runtime's.
+struct Stores {
+    commits: Arc<Memory>,
+    packs: Arc<Objects>,
+    made: Instant,
+}
+
+impl Stores {
+    fn new() -> Arc<Self> {
+        Arc::new(Self { commits: Arc::default(), packs: Objects::memory().into(), made: Instant::now() })
+    }
+}
+
+impl Clock for Stores {
+    fn wall(&self) -> Timestamp {
+        Timestamp(1_800_000_000_000_000 + self.steady().as_micros() as u64)
+    }
+
+    fn steady(&self) -> Duration {
+        self.made.elapsed()
+    }
+}
+
 async fn start() -> Arc<Node> {
-    let start_log = |store| {
-        let (log, writer) = Log::new(store);
-        tokio::spawn(writer);
-        log
+    start_on(&Stores::new(), "here").await
+}
+
+async fn start_on(stores: &Arc<Stores>, address: &str) -> Arc<Node> {
+    let host = Host {
+        // Its lease never runs out.
+        uptime: || Duration::ZERO,
+        start_log: |store| {
+            let (log, writer) = Log::new(store);
+            tokio::spawn(writer);
+            log
+        },
+        start_renewals: |task| drop(tokio::spawn(task)),
+        is_refusing: |_| Box::pin(async { false }),
+        ..Host::REAL
     };
-    let start_renewals = |task| drop(tokio::spawn(task));
-    // Its lease never runs out.
-    let host = Host { uptime: || Duration::ZERO, start_log, start_renewals, ..Host::REAL };
-    let groups = Groups::new(CommitStores::Given(vec![Arc::new(Memory::default())]), host).unwrap();
+    let groups = Groups::new(CommitStores::Given(vec![stores.commits.clone()]), host).unwrap();
     let turns =
         TurnSettings { lease: Duration::from_secs(60), forces_rows: false, schedules_at_random: false };
-    let (home, packs) = (groups.first(), Arc::new(Objects::memory()));
-    let node = Node::new("here".into(), None, groups, home, packs, Options::default(), turns);
+    let (home, options) = (groups.first(), Options { clock: stores.clone(), ..Options::default() });
+    let node = Node::new(address.into(), None, groups, home, stores.packs.clone(), options, turns);
     node.announce().await.unwrap();
     node
 }
@@ -200,4 +231,30 @@ async fn an_owner_that_has_barred_many_ids_stops_if_its_tenant_has_too_much() {
         recent_changes::bound(&node.owners(), limit).await;
         assert_eq!(node.owner(database).is_some(), is_serving);
     }
+}
+
+/// Whether a busy database stays for a minute with its owner, if that server's threads and the other's are so late.
+async fn stays_with_delays(millis: [u64; 2]) -> bool {
+    let stores = Stores::new();
+    let first = start_on(&stores, "first").await;
+    let database = Client::connect(&first, Arc::default()).create("shop").await;
+    let owner = first.owner(database).unwrap();
+    for (node, millis) in [first, start_on(&stores, "second").await].into_iter().zip(millis) {
+        let (conditions, visit) =
+            (node.groups.conditions().clone(), move || sleep(Duration::from_millis(millis)));
+        tokio::spawn(async move { conditions.lag.keep_sampling(visit).await });
+        tokio::spawn(node.keep_house());
+    }
+    for _ in 0..2000 {
+        owner.lease().note_use();
+        sleep(Duration::from_millis(30)).await;
+    }
+    owner.is_serving()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_server_hands_its_databases_over_unless_the_others_are_starved_too() {
+    assert!(stays_with_delays([20, 0]).await);
+    assert!(stays_with_delays([200, 200]).await);
+    assert!(!stays_with_delays([200, 0]).await);
 }

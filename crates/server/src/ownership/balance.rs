@@ -3,6 +3,10 @@
 //! It never moves its busiest, which would only stall the most clients and take the problem along. It moves
 //! the others away, and so a hot database gets room. A move costs a stall and a cold cache, so it waits until
 //! the difference has lasted.
+//!
+//! A server is *starved* if its threads are late for over a third of the time though it uses little processor time: something else has its cores.
+//! It stops reporting, and so is given no databases, and then hands its own to servers that still report. If all are
+//! starved, none does, and nothing moves.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +16,7 @@ use tokio::time::Instant;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::OwnershipState;
+use super::lag::Lag;
 use crate::members::Member;
 use crate::node::Node;
 use crate::owner::{Owner, Suspension};
@@ -27,52 +32,88 @@ const BUSY_BEATS: u32 = 3;
 /// A server that uses less of a core than this delays nobody, however much less the others use. It is not a part
 /// of all its cores, since one reactor can be the limit.
 const BUSY_CORES: f64 = 0.5;
+/// One that is often late, and yet uses less than this, is not late for work of its own.
+const STARVED_CORES: f64 = 0.25;
+/// A pause makes a server late for two heartbeats at most.
+const BEATS_UNTIL_STARVED: u32 = 3;
+/// By then the last report of any server that was starved along with it is stale.
+const BEATS_UNTIL_LEAVING: u32 = BEATS_UNTIL_STARVED + 4;
 
 /// What is carried from one heartbeat to the next.
 #[derive(Default)]
 pub struct Strain {
     cpu_time: Duration,
+    /// How many cores the process has used in the last period.
+    cores: f64,
     busy_beats: u32,
+    starved_beats: u32,
 }
 
 impl Strain {
-    /// How many cores the process has used in the period that has just ended.
-    fn cores(&mut self, period: Duration) -> f64 {
+    /// Takes stock of the period that has just ended.
+    pub fn measure(&mut self, period: Duration, lag: &Lag) {
         let before = self.cpu_time;
         self.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative");
-        self.cpu_time.saturating_sub(before).div_duration_f64(period)
+        self.cores = self.cpu_time.saturating_sub(before).div_duration_f64(period);
+        let is_starved = lag.take_punctual_time() < period * 2 / 3 && self.cores < STARVED_CORES;
+        // Even a starved server has a good period now and then.
+        let beats = self.starved_beats.saturating_add_signed(if is_starved { 1 } else { -1 });
+        self.starved_beats = beats.min(BEATS_UNTIL_LEAVING);
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.starved_beats >= BEATS_UNTIL_STARVED
     }
 }
 
 impl Node {
-    /// Hands over some databases if this server is busy and another has much less to do. `loads` are in
+    /// Hands over some databases if this server is starved, or is busy and another has much less to do. `loads` are in
     /// requests a second.
-    pub async fn balance(&self, loads: Vec<(Arc<Owner>, u64)>, period: Duration, strain: &mut Strain) {
-        let is_busy = strain.cores(period) > BUSY_CORES;
-        let busy_beats = &mut strain.busy_beats;
+    pub async fn balance(&self, loads: Vec<(Arc<Owner>, u64)>, strain: &mut Strain) {
+        if strain.starved_beats >= BEATS_UNTIL_LEAVING {
+            return self.hand_over_busiest(loads).await;
+        }
+        let (is_busy, busy_beats) = (strain.cores > BUSY_CORES, &mut strain.busy_beats);
         let successor = if is_busy && loads.len() > 1 { self.find_less_busy_server().await } else { None };
         *busy_beats = if successor.is_some() { *busy_beats + 1 } else { 0 };
         let Some(successor) = successor.filter(|_| *busy_beats >= BUSY_BEATS) else { return };
         let deadline = Instant::now() + HOLDERS_TIMEOUT;
         for owner in moves(loads, successor.load) {
             *busy_beats = 0;
-            let (database, state) = (
-                &owner.ownership().listing.name,
-                OwnershipState::Vacant { successor: Some(successor.address.clone()) },
-            );
-            let suspension = Suspension::of(&owner);
-            if !suspension.outlasts_holders(deadline.saturating_duration_since(Instant::now())).await {
-                tracing::info!(%database, "not handed over, since a transaction keeps its lock");
-                continue;
-            }
-            match self.release(&owner, state).await {
-                Ok(true) => tracing::info!(%database, to = successor.address, "handed over"),
-                Ok(false) => {
-                    tracing::info!(%database, "not handed over, since it was no longer this server's")
-                }
-                Err(refusal) => return tracing::warn!(%database, %refusal, "could not hand over"),
+            if !self.hand_over_by(deadline, &owner, &successor.address).await {
+                return;
             }
         }
+    }
+
+    async fn hand_over_busiest(&self, mut loads: Vec<(Arc<Owner>, u64)>) {
+        loads.sort_by_key(|(_, load)| std::cmp::Reverse(*load));
+        let (deadline, avoid) = (Instant::now() + HOLDERS_TIMEOUT, [self.address.clone()]);
+        for (owner, _) in loads.into_iter().filter(|(owner, _)| owner.is_serving()).take(MAX_MOVES) {
+            let database = owner.ownership().listing.id;
+            let group = self.groups.known(database).unwrap_or_else(|| self.members.home.clone());
+            let Some(successor) = self.members.choose(&group, database, &avoid).await else { return };
+            if !self.hand_over_by(deadline, &owner, &successor).await {
+                return;
+            }
+        }
+    }
+
+    /// Hands a database over, unless a reservation on it lasts past `deadline`. Says whether to go on with others.
+    async fn hand_over_by(&self, deadline: Instant, owner: &Arc<Owner>, successor: &str) -> bool {
+        let (database, suspension) = (&owner.ownership().listing.name, Suspension::of(owner));
+        if !suspension.outlasts_holders(deadline.saturating_duration_since(Instant::now())).await {
+            tracing::info!(%database, "not handed over, since a transaction keeps its lock");
+            return true;
+        }
+        let released =
+            self.release(owner, OwnershipState::Vacant { successor: Some(successor.into()) }).await;
+        match &released {
+            Ok(true) => tracing::info!(%database, to = successor, "handed over"),
+            Ok(false) => tracing::info!(%database, "not handed over, since it was no longer this server's"),
+            Err(refusal) => tracing::warn!(%database, %refusal, "could not hand over"),
+        }
+        released.is_ok()
     }
 
     /// A server with much less to do: of this one's server pool if most of that has, or else of another server pool.

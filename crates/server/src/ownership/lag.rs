@@ -25,6 +25,7 @@ struct State {
     worst: Duration,
     /// When the sample under way should end.
     due: Option<Duration>,
+    samples: u32,
 }
 
 impl Lag {
@@ -34,8 +35,13 @@ impl Lag {
 
     /// The worst recent delay, or the one that is going on now.
     pub fn worst(&self) -> Duration {
-        let State { worst, due } = *self.state.lock();
+        let State { worst, due, .. } = *self.state.lock();
         worst.max(due.map_or(Duration::ZERO, |due| (self.uptime)().saturating_sub(due)))
+    }
+
+    /// How much of the time since the last call was not spent in delays.
+    pub fn take_punctual_time(&self) -> Duration {
+        SAMPLE_EVERY * std::mem::take(&mut self.state.lock().samples)
     }
 
     /// Samples until it is cancelled. `visit` must end once every other thread that serves requests has run.
@@ -49,6 +55,7 @@ impl Lag {
                 Some((self.uptime)().saturating_sub(due)).filter(|delay| *delay <= LONGEST_REMEMBERED);
             let mut state = self.state.lock();
             state.worst = state.worst.mul_f64(DECAY).max(delay.unwrap_or_default());
+            state.samples = state.samples.saturating_add(1);
         }
     }
 }
