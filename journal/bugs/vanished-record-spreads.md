@@ -14,7 +14,9 @@ store, the two outvoted the third, and an acknowledged commit was gone.
 
 Stopping each member that is cut off would have prevented most such copies. But a slow member is sent one too, and a stopped one can't make a majority if a second machine fails.
 
-Still assumed: until the copy is found, two members agree that the record is absent. A takeover then fails as damaged if it was a log's, and recovers by itself. And the sound member must be
+**Still open.** Until the copy is found, two members agree that the record is absent. A takeover then fails as damaged if it was a log's, and recovers by itself. But if it was a name, whoever opens that database
+creates an empty one (`cluster/vanished_name_is_created_anew`). Each store then has what the other lacks, so none is erased, and an operator must choose. Waiting for the third member's answer to every read of an
+absent key was weighed and not built: it costs a second for each while a member is silent, and the sound one may not have started yet. And the sound member must be
 there to be compared: if it is away for so long that it must itself be filled from those two, nothing is left that shows the record.
 
 **Test.** `a_record_that_vanishes_from_one_store_and_its_copy_comes_back_from_the_third`, `a_copy_does_not_outvote_the_third_where_nothing_shows_which_is_right`,

@@ -1,0 +1,56 @@
+#!/usr/bin/python3
+"""If a database's name vanishes from ONE etcd member, which then fills one that was cut off, an application can be given an empty database.
+
+Three etcd machines and a server, packs in a folder. The third is cut off for 6,000 writes, and the other two lose power. The record of a name vanishes
+whole from the leader's store, which is then sent to the third. The database is opened in the seconds before the comparison finds that.
+The sound store is kept, and `status` asks for an operator. Breaks promise 7 ("A damaged disk counts as an old or empty one").
+
+Cause: a key counts as absent once two members say so (store/src/checksummed.rs), and one of those is a copy of the other. So the name is created anew.
+"""
+from lib import *
+import struct
+
+PAGE, LEAF = 4096, 2
+FILLER = "db = connect('filler'); db.execute('CREATE TABLE IF NOT EXISTS t(x)')\nfor n in range(%d): db.execute('REPLACE INTO t(rowid, x) VALUES (1, ?)', [n])"
+
+
+def remove_record(path, key):
+    """Takes it out of the list of each of bbolt's leaves that has it, and returns how many did."""
+    store, found = bytearray(open(path, 'rb').read()), 0
+    for start in range(0, len(store), PAGE):
+        number, flags, count = struct.unpack_from('<QHH', store, start)
+        if (number, flags) != (start // PAGE, LEAF):
+            continue
+        entries = [(kind, at + offset, *sizes) for at in range(start + 16, start + 16 + 16 * count, 16) for kind, offset, *sizes in [struct.unpack_from('<4I', store, at)]]
+        kept = [it for it in entries if not store.startswith(b'\n' + bytes([len(key)]) + key, it[1] + it[2])]
+        for n, (kind, place, *sizes) in enumerate(kept, 1):
+            struct.pack_into('<4I', store, start + 16 * n, kind, place - start - 16 * n, *sizes)
+        struct.pack_into('<H', store, start + 10, len(kept))
+        found += count - len(kept)
+    open(path, 'r+b').write(store)
+    return found
+
+
+site = Site([dict(VOTER, rack='r%d' % n) for n in range(3)] + [dict(rack='r0', server=True)], packs=True)
+site.power_on()
+site.until_well()
+sh('ip link set m2 nomaster')
+need(120, lambda: app(FILLER % 6000, 100).returncode == 0, 'the filler')
+need(30, lambda: sql('shop', 'CREATE TABLE IF NOT EXISTS t(x)', "INSERT INTO t VALUES ('first')", "INSERT INTO t VALUES ('second')"), 'the commits')
+# A write is under way as the power fails, so the leader's log is the longest, and it leads again.
+writer = spawn([sys.executable, '-c', PRELUDE + FILLER % 100000], os.devnull)
+time.sleep(1)
+damaged = 0 if site.leads(0) else 1
+site.power_off(1 - damaged)
+site.power_off(damaged, 3)
+writer.kill()
+if not remove_record(site.path(damaged, 'm%d-etcd0' % damaged, 'member/snap/db'), b'name/shop'):
+    raise Exception('the record is not in the store')
+
+sh('ip link set m2 master site')
+site.power_on(0, 1, 3)
+answer = lambda: sql('shop', 'SELECT group_concat(x) FROM t', limit=5) or ('no such table' in str(sql.error) and 'no table')
+rows = within(120, answer, 0.1)
+if not rows:
+    raise Exception('the database gives no answer: %s' % sql.error)
+verdict(rows != 'first,second', 'the acknowledged rows first,second read as %s' % rows)
