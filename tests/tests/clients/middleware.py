@@ -382,6 +382,25 @@ class Django(Case):
             self.assertEqual(self.serve(view).status_code, 500)
         self.assert_ended(10, attempts=1, lines=1)
 
+    def test_a_request_is_served_again_though_another_has_saved_a_row_with_returning(self):
+        def view(request):
+            if "other" in request.POST:
+                # As `Model.save` does. It commits as the row is fetched, or as the cursor is closed.
+                for finish in "fetchone", "fetchmany", "fetchall", "close":
+                    with connections["default"].cursor() as cursor:
+                        getattr(cursor.execute("INSERT INTO log VALUES (1) RETURNING rowid"), finish)()
+                return HttpResponse()
+            with transaction.atomic():
+                if self.attempts == 0:
+                    other = contextvars.Context().run(pool.submit, Client().post, "/", {"other": 1})
+                    self.assertEqual(other.result().status_code, 200)
+                self.add_one_and_lose_twice(execute)
+            return HttpResponse()
+
+        with ThreadPoolExecutor(1) as pool:
+            self.assertEqual(self.serve(view).status_code, 200)
+        self.assert_ended(21, attempts=3, lines=4)
+
     def test_a_request_takes_the_lock_once_a_thread_may_have_saved_something_for_it(self):
         def view(request):
             pool.submit(execute, "INSERT INTO log VALUES (1)").result()

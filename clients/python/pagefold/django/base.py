@@ -1,3 +1,4 @@
+import functools
 import os
 import sqlite3
 from contextlib import closing, nullcontext
@@ -8,6 +9,7 @@ from django.db.backends.sqlite3 import base
 
 import pagefold
 from pagefold import _attempt
+from pagefold._load import set_reporting
 
 
 class DatabaseClient(BaseDatabaseClient):
@@ -52,9 +54,34 @@ class DatabaseCreation(BaseDatabaseCreation):
         return closing(sqlite3.connect(self.connection.uri(name), uri=True))
 
 
+def _may_end_write(method):
+    """A write with RETURNING commits as its rows are fetched. `execute` has reported that, so it is not counted again."""
+
+    @functools.wraps(method)
+    def call(cursor, *arguments, **options):
+        if not cursor.has_reported_commit:
+            return method(cursor, *arguments, **options)
+        was_reporting = set_reporting(True)
+        try:
+            return method(cursor, *arguments, **options)
+        finally:
+            set_reporting(was_reporting)
+
+    return call
+
+
 class Cursor(base.SQLiteCursorWrapper):
+    has_reported_commit = False
+
+    fetchone = _may_end_write(sqlite3.Cursor.fetchone)
+    fetchmany = _may_end_write(sqlite3.Cursor.fetchmany)
+    fetchall = _may_end_write(sqlite3.Cursor.fetchall)
+    __next__ = _may_end_write(sqlite3.Cursor.__next__)
+    close = _may_end_write(sqlite3.Cursor.close)
+
     def execute(self, query, params=None):
         self._note(query)
+        self.has_reported_commit = not self.connection.in_transaction and _attempt.is_write(query)
         with _attempt.watch_statement(self.connection, query):
             return super().execute(query, params)
 
