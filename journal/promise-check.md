@@ -13,6 +13,11 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | 107fe52, a dev build | `lock`, `ids`, `outages`, `moves` | 270687 | 177 | 44,474 | Held. No lock or row was lost. |
 | 724c469, a dev build | `everything`, `doctor`, after the fix of 1 | 622767 | 72 | 88,145 | **Failed**: D10 three times in `doctor` (6). `everything` held. |
 | fef59dd, after the last fixes | all 12 | 563774 | 361 | 414,406 | **Failed**: D27 and D28 once, in `lock`, by a waiter that was frozen for 4 s (7). The other 11 rounds held. X10: 0. X43: 1, which is that same waiter. |
+| fef59dd, from 0f4ad6b | `upgrade` | 111870 | 55 | 21,656 | **Failed**, by mistake 4 alone: all 1,253 violations are that one. |
+| fef59dd, from 0f4ad6b | an upgrade of the servers under new clients, on `lock`, `loose` and `brief` | 31337 | 54 | 24,864 | Held. It counted no hold of the lock. |
+| fef59dd, from version 3 | `upgrade` | 935805 | 52 | 30,000 | Held. |
+| fef59dd | `big` | 42291 | 2 | | Held. An index of 3.1 GB was saved whole. |
+| c77eb6e, at a load of 150 to 280 | all 12 | 855947 | 278 | 81,930 | Every promise held, but **the harness failed** in `doctor` (8). X10 and X43: 0. |
 
 D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
 and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
@@ -30,9 +35,10 @@ and locks lost near a reset connection (X43). No run lost a commit, or gave a wr
    That is the documented [loss of the lock by a frozen holder](../docs/clients.md), and the check excuses the frozen one. But it orders holders by when `BEGIN` returned, so it took this one for an intruder
    on the true holder. It counted the loss under X43 because a reset, which was not the cause, overlapped the start of the wait. Staged, the same happens on fef59dd and on 0f4ad6b.
    The extension could ask again after such a freeze, but that would not help a process that is frozen just after `BEGIN` has returned. Nothing was changed, and the round was not run again.
+8. One of 57 spoiled records was missed. `doctor` sets an answer to 1, and this one was 1 already. With another value the same record is caught, under B2.
 
 `doctor` spoils a good record to test the checkers. On fef59dd they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
-The 3 GB index build and an upgrade from version 3 were not run, and the upgrade from 0f4ad6b was not repeated after 72b4712.
+The 3 GB index build and the upgrades were not repeated after fef59dd.
 The check says nothing of B16, D11, D15, D17, D32, D36, D38, D39, D41, D43, D44, D48 to D54, D57 to D59, D61 and D62.
 
 ## Crowds under TLS and tokens
@@ -70,6 +76,40 @@ Seed 11 lost no row and starved no writer, but neither (b) nor (c) has been fixe
 
 Two staged cases also showed that a [predicate lock which had lapsed](bugs/lapsed-predicate-lock-is-reclaimed.md) could be reclaimed, and give an `AUTOINCREMENT` id twice. Fixed in d4c7e2e and 107fe52, but for what that entry leaves open.
 A [claim that was refused](bugs/refused-claim-stops-all-writers.md) could also stop every writer, which none of these runs met. Fixed in ed56e7a.
+
+## The other checks
+
+All are release builds, unless the row says otherwise, and ran at a load of 40 to 280.
+
+| check | commit | verdict |
+| --- | --- | --- |
+| The demo | 65cd63e | Passed. |
+| Power cuts on simulated drives, seed 216595 | fef59dd | Held through 21 cuts of `serve` and `cluster up`. Both controls without `fsync` lost commits, as they must. |
+| The same with Ceph, seed 524258 | fef59dd | Held through 5 cuts. |
+| `scripts/fault-check 1 4` | 65cd63e | Held: 123 faults and 1,041,633 transactions. That is four of its eight rounds, and without full disks, which take a capability that the machine lacks. |
+| `tests/programs/run` | fef59dd | All 12 passed. |
+| | c77eb6e | **Failed**: `wagtail-retry`, by 25 requests, and by 26 when run alone. 65cd63e lost none beside it. [Fixed](bugs/returning-keeps-other-requests-from-repeating.md), and it then lost none. |
+| Django's suite, with and without `--rows` | fef59dd | Passed, with 13,635 tests. |
+| | c77eb6e, `--rows` | **Failed**: `test_crafted_xml_performance`, which compares the times of parsing. It had failed on a local file too, in the first run. |
+| | c77eb6e, with the fix for `wagtail-retry` | Passed, without `--rows`. |
+| The TCL suite | fef59dd | **Failed** in a trial without the harness's removal of `test.db`: `trans` starts a child, which wrote a local file. Children now run through Pagefold, and it passes. |
+| | c77eb6e | Passed. |
+| The TCL suite with `--rows` | fef59dd | **Failed**: 226 tests in 9 files, of which 2 fail on 0f4ad6b. [Fixed](bugs/new-table-is-taken-for-a-rollback.md) in c77eb6e, but for one that is now a listed difference. |
+| | c77eb6e, as a dev build and a release build | Passed. |
+| speedtest1 | fef59dd | Passed. With `--rows` the hashes agree too, but the run **fails** since no commit goes as rows. So it does on 0f4ad6b. |
+
+Nine late fixes were also tried with faults and variants, on fef59dd:
+
+| fix | what was tried | verdict |
+| --- | --- | --- |
+| 606deeb | Resets right behind a holder's requests. | Held in 104 holds. 72b4712 lost 21 of 99. |
+| d4c7e2e, 107fe52 | A freeze, a silent cut, a reset and an orderly close, each followed by a failover. Twelve true holders through two failovers, quick and slow. Extensions and servers of 0f4ad6b. | **Failed** for the orderly close, which let an `AUTOINCREMENT` id be saved twice. It no longer does after 79f50d3. |
+| ed56e7a | Eight refused claimants at once. | Held. Writers were let in after 3 s. |
+| 8351c6d | 1,800 mixes of attached databases, journal modes, cursors and rivals, on SQLite 3.40 and 3.55. | No wrong answer. In 330 a commit was busy once for an unrelated one, which is a known issue. |
+| 4456712 | Five ways to end a failed transaction, after four kinds of work. | Nothing beyond its known issue. |
+| 9e62144 | 552 starts beside a live server of either release, and 25 races of four starts while the lock file was being removed. | Held. |
+| 430b7cd | 22 ways to copy a template. | **Failed** for `fopen` and `creat`. [Fixed since](bugs/replaced-file-keeps-old-data.md). |
+| 6a73fc1 | Closed streams through spills, a failover and a fork. `sql` with SIGCHLD ignored. | Held. |
 
 ## The reported bugs
 
