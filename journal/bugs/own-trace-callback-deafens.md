@@ -19,3 +19,8 @@ their names, and `Kind.LOGGED` in every trial. The older tests of a replaced cal
 
 **Cost.** Three more fields of SQLite's private memory. Such a connection now fails as others do: after a lost `COMMIT` its next statement is interrupted and
 rolled back, where it was busy or read-only until `ROLLBACK`. Speed not measured.
+
+**Two faults of the first relay.** It could be set while `CREATE TABLE` had all events turned off. The application's callback was then never called again, and one
+of `sqlite3_trace` had the relay called with the wrong arguments. It now waits. And since it has each statement timed, it brought back a callback of `sqlite3_profile`
+that setting a trace callback had cancelled, whose context may have been freed. That is now cleared. The tests are
+`a_trace_callback_that_is_set_just_before_a_table_is_made_is_told_of_what_follows` and `a_profile_callback_that_a_trace_callback_has_cancelled_is_never_called`.

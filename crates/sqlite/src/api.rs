@@ -4,7 +4,7 @@
 //! file carries the table of its own copy, and nothing here is global.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_uint, c_void};
-use std::ptr::NonNull;
+use std::ptr::{NonNull, null, null_mut};
 
 use crate::ffi::{Db, EntryPoint, Stmt, TraceCallback, Value, Vfs};
 
@@ -134,6 +134,14 @@ impl Api {
         type WalHook = Option<unsafe extern "C" fn(*mut Db, *const c_void, *mut c_void) -> *mut c_void>;
         // SAFETY: sqlite3ext.h gives this slot this signature, or null.
         unsafe { self.routine::<WalHook>(175).map(|set| set(db, callback, context)) };
+    }
+
+    /// Clears the callback of `sqlite3_profile`, which a build may leave out, but not the context that it hands back.
+    /// The connection must be open.
+    pub unsafe fn forget_profile_callback(self, db: *mut Db) {
+        type Profile = Option<unsafe extern "C" fn(*mut Db, *const c_void, *mut c_void) -> *mut c_void>;
+        // SAFETY: sqlite3ext.h gives this slot this signature, or null.
+        unsafe { self.routine::<Profile>(74).map(|set| set(db, null(), set(db, null(), null_mut()))) };
     }
 
     /// A copy of `text` for SQLite to free, or null if memory has run out.

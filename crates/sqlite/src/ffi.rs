@@ -41,6 +41,8 @@ pub const TRACE_PROFILE: c_uint = 2;
 pub const TRACE_ROW: c_uint = 4;
 /// SQLite's own mark on a callback that was set by `sqlite3_trace`.
 pub const TRACE_LEGACY: c_uint = 0x40;
+/// The same for `sqlite3_profile`.
+pub const TRACE_LEGACY_PROFILE: c_uint = 0x80;
 
 pub const INTEGER: c_int = 1;
 pub const FLOAT: c_int = 2;

@@ -85,9 +85,7 @@ pub unsafe fn listen_again(api: Api, db: *mut ffi::Db, host: &Host) -> Option<()
     let place = Internals::of(api).trace_hook()?;
     // SAFETY: the caller holds the connection's mutex.
     let theirs = unsafe { place.get(db) };
-    // `VACUUM` turns all events off, and afterwards puts back those that it found.
-    let is_vacuum = |it: Statement<'_>| it.verb().is_some_and(|verb| sql::is_any(verb, &["vacuum"]));
-    if theirs.callback == OURS as usize || relayed_by(theirs).is_some() || host.running().any(is_vacuum) {
+    if theirs.callback == OURS as usize || relayed_by(theirs).is_some() || may_be_suspended(theirs, host) {
         return None;
     }
     let wanted = (api.as_ptr().expose_provenance(), theirs);
@@ -95,10 +93,23 @@ pub unsafe fn listen_again(api: Api, db: *mut ffi::Db, host: &Host) -> Option<()
     let events = theirs.events & !(ffi::TRACE_LEGACY as u8) | EVENTS as u8;
     // SAFETY: a relay takes any event, and the statements are this connection's.
     unsafe {
+        // Setting a trace callback cancels that of `sqlite3_profile`, but only in that no statement is timed any more.
+        if c_uint::from(theirs.events) & (ffi::TRACE_PROFILE | ffi::TRACE_LEGACY_PROFILE) == 0 {
+            api.forget_profile_callback(db);
+        }
         place.set(db, Hook { callback: RELAYS[index] as usize, events });
         host.running().filter(|it| it.sql().is_some()).for_each(|it| place.ask_for_end(it.raw()));
     }
     Some(())
+}
+
+/// Whether SQLite may have stopped tracing for some work of its own.
+///
+/// While it makes a table or vacuums, it turns all events off, and afterwards puts back those that it found. They would
+/// not fit a relay.
+fn may_be_suspended(hook: Hook, host: &Host) -> bool {
+    let may_suspend = |verb| sql::is_any(verb, &["vacuum", "create", "analyze"]);
+    hook.callback != 0 && hook.events == 0 || host.running().filter_map(Statement::verb).any(may_suspend)
 }
 
 /// The application's callback, if `hook` is a relay.

@@ -280,6 +280,30 @@ def an_applications_trace_callback_is_told_just_what_it_would_be_on_a_local_file
         assert ours == plain != [], (events, ours, plain)
 
 
+def a_trace_callback_that_is_set_just_before_a_table_is_made_is_told_of_what_follows():
+    """SQLite checks such a table with all events off. With `mmap_size`, the first call to the file comes from there."""
+    with clients(LOG) as (db, _):
+        log, statements = [], ["CREATE TABLE twice(n, m AS (2 * n))", ADD, "COMMIT"]
+        assert failure_of(db, "PRAGMA mmap_size = 1000000", "BEGIN", "CREATE TABLE first(n)") == 0
+        db.set_trace_callback(log.append)
+        assert failure_of(db, *statements) == 0 and log == statements, log
+
+
+def a_profile_callback_that_a_trace_callback_has_cancelled_is_never_called():
+    db, calls = Raw(new_database(LOG)), []
+    profile = ctypes.CFUNCTYPE(None)(lambda: calls.append("a call"))
+    SQLITE.sqlite3_profile.restype = ctypes.c_void_p
+    SQLITE.sqlite3_profile(db.db, profile, 7)
+    SQLITE.sqlite3_trace_v2(db.db, 0, None, None)
+    assert db.run(ADD, OPEN_QUERY) == 0 and not calls, calls
+    assert SQLITE.sqlite3_profile(db.db, None, None) == 7
+    # One that is set afterwards stays.
+    SQLITE.sqlite3_trace_v2(db.db, 0, None, None)
+    SQLITE.sqlite3_profile(db.db, profile, 7)
+    assert db.run(ADD, OPEN_QUERY) == 0 and len(calls) >= 2, calls
+    SQLITE.sqlite3_close(db.db)
+
+
 def a_failed_write_leaves_no_snapshot_if_the_application_logs_its_statements():
     for table in ("zones", "own"):
 
