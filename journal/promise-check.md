@@ -18,6 +18,8 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | fef59dd, from version 3 | `upgrade` | 935805 | 52 | 30,000 | Held. |
 | fef59dd | `big` | 42291 | 2 | | Held. An index of 3.1 GB was saved whole. |
 | c77eb6e, at a load of 150 to 280 | all 12 | 855947 | 278 | 81,930 | Every promise held, but **the harness failed** in `doctor` (8). X10 and X43: 0. |
+| db3292e, a dev build | `lock`, `ids`, `outages`, `moves` | 278106 | 168 | 17,545 | Held. No lock or row was lost. |
+| db3292e, a dev build | `disks` | 227466 | 24 | 16,843 | Held. |
 
 D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
 and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
