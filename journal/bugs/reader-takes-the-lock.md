@@ -6,13 +6,12 @@ kept writers out to its end, if it began with the same statement as transactions
 **Cause.** `CREATE` was taken for a write to every database that it opened. A transaction that was expected to write renewed its turn with every read.
 
 **Fix.** Beside an attached database, a change of the schema takes the lock only when SQLite says that it writes here. A transaction that is only
-expected to write gives up its turn once it has read for 0.4 s. It stops waiting for that turn after a second in which nobody has committed, where it used to wait out its `busy_timeout`.
-
-**Still open:** the first such reader of a process waits for that second, or for its turn in a line that is moving. Up to its first read it is the same as the writers before it, so a rule
-that spared it would let each of those be overtaken, time after time.
+expected to write gives up its turn once it has read for 0.4 s. **Still open:** the first such reader of a process still waits for its turn, and then reads whether it has got it or not.
+Up to its first read it is the same as the writers before it. Giving up after a second in which nobody had committed was tried, and undone: every such writer
+then failed behind any long transaction, each time, to spare one reader one wait.
 
 **Test.** `a_copy_into_an_attached_database_neither_takes_the_lock_nor_waits_for_it`, `a_long_report_that_was_taken_for_a_writer_lets_the_writers_in`,
-`a_reader_that_was_taken_for_a_writer_does_not_wait_out_a_long_transaction`.
+`a_plain_begin_that_waits_its_turn_is_not_overtaken_by_a_long_transaction`.
 What is still open is shown by `programs/reader_is_taken_for_writer`, which is expected to fail.
 
-**Cost.** A transaction that reads for longer than that before its first write, or that begins while the lock is held for over a second, can be overtaken, as on a local file in WAL mode.
+**Cost.** A transaction that reads for longer than that before its first write can be overtaken, as on a local file in WAL mode.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""With `writers=one`, as under `pagefold run`, a transaction that only reads waits for the lock: for a second, or for as long as the line moves.
+"""With `writers=one`, as under `pagefold run`, a transaction that only reads waits for the lock, for up to its busy timeout.
 
 That happens once to each first statement with which all of the process's earlier transactions have gone on to write.
 On a local file in WAL mode (the control) it does not wait.
@@ -23,6 +23,6 @@ def trial(folder, files):
     return time.monotonic() - began
 
 
-need(trial(TMP + '/control', None) < 0.5, 'the control failed')
+need(trial(TMP + '/control', None) < 2, 'the control failed')
 waited = trial(TMP + '/moved', 'app.db=shop')
-verdict(waited > 0.5, 'beside a writer, a reader with a busy timeout of 3 s took %.1f s' % waited)
+verdict(waited > 2, 'beside a writer, a reader with a busy timeout of 3 s took %.1f s' % waited)

@@ -200,19 +200,23 @@ fn a_long_report_that_was_taken_for_a_writer_lets_the_writers_in() {
 }
 
 #[test]
-fn a_reader_that_was_taken_for_a_writer_does_not_wait_out_a_long_transaction() {
+fn a_plain_begin_that_waits_its_turn_is_not_overtaken_by_a_long_transaction() {
     let pagefold = bank("60s");
     let (db, other) = (open_one(&pagefold), open_one(&pagefold));
-    let read = "BEGIN; SELECT balance AS glance FROM accounts WHERE id = 1";
+    let read = "BEGIN; SELECT balance AS patient FROM accounts WHERE id = 1";
     db.run(read);
     other.run(DEPOSIT);
     assert!(is_busy(&db.execute_batch(DEPOSIT).unwrap_err()));
     db.run("ROLLBACK");
-    other.run("BEGIN IMMEDIATE");
-    db.busy_timeout(Duration::from_secs(40)).unwrap();
-    let began = std::time::Instant::now();
-    db.run(&format!("{read}; COMMIT"));
-    assert!(began.elapsed() < Duration::from_secs(30));
+    other.run(&format!("BEGIN IMMEDIATE; {DEPOSIT}"));
+    db.busy_timeout(Duration::from_mins(2)).unwrap();
+    let holder = std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(3));
+        other.run("COMMIT");
+    });
+    db.run(&format!("{read}; {DEPOSIT}; COMMIT"));
+    holder.join().unwrap();
+    assert_eq!(db.number(BALANCE), 3);
 }
 
 #[test]

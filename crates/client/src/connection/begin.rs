@@ -1,6 +1,6 @@
 //! Beginning a transaction: which version it reads, and in which view.
 
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::Duration;
 
 use pagefold_format::Version;
 use pagefold_protocol::rows::ValidationMode;
@@ -18,9 +18,6 @@ use crate::{At, BusyHandler, Error, Purpose, Writers};
 
 /// It waits for nobody, and among other writers is shown a view that can move when it takes the lock.
 const TENTATIVE: WriterHints = WriterHints { losses: 0, alone: false, tentative: true };
-
-/// A transaction that is only expected to write stops waiting its turn if nobody has committed for this long.
-const LONGEST_STALL: Duration = Duration::from_secs(1);
 
 impl Connection {
     /// Lets a reader take a snapshot that is up to this old, and so make no round trip. It still sees every
@@ -76,12 +73,8 @@ impl Connection {
             }
         }
         let was_new = seen.is_none() || self.is_unproven;
-        let is_guessed = self.session.writers == Writers::One
-            && matches!(purpose, Purpose::Unsure { .. })
-            && writer_hints.is_some_and(|it| it.alone);
         let mut take_snapshot = |this: &mut Self| match is_locking {
             true => this.begin_locked(purpose, busy_handler),
-            false if is_guessed => this.begin_unless_stalled(purpose, busy_handler),
             false => this.take_snapshot(At::Latest, purpose, writer_hints, busy_handler),
         };
         match take_snapshot(self) {
@@ -111,28 +104,6 @@ impl Connection {
             return self.begin(purpose, busy_handler);
         }
         Ok(())
-    }
-
-    /// Waits its turn for a transaction that may only want to read, unless a long one is holding up the line.
-    fn begin_unless_stalled(
-        &mut self,
-        purpose: Purpose,
-        busy_handler: &mut dyn BusyHandler,
-    ) -> Result<(), Error> {
-        let began = Instant::now();
-        let mut briefly = || (began.elapsed() < LONGEST_STALL).then(|| busy_handler.more()).flatten();
-        match self.take_snapshot(At::Latest, purpose, Some(ALONE), &mut briefly) {
-            Err(error) if error == Error::no_turn() && began.elapsed() >= LONGEST_STALL => {}
-            result => return result,
-        }
-        self.take_snapshot(At::Latest, Purpose::Read, None, &mut || None)?;
-        self.end();
-        // A wrong clock costs a wait or a busy error, as any wrong guess does here.
-        let last_commit = UNIX_EPOCH + Duration::from_micros(self.time().0);
-        match last_commit.elapsed().is_ok_and(|idle| idle >= LONGEST_STALL) {
-            true => Err(Error::no_turn()),
-            false => self.take_snapshot(At::Latest, purpose, Some(ALONE), busy_handler),
-        }
     }
 
     /// What a transaction is to begin as, and what it tells the owner unless it begins as a reader.
