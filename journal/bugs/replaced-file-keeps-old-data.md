@@ -10,13 +10,15 @@ one in it. A listed file gets a note as it is opened, so that a program which fi
 For what goes round those functions, an open fails if a file that had a note no longer is one, or if a database has been written there since the extension was loaded.
 The sign of a note is `FILE.imported` or an empty `FILE.noted`. That goes with its folder, or with `rm app.db*`, and a file that
 was not retired has none (`programs/removal_outside_run_keeps_old_data`). So `import` and each open also record what lies in the file's place, with the database's id, under `~/.local/state/pagefold`.
-An open fails if a note has gone since, or a database there has changed, unless the database has been dropped.
+An open fails if a note has gone since, or a database there has changed, unless the database has been dropped. A record that is older than the folder in which the program starts
+does not count for a file within it, or every deployment to a fresh folder would be refused. A record is renamed into place, and only among the user's own folders, since root may run `import` with another's `HOME`.
 
 **Still open:** the record is one user's, on one machine. If a file that was not retired is replaced before that user has imported or opened it, `run` only warns.
-The file's time of change would tell, but so would every copy of an unchanged file to a new machine.
+The file's time of change would tell, but so would every copy of an unchanged file to a new machine. Nor is it noticed if the folder in which the program starts is itself
+removed and made anew. Refusing that was tried, but a deployment does just the same.
 
 **Test.** Those about removing and replacing in `tests/tests/sqlite/listed_files.rs`.
 What is still open is shown by `programs/removal_outside_run_keeps_old_data`, which is expected to fail.
 
 **Cost.** A program that deletes its database must be changed, or the operator must use `pagefold drop`. `run` leaves two small files for each database that it opens.
-An operator who has deleted a note must put one back. So must a deployment that wipes the program's folder and keeps its user's home. Each open reads one more small file; speed was not measured.
+An operator who has deleted a note must put one back. So must a deployment that empties the program's folder, and keeps both that and its user's home. A record is never removed: one small file stays for each path. Each open reads one more small file; speed was not measured.

@@ -74,8 +74,8 @@ fn load_extension(sqlite: &Library) -> Result<(), String> {
     type Load = unsafe extern "C" fn(Db, *const c_char, *const c_char, *mut *mut c_char) -> c_int;
     type Release = unsafe extern "C" fn(*mut c_void);
 
-    // It has been told of no server.
-    if GUARD.get().is_some_and(|guard| guard.is_inherited) {
+    // It is only to be kept from the listed files, unless it has been told of a server.
+    if GUARD.get().is_some_and(|guard| guard.is_inherited) && std::env::var_os("PAGEFOLD_URL").is_none() {
         return Ok(());
     }
     // SAFETY: the signatures are those of sqlite3.h, and each call keeps its contract.

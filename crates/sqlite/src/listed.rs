@@ -34,18 +34,19 @@ pub fn database(files: &Files, path: &Path) -> Result<Option<String>, Failure> {
 }
 
 /// Told when a database has been opened. Under `pagefold run` its file then gets a note, if the folder allows.
-pub fn opened(name: &str, connection: &mut Connection) -> Result<(), Failure> {
+pub fn opened(files: &Files, name: &str, connection: &mut Connection) -> Result<(), Failure> {
     let opening = OPENING.try_with(Cell::take).ok().flatten().filter(|(expected, _)| expected == name);
     let Some((_, file)) = opening else { return Ok(()) };
-    if record::ensure_undisturbed(&file, connection.database()).is_err() {
+    let since = files.deployed_at(&file);
+    if record::ensure_undisturbed(&file, connection.database(), since).is_err() {
         // The process may only remember a database that has been dropped.
         connection.look().map_err(|error| Failure::of(&error, During::Open))?;
-        record::ensure_undisturbed(&file, connection.database())
+        record::ensure_undisturbed(&file, connection.database(), since)
             .map_err(|why| Failure::new(ffi::CANTOPEN, why))?;
     }
     if env::var_os(Files::HOME).is_some() {
         _ = note::leave(&file, name);
     }
-    record::keep(&file, connection.database());
+    record::keep_if_new(&file, connection.database(), since);
     Ok(())
 }

@@ -144,8 +144,8 @@ unsafe extern "C" fn open(
                 let writers = if files.is_some() { Writers::One } else { Writers::Many };
                 let name = alias::or_name(&name);
                 let mut database = open::database(&name, &uri, flags, writers)?;
-                if files.is_some() {
-                    listed::opened(&name, &mut database.connection)?;
+                if let Some(files) = files {
+                    listed::opened(files, &name, &mut database.connection)?;
                 }
                 if database.connection.is_read_only() {
                     flags = flags & !(ffi::OPEN_READWRITE | ffi::OPEN_CREATE) | ffi::OPEN_READONLY;

@@ -190,6 +190,61 @@ fn removing_a_whole_folder_is_noticed_until_its_database_is_dropped() {
 }
 
 #[test]
+fn a_deployment_may_make_the_programs_folder_anew() {
+    let pagefold = Pagefold::serve();
+    output(pagefold.client("sqlite3").args(["seed", "CREATE TABLE t(n)"]));
+    let open = || {
+        let script = "sqlite3 app.db 'CREATE TABLE IF NOT EXISTS t(n); INSERT INTO t VALUES (1)'";
+        let mut program = shell(&pagefold, "app.db=shop", script);
+        program.current_dir(pagefold.path("app"));
+        program
+    };
+    for contents in ["", "cp seed app/app.db", "cp seed app/app.db", "", ""] {
+        // Files are dated by a coarse clock.
+        output(pagefold.client("sh").args(["-ec", &format!("sleep 0.1; rm -rf app; mkdir app; {contents}")]));
+        if pagefold.path("app").metadata().unwrap().created().is_err() {
+            return eprintln!("this file system does not say when a folder was made");
+        }
+        output(&mut open());
+    }
+    assert_eq!(rows(&pagefold, "shop"), 5);
+    output(pagefold.client("sh").args(["-c", "rm app/*"]));
+    assert!(complaint(&mut open()).contains("has been removed"));
+}
+
+#[test]
+fn a_record_is_never_written_through_a_link_or_among_another_users_folders() {
+    let pagefold = Pagefold::serve();
+    output(pagefold.client("sqlite3").args(["app.db", "CREATE TABLE t(n)"]));
+    pagefold.command(&["import", "app.db", "a"]);
+    let plant = "echo precious >victim; ln -sf $PWD/victim .state/pagefold/files/*";
+    output(pagefold.client("sh").args(["-ec", plant]));
+    pagefold.command(&["import", "app.db", "b"]);
+    assert_eq!(fs::read_to_string(pagefold.path("victim")).unwrap(), "precious\n");
+
+    let home = pagefold.path("ann");
+    fs::create_dir(&home).unwrap();
+    // Only root can give a folder away, or could write there.
+    if std::os::unix::fs::chown(&home, Some(54321), None).is_ok() {
+        let mut import = pagefold.client(binary());
+        output(import.args(["import", "app.db", "c"]).env_remove("XDG_STATE_HOME").env("HOME", &home));
+        assert_eq!(fs::read_dir(home).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn a_child_that_has_the_server_and_no_patterns_can_open_a_database_by_its_uri() {
+    let pagefold = Pagefold::serve();
+    let open = |name: &str| {
+        let script = format!("env -u PAGEFOLD_FILES sqlite3 '{name}' 'CREATE TABLE t(n)'");
+        shell(&pagefold, "*.db=*", &script)
+    };
+    output(&mut open("file:shop?vfs=pagefold"));
+    assert_eq!(rows(&pagefold, "shop"), 0);
+    assert!(complaint(&mut open("new.db")).contains("cleared its environment"));
+}
+
+#[test]
 fn a_file_that_was_imported_and_not_retired_may_be_deleted_but_not_changed() {
     let pagefold = Pagefold::serve();
     for (name, change) in [("a", "mv new a.db"), ("b", "sqlite3 b.db 'CREATE TABLE u(n)'")] {

@@ -210,8 +210,8 @@ fn a_plain_begin_that_waits_its_turn_is_not_overtaken_by_a_long_transaction() {
     db.run("ROLLBACK");
     other.run(&format!("BEGIN IMMEDIATE; {DEPOSIT}"));
     db.busy_timeout(Duration::from_mins(2)).unwrap();
-    let holder = std::thread::spawn(move || {
-        std::thread::sleep(Duration::from_secs(3));
+    let holder = thread::spawn(move || {
+        thread::sleep(Duration::from_secs(3));
         other.run("COMMIT");
     });
     db.run(&format!("{read}; {DEPOSIT}; COMMIT"));

@@ -25,6 +25,7 @@ use rule::Rule;
 #[derive(Clone)]
 pub struct Files {
     rules: Vec<Rule>,
+    home: PathBuf,
     read_at: SystemTime,
 }
 
@@ -65,6 +66,7 @@ impl Files {
         };
         Ok(Self {
             rules: setting.split(',').map(rule).collect::<Result<_, _>>()?,
+            home,
             read_at: SystemTime::now(),
         })
     }
@@ -86,6 +88,14 @@ impl Files {
     /// Fails if what lies in this listed file's place shows that its database is not what the program expects.
     pub fn ensure_undisturbed(&self, file: &Path, name: &str) -> Result<(), String> {
         note::ensure_undisturbed(file, name, self.read_at)
+    }
+
+    /// When the home was made, if the file is within it and that is known.
+    ///
+    /// A home that is made anew is a new deployment. As on a new machine, what used to lie there says nothing of the databases.
+    pub fn deployed_at(&self, file: &Path) -> SystemTime {
+        let home = self.home.metadata().ok().filter(|_| file.starts_with(&self.home));
+        home.and_then(|it| it.created().ok()).unwrap_or(SystemTime::UNIX_EPOCH)
     }
 
     /// The database that a program would mean to remove or replace, if it did so to this entry of a folder.

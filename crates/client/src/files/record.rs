@@ -4,11 +4,15 @@
 //! is kept among the user's own state. It names the database, and counts for nothing once that has been dropped.
 //! Where it can't be kept, the signs are all there is.
 
+use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{env, fs};
 
 use pagefold_format::DatabaseId;
+use rustix::process::geteuid;
+use tempfile::NamedTempFile;
 
 use super::note::{self, Contents};
 
@@ -16,23 +20,30 @@ const NOTE: &str = "note";
 
 /// Records what is in this resolved path's place, unless nothing is.
 pub fn keep(file: &Path, database: DatabaseId) -> Option<()> {
-    let (place, record) = (place_for(file)?, (database, describe(file)?));
-    if read(file).as_ref() != Some(&record) {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(place.parent()?).ok()?;
-        fs::write(place, format!("{} {}\n", record.0.0, record.1)).ok()?;
-    }
-    Some(())
+    let (place, contents) = (place_for(file)?, describe(file)?);
+    let folder = place.parent()?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder).ok()?;
+    // A rename follows no link, and shows nobody half of a record.
+    let mut new = NamedTempFile::new_in(folder).ok()?;
+    new.write_all(format!("{} {contents}\n", database.0).as_bytes()).ok()?;
+    new.persist(place).ok().map(drop)
+}
+
+/// The same, unless that has been recorded `since`.
+pub fn keep_if_new(file: &Path, database: DatabaseId, since: SystemTime) -> Option<()> {
+    (read(file, since) != Some((database, describe(file)?))).then(|| keep(file, database))?
 }
 
 /// The same for the database that is on record.
 pub fn refresh(file: &Path) -> Option<()> {
-    keep(file, read(file)?.0)
+    keep(file, read(file, SystemTime::UNIX_EPOCH)?.0)
 }
 
-/// Fails if the file has been removed or replaced since it stood for this database.
-pub fn ensure_undisturbed(file: &Path, database: DatabaseId) -> Result<(), String> {
+/// Fails if the file has been removed or replaced since it stood for this database. A record from before `since` does not count.
+pub fn ensure_undisturbed(file: &Path, database: DatabaseId, since: SystemTime) -> Result<(), String> {
     // Another process may be leaving a note. It makes the record last, so we look at that first.
-    let Some((_, before)) = read(file).filter(|(recorded, _)| *recorded == database) else { return Ok(()) };
+    let record = read(file, since).filter(|(recorded, _)| *recorded == database);
+    let Some((_, before)) = record else { return Ok(()) };
     match describe(file) {
         // It is right to delete a file that has been imported and not retired.
         None if before == NOTE => Err(note::disturbed(file, "removed or emptied")),
@@ -52,15 +63,21 @@ fn describe(file: &Path) -> Option<String> {
     }
 }
 
-/// One that is only half written has no end of line.
-fn read(file: &Path) -> Option<(DatabaseId, String)> {
-    let text = fs::read_to_string(place_for(file)?).ok()?;
+/// One that a power loss has cut short has no end of line.
+fn read(file: &Path, since: SystemTime) -> Option<(DatabaseId, String)> {
+    let place = place_for(file)?;
+    place.symlink_metadata().ok().filter(|it| it.is_file() && it.modified().is_ok_and(|at| at >= since))?;
+    let text = fs::read_to_string(place).ok()?;
     let (database, contents) = text.strip_suffix('\n')?.split_once(' ')?;
     Some((DatabaseId(database.parse().ok()?), contents.into()))
 }
 
+/// There is none among another user's folders, where `sudo -E` leads. What we made there would be closed to that user.
 fn place_for(file: &Path) -> Option<PathBuf> {
     let folder = |name| env::var_os(name).map(PathBuf::from).filter(|it| it.is_absolute());
     let state = folder("XDG_STATE_HOME").or_else(|| Some(folder("HOME")?.join(".local/state")))?;
-    Some(state.join("pagefold/files").join(&*blake3::hash(file.as_os_str().as_encoded_bytes()).to_hex()))
+    let records = state.join("pagefold/files");
+    let nearest = records.ancestors().find_map(|it| it.metadata().ok())?;
+    (nearest.uid() == geteuid().as_raw())
+        .then(|| records.join(&*blake3::hash(file.as_os_str().as_encoded_bytes()).to_hex()))
 }
