@@ -17,8 +17,10 @@ it fails. Inside a transaction SQLite needs the true page, so there the pragma i
 name, and to `sqlite3_serialize` too, which would copy too few pages.
 
 **Test.** `with_auto_vacuum_the_counts_leave_out_free_pages_on_every_connection`, `with_auto_vacuum_no_count_includes_free_pages_whatever_can_be_heard`, and
-`import_turns_auto_vacuum_off_in_the_copy_alone`. What is still open is shown by `programs/auto_vacuum_counts_free_pages`, which is expected to fail.
+`import_turns_auto_vacuum_off_in_the_copy_alone`. What is still open is shown by `programs/auto_vacuum_counts_free_pages`, and the refusal by
+`programs/count_is_refused_in_transaction`. Both are expected to fail.
 
 **Cost.** One more write to SQLite's private memory, and one byte of the header that earlier releases keep and ignore. In a database that 0f4ad6b has made, only a
 connection that runs either pragma gets the new counts, until `PRAGMA auto_vacuum = FULL; VACUUM` has been run once. Speed was not measured.
 With the internals off, a program that asks for its size inside a transaction, as diskcache does, now gets an error once pages are free. So does `sqlite3_serialize` there.
+That is kept, since the bug is worse: without it diskcache, once at its size limit, threw away every entry and kept none from then on, with no error.
