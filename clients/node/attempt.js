@@ -102,12 +102,15 @@ function prepareEffect(database) {
 const busy = (message) => new SqliteError(message, "SQLITE_BUSY");
 
 // Looks through the errors that an ORM has wrapped round the driver's.
-function hasCode(error, code) {
-  if (!error) return false;
-  return String(error.code).startsWith(code) || hasCode(error.cause ?? error.driverError ?? error.original, code);
+function withCode(error, code) {
+  if (!error || String(error.code).startsWith(code)) return error;
+  return withCode(error.cause ?? error.driverError ?? error.original, code);
 }
 
-const isBusy = (error) => hasCode(error, "SQLITE_BUSY");
+const isBusy = (error) => Boolean(withCode(error, "SQLITE_BUSY"));
+
+// Node's `sqlite3`, which Sequelize uses, gives an `errno`. It may have committed before it failed, and we would not know.
+const isUnwatched = (error) => withCode(error, "SQLITE_BUSY")?.errno !== undefined;
 
 let areRefusalsCaught = false;
 
@@ -125,7 +128,7 @@ function catchRefusals() {
   process.emit = function (...args) {
     const [event, error] = args;
     const isUncaught = event === "uncaughtException" || event === "unhandledRejection";
-    if (!(isUncaught && hasCode(error, ABANDONED))) return emit.apply(this, args);
+    if (!(isUncaught && withCode(error, ABANDONED))) return emit.apply(this, args);
     process.emitWarning(error);
     return true;
   };
@@ -155,6 +158,7 @@ module.exports = {
   busy,
   isBusy,
   isLeftOver,
+  isUnwatched,
   lineage,
   markEffects,
   party,

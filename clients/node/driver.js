@@ -1,5 +1,6 @@
 // An ORM does not say when it commits, so this wraps the methods of better-sqlite3 that run SQL, and tells the attempts.
 
+const { createHook, executionAsyncId } = require("node:async_hooks");
 const Database = require("better-sqlite3");
 const { busy, isBusy, isLeftOver, lineage, markEffects, party, prepareEffect, refusal, underWay } = require("./attempt");
 
@@ -22,6 +23,7 @@ const LOCKS = /^\s*BEGIN\s+(IMMEDIATE|EXCLUSIVE)\b/i;
 const WAYS_TO_BEGIN = ["default", "deferred", "immediate", "exclusive"];
 const TAKE_LOCK = "PRAGMA pagefold_take_lock";
 const LONGEST_HOLD_MS = 1500;
+const MOST_PLACES = 10_000;
 const IN_ANOTHERS = "the connection is in another request's transaction";
 const OVERTAKEN = "another writer has got ahead of the transaction, so roll back and try again";
 
@@ -37,7 +39,29 @@ const holders = new Set();
 // The connection for which a function from `db.transaction` is about to begin. That can't await, so nobody joins it.
 let beginsWithoutAwait = null;
 
+// Whether any transaction that was begun at a place in the program has awaited. Only such a one can be joined.
+const awaitsAt = new Map();
+// Without a hook, the code that follows any `await` has the same id.
+const promiseIds = createHook({ init() {} });
+
 const kindOf = (sql) => KINDS.find(([, pattern]) => pattern.test(sql))[0];
+
+// The calls that have led here, whatever the program has set for its own errors.
+function here() {
+  const { prepareStackTrace, stackTraceLimit } = Error;
+  // That does not throw if `Error` is frozen.
+  const set = (settings) => Object.entries(settings).forEach(([name, value]) => Reflect.set(Error, name, value));
+  set({ prepareStackTrace: (_, calls) => calls.join(), stackTraceLimit: 20 });
+  const { stack } = new Error();
+  set({ prepareStackTrace, stackTraceLimit });
+  return stack;
+}
+
+function learn(place, hasAwaited) {
+  if (!hasAwaited && !awaitsAt.has(place)) promiseIds.enable();
+  if (awaitsAt.size >= MOST_PLACES) awaitsAt.clear();
+  awaitsAt.set(place, hasAwaited || awaitsAt.get(place) === true);
+}
 
 // What is known of a connection, which all the requests of a process may share.
 class Connection {
@@ -49,6 +73,7 @@ class Connection {
   lastStrayCommit = -Infinity;
   // Code that can't wait has met a request's transaction here. So those take the lock, and can be joined as on a local file.
   isShared = false;
+  isWatchingForAwait = false;
 
   constructor(db) {
     this.db = db;
@@ -76,19 +101,36 @@ class Connection {
   open(kind, sql, run) {
     const [attempt] = underWay();
     // Knex's pool lends a connection to one transaction at a time.
-    const isPrivate = beginsWithoutAwait === this.db || "__knexUid" in this.db;
+    let isPrivate = beginsWithoutAwait === this.db || "__knexUid" in this.db;
     beginsWithoutAwait = null;
+    const canLock = (kind === "savepoint" || BEGIN.test(sql)) && this.hasManyWriters();
+    const place = canLock && !attempt && !isPrivate ? here() : null;
+    isPrivate ||= awaitsAt.get(place) === false;
     const mustLock = attempt?.mayHaveSaved() || attempt?.takesLock || (!isPrivate && (!attempt || this.isShared));
-    const takesLock = (kind === "savepoint" || BEGIN.test(sql)) && mustLock && this.hasManyWriters() && this.clearWay();
+    const takesLock = canLock && mustLock && this.clearWay();
     try {
       return takesLock && BEGIN.test(sql) ? this.beginLocked(kind, sql, run) : this.report(kind, sql, run);
     } finally {
       if (this.transaction) {
-        this.transaction.isPrivate = isPrivate;
+        Object.assign(this.transaction, { isPrivate, place, asyncId: executionAsyncId() });
+        if (place) this.watchForAwait();
         if (takesLock && kind === "savepoint") this.takeLock();
         if (takesLock && this.transaction.isLocked) this.hold(!LOCKS.test(sql));
       }
     }
+  }
+
+  // A transaction that is still open once the running code has returned can be joined.
+  watchForAwait() {
+    if (this.isWatchingForAwait) return;
+    this.isWatchingForAwait = true;
+    queueMicrotask(() => {
+      this.isWatchingForAwait = false;
+      this.follow([]);
+      if (!this.transaction?.place) return;
+      learn(this.transaction.place, true);
+      this.transaction.isPrivate = false;
+    });
   }
 
   beginLocked(kind, sql, run) {
@@ -121,6 +163,7 @@ class Connection {
       this.release();
       holders.delete(this);
       clearTimeout(this.transaction.timer);
+      if (this.transaction.place) learn(this.transaction.place, false);
       this.transaction = null;
     }
   }
@@ -221,8 +264,10 @@ class Connection {
 
   // Whether the running code may be answered, and its write then be lost with a transaction that is not its own.
   mayLoseStrangersWrite() {
-    const { attempts, isPrivate } = this.transaction;
-    return !isPrivate && !attempts.some((it) => lineage().includes(it)) && this.canLose();
+    const { asyncId, attempts, isPrivate, place } = this.transaction;
+    // If it was only expected not to await, other code may run before `watchForAwait` notices that it has.
+    const isAlone = isPrivate && (!place || asyncId === executionAsyncId());
+    return !isAlone && !attempts.some((it) => lineage().includes(it)) && this.canLose();
   }
 
   // Such code comes back later if it can, or else joins under the lock. If another writer has got ahead, it is too late for

@@ -1,7 +1,7 @@
 // Running work again after a busy error, for as long as none of it has been saved.
 
 const { setTimeout: sleep } = require("node:timers/promises");
-const { Attempt, isBusy, isLeftOver, lineage, markEffects, prepareEffect, refusal, resourceHook } = require("./attempt");
+const { Attempt, isBusy, isLeftOver, isUnwatched, lineage, markEffects, prepareEffect, refusal, resourceHook } = require("./attempt");
 const { watchDriver } = require("./driver");
 
 // At once, since a program may bind a statement's methods long before its first `retry`.
@@ -34,6 +34,7 @@ async function repeat(work, isAllowedAgain, history) {
     try {
       return await attempt.run(work);
     } catch (error) {
+      if (isUnwatched(error)) throw error;
       if (!((attempt.hasLost || isBusy(error)) && (await attempt.abandon()))) throw error;
     } finally {
       attempt.isOver = true;

@@ -8,6 +8,7 @@
 
 **Test.** In `tests/tests/clients/middleware.py`: `test_never_retry_holds_wherever_it_is_put`. The script can no longer reach its fault:
 its control needs a view to be repeated after it has committed on a bare connection, [which is now noticed](commit-for-a-request-is-repeated.md).
-The test has the same views, and checks both that each runs once and that it has the lock.
+The test has the same views, and checks both that each runs once and that it has the lock. Someone other than its author has seen it fail without the fix, and the script
+pass with its rival in another process.
 
 **Cost.** Such views now take the lock, as the documents said.

@@ -15,7 +15,7 @@ from contextlib import contextmanager, suppress
 from contextvars import Context, ContextVar
 
 from . import _threads
-from ._load import set_reporting, unreported_commits
+from ._load import is_current, note_request, set_reporting, unreported_commits
 
 _MOST_IN_MEMORY = 2 << 20
 
@@ -74,25 +74,33 @@ class Attempt:
         #: The threads that it has started, and the jobs that it has given to pools.
         self.helpers = []
         self.is_restarting = self.is_over = False
-        self._thread, self._unreported = threading.get_ident(), unreported_commits(is_request)
+        self._thread = threading.get_ident()
+        # What it commits on a bare connection concerns no other request, unless one is waiting for this one.
+        self._has_own_thread = is_request and all(it.is_over for it in (*_lineage.get(), *_threads.helped()))
+        self._in_thread, self._outside_requests = unreported_commits(False), unreported_commits(True)
 
     def __enter__(self):
         self.token = _lineage.set((*_under_way(), self))
+        if self._has_own_thread:
+            note_request(True)
         return self
 
     def __exit__(self, _, error, __):
         _lineage.reset(self.token)
         self.is_over = True
+        if self._has_own_thread:
+            note_request(False)
         # A session may be left open, or a response streamed from it.
         for transaction in list(self.transactions):
             transaction.make_way()
         return isinstance(error, Restart) and error.args[0] is self
 
     def may_have_saved(self):
+        if threading.get_ident() == self._thread:
+            self.has_saved |= unreported_commits(False) != self._in_thread
         # Any thread or queue may have been working for a request.
-        if self.is_request or threading.get_ident() == self._thread:
-            self.has_saved |= unreported_commits(self.is_request) != self._unreported
-        return self.has_saved or (self.is_request and _last_stray_commit >= self.began)
+        has_strays = _last_stray_commit >= self.began or unreported_commits(True) != self._outside_requests
+        return self.has_saved or (self.is_request and has_strays)
 
     def may_have_effects(self):
         return self.has_effects or self.may_have_saved()
@@ -180,6 +188,8 @@ class Transaction:
         self.attempt, self._changes, self._has_written = current(), db.total_changes, False
         #: `take_lock` has found that what it has read has changed.
         self.is_stale = False
+        #: It has only read, and nothing is known of whether it will write.
+        self.is_on_trial = False
         #: It has the lock by our choice, and not the program's.
         self._may_release = self._has_made_way = False
         self._timer, self._mutex = None, threading.RLock()
@@ -195,10 +205,13 @@ class Transaction:
     def may_write(self):
         return self.is_block or self.has_written()
 
+    def is_worth_locking(self, is_asked=False):
+        return True
+
     def note_lock(self):
         """We have taken the lock for it. If that was on a guess, it must not be held while the program sends mail, say."""
         self.is_locked = self._may_release = True
-        if self._timer is None and not self._needs_lock() and sqlite3.threadsafety == 3:
+        if self._timer is None and not self._needs_lock() and can_lapse():
             self._timer = threading.Timer(_LONGEST_HOLD, self._lapse)
             self._timer.daemon = True
             # It is no helper of the attempt's.
@@ -206,7 +219,10 @@ class Transaction:
 
     def _needs_lock(self):
         it = self.attempt
-        return not self.is_watched or it is None or it.has_said_so or (self.is_block and (it.has_effects or it.to_lock))
+        return not self.is_watched or it is None or it.has_said_so or (self.is_writer() and (it.has_effects or it.to_lock))
+
+    def is_writer(self):
+        return self.is_block
 
     def _lapse(self):
         if not self._needs_lock():
@@ -227,7 +243,7 @@ class Transaction:
     def make_way(self):
         """Releases a lock that we took, if it has only read. It goes on, and is validated as any other is."""
         with self._mutex, suppress(sqlite3.ProgrammingError):
-            if self._may_release and not self._has_written:
+            if self._may_release and not self._has_written and is_current():
                 sqlite3.Cursor(self.db).execute("PRAGMA pagefold_release_lock")
                 self.is_locked = self._may_release = False
                 self._has_made_way = True
@@ -252,6 +268,11 @@ class Transaction:
             self.attempt.transactions.discard(self)
 
 
+def can_lapse():
+    """Whether a timer can give up a transaction's lock."""
+    return sqlite3.threadsafety == 3 and _threads.are_real() and is_current()
+
+
 def _text(rows):
     """A pragma's answer, whatever the connection's `text_factory`."""
     return next((it if isinstance(it, str) else it.decode() for it, in rows), None)
@@ -270,17 +291,18 @@ def database_of(db):
 def at_risk(attempt, db, matters):
     """The attempt's transactions that can still lose, on databases other than that of `db`."""
     others = [it for it in list(attempt.transactions) if it.db is not db and not it.is_locked]
-    others = [it for it in others if database_of(it.db) is not None and matters(it)]
     # The lock would keep out the request's own second connection.
-    return [it for it in others if db is None or database_of(it.db) != database_of(db)]
+    return [it for it in others if database_of(it.db) not in (None, db and database_of(db)) and matters(it)]
 
 
-def prepare_effect(db=None, matters=lambda transaction: True):
+def prepare_effect(db=None, matters=lambda transaction: transaction.is_worth_locking()):
     """Comes before an effect, in `db` or outside. Were a transaction to lose after it, the work would be half done."""
     for attempt in _under_way():
         for transaction in [] if attempt.is_restarting else at_risk(attempt, db, matters):
             name = database_of(transaction.db)
             if _holders(transaction.db) or transaction.take_lock():
+                continue
+            if transaction.is_on_trial and not transaction.is_stale:
                 continue
             if not attempt.may_have_effects() and name not in attempt.to_lock:
                 attempt.to_lock.add(name)
@@ -303,7 +325,7 @@ def note_effects():
 
     In a transaction that could still lose it does not return: the work begins again, under the lock.
     """
-    prepare_effect()
+    prepare_effect(matters=lambda transaction: transaction.is_worth_locking(is_asked=True))
     mark_effects()
     for attempt in _under_way():
         attempt.has_said_so = True
@@ -354,7 +376,7 @@ def _watch(on_saved):
             attempt.has_lost = True
 
 
-def watch_commit(db, has_written=True, has_hooks=False, matters=lambda transaction: True):
+def watch_commit(db, has_written=True, has_hooks=False, matters=lambda transaction: transaction.is_worth_locking()):
     """Goes round a commit. The caller must roll back if it raises anything."""
 
     def note_reader():

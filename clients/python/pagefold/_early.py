@@ -4,11 +4,14 @@ import re
 import sqlite3
 from contextlib import contextmanager, nullcontext, suppress
 
-from . import _attempt
+from . import _attempt, _places
 
 _COMMENTS = r"(?:\s|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/)*"
 _SETS_FOREIGN_KEYS = re.compile(_COMMENTS + r"PRAGMA\W+(\w+\W+)?foreign_keys\b[^=(]*[=(]", re.IGNORECASE)
 _BEGINS_ON_A_FILE = re.compile(_COMMENTS + r"(INSERT|UPDATE|DELETE|REPLACE|SAVEPOINT)\b", re.IGNORECASE)
+
+# For how many milliseconds a transaction on trial waits for the lock. New processes must not fill the line with those.
+_TRIAL_WAIT = 250
 
 # Each connection's `Transaction`.
 transactions = {}
@@ -20,18 +23,65 @@ class Transaction(_attempt.Transaction):
         self.is_empty = True
         #: On a local file there would be no transaction yet.
         self.is_early = True
+        #: Its next statement is one by which a session fills in an object that it has saved.
+        self.is_reloading = self._has_only_reloaded = False
+        #: Where it has been, having only read, when its work could no longer be repeated.
+        self._places = set()
 
     def prepare(self, sql):
         if self.is_early and _SETS_FOREIGN_KEYS.match(sql):
             return self._outside()
         will_write = self.is_block or _attempt.is_write(sql)
-        if self.is_empty and not self.has_written() and _attempt.must_lock(self.db, will_write):
-            self.db.rollback()
-            self._begin(True, will_write)
-        self.is_empty = False
+        if self.is_empty and not self.has_written():
+            if _attempt.must_lock(self.db, will_write) and self.is_worth_locking(will_write):
+                self.db.rollback()
+                with self._waiting():
+                    self._begin(True, will_write)
+        elif self._is_past_reloading(sql) and _attempt.must_lock(self.db, False) and self.is_worth_locking():
+            self.take_lock()
+        self._has_only_reloaded = self.is_reloading and (self.is_empty or self._has_only_reloaded)
+        self.is_empty = self.is_reloading = False
         self.is_early &= not _BEGINS_ON_A_FILE.match(sql)
         self.note_statement(sql)
         return nullcontext()
+
+    def _is_past_reloading(self, sql):
+        return self._has_only_reloaded and not (self.is_reloading or self.is_locked or _attempt.is_write(sql))
+
+    def is_worth_locking(self, is_asked=False):
+        """At a new place it is, unless it is a reload: nearly every request has one, and so would every new process."""
+        attempt, self.is_on_trial = _attempt.current(), False
+        if is_asked or self.may_write() or attempt is None or attempt.insists_on_lock(self.db):
+            return True
+        self._places.add(place := _places.here())
+        if (is_writer := _places.leads_to_write(place)) is not None:
+            return is_writer
+        self.is_on_trial = _attempt.can_lapse() and not self.is_reloading
+        return self.is_on_trial
+
+    @contextmanager
+    def _waiting(self):
+        if not self.is_on_trial:
+            yield
+            return
+        [(usual,)] = sqlite3.Cursor(self.db).execute("PRAGMA busy_timeout").fetchall()
+        sqlite3.Cursor(self.db).execute(f"PRAGMA busy_timeout = {min(usual, _TRIAL_WAIT)}").fetchall()
+        try:
+            yield
+        finally:
+            sqlite3.Cursor(self.db).execute(f"PRAGMA busy_timeout = {usual}").fetchall()
+
+    def take_lock(self):
+        with self._waiting():
+            return super().take_lock()
+
+    def is_writer(self):
+        return self.is_block or any(map(_places.leads_to_write, list(self._places)))
+
+    def end(self):
+        super().end()
+        if not (self.attempt and self.attempt.is_restarting):
+            _places.learn(self._places, self._has_written)
 
     @contextmanager
     def _outside(self):

@@ -1,6 +1,7 @@
 """Following the threads that a request starts, and the jobs that it gives to pools. They may commit after it has failed."""
 
 import functools
+import inspect
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +11,11 @@ from contextvars import Context
 _SETTLING = 0.2
 
 _HELPED = "_pagefold_attempts"
+
+
+def are_real():
+    """Those of gevent and eventlet take turns, so none runs while another waits for the lock."""
+    return inspect.isbuiltin(threading.get_ident)
 
 
 def helped():

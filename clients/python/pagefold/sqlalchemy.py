@@ -1,14 +1,18 @@
 """SQLAlchemy's `sqlite+pagefold:///NAME`. Its query takes `timeout`, and what `pagefold.uri` does."""
 
 import math
+import weakref
 from contextlib import closing, nullcontext
 
-from sqlalchemy import Engine, event
+from sqlalchemy import Engine, event, inspect
 from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
 from sqlalchemy.orm import Session
 from sqlalchemy.pool import QueuePool
 
 from . import _attempt, _early, uri
+
+# The states of the objects that sessions have saved in an attempt.
+_saved = weakref.WeakSet()
 
 
 class Dialect(SQLiteDialect_pysqlite):
@@ -34,6 +38,8 @@ class Dialect(SQLiteDialect_pysqlite):
 
     def do_execute(self, cursor, statement, parameters, context=None):
         _note_block(cursor.connection, context)
+        if transaction := _early.transactions.get(cursor.connection):
+            transaction.is_reloading = _is_reload(context)
         with _early.watch_statement(cursor.connection, statement):
             _early.plain(cursor).execute(statement, parameters)
 
@@ -69,6 +75,18 @@ def _note_block(db, context):
     """SQLAlchemy has no public way to tell `with engine.begin()` from a transaction that it has begun by itself."""
     if db in _early.transactions and getattr(getattr(context, "root_connection", None), "_trans_context_manager", None):
         _early.transactions[db].is_block = True
+
+
+def _is_reload(context):
+    """Whether a session is loading the columns or relations of an object that it has saved. There is no public way to ask."""
+    options = getattr(context, "execution_options", {}).get("_sa_orm_load_options")
+    return any(getattr(options, name, None) in _saved for name in ("_refresh_state", "_lazy_loaded_from"))
+
+
+@event.listens_for(Session, "after_flush")
+def _note_saved_objects(session, _):
+    if _attempt.current():
+        _saved.update(map(inspect, (*session.new, *session.dirty)))
 
 
 @event.listens_for(Session, "after_begin")

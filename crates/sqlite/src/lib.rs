@@ -60,4 +60,4 @@ mod wal;
 pub use entry::{sqlite3_pagefold_auto_init, sqlite3_pagefold_init};
 #[cfg(feature = "rusqlite")]
 pub use register::{load, register};
-pub use unreported::{pagefold_set_reporting, pagefold_unreported_commits};
+pub use unreported::{pagefold_note_request, pagefold_set_reporting, pagefold_unreported_commits};

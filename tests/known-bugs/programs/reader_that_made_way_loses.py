@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """SQLAlchemy: a request commits, reads, and writes only 2 s later. It has lost a conflict by then, and is left half done with an error.
 
-Its read takes the lock, but gives that up after 1.5 s, since most such reads are followed by no write. The control writes at once.
+Its read takes the lock, but gives that up after 1.5 s, since most such reads are followed by no write. The control comes
+second, when the process knows that a write will follow.
 Cause: `Transaction.make_way` in clients/python/pagefold/_attempt.py. It does the same for the request's own second connection.
 """
 from lib import *
@@ -27,7 +28,7 @@ out = must(with_python_package('''
             session.execute(text('INSERT INTO orders VALUES (:pause)'), environ), session.commit()
         return []
 
-    for pause in 0, 2:
+    for pause in 2, 0:
         try: buy({'wsgi.input': io.BytesIO(), 'pause': pause}, lambda *_: None)
         except sqlalchemy.exc.OperationalError: pass
     print([[pause for pause, in rival.execute('SELECT * FROM ' + table)] for table in ('payment', 'orders')])

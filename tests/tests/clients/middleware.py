@@ -8,7 +8,9 @@ import logging
 import multiprocessing
 import sqlite3
 import threading
+import time
 import unittest
+import unittest.mock
 from concurrent.futures import ThreadPoolExecutor
 
 import django
@@ -22,7 +24,7 @@ from django.test import AsyncClient, Client
 from django.urls import path
 from django.utils.decorators import method_decorator
 from django.views import View
-from sqlalchemy.orm import Session
+from sqlalchemy.orm import DeclarativeBase, Session, mapped_column
 
 import pagefold
 import pagefold.sqlalchemy
@@ -102,6 +104,7 @@ class Case(unittest.TestCase):
         ledger.execute("DELETE FROM payment")
         self.attempts = 0
         self.hold_locks_for(600)
+        pagefold._early._TRIAL_WAIT = 600_000
 
     def hold_locks_for(self, seconds):
         pagefold._attempt._LONGEST_HOLD = seconds
@@ -442,6 +445,16 @@ class Django(Case):
         self.assert_ended(10, attempts=1)
 
 
+class Model(DeclarativeBase):
+    pass
+
+
+class Line(Model):
+    __tablename__ = "log"
+    rowid = mapped_column(sqlalchemy.Integer, primary_key=True)
+    line = mapped_column(sqlalchemy.Integer)
+
+
 class SQLAlchemy(Case):
     engine = sqlalchemy.create_engine("sqlite+pagefold:///requests")
     hasty_engine = sqlalchemy.create_engine("sqlite+pagefold:///requests?timeout=0.1")
@@ -596,7 +609,102 @@ class SQLAlchemy(Case):
         self.assertEqual(self.after_a_commit(self.add_one_under_the_lock), "200 OK")
         self.assert_ended(1, attempts=1, lines=1)
 
-    def test_but_does_not_keep_it_while_the_request_does_something_else(self):
+    def assert_lock(self, is_held):
+        if is_held:
+            self.assertTrue(is_locked())
+        else:
+            rival.executescript("BEGIN EXCLUSIVE; ROLLBACK")
+
+    def test_once_a_read_has_been_seen_to_lead_to_no_write_it_takes_no_lock_until_one_has(self):
+        def read(execute):
+            execute("SELECT n FROM counter").fetchall()
+            time.sleep(0.1)
+            self.assert_lock(is_held)
+            if writes:
+                execute("UPDATE counter SET n = 1")
+
+        # The last is expected to write, so it keeps the lock however long it takes.
+        for hold, is_held, writes in (600, True, False), (600, False, False), (600, False, True), (0.01, True, False):
+            self.hold_locks_for(hold)
+            self.assertEqual(self.after_a_commit(read), "200 OK")
+
+    def test_a_read_at_a_new_place_does_not_wait_long_for_the_lock(self):
+        patient = sqlalchemy.create_engine("sqlite+pagefold:///requests?timeout=120")
+
+        def work():
+            self.log_in_block()
+            rival.execute("BEGIN EXCLUSIVE")
+            self.addCleanup(rival.execute, "ROLLBACK")
+            with patient.connect() as db:
+                db.exec_driver_sql("SELECT n FROM counter").all()
+                self.assertEqual(db.exec_driver_sql("PRAGMA busy_timeout").scalar(), 120_000)
+
+        pagefold._early._TRIAL_WAIT, began = 10, time.monotonic()
+        self.assertEqual(self.serve(work=work)[0], "200 OK")
+        self.assertLess(time.monotonic() - began, 100)
+
+    def test_it_takes_none_if_threads_take_turns_as_under_gevent(self):
+        read = lambda execute: (execute("SELECT n FROM counter").fetchall(), self.assert_lock(False))
+        get_ident = threading.get_ident
+        with unittest.mock.patch("threading.get_ident", lambda: get_ident()):
+            self.assertEqual(self.after_a_commit(read), "200 OK")
+
+    def test_reloading_an_object_takes_no_lock_unless_that_leads_to_more(self):
+        def work():
+            with Session(self.engine) as session:
+                session.add(line := Line(line=1))
+                session.commit()
+                self.assertEqual(line.line, 1)
+                if reads:
+                    session.scalar(sqlalchemy.text("SELECT n FROM counter"))
+                self.assert_lock(is_held)
+                line.line += writes
+                session.commit()
+
+        for reads, writes, locks in (0, 0, [0, 0]), (1, 0, [1, 0]), (0, 1, [0, 1]), (1, 1, [1, 1]):
+            pagefold._places._has_written.clear()
+            for is_held in locks:
+                self.assertEqual(self.serve(work=work)[0], "200 OK")
+
+    def test_reloading_one_that_the_request_has_not_saved_is_a_read_like_any_other(self):
+        def work():
+            with Session(self.engine) as session:
+                line = session.scalar(sqlalchemy.select(Line))
+                session.add(Line(line=2))
+                session.commit()
+                self.assertEqual(line.line, 1)
+                self.assert_lock(True)
+
+        self.log_in_block()
+        self.assertEqual(self.serve(work=work)[0], "200 OK")
+
+    def test_requests_that_read_one_database_and_write_another_do_not_take_turns(self):
+        other = sqlalchemy.create_engine("sqlite+pagefold:///ledger")
+
+        def work():
+            with Session(self.engine) as session:
+                session.scalar(sqlalchemy.text("SELECT n FROM counter"))
+                with other.begin() as db:
+                    db.exec_driver_sql("INSERT INTO payment VALUES (1)")
+                self.assert_lock(is_held)
+
+        for is_held in True, False, False:
+            self.assertEqual(self.serve(work=work)[0], "200 OK")
+        self.assertEqual(payments(), 3)
+
+    def test_a_request_is_served_again_beside_another_that_commits_on_a_bare_connection(self):
+        pay = lambda: ledger.execute("INSERT INTO payment VALUES (1)")
+        with ThreadPoolExecutor(1) as pool:
+            # As a server would, and not as a helper of the first request.
+            another_request = lambda: contextvars.Context().run(pool.submit, self.serve, work=pay).result()
+            self.assertEqual(self.serve(another_request)[0], "200 OK")
+            self.assert_ended(21, attempts=3)
+
+            self.setUp()
+            self.serve(lambda: pool.submit(self.serve, work=pay).result(), work=self.be_busy)
+            self.assertEqual((self.attempts, payments()), (1, 1))
+
+    def test_a_read_does_not_keep_the_lock_while_the_request_does_something_else(self):
         def read_and_wait(execute):
             execute("SELECT n FROM counter").fetchall()
             elsewhere("UPDATE counter SET n = 10")

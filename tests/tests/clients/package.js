@@ -245,6 +245,22 @@ test("one that nobody can join takes no lock", async () => {
   assert.deepEqual([count(), lines()], [20, 1]);
 });
 
+test("nor does one that is begun by hand where none has ever awaited, until one does", async () => {
+  const patient = `new (require("better-sqlite3"))("counter.db", { timeout: 60000 }).exec("BEGIN EXCLUSIVE; ROLLBACK")`;
+  const assertLocked = () => assert.throws(runHasty, /SQLITE_BUSY/);
+  const assertFree = () => execFileSync(process.execPath, ["--require", "pagefold/register", "--eval", patient]);
+  for (const [check, awaits] of [[assertLocked, false], [assertFree, false], [assertFree, true], [assertLocked, false]]) {
+    // The same calls lead here each time.
+    await null;
+    const stranger = awaits && Promise.resolve().then(() => (insertLine(), assertLocked()));
+    db.exec("BEGIN");
+    check();
+    if (stranger) await stranger;
+    db.exec("COMMIT");
+  }
+  assert.equal(lines(), 1);
+});
+
 test("a handler does not lock out its own second connection", async () => {
   for (const before of [() => outside(insertLine), insertLine]) {
     await pagefold.retry(() => (before(), db.transaction(() => (count(db), rival.exec("INSERT INTO log VALUES (1)")))()))();
@@ -401,6 +417,12 @@ test("another error is not retried, and a busy one only until the timeout", asyn
   await assert.rejects(pagefold.retry(() => (attempts++, db.exec("SELECT * FROM missing")))(), /no such table/);
   await assert.rejects(pagefold.retry(addOneAndLoseTwice, { timeout: 0 })(), pagefold.isBusy);
   assert.equal(attempts, 2);
+});
+
+test("nor is a busy error of another driver, whose commits are not seen", async () => {
+  const original = Object.assign(new Error("database is locked"), { code: "SQLITE_BUSY", errno: 5 });
+  const likeSequelize = () => attempts++ || Promise.reject(Object.assign(new Error(), { original }));
+  await assert.rejects(pagefold.retry(likeSequelize)(), pagefold.isBusy);
 });
 
 test("load throws if its settings can't take effect, so that no file is written locally", async () => {

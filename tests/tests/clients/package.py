@@ -3,9 +3,11 @@
 import contextvars
 import multiprocessing
 import os
+import shutil
 import sqlite3
 import subprocess
 import sys
+import tempfile
 import unittest
 from datetime import datetime
 
@@ -81,6 +83,19 @@ class Package(unittest.TestCase):
 
         self.assertRaises(OperationalError, work)
         self.assertEqual((count(), self.attempts), (10, 1))
+
+    def test_such_a_commit_is_noticed_though_another_copy_of_the_extension_came_first(self):
+        program = """
+import sqlite3, sys
+first = sqlite3.connect(":memory:")
+first.enable_load_extension(True)
+first.load_extension(sys.argv[1])
+import pagefold
+pagefold.connect("aside", isolation_level=None).execute("CREATE TABLE beside_a_copy(a)")
+assert pagefold._load.unreported_commits(False) == 1
+"""
+        with tempfile.TemporaryDirectory() as folder:
+            subprocess.run([sys.executable, "-c", program, shutil.copy(pagefold.EXTENSION, folder)], check=True)
 
     def test_a_function_that_has_committed_only_reads_is_run_again(self):
         engine = sqlalchemy.create_engine("sqlite+pagefold:///counter")
