@@ -30,7 +30,7 @@ error, and did not check a lone statement. The tests in `refusals.py` that use `
 `a_lone_write_that_changes_nothing_here_is_checked_before_a_local_file_commits`. With `journal_mode=OFF` nothing shows that a file has no changes, so it is
 still checked only at the second phase. So is `BEGIN EXCLUSIVE`. A failure there rolls back, so the trace callback opens an empty transaction, or else it is `SQLITE_INTERRUPT`
 (`a_commit_with_nothing_to_save_is_never_busy_and_rolled_back`).
-Beside [any other database](attached-unchanged-write-is-interrupted.md) it takes the lock (`a_commit_with_no_journal_and_nothing_to_save_is_refused_before_a_local_file_commits`).
+Beside [any other database](attached-unchanged-write-is-interrupted.md) it is checked beforehand (`a_commit_with_no_journal_and_nothing_to_save_is_refused_before_a_local_file_commits`).
 
 `client/commit_check_comes_too_late` passed with this fix. It can't reach its fault since a write that calls a function of the application's goes by pages.
 SQLite's own `random()` still leads to that fault, so `a_commit_whose_unused_id_counts_on_others_is_busy_before_any_file_commits` uses that.

@@ -318,19 +318,23 @@ impl Database {
         // A lone statement hears of a failure at the second phase, unless several files commit.
         let is_commit = host.is_committing()
             || host.autocommit() && host.has_other_writer() && !host.running().any(Statement::begins);
-        // If the cache is spilling inside a transaction, there is no telling which files it will go on to write. And if
-        // there turns out to be nothing to sync, this one is checked too late for any other database, be it later or in memory.
+        // If there turns out to be nothing to sync, this one is checked too late for any other database, be it later or in
+        // memory. So `COMMIT` is checked now as a reader, and any changes are validated at the sync as well.
+        let may_skip_sync = is_commit && !has_changes && !host.is_alone();
+        // If the cache is spilling inside a transaction, there is no telling which files it will go on to write.
         let is_behind = self.is_behind_changes(host)
             || host.forbids_busy_sync()
             || !host.autocommit() && host.earlier_files().next().is_some()
-            || is_commit && !has_changes && !host.is_alone();
+            || may_skip_sync && !host.is_committing();
         self.locks_early = self.has_lost_behind && is_behind && may_have_changes;
-        if may_have_changes && !is_behind || !may_have_changes && (!is_commit || host.is_checking_index()) {
+        if may_have_changes && !is_behind && !may_skip_sync
+            || !may_have_changes && (!is_commit || host.is_checking_index())
+        {
             return Ok(());
         }
         self.heed_tracker();
         self.machine.check()?;
-        if !may_have_changes {
+        if !may_have_changes || !is_behind {
             return self.connection.check_as_reader().and_then(|()| self.connection.check_lock());
         }
         self.connection.make_exclusive(false, &mut self.waiter).inspect_err(|_| {

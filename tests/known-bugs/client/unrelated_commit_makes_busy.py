@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-"""On a connection with a second database, a COMMIT can be busy once after another's commit that touched nothing of its own.
+"""A transaction that writes a local main database and an attached one is busy once after another's commit that touched nothing of its own.
 
-It takes `journal_mode=OFF`, or TRUNCATE or PERSIST beside an open cursor, or a local main database that is written too. Nothing is saved.
-Cause: such a commit takes the exclusive lock before any file commits, and a transaction of pages can have that only on the newest version.
-In the first two cases the journal does not show whether there are changes, which alone would make the lock needless.
+Nothing is saved. The control leaves the local database alone.
+Cause: such a commit takes the exclusive lock before the local file commits, and a transaction of pages can have that only on the newest version.
 """
 from lib import *
 
@@ -12,17 +11,16 @@ other = connect('d')
 other.executescript('CREATE TABLE t(n); INSERT INTO t VALUES (0), (0), (0); CREATE TABLE far(n)')
 
 
-def commit(mode):
-    app = connect('d')
-    app.executescript("ATTACH ':memory:' AS scratch; PRAGMA main.journal_mode = " + mode)
-    cursor = app.execute('SELECT * FROM t')
-    app.execute('UPDATE t SET n = n + 1'), app.execute('BEGIN'), app.execute('UPDATE t SET n = n + 1')
+def commit(name, local_work):
+    app = local(name, uri=True)
+    app.executescript("ATTACH 'file:d?vfs=pagefold' AS d; CREATE TABLE outbox(n)")
+    app.execute('BEGIN'), app.execute('UPDATE t SET n = n + 1'), app.execute(local_work)
     other.execute('INSERT INTO far VALUES (1)')
     outcome = attempt(app, 'COMMIT')
-    cursor.close(), app.close()
+    app.close()
     return outcome
 
 
-need(not failed(commit('DELETE')), 'the control failed')
-busy = [mode for mode in ('OFF', 'TRUNCATE', 'PERSIST') if failed(commit(mode))]
-verdict(busy, 'modes in which the commit was busy: %s' % busy)
+need(not failed(commit('control', 'SELECT 1')), 'the control failed')
+outcome = commit('written', 'INSERT INTO outbox VALUES (1)')
+verdict(failed(outcome), 'the commit gave %r' % (outcome,))

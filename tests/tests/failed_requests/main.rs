@@ -179,6 +179,7 @@ cases! {
     a_lost_commit_with_nothing_to_save_is_busy_without_sqlites_private_memory,
     a_commit_with_no_journal_and_nothing_to_save_is_refused_before_a_local_file_commits,
     a_lost_commit_with_nothing_to_save_stays_open_when_attached_to_memory,
+    a_commit_beside_a_second_database_is_busy_only_for_a_conflict_in_any_journal_mode,
     a_stray_rollback_after_a_failure_undoes_no_row_that_is_out,
     a_commit_that_is_refused_is_not_saved_by_its_rollback,
     a_commit_with_nothing_to_save_is_refused_before_any_file_commits,

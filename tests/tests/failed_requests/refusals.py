@@ -619,6 +619,24 @@ def a_lost_commit_with_nothing_to_save_stays_open_when_attached_to_memory():
             assert other.execute("SELECT first FROM halves").fetchall() == [(0,)]
 
 
+def a_commit_beside_a_second_database_is_busy_only_for_a_conflict_in_any_journal_mode():
+    for mode, conflicts in itertools.product(("DELETE", "TRUNCATE", "PERSIST", "OFF"), (False, True)):
+        name = new_database(LOG)
+        with closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
+            db.executescript(f"ATTACH ':memory:' AS aux; CREATE TABLE aux.outbox(n); PRAGMA main.journal_mode = {mode}")
+            # SQLite's first read is of several of these small pages. A write leaves them behind.
+            db.execute(SECOND_HALF)
+            with closing(db.execute(OPEN_QUERY)):
+                # Beside a cursor, two of the modes keep the first commit's journal open.
+                assert failure_of(db, ADD, "BEGIN", ADD, "INSERT INTO outbox VALUES (1)") == 0
+                assert failure_of(other, "UPDATE log SET n = n + 10 WHERE id = 1" if conflicts else FIRST_HALF) == 0
+                code = failure_of(db, "COMMIT")
+                assert (code, db.in_transaction) == (SQLITE_BUSY if conflicts else 0, conflicts), (mode, conflicts, code)
+            db.rollback()
+            assert added(other) == added(db) == (11 if conflicts else 2), (mode, conflicts)
+            assert len(db.execute("SELECT * FROM outbox").fetchall()) == (not conflicts), (mode, conflicts)
+
+
 def a_stray_rollback_after_a_failure_undoes_no_row_that_is_out():
     with clients(LOG) as (db, other):
         assert lose_a_commit(db, other) == SQLITE_BUSY and failure_of(db, "ROLLBACK") == 0
