@@ -9,13 +9,18 @@ a checkpoint gives it the holds of those in the pack store, since an admin could
 
 The hold then survived, but on whichever checkpoint was handed in, so an older one came back without the later commits
 (`backups/older_checkpoint_replaces_held`). Under a hold, the server now compares it with the newest that the pack store has of that database, under any of
-its ids. It must have each of those layers, or one of its own with the same last commit, and reach as far back. If it does not, the server reads the stored
-packs itself, and asks for all that is left around their damage. It does not compare pages, so an admin who forges whole packs is found out only by
-[digests](../../docs/auditing.md). The stored packs stay until the hold ends.
+its ids. It must have each of those layers, or packs of its own with the same last commit, and reach as far back. If it ends earlier, the server looks
+for a page of each later version that can't be read, beginning in the later layers. A single machine does so even if its date is past the hold.
+
+**Still open.** It does not compare pages, so an admin who uploads forged packs has them adopted (`backups/forged_packs_replace_held`). The stored packs
+stay until the hold ends. To compare them would be to read a whole history within one request. To accept only the very layers would refuse a backup that
+has older, later or sounder history than the pack store, which is when a held database needs it most.
 
 **Test.** `no_admin_can_release_the_packs_of_a_held_database_that_is_lost`, and
 `a_hold_survives_the_adoption_of_a_checkpoint_from_before_it`, and
-`a_held_database_comes_back_with_all_of_it_that_is_not_damaged_whatever_an_admin_hands_in`.
+`a_held_database_comes_back_with_all_of_it_that_is_not_damaged_whatever_an_admin_hands_in`,
+`a_held_database_does_not_come_back_as_a_copy_that_has_no_packs`, `nor_as_it_was_earlier_on_a_new_machine_whose_date_is_past_the_hold`, and
+`a_held_database_is_cut_back_around_damage_without_its_server_reading_all_of_it`.
 
 **Cost.** After a recovery in place, a held database's old packs stay until `recover --release` is run after the hold. To recover a held
-database around damage, a server reads all of it within one request, so a large one needs a longer `PAGEFOLD_TIMEOUT`. Not measured.
+database around damage, a server reads what is cut off once more. Not measured.

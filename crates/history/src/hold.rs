@@ -3,8 +3,10 @@
 use pagefold_format::{DatabaseId, Timestamp, words};
 use pagefold_store::{Op, Write};
 
+use crate::clock::after;
 use crate::keys::{self, Keys};
 use crate::manifest::Manifest;
+use crate::time::SMALL_STEP;
 use crate::{Archive, Checkpoint, DatabaseLabel, Dropped, Error, Folder, History, Presence};
 
 impl History {
@@ -55,10 +57,15 @@ impl History {
     /// Records that the database is dropped, or is not, in the pack store too, along with all of its commits.
     pub async fn set_dropped(&self, dropped: Option<Dropped>) -> Result<(), Error> {
         self.fold().await?;
+        // Its checkpoint says that nothing was committed up to the drop. If that date is in doubt, as after a restart,
+        // it binds later commits only once the drop is undone, and unless the clock has gone back by much.
+        let now = if dropped.is_some() { self.sure_time() } else { self.archive.trusted_clock().date() };
+        let at = dropped.or(self.manifest().extras.dropped).map(|it| it.at);
+        let closed = at.filter(|at| *at <= after(now, SMALL_STEP)).unwrap_or_default();
+        self.spend(closed);
         self.publish(|manifest| {
             manifest.extras.dropped = dropped;
-            // Its checkpoint says that nothing was committed up to the drop.
-            manifest.closed_time = manifest.closed_time.max(dropped.map(|it| it.at).unwrap_or_default());
+            manifest.closed_time = manifest.closed_time.max(closed);
         })
         .await?;
         self.checkpoint().await

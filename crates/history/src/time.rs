@@ -14,7 +14,7 @@ use crate::{Archive, Commit, Error, History};
 const MIN_RETENTION: Duration = Duration::from_secs(1);
 /// How far the wall clock is taken at its word when a time is refused. That can be undone, unlike
 /// collection, and an ordinary restart should not reopen times that had expired.
-const SMALL_STEP: Duration = Duration::from_secs(300);
+pub(crate) const SMALL_STEP: Duration = Duration::from_secs(300);
 /// Clocks that are in step differ by less than this.
 pub(crate) const SKEW: Duration = Duration::from_secs(1);
 /// How long a question about the present waits for commits that are on their way to the log.
@@ -75,6 +75,8 @@ pub(crate) struct Timeline {
     backdated_at: Duration,
     /// The date at this owner's last commit, or else at its takeover.
     dated: Count,
+    /// The time up to which a backup answers, if that was not closed and no commit has followed.
+    lent: Option<Timestamp>,
 }
 
 impl Timeline {
@@ -98,6 +100,7 @@ impl Timeline {
             backdated_at: clock.steady(),
             backdated,
             dated,
+            lent: None,
         }
     }
 }
@@ -108,7 +111,8 @@ impl History {
         let (clock, trusted_clock) = (&*self.archive.options.clock, self.archive.trusted_clock());
         let mut timeline = self.timeline.lock();
         let (latest, date) = (trusted_clock.latest().max(timeline.believed.time), trusted_clock.date());
-        timeline.spent = date.max(Timestamp(timeline.spent.0 + 1));
+        let lent = timeline.lent.take().filter(|lent| *lent <= after(date, SMALL_STEP));
+        timeline.spent = date.max(Timestamp(timeline.spent.max(lent.unwrap_or_default()).0 + 1));
         (timeline.stamped, timeline.dated) = (version, Count::new(date, clock));
         // A clock that has gone back may have been put right, so it still dates the commit. But it may be wrong.
         if latest > after(timeline.spent, SKEW) {
@@ -157,10 +161,17 @@ impl History {
         self.archive.trusted_clock().date().min(counted.max(timeline.spent))
     }
 
-    /// The same, unless it is far from anything that has been counted, as after a restart with a wrong date.
-    pub(crate) fn time_to_close(&self) -> Timestamp {
+    /// Closes the time for a backup, and returns up to when that may answer.
+    ///
+    /// After a restart the date may be far from anything that has been counted, and may be wrong. It then binds the
+    /// next commit only if the clock has not gone back by much.
+    pub(crate) async fn close_for_loan(&self) -> Result<Timestamp, Error> {
         let (date, sure) = (self.steady_date(), self.sure_time());
-        if date <= after(sure, SMALL_STEP) { date } else { sure }
+        if date <= after(sure, SMALL_STEP) {
+            return self.close_time(date).await.map(|()| date);
+        }
+        self.timeline.lock().lent = Some(date);
+        self.close_time(self.sure_time()).await.map(|()| date)
     }
 
     /// The last commit at or before a time inside the window. The answer never changes.

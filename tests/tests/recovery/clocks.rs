@@ -47,7 +47,11 @@ impl WrongClock {
     }
 
     pub fn serve(&self) -> Pagefold {
-        Pagefold::serve_release(&Release { binary: self.program(), ..Release::current() }, &[])
+        self.serve_with(&[])
+    }
+
+    pub fn serve_with(&self, options: &[&str]) -> Pagefold {
+        Pagefold::serve_release(&Release { binary: self.program(), ..Release::current() }, options)
     }
 }
 
@@ -234,15 +238,57 @@ fn a_clock_that_is_ahead_expires_no_history_that_only_the_backup_has() {
 }
 
 #[test]
-fn a_backup_answers_for_the_time_at_which_it_began_after_the_clock_has_been_put_forward() {
-    let machine = Machine::ahead_by(-600);
-    let (record, backup) = (Record::new(&machine.server, &["shop"]), machine.server.path("backup"));
-    let last = record.add(&machine.server, "shop");
-    machine.clock.set_ahead_by(0);
+fn a_backup_after_a_jump_of_the_date_answers_for_no_commit_that_it_lacks() {
+    let (source, new) = (Machine::ahead_by(0), Machine::ahead_by(7200));
+    let (record, backup) = (Record::new(&source.server, &["shop"]), source.server.path("backup"));
+    source.clock.set_ahead_by(3600);
+    source.command(&["backup", "--to", text(&backup)]);
+    source.clock.set_ahead_by(0);
+    let lost = record.add(&source.server, "shop");
+    new.command(&["recover", "--from", text(&backup)]);
+    assert!(complaint(&new.server, &["verify", "shop", "--at", &lost.time]).contains("was lost"));
+}
+
+#[test]
+fn a_backup_after_downtime_answers_up_to_its_start_and_for_no_later_commit_if_the_clock_is_then_trimmed() {
+    let (mut source, new) = (Machine::ahead_by(-3600), Machine::ahead_by(3600));
+    let (record, backup) = (Record::new(&source.server, &["shop"]), source.server.path("backup"));
+    source.server.stop();
+    source.clock.set_ahead_by(120);
+    source.server.start();
     let moment = now();
-    machine.command(&["backup", "--to", text(&backup)]);
-    let new = recovered(text(&backup));
-    assert_eq!(connect(&format!("{}&at={moment}", new.uri("shop"))).unwrap().version(), last.version);
+    source.command(&["backup", "--to", text(&backup)]);
+    source.clock.set_ahead_by(0);
+    let lost = record.add(&source.server, "shop");
+    new.command(&["recover", "--from", text(&backup)]);
+    new.command(&["verify", "shop", "--at", &moment]);
+    assert!(complaint(&new.server, &["verify", "shop", "--at", &lost.time]).contains("was lost"));
+}
+
+#[test]
+fn a_drop_after_a_restart_drags_later_commits_along_only_if_the_clock_was_slightly_ahead() {
+    for (ahead, is_dragged) in [(TWO_YEARS, false), (240, true)] {
+        let mut machine = Machine::ahead_by(-3600);
+        let record = Record::new(&machine.server, &["shop"]);
+        machine.server.stop();
+        machine.clock.set_ahead_by(ahead);
+        machine.server.start();
+        let dropped = in_seconds(240);
+        machine.command(&["drop", "shop"]);
+        machine.clock.set_ahead_by(0);
+        machine.command(&["undrop", "shop"]);
+        assert_eq!(record.add(&machine.server, "shop").time >= dropped, is_dragged);
+    }
+}
+
+#[test]
+fn an_old_cluster_whose_clock_is_behind_has_stopped_serving_a_database_once_it_is_recovered() {
+    let old = Machine::ahead_by(-600);
+    Record::new(&old.server, &["shop"]);
+    old.command(&["gc", "shop"]);
+    let db = old.server.open("shop");
+    recover(&serve_on(&packs_of(&old.server)), &[]);
+    assert!(db.execute_batch("INSERT INTO ledger VALUES (1, 1, 1)").is_err());
 }
 
 #[test]

@@ -228,6 +228,10 @@ fn a_cell_that_is_down_keeps_no_other_from_being_listed_backed_up_or_recovered()
         let recovery = run(&["recover", "--from", text(&backup), "--only", "gone"]).unwrap();
         assert!(recovery.status.success(), "{recovery:?}");
         assert!(String::from_utf8_lossy(&recovery.stdout).contains("Recovered 1 database"));
+        // It was dropped when it was lost.
+        let undrop = run(&["undrop", "gone"]).unwrap();
+        assert!(undrop.status.success(), "{undrop:?}");
+        assert_eq!(server.open("gone").number("SELECT count(filling) FROM ledger"), 1);
     });
     assert!(!packs_in(&first.join(id_of(&pagefold, spared))).is_empty());
 }

@@ -12,6 +12,7 @@ use pagefold_protocol::recovery::{Answer, Request};
 use pagefold_store::Objects;
 use pagefold_tests::{Sql, connect};
 
+use crate::clocks::{TWO_YEARS, WrongClock};
 use crate::record::Record;
 use crate::*;
 
@@ -229,4 +230,58 @@ fn a_held_database_comes_back_with_all_of_it_that_is_not_damaged_whatever_an_adm
         let rows = pagefold.open("held").number("SELECT count(filling) FROM ledger");
         assert_eq!(rows, if is_damaged { 1 } else { 2 });
     }
+}
+
+#[test]
+fn a_held_database_does_not_come_back_as_a_copy_that_has_no_packs() {
+    let mut pagefold = Pagefold::serve();
+    Record::new(&pagefold, &["held"]).add(&pagefold, "held");
+    pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
+    let checkpoint = checkpoint_of(&pagefold, "held");
+    lose_commit_store(&mut pagefold);
+    let (lost, step) = (checkpoint.id, |request| admin(&pagefold).recovery_step(request));
+    step(Request::Fence(lost)).unwrap();
+    let reserve = Request::Reserve { name: "held".parse().unwrap(), created: checkpoint.label.created, lost };
+    let Ok(Answer::Reserved(database)) = step(reserve) else { panic!("no id was reserved") };
+    let checkpoint = checkpoint.moved_to(database).encode();
+    let refusal = step(Request::Adopt { database, checkpoint, copied_to: Some(database) }).unwrap_err();
+    assert!(refusal.to_string().contains("is held"), "{refusal}");
+}
+
+#[test]
+fn nor_as_it_was_earlier_on_a_new_machine_whose_date_is_past_the_hold() {
+    let old = Pagefold::serve();
+    let record = Record::new(&old, &["held"]);
+    old.command(&["hold", "held", "--until", &in_seconds(3600)]);
+    let early = checkpoint_of(&old, "held");
+    record.add(&old, "held");
+    checkpoint_of(&old, "held");
+    let clock = WrongClock::new();
+    clock.set_ahead_by(TWO_YEARS);
+    let new = clock.serve_with(&["--packs", text(&packs_of(&old))]);
+    admin(&new).recovery_step(Request::Fence(early.id)).unwrap();
+    assert!(!adopt(&new, early.clone(), &[early.id]));
+}
+
+#[test]
+fn a_held_database_is_cut_back_around_damage_without_its_server_reading_all_of_it() {
+    const SIZE: u64 = 20 << 20;
+    let mut pagefold = Pagefold::serve();
+    pagefold.open("held").run(&format!("CREATE TABLE t AS SELECT randomblob({SIZE})"));
+    pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
+    let (early, sound) = (checkpoint_of(&pagefold, "held"), packs_in(&packs_of(&pagefold)));
+    pagefold.open("held").run("CREATE TABLE late(x)");
+    checkpoint_of(&pagefold, "held");
+    lose_commit_store(&mut pagefold);
+    for pack in packs_in(&packs_of(&pagefold)).iter().filter(|it| !sound.contains(it)) {
+        fs::remove_file(pack).unwrap();
+    }
+    admin(&pagefold).recovery_step(Request::Fence(early.id)).unwrap();
+    let bytes_read = || {
+        let counts = fs::read_to_string(format!("/proc/{}/io", pagefold.pid())).unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap()
+    };
+    let before = bytes_read();
+    assert!(adopt(&pagefold, early.clone(), &[early.id]));
+    assert!(bytes_read() - before < SIZE / 2);
 }

@@ -182,14 +182,15 @@ impl Archive {
         let stored = self.stored_kin(checkpoint).await?;
         checkpoint.hold_until(stored.iter().filter_map(Checkpoint::hold).max());
         let newest = stored.iter().max_by_key(|it| it.sequence()).filter(|it| it.dropped().is_none());
-        let Some(newest) = newest.filter(|it| self.unless_held(it.running_hold()).is_err()) else {
+        // A single machine counts on from the checkpoint, whatever its date says.
+        let is_held = |until| self.trusted_clock().is_alone() || self.unless_held(Some(until)).is_err();
+        let Some(newest) = newest.filter(|it| it.running_hold().is_some_and(is_held)) else {
             return Ok(());
         };
         if checkpoint.dropped().is_some() {
             return self.unless_held(newest.running_hold());
         }
-        let now = self.trusted_clock().now().unwrap_or_default().into();
-        if checkpoint.can_replace(newest, self.packs.store.clone(), now).await? {
+        if checkpoint.can_replace(newest, self.packs.store.clone()).await? {
             return Ok(());
         }
         Err(Error::Invalid(format!(

@@ -9,8 +9,8 @@ use pagefold_format::{DatabaseId, Timestamp, Version};
 use pagefold_store::PackStore;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Checkpoint;
 use super::salvage::unless_damaged;
-use super::{Checkpoint, Now};
 use crate::layer::{Checker, Layer};
 use crate::{Commit, Error};
 
@@ -62,45 +62,34 @@ impl Checkpoint {
             || self.has(store, other, written, is_it).await? != Has::No)
     }
 
-    /// Whether this, which comes from outside, has all of `stored` that is not damaged. Both have their packs in `store`.
-    pub(super) async fn can_replace(
-        &self,
-        stored: &Self,
-        store: Arc<dyn PackStore>,
-        now: Now,
-    ) -> Result<bool, Error> {
-        if self.covers(stored, now) && self.has_layers_of(&*store, stored).await? {
+    /// Whether this, which comes from outside, has all of the held `stored` that is not damaged. Both have their packs
+    /// in `store`.
+    pub(super) async fn can_replace(&self, stored: &Self, store: Arc<dyn PackStore>) -> Result<bool, Error> {
+        let Some(rest) = stored.clone().newest_whole(store.clone(), Some(self.head().version)).await? else {
             return Ok(true);
+        };
+        for layer in rest.manifest.layers.iter().filter(|layer| layer.first <= rest.last_write()) {
+            if !self.has_layer(&*store, layer, layer.last.min(rest.last_write())).await? {
+                return Ok(false);
+            }
         }
-        let damage = stored.damage(&*store).await?;
-        if damage.is_empty() {
-            return Ok(false);
-        }
-        match stored.salvage(store.clone(), &damage).await? {
-            Some(rest) => self.has_layers_of(&*store, &rest).await,
-            None => Ok(true),
-        }
+        Ok(self.covers(&rest, stored.believed().into()) && self.includes(&*store, &rest).await?)
     }
 
-    /// Whether this [includes](Self::includes) `other`, and its layers bear that out.
-    async fn has_layers_of(&self, store: &dyn PackStore, other: &Self) -> Result<bool, Error> {
-        let written = other.last_write();
-        for theirs in other.manifest.layers.iter().filter(|layer| layer.first <= written) {
-            let (last, layers) = (theirs.last.min(written), &self.manifest.layers);
-            let is_same = |it: &Layer| {
-                (it.fingerprint(), it.root, it.kind) == (theirs.fingerprint(), theirs.root, theirs.kind)
-            };
-            if layers.iter().any(|it| is_same(it) && it.last >= last) {
-                continue;
-            }
-            let Some(ours) = layers.iter().rfind(|it| (it.first..=it.last).contains(&last)) else {
-                return Ok(false);
-            };
-            if unless_damaged(Checker::commit(store, ours, last).await)?.is_none() {
-                return Ok(false);
-            }
+    /// Whether this has that very layer up to `last`, or packs of its own with the same commit there.
+    async fn has_layer(&self, store: &dyn PackStore, theirs: &Layer, last: Version) -> Result<bool, Error> {
+        let outline = |it: &Layer| (it.fingerprint(), it.root, it.kind);
+        let mut layers = self.manifest.layers.iter().filter(|it| (it.first..=it.last).contains(&last));
+        let same = layers.clone().find(|it| outline(it) == outline(theirs));
+        let Some(ours) = same.or_else(|| layers.next_back()) else { return Ok(false) };
+        if same.is_some_and(|it| it.id == theirs.id) {
+            return Ok(true);
         }
-        self.includes(store, other).await
+        let commit = async |layer| unless_damaged(Checker::commit(store, layer, last).await);
+        Ok(match (commit(ours).await?, commit(theirs).await?) {
+            (ours, Some(theirs)) => ours == Some(theirs),
+            (ours, None) => ours.is_some() || same.is_some(),
+        })
     }
 
     /// Whether this is a tombstone of `other`'s history, and not of another that the database has had.

@@ -190,10 +190,7 @@ impl History {
     /// With `remember`, the manifest records the loan, which a server of version 3 would forget.
     pub async fn lend(&self, remember: bool) -> Result<Checkpoint, Error> {
         let checkpointer = self.checkpointer.as_ref().ok_or_else(|| unnamed(self.id))?;
-        // A date that may be far ahead binds no later commit. The checkpoint still answers up to it, which is true
-        // unless it is ahead, and those who read it see to that: see `Checkpoint::doubt_beyond`.
-        let now = self.archive.trusted_clock().date();
-        self.close_time(self.time_to_close()).await?;
+        let now = self.close_for_loan().await?;
         self.fold().await?;
         if remember && !self.manifest().extras.lent.ends_with(self.manifest().folded.time) {
             self.publish(|manifest| manifest.extras.lent.add(manifest.folded.time)).await?;

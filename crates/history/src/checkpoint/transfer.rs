@@ -117,17 +117,6 @@ impl<'a> Replica<'a> {
         let damaged = |content| Pack::Damaged(content, format!("the pack {name} fails its checksum"));
         Ok((if is_sound { Pack::Sound(content) } else { damaged(content) }, made))
     }
-
-    async fn first_fault(&self) -> Result<Option<String>, Error> {
-        let mut checker = None;
-        for pack in (0..self.layer.pack_count()).rev() {
-            match self.read(pack, checker.as_ref()).await? {
-                (Pack::Sound(_), made) => checker = checker.or(made),
-                (Pack::Damaged(_, why) | Pack::Missing(why), _) => return Ok(Some(why)),
-            }
-        }
-        Ok(None)
-    }
 }
 
 /// Makes one copy of a layer whole from another.
@@ -235,17 +224,6 @@ impl Checkpoint {
             to_read.insert(LayerFolder(last.id));
         }
         self.fill(store, supply, &|layer| to_read.contains(&layer)).await
-    }
-
-    /// Reads all of its packs.
-    pub(super) async fn damage(&self, store: &dyn PackStore) -> Result<Vec<Damage>, Error> {
-        let (sizes, mut damage) = (Sizes::list(store, self.manifest.layers.iter()).await?, Vec::new());
-        for layer in &self.manifest.layers {
-            if let Some(reason) = (Replica { store, layer, sizes: &sizes }).first_fault().await? {
-                damage.push(Damage { fingerprint: layer.fingerprint(), reason });
-            }
-        }
-        Ok(damage)
     }
 
     /// Makes its layers whole in `store`, as far as `supply` can. It reads those whose packs do not all have their

@@ -43,7 +43,7 @@ impl Recovery<'_> {
                 (Condition::Present, State::Recovering) => {
                     let (_, adopted) = tips.iter().find(|(_, tip)| tip.id == listing.id).unwrap_or(&tips[0]);
                     // The run that adopted it had announced its fences, but may not have waited for them to be heard.
-                    if ids(tips).any(|id| self.silence(id).is_some()) {
+                    if ids(tips).any(|id| self.used_elsewhere(id).is_some()) {
                         self.alone_from
                             .set(self.alone_from.get().or(Some(Instant::now() + TO_HEAR_OF_A_FENCE)));
                     }
@@ -299,16 +299,22 @@ impl Recovery<'_> {
         Ok(false)
     }
 
-    /// How long ago another cluster was using an id, if it may be alive.
+    /// When another cluster last used an id in this pack store, by its own clock.
+    fn used_elsewhere(&self, id: DatabaseId) -> Option<Timestamp> {
+        self.own.survey.last_use(id).filter(|_| !self.inventory.contains_key(&id))
+    }
+
+    /// How long ago that was, if it seems to be alive.
     fn silence(&self, id: DatabaseId) -> Option<Duration> {
-        let seen = self.own.survey.last_use(id).filter(|_| !self.inventory.contains_key(&id))?;
+        let seen = self.used_elsewhere(id)?;
         Some(Duration::from_micros(self.now.earliest.0.saturating_sub(seen.0)))
             .filter(|it| *it < SILENCE_OF_THE_DEAD)
     }
 
-    /// Whether any of the databases is taken from a cluster that may be alive.
+    /// Whether any of the databases is taken from a cluster that may be alive. A long silence proves nothing: either
+    /// clock may be wrong, and a database that has no owner may be opened at any moment.
     pub(super) fn has_rival(&self, plans: &[Plan<'_>]) -> bool {
-        plans.iter().flat_map(|plan| &plan.to_fence).any(|id| self.silence(*id).is_some())
+        plans.iter().flat_map(|plan| &plan.to_fence).any(|id| self.used_elsewhere(*id).is_some())
     }
 
     /// Fails unless the operator agrees, if there is one and some of the databases were in use a moment ago.
