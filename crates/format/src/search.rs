@@ -16,6 +16,8 @@ use crate::{Page, PageNo, PageSet};
 
 /// The steps that it takes to decode, copy and fold a byte of text.
 const FOLDED_BYTE: usize = 4;
+/// More than SQLite puts in any record. A null takes one byte there, and many more in memory.
+const MOST_VALUES: usize = 1 << 16;
 
 /// A [`Value`] that owns its bytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,7 +100,7 @@ impl Cell {
             let has_enough = || count < usize::MAX && row.values().take(count).count() == count;
             let Some(Chain { first, length }) = rest.filter(|_| !has_enough()) else {
                 pages.spend(record.len())?;
-                return Ok(row.values().take(count).map(Datum::from).collect());
+                return Ok(row.values().take(count.min(MOST_VALUES)).map(Datum::from).collect());
             };
             let page = pages.page(first)?;
             pages.spend(PAGE + page.len())?;
@@ -231,6 +233,15 @@ mod tests {
         let overflow = Some(Chain { first: PageNo(2), length: 100 });
         let cell = Cell { rowid: Some(1), local: vec![2, 0].into(), overflow };
         assert_eq!(cell.values(pages, usize::MAX), Err(Error::Malformed));
+    }
+
+    #[test]
+    fn a_record_of_nothing_but_nulls_takes_bounded_memory() {
+        let mut record = vec![0; 1 << 20];
+        record[..3].copy_from_slice(&[0xc0, 0x80, 0]);
+        let pages = &mut WorkBudget::UNLIMITED.on(|_| Err(Error::Malformed));
+        let cell = Cell { rowid: Some(1), local: record.into(), overflow: None };
+        assert_eq!(cell.values(pages, usize::MAX).map(|values| values.len()), Ok(MOST_VALUES));
     }
 
     #[test]

@@ -10,8 +10,8 @@ use crate::object::Object;
 use crate::reader::Reader;
 use crate::value::datum;
 
-/// How many statements may be passed over at the end of a definition.
-const MOST_STATEMENTS: usize = 1000;
+/// The longest definition that is parsed, since that takes up to a hundred times as much memory.
+const LONGEST_DEFINITION: usize = 4 << 20;
 
 /// A table that has a tree of its own.
 #[derive(Clone, Debug, PartialEq)]
@@ -119,11 +119,14 @@ impl Table {
     /// Learns a table's layout from its row of the schema. `root_of` finds an index by its name.
     pub(crate) fn define(object: &Object, root_of: impl Fn(&str) -> Option<PageNo>) -> Result<Self, Error> {
         let (name, sql) = (&object.name, object.sql.clone().unwrap_or_default());
+        if sql.len() > LONGEST_DEFINITION {
+            let most = LONGEST_DEFINITION >> 20;
+            return Err(Error::Unanswerable(format!("the definition of {name} has over {most} MB")));
+        }
         let describe = || {
             // Older releases of SQLite ignore what follows the first statement, and ours refuses it.
-            let mut starts = sql.rmatch_indices(';').take(MOST_STATEMENTS).map(|(at, _)| &sql[..=at]);
-            let db = scratch(name, &sql)
-                .or_else(|error| starts.find_map(|it| scratch(name, it).ok()).ok_or(error))?;
+            let db =
+                scratch(name, &sql).or_else(|error| scratch(name, first_statement(&sql)).or(Err(error)))?;
             let (mut columns, numbers, declared_key) = columns(&db, name)?;
             let column = |number: i64| numbers.iter().position(|other| *other == number);
             let has_rowid: bool =
@@ -164,6 +167,21 @@ impl Table {
             storage,
         })
     }
+}
+
+/// A table's definition, up to the first semicolon that is not in quotes or in a comment.
+fn first_statement(sql: &str) -> &str {
+    const BRACKETS: [(&str, &str); 6] =
+        [("'", "'"), ("\"", "\""), ("`", "`"), ("[", "]"), ("--", "\n"), ("/*", "*/")];
+    let mut rest = sql;
+    while let Some(next) = rest.chars().next().filter(|next| *next != ';') {
+        let bracketed = BRACKETS.iter().find_map(|(open, close)| Some((rest.strip_prefix(open)?, close)));
+        rest = match bracketed {
+            Some((inside, close)) => inside.split_once(close).map_or("", |(_, after)| after),
+            None => &rest[next.len_utf8()..],
+        };
+    }
+    &sql[..sql.len() - rest.len()]
 }
 
 /// A database in memory that has only this table. The definition is loaded as if from a file, and not executed,

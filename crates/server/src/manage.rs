@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use pagefold_access::Access;
+use pagefold_access::{Access, Grant};
 use pagefold_format::{Version, words};
 use pagefold_history::{Commit, History};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
@@ -26,6 +26,7 @@ use crate::{actions, members, refusal};
 const REPORTS_AT_ONCE: usize = 32;
 /// How much longer than expected a collection waits for pins to lapse.
 const PINS_LATENESS: std::time::Duration = std::time::Duration::from_secs(2);
+const ONLY_FOR_ALL: &str = "backup and recovery need an admin's token for all databases, *";
 
 impl Node {
     /// Does what any server can.
@@ -100,7 +101,7 @@ impl Node {
                 admin::Answer::Recovery(self.answer_for_dropped(requester, request).await?)
             }
             Cluster::Recovery(_) if !grant.databases.is_everything() || grant.access < Access::Admin => {
-                return Err(denied("backup and recovery need an admin's token for all databases, *"));
+                return Err(denied(ONLY_FOR_ALL));
             }
             Cluster::Recovery(request) => {
                 admin::Answer::Recovery(self.answer_for_recovery(grant, request).await?)
@@ -116,7 +117,8 @@ impl Node {
         request: Manage,
     ) -> Result<Answer, Refusal> {
         owner.lease().check()?;
-        let (name, action) = (&owner.ownership().listing.name, action_of(&request, owner.history()));
+        let (name, action) =
+            (&owner.ownership().listing.name, action_of(&request, &requester.grant, owner.history()));
         let work = Box::pin(self.carry_out(requester, owner, request));
         match action {
             Some((verb, detail)) => self.actions.record(&requester.grant, name, verb, detail, work).await,
@@ -158,6 +160,10 @@ impl Node {
                 // A drop may have come just before.
                 owner.is_serving().then_some(()).ok_or(Refusal::NotOwner)?;
                 admin::Answer::Recovery(recovery::Answer::Held(history.hold())).into()
+            }
+            // A loan takes memory and keeps packs, and neither counts against a tenant.
+            Manage::Lend | Manage::RenewLoan { .. } if !requester.grant.databases.is_everything() => {
+                return Err(denied(ONLY_FOR_ALL));
             }
             Manage::Lend => {
                 let remember = self.upgrade.is_complete(ProtocolVersion::V4);
@@ -298,12 +304,16 @@ impl Node {
 }
 
 /// What the cluster's log says of a request, if it is one that is logged: a verb, and its arguments.
-fn action_of(request: &Manage, history: &History) -> Option<(&'static str, String)> {
+fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'static str, String)> {
     let head = history.head().version;
     Some(match request {
         Manage::Drop => ("drop", format!("at version {head}, for good")),
         Manage::Discard => ("drop", format!("at version {head}")),
         Manage::Hold(Some(until)) => ("hold", format!("until {}", words::time(*until))),
+        // In the usual words it would be in that name's log too, until it is known to be refused.
+        Manage::Fork { name, .. } if !grant.databases.covers(name.as_str()) => {
+            ("fork", format!("out of the token's scope, to {name}"))
+        }
         Manage::Fork { name, at, .. } => {
             let at = match at {
                 At::Latest => format!("version {head}"),

@@ -70,6 +70,22 @@ fn a_visitor_sees_the_past_that_their_token_allows_and_can_do_no_harm() {
 }
 
 #[test]
+fn it_parses_no_schema_in_its_own_process() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(a)");
+    let console = Console::start(pagefold.client(binary()).args(["console", "--listen=127.0.0.1:0"]));
+    let script = format!(
+        "const [method, headers, body] = ['POST', {{'content-type': 'application/json'}}, {{ask: 'hot', database: 'shop'}}];
+         fetch('{}ask', {{method, headers, body: JSON.stringify(body)}}).then((it) => it.text()).then(console.log)",
+        console.1
+    );
+    assert_eq!(output(pagefold.client("node").args(["-e", &script])).trim(), "[]");
+    // That field counts the page faults of the children that have ended.
+    let stat = fs::read_to_string(format!("/proc/{}/stat", console.0.id())).unwrap();
+    assert_ne!(stat.rsplit_once(") ").unwrap().1.split(' ').nth(8), Some("0"));
+}
+
+#[test]
 fn it_leaves_loopback_only_with_tls() {
     let pagefold = Pagefold::serve();
     assert_refused(&pagefold, "console --listen 0.0.0.0:0", "--tls-cert");

@@ -103,6 +103,18 @@ fn what_sql_cannot_say_safely_is_refused_and_still_shown() {
     }
 }
 
+#[test]
+fn a_definition_is_parsed_at_a_bounded_cost_whatever_follows_it() {
+    let pagefold = Pagefold::serve();
+    let table = "CREATE TABLE t(a DEFAULT 'it''s;', \"b;\", [c;'] /* ;' */, -- ;'\n `d;é`); INSERT INTO t DEFAULT VALUES";
+    pagefold.open("tail").run(&format!("{table}; {}", append("t", &"; x".repeat(2000))));
+    let rows = json(&pagefold, "diff tail --from 0")["rows"].to_string();
+    assert!(rows.contains("it's;") && rows.contains("d;é"), "{rows}");
+
+    pagefold.open("long").run(&format!("CREATE TABLE t(a /* {} */)", " ".repeat(4 << 20)));
+    assert_refused(&pagefold, "diff long --from 0", "has over 4 MB");
+}
+
 /// Each first version loads in SQLite as something other than its rows say, so that a script would run `edit`.
 #[test]
 fn a_schema_that_is_not_what_its_rows_say_gets_no_script() {

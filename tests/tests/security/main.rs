@@ -9,6 +9,7 @@ mod lines;
 mod locks;
 mod raw;
 mod rows;
+mod scopes;
 mod staging;
 mod tenants;
 mod tls;

@@ -1,4 +1,4 @@
-//! What the page asks that reads a database's rows. Each answer is cut to a size that a browser can show.
+//! What the page asks that reads a database's rows or its schema. Each answer is cut to a size that a browser can show.
 
 use std::ops::ControlFlow;
 
@@ -13,6 +13,7 @@ use rusqlite::{Connection, OpenFlags};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::questions::Question;
 use crate::commands::{blame as blame_command, diff as diff_command};
 use crate::options::{admin, parse_moment};
 
@@ -49,12 +50,15 @@ pub enum Job {
     Query { database: Name, version: Version, sql: String },
     Diff { database: Name, from: String, to: Version, table: Option<String> },
     Blame { database: Name, table: String, key: Vec<String>, until: Option<Version> },
+    Hot { database: Name },
 }
 
 impl Job {
     pub fn database(&self) -> &Name {
-        let (Self::Query { database, .. } | Self::Diff { database, .. } | Self::Blame { database, .. }) =
-            self;
+        let (Self::Query { database, .. }
+        | Self::Diff { database, .. }
+        | Self::Blame { database, .. }
+        | Self::Hot { database }) = self;
         database
     }
 
@@ -73,6 +77,7 @@ impl Job {
                 until.map_or(At::Latest, At::Version),
                 MOST_CHANGES + 1,
             )?)),
+            Self::Hot { database } => Question::Hot { database: database.clone() }.answer(&admin()?),
         }
     }
 }

@@ -42,6 +42,7 @@ pub enum Question {
     },
     Status,
     Top,
+    /// This one parses the database's schema, so it is answered only as a job.
     Hot {
         database: Name,
     },

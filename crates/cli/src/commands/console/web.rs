@@ -16,7 +16,7 @@ use axum::{Form, Json, Router};
 use pagefold_client::{Admin, At, Client, Name, Settings};
 use pagefold_format::Version;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
@@ -106,13 +106,16 @@ async fn ask(
     State(console): State<Arc<Console>>,
     headers: HeaderMap,
     Json(question): Json<Question>,
-) -> Result<Json<Value>, Failure> {
+) -> Result<Response, Failure> {
+    if let Question::Hot { database } = question {
+        return run(State(console), headers, Json(Job::Hot { database })).await;
+    }
     let turn = take_turn(&console.questions, token(&headers)).await?;
     let answer = spawn_blocking(move || {
         let _turn = turn;
         question.answer(&Admin::new(console.client(token(&headers))?))
     });
-    Ok(Json(answer.await??))
+    Ok(Json(answer.await??).into_response())
 }
 
 async fn run(
