@@ -180,6 +180,35 @@ fn a_lookup_in_a_tree_that_is_its_own_child_comes_to_an_end() {
 }
 
 #[test]
+fn rows_that_share_their_overflow_pages_cannot_make_diff_read_more_than_the_file_has() {
+    let server = Guarded::start();
+    let token = server.keys.token("ours/*", "write");
+    server.open("ours/shop", &token).unwrap().run("UPDATE t SET a = zeroblob(100000)");
+    assert!(server.command(&token, "diff ours/shop --from 2").unwrap().contains("1 updated"));
+    let mut client = Raw::connect(&server.pagefold, Some(&token));
+    let database = client.id_of("ours/shop");
+    let mut ask = |step| match client.ask(&Request::Transaction(database, Handle(0), step)) {
+        Ok(Answer::Transaction(reply)) => reply,
+        other => panic!("{other:?}"),
+    };
+    let begin = Step::Begin { at: At::Latest, seen: None, writer_hints: None, lookups: Vec::new() };
+    let Reply::Begun { snapshot, epoch, .. } = ask(begin) else { panic!() };
+    let (root, page_count, snapshot) = (PageNo(2), snapshot.shape.page_count, snapshot.version);
+    let Reply::Page(Some(before)) = ask(Step::Fetch { snapshot, page: root }) else { panic!() };
+    // The leaf gets a second pointer to its one cell.
+    let mut leaf = before.content.to_vec();
+    leaf[4] = 2;
+    leaf.copy_within(8..10, 10);
+    let writes = vec![(root, Delta::between(&before.content, &leaf))];
+    let footprint =
+        Footprint { snapshot, reads: [1, 2].into(), page_count, exact: true, ..Footprint::default() };
+    let commit = Commit { id: CommitId(1), epoch, seen: None, footprint, writes, batches: 0 };
+    assert!(matches!(ask(Step::Commit(commit)), Reply::Saved { .. }));
+    let complaint = server.command(&token, "diff ours/shop --from 2").unwrap_err();
+    assert!(complaint.contains("page 3"), "{complaint}");
+}
+
+#[test]
 fn an_unauthenticated_peer_can_neither_fill_a_buffer_nor_stay() {
     let server = Guarded::start();
     let (mut silent, mut wordy) =

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
-use pagefold_format::btree::Node;
+use pagefold_format::btree::{Malformed, Node};
 use pagefold_format::collation::Encoding;
 use pagefold_format::search::{Cell, Datum};
 use pagefold_format::tree::Pages;
@@ -32,6 +32,7 @@ pub(super) fn compare(
     matching: Matching,
     visit: impl FnMut(RowChange) -> Result<ControlFlow<()>, Error>,
 ) -> Result<(), Error> {
+    let pages_left = sides.each_ref().map(|side| side.snapshot.shape).map(|it| it.page_count - it.free_count);
     let [first, second] = sides.each_mut().map(|side| &mut side.reader);
     let tables = [table.before.as_ref(), table.after.as_ref()];
     let is_alike = table.has_one_layout() && first.encoding() == second.encoding();
@@ -43,7 +44,8 @@ pub(super) fn compare(
     };
     let cursors = tables.map(|table| Cells::new(table.map(|table| table.root), shared.clone()));
     let (readers, next, unmatched) = ([first, second], Default::default(), Default::default());
-    Comparison { table, dirty, matching, is_alike, readers, cursors, next, unmatched, seen: 0 }.run(visit)
+    Comparison { table, dirty, matching, is_alike, readers, cursors, next, unmatched, seen: 0, pages_left }
+        .run(visit)
 }
 
 /// The roots of a tree's largest subtrees in which nothing has changed.
@@ -79,6 +81,8 @@ struct Comparison<'a> {
     /// Matching by key needs no collation, and rows that did not move find each other at once.
     unmatched: [HashMap<Vec<u8>, (u64, Cell)>; 2],
     seen: u64,
+    /// How many more overflow pages each version can have. Rows that shared theirs could stand for any number of bytes.
+    pages_left: [u32; 2],
 }
 
 impl Comparison<'_> {
@@ -148,6 +152,10 @@ impl Comparison<'_> {
 
     fn take(&mut self, side: usize) -> Result<Option<Cell>, Error> {
         let following = self.cursors[side].next(self.readers[side])?;
+        if let Some(chain) = following.as_ref().and_then(|cell| cell.overflow) {
+            self.pages_left[side] =
+                self.pages_left[side].checked_sub(chain.length).ok_or(Malformed(chain.first))?;
+        }
         Ok(std::mem::replace(&mut self.next[side], following))
     }
 
