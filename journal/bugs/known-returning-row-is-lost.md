@@ -13,7 +13,8 @@ For 10 s after its token has expired, the holder of a reservation may renew it, 
 A transaction that has asked for the lock can be told of a failure, so its commit is refused, and the extension gives its lock back at once.
 
 What SQLite's cache may hold unspilled has to fit in the room that is left, plus 48 MiB of the owner's margin. A setting that allows more is lowered to 48 MiB as such a statement takes the lock,
-and what may still be unspilled is counted against the room.
+and what may still be unspilled is counted against the room. `cache_spill=OFF` holds for all of a connection's files, so it is put back with the lock.
+At first `cache_size` was lowered even if `VACUUM` had dropped the schema since the statement was prepared. SQLite then loaded it in the middle of beginning a transaction, and crashed.
 
 **Still open.** SQLite commits only at the reset, and nothing can make it do so sooner. So the row is lost to whatever must end the reservation before that:
 
@@ -22,16 +23,18 @@ and what may still be unspilled is counted against the room.
 - No owner is reached within `PAGEFOLD_TIMEOUT`, which is the application's own bound on the wait.
 
 A `cache_spill=OFF` that was given to another of the connection's databases is not seen, and an authorizer can refuse our pragmas.
+With attached databases, `cache_size` is lowered only for a statement that uses the main one alone, on a certified SQLite. Of others we can't tell that the schema is loaded.
 
 **Test.** `no_row_is_handed_out_by_a_statement_whose_pages_cannot_be_kept`,
 `a_row_that_is_handed_out_beside_a_write_that_another_file_has_made_busy_is_saved`,
-`a_row_that_is_out_is_saved_though_its_token_expires_and_nothing_else_is`, `a_transaction_under_the_lock_ends_with_its_token` and
+`a_row_that_is_out_is_saved_though_its_token_expires_and_nothing_else_is`, `a_transaction_under_the_lock_ends_with_its_token`,
+`a_cache_that_is_too_large_is_lowered_safely_though_the_schema_has_been_dropped`, `spilling_is_off_again_in_every_file_once_a_statement_has_given_its_rows` and
 `no_setting_of_the_cache_lets_a_statement_give_a_row_far_past_the_limit`.
 What is still open is shown by `client/returning_row_is_lost`, which is expected to fail.
 
 **Cost.** With its own trace callback and an attached file, a connection's lone writes take the exclusive lock. Not measured.
-A client that has a reservation as its token expires can keep it, and commit once, for up to 10 s more. `cache_spill=OFF` becomes a spill at 48 MiB once the connection has run
-`RETURNING` under the lock, and a `cache_size` that is larger than the room left becomes 48 MiB. A statement that spills a cache of over 48 MiB can be refused up to that cache's size short of the limit.
+A client that has a reservation as its token expires can keep it, and commit once, for up to 10 s more. With an extension of an earlier release, so can a `BEGIN EXCLUSIVE` keep its lock.
+`cache_spill=OFF` becomes a spill at 48 MiB while `RETURNING` has the lock, and a `cache_size` that is larger than the room left becomes 48 MiB for good. A statement that spills a cache of over 48 MiB can be refused up to that cache's size short of the limit.
 
 At first such a write asked for the lock after its snapshot at every try, and starved. Its second try now begins under the lock
 (`a_write_that_needs_the_lock_beside_an_attached_file_waits_for_it_once`).

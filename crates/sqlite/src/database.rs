@@ -538,7 +538,11 @@ impl Database {
         });
         (self.writer, self.unanswered) = (process::id(), reserver);
         if let Some((room, page_size)) = reserver.and_then(|_| self.connection.room()) {
-            self.connection.set_room_aside(self.spill.limit(room, page_size) - UNSPILLED_BYTES);
+            let has_schema = || {
+                self.host
+                    .is_some_and(|host| host.running().any(|it| it.writes() && host.has_schema_loaded(it)))
+            };
+            self.connection.set_room_aside(self.spill.limit(room, page_size, has_schema) - UNSPILLED_BYTES);
         }
         self.look_for_bulk();
         Ok(())
@@ -1079,7 +1083,7 @@ impl Contents for Database {
         if std::mem::take(&mut self.needs_every_read) || self.is_unguarded && !pragmas.is_empty() {
             pragmas.push(CHECK_EVERY_READ);
         }
-        pragmas.append(&mut self.spill.due);
+        pragmas.append(&mut self.spill.take_pragmas(|| self.connection.has_reservation()));
         self.host.filter(|_| !pragmas.is_empty()).map(|host| (host, pragmas))
     }
 

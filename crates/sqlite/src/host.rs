@@ -148,6 +148,12 @@ impl Host {
         self.status(ffi::DBSTATUS_DEFERRED_FKS) != 0
     }
 
+    /// Whether this file's schema is known to be in memory, as `statement` runs. SQLite checks that only once it has its lock.
+    pub fn has_schema_loaded(&self, statement: Statement<'_>) -> bool {
+        statement.has_same_schema() == Some(true)
+            || self.is_alone() && self.status(ffi::DBSTATUS_SCHEMA_USED) > 0
+    }
+
     fn status(&self, which: c_int) -> c_int {
         let (mut now, mut highest) = (0, 0);
         // SAFETY: the connection is open.
@@ -528,10 +534,12 @@ impl Statement<'_> {
 
     /// Whether it is known that its connection has dropped or changed the schema that it was prepared for.
     pub fn has_outlived_schema(self) -> bool {
+        self.has_same_schema() == Some(false)
+    }
+
+    fn has_same_schema(self) -> Option<bool> {
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.
-        Internals::of(self.api)
-            .layout()
-            .is_some_and(|it| unsafe { it.has_same_schema(self.raw) } == Some(false))
+        unsafe { Internals::of(self.api).layout()?.has_same_schema(self.raw) }
     }
 
     /// What it runs that is not SQLite's own. `None` if its instructions can't be read.

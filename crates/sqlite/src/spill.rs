@@ -8,6 +8,7 @@ pub const UNSPILLED_BYTES: u64 = 48 << 20;
 /// These make it no more, in KiB.
 const LIMIT_CACHE: &str = "cache_size=-49152";
 const LIMIT_SPILL: &str = "cache_spill=-49152";
+const NO_SPILL: &str = "cache_spill=OFF";
 
 /// What `cache_size` and `cache_spill` have been set to: pages, or KiB if negative.
 #[derive(Default)]
@@ -15,7 +16,9 @@ pub struct Spill {
     cache_size: i32,
     spill_size: i32,
     is_off: bool,
-    pub due: Vec<&'static str>,
+    /// Whether we have turned it on. That holds for all of the connection's files, so it is only for one statement.
+    is_overridden: bool,
+    due: Vec<&'static str>,
 }
 
 impl Spill {
@@ -25,6 +28,7 @@ impl Spill {
 
     pub fn note_cache_spill(&mut self, value: &str, is_on: bool) {
         let size = leading_number(value);
+        self.is_overridden = self.is_off && LIMIT_SPILL.ends_with(&format!("={value}"));
         self.is_off = !is_on && size >= 0;
         if size != 0 {
             self.spill_size = size;
@@ -32,17 +36,25 @@ impl Spill {
     }
 
     /// Lowers whichever setting would let a statement overrun `room` unseen. Returns how much may then stay unspilled.
-    pub fn limit(&mut self, room: u64, page_size: u64) -> u64 {
+    ///
+    /// `cache_size` is left alone unless `has_schema`. SQLite would load that for the pragma, and so let go of the first
+    /// page while it is beginning the transaction. Such a statement is about to be prepared again anyway.
+    pub fn limit(&mut self, room: u64, page_size: u64, has_schema: impl FnOnce() -> bool) -> u64 {
         let bytes = |size: i32| u64::from(size.unsigned_abs()) * if size < 0 { 1024 } else { page_size };
-        let spill = if self.is_off { u64::MAX } else { bytes(self.spill_size) };
-        let mut most = UNSPILLED_BYTES;
-        for (bytes, pragma) in [(bytes(self.cache_size), LIMIT_CACHE), (spill, LIMIT_SPILL)] {
-            match bytes.saturating_sub(UNSPILLED_BYTES) > room || bytes == u64::MAX {
-                true => self.due.push(pragma),
-                false => most = most.max(bytes),
-            }
+        let fits = |size: i32| Some(bytes(size)).filter(|it| it.saturating_sub(UNSPILLED_BYTES) <= room);
+        let (cache, spill) = (fits(self.cache_size), fits(self.spill_size).filter(|_| !self.is_off));
+        self.due.extend((cache.is_none() && has_schema()).then_some(LIMIT_CACHE));
+        self.due.extend(spill.is_none().then_some(LIMIT_SPILL));
+        cache.max(spill).unwrap_or(0).max(UNSPILLED_BYTES)
+    }
+
+    /// The pragmas that are to be sent now.
+    pub fn take_pragmas(&mut self, has_lock: impl FnOnce() -> bool) -> Vec<&'static str> {
+        if self.is_overridden && !has_lock() {
+            self.is_overridden = false;
+            self.due.push(NO_SPILL);
         }
-        most
+        std::mem::take(&mut self.due)
     }
 }
 

@@ -83,6 +83,35 @@ fn no_setting_of_the_cache_lets_a_statement_give_a_row_far_past_the_limit() {
             |bytes| db.query_row("INSERT INTO t VALUES (zeroblob(?1)) RETURNING rowid", [bytes], |_| Ok(()));
         assert!(add(megabytes << 20).is_err(), "a row was given with {pragma}");
         add(10).unwrap();
+        assert!(add(megabytes << 20).is_err(), "a row was given with {pragma}, the second time");
+    }
+}
+
+#[test]
+fn a_cache_that_is_too_large_is_lowered_safely_though_the_schema_has_been_dropped() {
+    // It takes an older SQLite than ours, in which `VACUUM` leaves prepared statements as they are.
+    const SCRIPT: &str = "
+import sqlite3, sys
+loader = sqlite3.connect(':memory:'); loader.enable_load_extension(True); loader.load_extension(sys.argv[1])
+db, insert = sqlite3.connect(sys.argv[2], uri=True, isolation_level=None), 'INSERT INTO t VALUES (1) RETURNING a'
+for sql in sys.argv[3], 'CREATE TABLE t(a)', insert, 'PRAGMA cache_size = 1000000000', 'VACUUM', insert:
+    db.execute(sql).fetchall()";
+    let pagefold = Pagefold::serve();
+    for (name, attach) in [("alone", ""), ("attached", "ATTACH '' AS other")] {
+        let mut python = pagefold.client("/usr/bin/python3");
+        output(python.args(["-c", SCRIPT]).arg(extension()).args([&pagefold.uri(name), attach]));
+        assert_eq!(pagefold.open(name).number("SELECT count(*) FROM t"), 2);
+    }
+}
+
+#[test]
+fn spilling_is_off_again_in_every_file_once_a_statement_has_given_its_rows() {
+    let server = Guarded::start();
+    let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
+    db.run("ATTACH '' AS other; PRAGMA cache_spill = OFF");
+    for _ in 0..2 {
+        db.query_row("INSERT INTO t VALUES (2) RETURNING rowid", [], |_| Ok(())).unwrap();
+        assert_eq!([db.number("PRAGMA cache_spill"), db.number("PRAGMA other.cache_spill")], [0; 2]);
     }
 }
 
