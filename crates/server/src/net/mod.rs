@@ -136,8 +136,10 @@ async fn serve(
 /// Whether a connection has come in at another address than clients are given. Of a name, only the port can be compared.
 fn is_relayed(advertised: &str, own: SocketAddr) -> bool {
     match advertised.parse::<SocketAddr>() {
-        Ok(given) => (given.ip().to_canonical(), given.port()) != (own.ip().to_canonical(), own.port()),
-        Err(_) => !advertised.ends_with(&format!(":{}", own.port())),
+        Ok(given) if !given.ip().is_unspecified() => {
+            (given.ip().to_canonical(), given.port()) != (own.ip().to_canonical(), own.port())
+        }
+        _ => !advertised.ends_with(&format!(":{}", own.port())),
     }
 }
 
@@ -395,6 +397,7 @@ mod tests {
     fn a_connection_is_relayed_only_if_it_comes_in_at_another_address_than_is_advertised() {
         for own in ["10.0.0.1:7433", "[::ffff:10.0.0.1]:7433"].map(|it| it.parse().unwrap()) {
             assert!(!is_relayed("10.0.0.1:7433", own) && !is_relayed("db1.example.com:7433", own));
+            assert!(!is_relayed("0.0.0.0:7433", own) && !is_relayed("[::]:7433", own));
             assert!(is_relayed("10.0.0.2:7433", own) && is_relayed("db1.example.com:17433", own));
         }
     }
