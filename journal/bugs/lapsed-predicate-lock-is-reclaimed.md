@@ -14,13 +14,17 @@ A holder that was cut off could still come before the true holder of the same ro
 were not held at once. So a claim now displaces one that was last confirmed over a second earlier, by the new owner's own clock. Nobody commits during the grace period,
 so it is not too late for that. No predicate lock is confirmed until that period is over, or the false claim would look the younger.
 
-**Still open.** The comparison with the last commit uses the time of day of two owners, so it can be misled if the last one's clock was behind by more than half a second.
-That takes a cut that outlasts the lock and ends inside a grace period too (`server/slow_clock_reuses_loose_id`, which is expected to fail). An orderly close by a proxy that the server
-[does not know of](reset-connection-loses-lock.md) ends the lock within the second that is counted on, to the same effect. Versions can't stand in for the time, since true holders have
-commits after their last confirmation too. The cure is a durable record of each lapse, made before the next commit, and a name for each predicate lock. That takes a new message, and has not been tried.
+The comparison with the last commit uses the time of day of two owners, so it was misled if the last one's clock was behind (`server/slow_clock_reuses_loose_id`). So it was by an orderly
+close of a proxy that the server [does not know of](reset-connection-loses-lock.md), which ends a lock within the second that is counted on. So the new owner also looks for a row with one of the ids in
+the versions since the claim's snapshot, skipping those in which the pages on the way to them are the same. If there are no such versions, it does not ask the clock.
 
-**Test.** `a_predicate_lock_that_has_lapsed_in_a_freeze_is_not_reclaimed_from_the_next_owner`, the same `…_in_a_partition_…`, those of `net/confidence.rs`, and
+**Still open.** The clock alone decides if the row was added and deleted in one transaction, if the snapshot has been collected, or if the search takes over a second. The script now shows the first, and is expected to fail.
+To refuse in the last two would cost true holders their rows. The whole cure is a durable record of each lapse, made before the next commit, and a name for each predicate lock. That takes a new message, and has not been tried.
+
+**Test.** `a_predicate_lock_that_has_lapsed_in_a_freeze_is_not_reclaimed_from_the_next_owner`, the same `…_in_a_partition_…`, those of `net/confidence.rs`,
+`a_lapsed_predicate_lock_is_not_reclaimed_though_the_last_owners_clock_was_behind`, and
 `a_holder_whose_lock_has_lapsed_does_not_keep_out_the_true_one_after_a_failover`.
 
 **Cost.** A holder that is frozen for over 3 s across a failover loses its predicate lock, as it would under one owner. One with loose `AUTOINCREMENT` ids also loses it in a failover if it had
 had no answer for the second before the last commit, or if the last owner's clock was over a second ahead and the failover is slow.
+A claim with such ids can cost the new owner a second of reading. Not measured.

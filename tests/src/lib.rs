@@ -18,6 +18,7 @@ mod release;
 mod running;
 mod skip;
 mod sql;
+mod wrong_clock;
 
 pub use built::{binary, extension, repository, rust_example};
 pub use mixed_load::MixedLoad;
@@ -26,3 +27,4 @@ pub use release::Release;
 pub use running::{Pagefold, files_in, output};
 pub use skip::skip;
 pub use sql::{Sql, code, connect, is_busy, retry};
+pub use wrong_clock::WrongClock;

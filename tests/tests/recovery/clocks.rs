@@ -1,59 +1,11 @@
 //! A machine whose clock jumps, or has always been wrong.
 
-use pagefold_tests::{Release, Sql, connect};
-use tempfile::TempDir;
+use pagefold_tests::{Sql, WrongClock, connect};
 
 use crate::record::Record;
 use crate::*;
 
 pub const TWO_YEARS: i64 = 730 * 86_400;
-
-const SHIFT_CLOCK: &str = "
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec *now) {
-    int failed = syscall(SYS_clock_gettime, clock, now);
-    char seconds[32] = {0};
-    if (clock == CLOCK_REALTIME && readlink(SHIFT, seconds, 31) > 0) now->tv_sec += atol(seconds);
-    return failed;
-}";
-
-/// A clock that can be set, and the `pagefold` program that goes by it.
-pub struct WrongClock(TempDir);
-
-impl WrongClock {
-    pub fn new() -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        let library = folder.path().join("shift.so");
-        let script = format!("#!/bin/sh\nLD_PRELOAD={} exec {} \"$@\"\n", text(&library), binary().display());
-        fs::write(folder.path().join("shift.c"), SHIFT_CLOCK).unwrap();
-        fs::write(folder.path().join("script"), script).unwrap();
-        let build =
-            r#"cc -shared -fPIC -DSHIFT=\"$PWD/shift\" -o shift.so shift.c && install script pagefold"#;
-        output(Command::new("sh").args(["-c", build]).current_dir(&folder));
-        Self(folder)
-    }
-
-    pub fn set_ahead_by(&self, seconds: i64) {
-        let [next, shift] = ["next", "shift"].map(|name| self.0.path().join(name));
-        std::os::unix::fs::symlink(seconds.to_string(), &next).unwrap();
-        fs::rename(next, shift).unwrap();
-    }
-
-    fn program(&self) -> PathBuf {
-        self.0.path().join("pagefold")
-    }
-
-    pub fn serve(&self) -> Pagefold {
-        self.serve_with(&[])
-    }
-
-    pub fn serve_with(&self, options: &[&str]) -> Pagefold {
-        Pagefold::serve_release(&Release { binary: self.program(), ..Release::current() }, options)
-    }
-}
 
 /// A server, and a `pagefold` command, with the same wrong clock.
 struct Machine {
@@ -63,9 +15,9 @@ struct Machine {
 
 impl Machine {
     fn ahead_by(seconds: i64) -> Self {
-        let clock = WrongClock::new();
+        let clock = WrongClock::right();
         clock.set_ahead_by(seconds);
-        Self { server: clock.serve(), clock }
+        Self { server: clock.serve(&[]), clock }
     }
 
     fn attempt(&self, arguments: &[&str]) -> bool {

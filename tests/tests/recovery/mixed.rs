@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::Stdio;
 
 use fastrand::Rng;
-use pagefold_tests::{Pagefold, Sql, connect};
+use pagefold_tests::{Pagefold, Sql, WrongClock, connect};
 use tempfile::TempDir;
 
-use crate::clocks::{TWO_YEARS, WrongClock};
+use crate::clocks::TWO_YEARS;
 use crate::*;
 
 const SEEDS: &str = "0..4";
@@ -114,7 +114,7 @@ impl World {
     }
 
     fn serve(&self) -> Pagefold {
-        self.clock.as_ref().map_or_else(Pagefold::serve, WrongClock::serve)
+        self.clock.as_ref().map_or_else(Pagefold::serve, |clock| clock.serve(&[]))
     }
 
     fn run(seed: u64) {
@@ -124,7 +124,7 @@ impl World {
     }
 
     fn run_harshly(seed: u64) {
-        let (mut world, folder) = (Self::new(seed, Some(WrongClock::new())), tempfile::tempdir().unwrap());
+        let (mut world, folder) = (Self::new(seed, Some(WrongClock::right())), tempfile::tempdir().unwrap());
         for _ in 0..HARSH_STEPS {
             let at = world.rng.usize(..world.clusters.len());
             match (world.rng.u32(..100), world.rng.choice(names(&world.clusters[at].0, &[]))) {

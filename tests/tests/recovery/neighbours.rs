@@ -10,9 +10,9 @@ use pagefold_protocol::admin::Manage;
 use pagefold_protocol::frame;
 use pagefold_protocol::recovery::{Answer, Request};
 use pagefold_store::Objects;
-use pagefold_tests::{Sql, connect};
+use pagefold_tests::{Sql, WrongClock, connect};
 
-use crate::clocks::{TWO_YEARS, WrongClock};
+use crate::clocks::TWO_YEARS;
 use crate::record::Record;
 use crate::*;
 
@@ -256,9 +256,9 @@ fn nor_as_it_was_earlier_on_a_new_machine_whose_date_is_past_the_hold() {
     let early = checkpoint_of(&old, "held");
     record.add(&old, "held");
     checkpoint_of(&old, "held");
-    let clock = WrongClock::new();
+    let clock = WrongClock::right();
     clock.set_ahead_by(TWO_YEARS);
-    let new = clock.serve_with(&["--packs", text(&packs_of(&old))]);
+    let new = clock.serve(&["--packs", text(&packs_of(&old))]);
     admin(&new).recovery_step(Request::Fence(early.id)).unwrap();
     assert!(!adopt(&new, early.clone(), &[early.id]));
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use pagefold_tests::{Pagefold, Sql, connect, extension, retry};
+use pagefold_tests::{Pagefold, Sql, WrongClock, connect, extension, retry};
 use rusqlite::Connection;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -78,9 +78,13 @@ struct Shop {
 
 impl Shop {
     fn new(ids: &str) -> Self {
+        Self::served_by(ids, Pagefold::serve_with)
+    }
+
+    fn served_by(ids: &str, serve: impl FnOnce(&[&str]) -> Pagefold) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let pagefold = Pagefold::serve_with(&["--force-rows", "--advertise", &address]);
+        let pagefold = serve(&["--force-rows", "--advertise", &address]);
         let (relay, port) = (Arc::<Relay>::default(), pagefold.port());
         let accepting = relay.clone();
         thread::spawn(move || accepting.accept(&listener, port));
@@ -268,12 +272,20 @@ fn a_predicate_lock_that_was_converted_before_a_failover_is_converted_again() {
 
 #[test]
 fn a_predicate_lock_that_has_lapsed_in_a_freeze_is_not_reclaimed_from_the_next_owner() {
-    lapsed_lock_is_not_reclaimed(true);
+    lapsed_lock_is_not_reclaimed(Shop::new("loose"), true, || ());
 }
 
 #[test]
 fn a_predicate_lock_that_has_lapsed_in_a_partition_is_not_reclaimed_from_the_next_owner() {
-    lapsed_lock_is_not_reclaimed(false);
+    lapsed_lock_is_not_reclaimed(Shop::new("loose"), false, || ());
+}
+
+#[test]
+fn a_lapsed_predicate_lock_is_not_reclaimed_though_the_last_owners_clock_was_behind() {
+    let clock = WrongClock::right();
+    clock.set_ahead_by(-3600);
+    let shop = Shop::served_by("loose", |more| clock.serve(more));
+    lapsed_lock_is_not_reclaimed(shop, false, || clock.set_ahead_by(0));
 }
 
 /// A process that has been given a row by `INSERT`, and resets the statement once its input ends.
@@ -357,8 +369,7 @@ fn a_holder_whose_lock_has_lapsed_does_not_keep_out_the_true_one_after_a_failove
     assert_eq!(shop.open().text("SELECT group_concat(who) FROM orders"), "true");
 }
 
-fn lapsed_lock_is_not_reclaimed(is_frozen: bool) {
-    let mut shop = Shop::new("loose");
+fn lapsed_lock_is_not_reclaimed(mut shop: Shop, is_frozen: bool, between_owners: impl FnOnce()) {
     let rival = shop.open();
     let own_sockets = shop.relay.sockets.lock().unwrap().len();
     let mut sleeper = shop.python(HOLDER, &["", "sleeper"]);
@@ -375,6 +386,7 @@ fn lapsed_lock_is_not_reclaimed(is_frozen: bool) {
     rival.run(&format!("BEGIN EXCLUSIVE; INSERT INTO orders VALUES ({id}, 'rival'); COMMIT"));
     rival.run("BEGIN EXCLUSIVE; DELETE FROM orders WHERE who = 'rival'; COMMIT");
     shop.pagefold.kill();
+    between_owners();
     shop.relay.is_shut.store(false, SeqCst);
     shop.restart();
     signal(&sleeper, Signal::CONT);

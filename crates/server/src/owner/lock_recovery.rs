@@ -19,11 +19,12 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
 use pagefold_history::{Clock, SystemClock};
-use pagefold_protocol::rows::{MaxRowid, PredicateLock};
+use pagefold_protocol::rows::{MaxRowid, PredicateLock, RowidAllocation};
 use pagefold_protocol::transaction::{AbortReason, Answer, LockName, SURELY_HELD};
 use pagefold_protocol::{Handle, ProtocolVersion, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
+use super::past_rows::finds_row;
 use super::turns::{InMemory, MOST_LOADS, moving, now};
 use super::{Owner, Phase, State};
 use crate::reply::Caller;
@@ -83,6 +84,8 @@ struct Grace {
     time_for_claims: Duration,
     /// When each predicate lock that has been given back was last confirmed.
     restored: HashMap<WriterId, Instant>,
+    /// Whether the history has shown that a claim's ids have been used. One that is refused comes again and again.
+    searched: HashMap<Caller, bool>,
 }
 
 impl Grace {
@@ -93,6 +96,7 @@ impl Grace {
             stalls: 0,
             time_for_claims: MOST_TIME_FOR_CLAIMS,
             restored: HashMap::new(),
+            searched: HashMap::new(),
         }
     }
 
@@ -324,9 +328,7 @@ impl Owner {
         claim: EarlierLock,
         throttle: Option<Arc<Throttle>>,
     ) -> Result<Answer, Refusal> {
-        // All else is checked anew. But a row that has had such an id, and has been deleted, leaves no trace.
-        let must_be_unused = |it: &MaxRowid| matches!(it, MaxRowid::Loose(of, _) if of.sequence.is_some());
-        if claim.may_be_overtaken && wanted.rows.max_rowids.iter().any(must_be_unused) {
+        if self.may_reuse_ids(caller, &wanted, claim).await {
             return Ok(Answer::Lost(AbortReason::NoTurn));
         }
         // Nobody commits during the grace period.
@@ -350,6 +352,43 @@ impl Owner {
             }
         }
         Ok(Answer::Lost(AbortReason::NoTurn))
+    }
+
+    /// Whether a claim's loose `AUTOINCREMENT` ids may have been another row's. All else is checked anew, but one that has
+    /// been deleted leaves no trace in the newest version. The last owner's clock may have been wrong, and the history may
+    /// not show every such row, so both are asked.
+    async fn may_reuse_ids(&self, caller: Caller, wanted: &PredicateLock, claim: EarlierLock) -> bool {
+        let must_be_unused = |it: &MaxRowid| match it {
+            MaxRowid::Loose(counter, ids) if counter.sequence.is_some() => Some(*ids),
+            _ => None,
+        };
+        let allocations: Vec<_> = wanted.rows.max_rowids.iter().filter_map(must_be_unused).collect();
+        if allocations.is_empty() || self.history.head().version <= wanted.snapshot {
+            return false;
+        }
+        claim.may_be_overtaken || self.search_history(caller, &allocations, wanted.snapshot).await
+    }
+
+    /// Whether a row with one of those ids is found after `snapshot`. The search is made once for each caller.
+    async fn search_history(
+        &self,
+        caller: Caller,
+        allocations: &[RowidAllocation],
+        snapshot: Version,
+    ) -> bool {
+        let known =
+            self.state.lock().lock_recovery.grace.as_ref().and_then(|it| it.searched.get(&caller).copied());
+        if let Some(was_found) = known {
+            return was_found;
+        }
+        let leave_time = || self.state.lock().lock_recovery.extend_grace_for_claim(now());
+        let is_found = finds_row(&self.history, allocations, snapshot, leave_time).await;
+        if let Some(Grace { searched, .. }) = &mut self.state.lock().lock_recovery.grace
+            && searched.len() < MOST_INVITED
+        {
+            searched.insert(caller, is_found);
+        }
+        is_found
     }
 
     fn try_to_restore(

@@ -10,6 +10,7 @@ mod cost;
 mod kept;
 mod lock_recovery;
 mod lookup;
+mod past_rows;
 mod prefetch;
 mod prepare;
 mod read;
