@@ -92,9 +92,7 @@ class Connection {
     if (!this.transaction) return this.open(kind, sql, run);
     // A first read that is expected to lead to a write would wait for the lock.
     if (kind === "read" && this.otherHolders().length) this.ask("PRAGMA schema_version");
-    // Our BEGIN has made a writer of it, whose COMMIT could be busy.
-    const isReader = kind === "commit" && this.transaction.hasMadeWay && !this.transaction.hasWritten;
-    return this.report(kind, isReader ? "ROLLBACK" : sql, run);
+    return this.report(kind, sql, run);
   }
 
   // Runs a statement that may begin a transaction. That must not lose if it can't be repeated, or may hold others' writes.
@@ -109,7 +107,10 @@ class Connection {
     const mustLock = attempt?.mayHaveSaved() || attempt?.takesLock || (!isPrivate && (!attempt || this.isShared));
     const takesLock = canLock && mustLock && this.clearWay();
     try {
-      return takesLock && BEGIN.test(sql) ? this.beginLocked(kind, sql, run) : this.report(kind, sql, run);
+      const result = takesLock && BEGIN.test(sql) ? this.beginLocked(kind, sql, run) : this.report(kind, sql, run);
+      // A script may have ended it too.
+      if (place && !this.transaction) learn(place, false);
+      return result;
     } finally {
       if (this.transaction) {
         Object.assign(this.transaction, { isPrivate, place, asyncId: executionAsyncId() });
@@ -228,7 +229,7 @@ class Connection {
       // The driver runs nothing else in the middle of a query.
       return;
     }
-    Object.assign(this.transaction, { isLocked: false, hasMadeWay: true });
+    this.transaction.isLocked = false;
     holders.delete(this);
   }
 

@@ -8,7 +8,13 @@ beside it timed out. It did not show on 0f4ad6b.
 **Fix.** A transaction that has our lock and has only read gives it up before the request's other connection writes. It goes on from its snapshot, and is
 validated as usual. A second connection that only reads takes no lock, and begins as a reader so that it does not wait for the first.
 
+Two mistakes in making way were found before any release. The packages ignored a busy COMMIT of a transaction that they took for a reader, but they can't see every
+write: a `CREATE TABLE` in `pagefold.transaction` was lost with no error. Now the extension lets such a transaction commit if it has truly changed nothing, and
+no error is ignored. And the timer that gives the lock up called a program's trace callback or authorizer, which froze the process if the request was fetching rows.
+It now only prepares its pragma, and a connection with an authorizer has no timer.
+
 **Test.** In `tests/tests/clients/middleware.py`: both `test_a_request_does_not_lock_out_its_own_second_connection`, and
-`test_nor_does_it_after_a_background_job_has_committed`. In `package.js`: "a handler does not lock out its own second connection".
+`test_nor_does_it_after_a_background_job_has_committed`, and `test_no_callback_is_called_in_the_timers_thread_where_it_could_deadlock`.
+In `package.py`: `test_a_transaction_that_has_made_way_and_lost_says_so_though_it_changed_no_row`. In `package.js`: "a handler does not lock out its own second connection".
 
 **Cost.** If the first goes on to write, [it can lose](request-left-half-done.md).

@@ -75,7 +75,7 @@ def transaction(db, work, *, timeout=30.0):
             opened.note_lock()
         try:
             result = work()
-            with watch_commit(db), opened.committing():
+            with watch_commit(db):
                 db.execute("COMMIT")
             return result
         except sqlite3.Error as error:

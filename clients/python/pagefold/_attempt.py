@@ -191,13 +191,15 @@ class Transaction:
         #: It has only read, and nothing is known of whether it will write.
         self.is_on_trial = False
         #: It has the lock by our choice, and not the program's.
-        self._may_release = self._has_made_way = False
+        self._may_release = False
         self._timer, self._mutex = None, threading.RLock()
         if self.attempt:
             self.attempt.transactions.add(self)
 
     def note_statement(self, sql):
-        self._has_written |= is_write(sql) and not _RELEASE.match(sql)
+        # The timer may be half way through giving the lock up.
+        with self._mutex:
+            self._has_written |= is_write(sql) and not _RELEASE.match(sql)
 
     def has_written(self):
         return self._has_written or self.db.total_changes != self._changes
@@ -211,7 +213,7 @@ class Transaction:
     def note_lock(self):
         """We have taken the lock for it. If that was on a guess, it must not be held while the program sends mail, say."""
         self.is_locked = self._may_release = True
-        if self._timer is None and not self._needs_lock() and can_lapse():
+        if self._timer is None and not self._needs_lock() and can_lapse(self.db):
             self._timer = threading.Timer(_LONGEST_HOLD, self._lapse)
             self._timer.daemon = True
             # It is no helper of the attempt's.
@@ -244,19 +246,9 @@ class Transaction:
         """Releases a lock that we took, if it has only read. It goes on, and is validated as any other is."""
         with self._mutex, suppress(sqlite3.ProgrammingError):
             if self._may_release and not self._has_written and is_current():
-                sqlite3.Cursor(self.db).execute("PRAGMA pagefold_release_lock")
+                # It acts as it is prepared. To run it would call a trace callback, and so deadlock as `can_lapse` says.
+                self.db("PRAGMA pagefold_release_lock")
                 self.is_locked = self._may_release = False
-                self._has_made_way = True
-
-    @contextmanager
-    def committing(self):
-        """Our BEGIN has made a writer of it. If it has only read, its commit must not be busy for that."""
-        try:
-            yield
-        except Exception as error:
-            if not (is_busy(error) and self._has_made_way and not self.has_written()):
-                raise
-            self.db.rollback()
 
     def end(self):
         # The timer must not use a connection that is being closed, or has gone on to another transaction.
@@ -268,9 +260,22 @@ class Transaction:
             self.attempt.transactions.discard(self)
 
 
-def can_lapse():
-    """Whether a timer can give up a transaction's lock."""
-    return sqlite3.threadsafety == 3 and _threads.are_real() and is_current()
+class Connection(sqlite3.Connection):
+    has_authorizer = False
+
+    def set_authorizer(self, authorizer_callback):
+        self.has_authorizer = authorizer_callback is not None
+        super().set_authorizer(authorizer_callback)
+
+
+def can_lapse(db):
+    """Whether a timer can give up a transaction's lock.
+
+    SQLite must not call Python in that thread. It would wait for the GIL while it has the connection, and a thread that is
+    fetching rows does the reverse.
+    """
+    is_silent = not getattr(db, "has_authorizer", False)
+    return is_silent and sqlite3.threadsafety == 3 and _threads.are_real() and is_current()
 
 
 def _text(rows):

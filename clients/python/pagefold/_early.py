@@ -56,7 +56,7 @@ class Transaction(_attempt.Transaction):
         self._places.add(place := _places.here())
         if (is_writer := _places.leads_to_write(place)) is not None:
             return is_writer
-        self.is_on_trial = _attempt.can_lapse() and not self.is_reloading
+        self.is_on_trial = _attempt.can_lapse(self.db) and not self.is_reloading
         return self.is_on_trial
 
     @contextmanager
@@ -129,7 +129,7 @@ class _Cursor(sqlite3.Cursor):
         return super().executescript(script)
 
 
-class Connection(sqlite3.Connection):
+class Connection(_attempt.Connection):
     def cursor(self, factory=_Cursor):
         return super().cursor(factory)
 
@@ -172,10 +172,9 @@ def end(db):
 
 
 def commit(db, is_writer):
-    transaction = transactions.get(db)
     # SQLite keeps a refused transaction open, but SQLAlchemy takes it for ended and pools it.
     try:
-        with _attempt.watch_commit(db, is_writer), transaction.committing() if transaction else nullcontext():
+        with _attempt.watch_commit(db, is_writer):
             plain(db).commit()
     except (sqlite3.Error, _attempt.Restart):
         db.rollback()

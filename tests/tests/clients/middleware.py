@@ -725,6 +725,20 @@ class SQLAlchemy(Case):
             self.serve(work=lambda: (self.log_in_block(), session.scalar(sqlalchemy.text("SELECT n FROM counter"))))
             elsewhere("UPDATE counter SET n = 10")
 
+    def test_no_callback_is_called_in_the_timers_thread_where_it_could_deadlock(self):
+        def read_and_wait(execute):
+            execute("SELECT n FROM counter").fetchall()
+            elsewhere("UPDATE counter SET n = n + 10")
+
+        threads = set()
+        note = lambda *_: threads.add(threading.get_ident()) or sqlite3.SQLITE_OK
+        self.hold_locks_for(0.1)
+        for setter in "set_trace_callback", "set_authorizer":
+            pagefold._places._has_written.clear()
+            self.engine = sqlalchemy.create_engine("sqlite+pagefold:///requests")
+            sqlalchemy.event.listen(self.engine, "connect", lambda db, _: getattr(db, setter)(note))
+            self.assertEqual((self.after_a_commit(read_and_wait), threads), ("200 OK", {threading.get_ident()}))
+
     def test_a_request_does_not_lock_out_its_own_second_connection(self):
         def read_in_session():
             with Session(self.engine) as session:

@@ -261,6 +261,14 @@ test("nor does one that is begun by hand where none has ever awaited, until one 
   assert.equal(lines(), 1);
 });
 
+test("nor does a whole one in a script", () => {
+  const texts = [];
+  const logged = new Database("counter.db", { timeout: 60_000, verbose: (sql) => texts.push(sql) });
+  for (const line of [1, 2, 3]) logged.exec(`BEGIN; INSERT INTO log VALUES (${line}); COMMIT`);
+  logged.close();
+  assert.deepEqual([texts.filter((sql) => sql.includes("EXCLUSIVE")).length, lines()], [1, 3]);
+});
+
 test("a handler does not lock out its own second connection", async () => {
   for (const before of [() => outside(insertLine), insertLine]) {
     await pagefold.retry(() => (before(), db.transaction(() => (count(db), rival.exec("INSERT INTO log VALUES (1)")))()))();

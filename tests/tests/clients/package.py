@@ -97,6 +97,19 @@ assert pagefold._load.unreported_commits(False) == 1
         with tempfile.TemporaryDirectory() as folder:
             subprocess.run([sys.executable, "-c", program, shutil.copy(pagefold.EXTENSION, folder)], check=True)
 
+    def test_a_transaction_that_has_made_way_and_lost_says_so_though_it_changed_no_row(self):
+        mine, aside = pagefold.connect("counter"), pagefold.connect("aside")
+
+        def work():
+            mine.execute("SELECT n FROM counter").fetchall()
+            mine.execute("CREATE TABLE unsaved(a)")
+            # It takes the lock for the first, and makes way for the second.
+            pagefold.transaction(aside, lambda: aside.execute("CREATE TABLE effect(a)"))
+            add(1)
+
+        self.assertRaises(sqlite3.OperationalError, pagefold.transaction, mine, work)
+        self.assertEqual(count(), 1)
+
     def test_a_function_that_has_committed_only_reads_is_run_again(self):
         engine = sqlalchemy.create_engine("sqlite+pagefold:///counter")
 

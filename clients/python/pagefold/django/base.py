@@ -1,7 +1,7 @@
 import functools
 import os
 import sqlite3
-from contextlib import closing, nullcontext
+from contextlib import closing
 
 from django.db.backends.base.client import BaseDatabaseClient
 from django.db.backends.base.creation import BaseDatabaseCreation
@@ -114,7 +114,8 @@ class DatabaseWrapper(base.DatabaseWrapper):
         return pagefold.uri(name, url=settings["HOST"] or None, token=token or None)
 
     def get_connection_params(self):
-        return super().get_connection_params() | {"database": self.uri(self.settings_dict["NAME"])}
+        given = super().get_connection_params()
+        return {"factory": _attempt.Connection} | given | {"database": self.uri(self.settings_dict["NAME"])}
 
     def is_in_memory_db(self):
         return False
@@ -149,8 +150,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
             # Even one that wrote nothing counts, if its `on_commit` hooks are about to run.
             has_hooks = bool(self.run_on_commit)
             with self.wrap_database_errors, _attempt.watch_commit(self.connection, has_written, has_hooks, matters):
-                with own.committing() if own else nullcontext():
-                    super()._commit()
+                super()._commit()
         except _attempt.Restart:
             # Django rolls back only after a database's error, and would commit as it returns to autocommit.
             self.rollback()

@@ -44,10 +44,13 @@ impl Connection {
         })
     }
 
-    /// Gives the lock up. The transaction goes on, and is validated like any other.
+    /// Gives the lock up. The transaction goes on, and is validated like any other if it changes something.
     pub fn release_lock(&mut self) {
-        if let Some((_, mut context)) = self.active().filter(|(_, context)| context.reservation.is_held) {
+        let holder = self.active().filter(|(_, context)| context.reservation.is_held);
+        if let Some((transaction, mut context)) = holder {
             context.release_turn();
+            // Its reads were current as it was granted the lock.
+            context.reservation.is_current = transaction.file().is_writing();
         }
     }
 
