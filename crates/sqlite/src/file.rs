@@ -130,7 +130,8 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     // SAFETY: the caller passes an open file.
     let Some(cell) = (unsafe { as_database(file) }) else { return };
     // A foreign key's action is announced just like the start of its statement.
-    let event = if event == Event::Start && statement.is_in_routine() { Event::NestedStart } else { event };
+    let is_nested = || statement.is_in_routine() || DEPTH.get() == 1 && is_in_profile_callback(cell);
+    let event = if event == Event::Start && is_nested() { Event::NestedStart } else { event };
     // A statement of our own may start while one that was busy is still inside `sqlite3_step`.
     if event == Event::Start && DEPTH.get() == 1 {
         clear_the_way(cell, statement);
@@ -171,6 +172,12 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         }
         None => {}
     }
+}
+
+/// What such a callback runs is not the application's next statement. An error that told of a rollback would go unseen.
+fn is_in_profile_callback(cell: &Mutex<Database>) -> bool {
+    cell.try_lock()
+        .is_ok_and(|it| it.host.is_some_and(|host| host.is_in_profile_callback(it.machine.stepping())))
 }
 
 /// Deals with what earlier failures have left behind, as the application starts a statement.

@@ -123,7 +123,18 @@ impl Host {
         Internals::of(self.api).trace_hook().is_some()
     }
 
-    /// Whether the application is known to have set one. Some statements may then have gone unheard.
+    /// Whether a callback of the application's is being told of a statement's end, which its step has yet to report.
+    /// `stepping` is the statement that was heard to start and not to end.
+    pub fn is_in_profile_callback(&self, stepping: Option<usize>) -> bool {
+        let place = Internals::of(self.api).trace_hook();
+        let is_untold = |it: Statement<'_>| {
+            // SAFETY: SQLite holds the connection's mutex.
+            place.map_or(stepping == Some(it.id()), |place| unsafe { place.is_timed(it.raw) })
+        };
+        self.prepared().any(|it| is_untold(it) && !it.is_running())
+    }
+
+    /// Whether the application is known to have set a trace callback. Some statements may then have gone unheard.
     pub fn has_own_trace(&self) -> bool {
         // SAFETY: SQLite holds the connection's mutex.
         unsafe { trace::was_replaced(self.api, self.db()) }

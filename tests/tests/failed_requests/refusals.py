@@ -304,6 +304,30 @@ def a_profile_callback_that_a_trace_callback_has_cancelled_is_never_called():
     SQLITE.sqlite3_close(db.db)
 
 
+def a_query_in_a_profile_callback_never_ends_a_failed_transaction_unseen():
+    for is_legacy in (False, True):
+        name = new_database(LOG)
+        with closing(connect(name, "other")) as other, closing(connect(name, "other")) as third:
+            db, depth, profile_event = Raw(name), [], 2
+
+            def explain():
+                if not depth:
+                    depth.append(1), db.run("SELECT 1", "SELECT 2"), depth.pop()
+                return 0
+
+            callback = ctypes.CFUNCTYPE(ctypes.c_int)(explain)
+            if is_legacy:
+                SQLITE.sqlite3_profile(db.db, callback, None)
+            else:
+                SQLITE.sqlite3_trace_v2(db.db, profile_event, callback, None)
+            overlap(other, third)
+            assert db.run(OPEN_QUERY, "BEGIN IMMEDIATE", ADD) == 0
+            # The file is padded beside other writers, so this is busy halfway.
+            assert db.run("INSERT INTO log(n) SELECT 1 FROM pragma_quick_check") == SQLITE_BUSY, is_legacy
+            assert db.run(ADD) != 0 and added(other) == 0, is_legacy
+            SQLITE.sqlite3_close(db.db)
+
+
 def a_failed_write_leaves_no_snapshot_if_the_application_logs_its_statements():
     for table in ("zones", "own"):
 

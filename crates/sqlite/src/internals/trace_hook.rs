@@ -71,6 +71,12 @@ impl Place {
         }
     }
 
+    /// Whether SQLite has yet to finish telling of a statement's end.
+    pub unsafe fn is_timed(self, statement: *mut ffi::Stmt) -> bool {
+        // SAFETY: all statements of one SQLite have one layout, and the caller holds the connection's mutex.
+        unsafe { statement.cast::<i64>().add(self.start_word).read() != 0 }
+    }
+
     /// Has SQLite tell of the end of a running statement. It does that only if it has noted when that started.
     pub unsafe fn ask_for_end(self, statement: *mut ffi::Stmt) {
         // SAFETY: all statements of one SQLite have one layout, and the caller holds the connection's mutex.
