@@ -11,7 +11,7 @@ validated as usual. A second connection that only reads takes no lock, and begin
 Two mistakes in making way were found before any release. The packages ignored a busy COMMIT of a transaction that they took for a reader, but they can't see every
 write: a `CREATE TABLE` in `pagefold.transaction` was lost with no error. Now the extension lets such a transaction commit if it has truly changed nothing, and
 no error is ignored. And the timer that gives the lock up called a program's trace callback or authorizer, which froze the process if the request was fetching rows.
-It now only prepares its pragma, and a connection with an authorizer has no timer.
+It now only prepares its pragma, and a connection that may have an authorizer has no timer.
 
 **Test.** In `tests/tests/clients/middleware.py`: both `test_a_request_does_not_lock_out_its_own_second_connection`, and
 `test_nor_does_it_after_a_background_job_has_committed`, and `test_no_callback_is_called_in_the_timers_thread_where_it_could_deadlock`.

@@ -272,9 +272,9 @@ def can_lapse(db):
     """Whether a timer can give up a transaction's lock.
 
     SQLite must not call Python in that thread. It would wait for the GIL while it has the connection, and a thread that is
-    fetching rows does the reverse.
+    fetching rows does the reverse. A program's own kind of connection may have an authorizer that we don't know of.
     """
-    is_silent = not getattr(db, "has_authorizer", False)
+    is_silent = not getattr(db, "has_authorizer", True)
     return is_silent and sqlite3.threadsafety == 3 and _threads.are_real() and is_current()
 
 

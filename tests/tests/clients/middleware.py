@@ -733,9 +733,10 @@ class SQLAlchemy(Case):
         threads = set()
         note = lambda *_: threads.add(threading.get_ident()) or sqlite3.SQLITE_OK
         self.hold_locks_for(0.1)
-        for setter in "set_trace_callback", "set_authorizer":
+        own = {"creator": lambda: pagefold.connect("requests", check_same_thread=False)}
+        for setter, options in ("set_trace_callback", {}), ("set_authorizer", {}), ("set_authorizer", own):
             pagefold._places._has_written.clear()
-            self.engine = sqlalchemy.create_engine("sqlite+pagefold:///requests")
+            self.engine = sqlalchemy.create_engine("sqlite+pagefold:///requests", **options)
             sqlalchemy.event.listen(self.engine, "connect", lambda db, _: getattr(db, setter)(note))
             self.assertEqual((self.after_a_commit(read_and_wait), threads), ("200 OK", {threading.get_ident()}))
 
