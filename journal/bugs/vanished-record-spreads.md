@@ -14,10 +14,11 @@ store, the two outvoted the third, and an acknowledged commit was gone.
 
 Stopping each member that is cut off would have prevented most such copies. But a slow member is sent one too, and a stopped one can't make a majority if a second machine fails.
 
-**Still open.** Until the copy is found, two members agree that the record is absent. A takeover then fails as damaged if it was a log's, and recovers by itself. But if it was a name, whoever opens that database
-creates an empty one (`cluster/vanished_name_is_created_anew`). Each store then has what the other lacks, so none is erased, and an operator must choose. Waiting for the third member's answer to every read of an
-absent key was weighed and not built: it costs a second for each while a member is silent, and the sound one may not have started yet. And the sound member must be
-there to be compared: if it is away for so long that it must itself be filled from those two, nothing is left that shows the record.
+Until the copy is found, two members agree that the record is absent. A takeover then fails as damaged if it was a log's, and recovers by itself. For a name, see [vanished-name-is-created-anew.md](vanished-name-is-created-anew.md).
+
+**Still open.** `cluster/vanished_record_reaches_all_three`: the sound member must be there to be compared. If it goes away just after the copy, for so long that it must itself be filled from those two, nothing is left
+that shows the record. Refusing to fill a member from a store and its unchecked copy would keep it out for ever, also where nothing is damaged, since only running members can be compared. Reading every ownership record
+before each creation would save a name, but no other record, and would make creation slower with each database.
 
 **Test.** `a_record_that_vanishes_from_one_store_and_its_copy_comes_back_from_the_third`, `a_copy_does_not_outvote_the_third_where_nothing_shows_which_is_right`,
 `the_last_operation_on_a_key_says_whether_an_entry_deletes_it`.

@@ -10,7 +10,7 @@ use pagefold_access::Scope;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Checkpoint, Folder};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
-use pagefold_protocol::recovery::Condition;
+use pagefold_protocol::recovery::{Condition, State};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 use serde::{Deserialize, Serialize};
 
@@ -98,9 +98,36 @@ impl Node {
         }
         OwnershipRecord::key(&group, id).set(None).await?;
         registered?;
-        self.look_up(name)
-            .await?
-            .ok_or_else(|| Refusal::Later("the name is being created and dropped".into()))
+        self.look_up_used(name).await
+    }
+
+    /// The database with a name that has just been found to be in use.
+    pub async fn look_up_used(&self, name: &Name) -> Result<DatabaseId, Refusal> {
+        let why =
+            "the name is being created and dropped, or its record is being mended; see `pagefold status`";
+        self.look_up(name).await?.ok_or_else(|| Refusal::Later(why.into()))
+    }
+
+    /// Whether anything shows that a name is in use, though a read of the catalog may not.
+    ///
+    /// Two replicas that lack it are no proof, since one may be a copy of the other's damaged store. So all are asked,
+    /// and if one is silent, the other records that repeat the name.
+    pub async fn is_used(&self, name: &Name) -> Result<bool, Refusal> {
+        let first = self.groups.first();
+        if let Some(is_used) = key(&first, name.as_str()).is_on_any_replica().await {
+            return Ok(is_used);
+        }
+        let mut after = first.database_id(0);
+        loop {
+            let records = OwnershipRecord::key(&first, after).following(MAX_ENTRIES).await?;
+            if records.iter().any(|it| it.listing.name == *name && it.state.as_listed() == State::Live) {
+                return Ok(true);
+            }
+            match records.get(MAX_ENTRIES - 1) {
+                Some(last) => after = last.listing.id,
+                None => return Ok(self.follow_signpost(name).await.is_some()),
+            }
+        }
     }
 
     /// Makes the ownership record of a new id, by which all that is then stored for it can be found.
@@ -125,6 +152,7 @@ impl Node {
         let first = self.groups.first();
         let key = key(&first, listing.name.as_str());
         let is_added = match creator.limits.databases {
+            _ if self.is_used(&listing.name).await? => Ok(false),
             Some(limit) => self.add_within(limit, listing, creator).await?,
             None => Ok(key.swap(None, Some(listing)).await?),
         };

@@ -56,8 +56,8 @@ impl Node {
         groups.max_by_key(|group| (group.number > 0, rank(name, group))).expect("there is a first group")
     }
 
-    /// Where a name leads, if the catalog is down and the name picks its group.
-    async fn find_without_catalog(&self, name: &Name) -> Option<(DatabaseId, Destination)> {
+    /// Where a name leads without the catalog, if it has a signpost that can be read.
+    pub async fn follow_signpost(&self, name: &Name) -> Option<(DatabaseId, Destination)> {
         let posted = signpost(&self.signpost_group(name), name)?.get().await.ok()?;
         self.follow(posted).await.ok()?
     }
@@ -101,7 +101,7 @@ impl Node {
             }
         }
         let listed = match self.listed(name).await {
-            Err(refusal) if group.number == 0 => return self.find_without_catalog(name).await.ok_or(refusal),
+            Err(refusal) if group.number == 0 => return self.follow_signpost(name).await.ok_or(refusal),
             listed => listed?,
         };
         let mut found = self.follow(listed).await?;
@@ -115,8 +115,12 @@ impl Node {
             }
             return Ok(found);
         }
-        let created = self.create(name, creator.ok_or(Refusal::NoDatabase)?).await?;
-        self.follow(Some(created)).await?.ok_or(Refusal::NoDatabase)
+        let database = match creator {
+            Some(creator) => self.create(name, creator).await?,
+            None if listed.is_none() && self.is_used(name).await? => self.look_up_used(name).await?,
+            None => return Err(Refusal::NoDatabase),
+        };
+        self.follow(Some(database)).await?.ok_or(Refusal::NoDatabase)
     }
 
     /// The way to a database, if it still exists.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::stream::BoxStream;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::commit::{CommitStore, Entries, Guard, Op, StoreError, Write};
@@ -163,6 +164,15 @@ impl CommitStore for Checksummed {
         self.confirmed(self.scan(range.clone(), limit).await?, range, limit).await
     }
 
+    fn scan_replicas(
+        &self,
+        range: Range<Bytes>,
+        limit: usize,
+        with_values: bool,
+    ) -> BoxStream<'_, Result<Entries, StoreError>> {
+        self.inner.scan_replicas(range, limit, with_values).map(|answer| unwrap_all(answer?)).boxed()
+    }
+
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
         let mut held = self.inner.write(writes.iter().map(|write| self.stored_form(write)).collect()).await?;
         for (write, held) in writes.iter().zip(&mut held).filter(|(_, held)| !**held) {
@@ -215,7 +225,7 @@ fn keys(entries: &Entries) -> impl Iterator<Item = &Bytes> {
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use futures::stream::{self, BoxStream};
+    use futures::stream;
 
     use super::*;
     use crate::Memory;

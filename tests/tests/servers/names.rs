@@ -1,12 +1,15 @@
 //! Opening a name depends on little, and never leads to a database that was dropped.
 
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Instant;
 
+use futures::executor::block_on;
+use pagefold_store::{CommitStore, Op, StoreError, Write};
 use pagefold_tests::{Sql, connect};
 use rustix::process::Signal;
 
 use crate::failover::Cluster;
-use crate::rack::Rack;
+use crate::rack::{Cable, Rack};
 use crate::{admin, uri};
 
 /// A URL for one server that no earlier connection has used, so that it stands for a new process.
@@ -32,6 +35,32 @@ fn names_can_be_opened_while_the_catalog_is_down() {
         connect(&uri(listing.name.as_str(), second)).unwrap().run("INSERT INTO t VALUES (1)");
     }
     paused.into_iter().for_each(|pid| rustix::process::kill_process(pid, Signal::CONT).unwrap());
+}
+
+#[test]
+fn a_name_that_two_replicas_have_lost_is_neither_created_anew_nor_said_to_be_missing() {
+    let mut rack = Rack::of(1);
+    connect(&uri("shop", rack.address(0))).unwrap().run("CREATE TABLE t AS SELECT 7 AS x");
+    let record = block_on(rack.store.scan("name/".into().."name0".into(), 1)).unwrap();
+    for third in [Ok(record.clone()), Err(StoreError::Unknown("no answer came".into()))] {
+        rack.add_on(Cable { third_replica: Some(third), ..Cable::default() }, Default::default());
+    }
+    let change = |op| block_on(rack.store.write(vec![Write { guards: Vec::new(), ops: vec![op] }])).unwrap();
+    change(Op::Delete("name/".into().."name0".into()));
+
+    std::thread::scope(|scope| {
+        for (server, mode) in [(1, "rwc"), (1, "rw"), (2, "rwc"), (2, "rw")] {
+            let uri = format!("{}&mode={mode}", uri("shop", rack.address(server)));
+            // One that is told that there is no such database does not wait.
+            let began = Instant::now();
+            scope.spawn(move || assert!(connect(&uri).is_err() && began.elapsed().as_secs() > 0, "{uri}"));
+        }
+    });
+    assert!(block_on(rack.store.get(record[0].0.clone())).unwrap().is_none());
+    connect(&uri("other", rack.address(2))).unwrap().run("CREATE TABLE t(x)");
+
+    change(Op::Put(record[0].0.clone(), record[0].1.clone()));
+    assert_eq!(connect(&uri("shop", rack.address(2))).unwrap().number("SELECT x FROM t"), 7);
 }
 
 #[test]

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
 use pagefold_format::Timestamp;
 use pagefold_history::{Clock, SystemClock};
 use pagefold_server::{CommitStores, Config, Options, Server};
-use pagefold_store::{CommitStore, Guard, Memory, Objects, Op, PackStore, StoreError, Write};
+use pagefold_store::{CommitStore, Entries, Guard, Memory, Objects, Op, PackStore, StoreError, Write};
 use tokio::runtime::{Builder, Runtime};
 
 /// One server's way to the commit store.
@@ -29,6 +30,8 @@ pub struct Cable {
     pub outrun: AtomicBool,
     /// This many more writes of how far the upgrade has come get no answer, and are not made.
     pub lost_markers: AtomicU64,
+    /// What a third replica says of any name, after two that agree with the store.
+    pub third_replica: Option<Result<Entries, StoreError>>,
     /// Calls on any key of a database or a lease.
     pub database_calls: AtomicU64,
 }
@@ -54,6 +57,19 @@ impl CommitStore for Cable {
     async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
         self.carry(&range.start).await;
         self.store.scan(range, limit).await
+    }
+
+    fn scan_replicas(
+        &self,
+        range: Range<Bytes>,
+        limit: usize,
+        _with_values: bool,
+    ) -> BoxStream<'_, Result<Entries, StoreError>> {
+        let Some(third) = self.third_replica.clone().filter(|_| range.start.starts_with(b"name/")) else {
+            return stream::empty().boxed();
+        };
+        let two = stream::iter(0..2).then(move |_| self.store.scan(range.clone(), limit));
+        two.chain(stream::iter([third])).boxed()
     }
 
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {

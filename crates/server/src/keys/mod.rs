@@ -34,6 +34,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::{CommitStore, Guard, Op, StoreError, Write};
 use parking_lot::Mutex;
@@ -45,6 +46,8 @@ pub use self::stage::{Marker, Upgrade};
 
 /// A server that is cut off from a store should soon say so, since another may not be.
 const TIMEOUT: Duration = Duration::from_millis(1500);
+/// How long the slowest replica is waited for, where there is another way to find out.
+const REPLICA_TIMEOUT: Duration = Duration::from_millis(100);
 /// It follows the list of groups, because a server of version 2 reads on from there as it starts.
 pub const MARKER: &str = "group/release";
 /// The marker stays in the format in which it first appeared, so that an older server can say why it is shut out.
@@ -209,6 +212,22 @@ impl<'a, T: Serialize + DeserializeOwned> Key<'a, T> {
 
     pub async fn get(&self) -> Result<Option<T>, Refusal> {
         self.stored().await?.as_deref().map(decode).transpose()
+    }
+
+    /// Whether any replica has this key. Gives nothing if that depends on one that is silent.
+    pub async fn is_on_any_replica(&self) -> Option<bool> {
+        let mut answers = self.records.store.scan_replicas(self.key.clone()..successor(&self.key), 1, false);
+        let ask = async {
+            let mut have_all_answered = true;
+            while let Some(answer) = answers.next().await {
+                match answer {
+                    Ok(entries) if !entries.is_empty() => return Some(true),
+                    answer => have_all_answered &= answer.is_ok(),
+                }
+            }
+            have_all_answered.then_some(false)
+        };
+        tokio::time::timeout(REPLICA_TIMEOUT, ask).await.ok()?
     }
 
     /// The values that follow this key, among those that share its prefix up to the first `/`.

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""If a database's name vanishes from ONE etcd member, which then fills one that was cut off, an application can be given an empty database.
+"""A record that vanishes from ONE etcd member is lost if that member fills first one and then the other, with no moment at which all three could be compared.
 
 Three etcd machines and a server, packs in a folder. The third is cut off for 6,000 writes, and the other two lose power. The record of a name vanishes
-whole from the leader's store, which is then sent to the third. The database is opened in the seconds before the comparison finds that.
-The sound store is kept, and `status` asks for an operator. Breaks promise 7 ("A damaged disk counts as an old or empty one").
+whole from the leader's store, which is then sent to the third. At that moment the sound member goes away for 12,000 writes, and so is filled from those two.
+Whoever opens the name is then given an empty database. Breaks promise 7 ("A damaged disk counts as an old or empty one").
 
-Cause: a key counts as absent once two members say so (store/src/checksummed.rs), and one of those is a copy of the other. So the name is created anew.
+Cause: only running members can be compared, and one that is far behind is sent a whole store as soon as it runs (cluster/src/etcd/refill.rs).
 """
 from lib import *
 import struct
@@ -48,7 +48,16 @@ if not remove_record(site.path(damaged, 'm%d-etcd0' % damaged, 'member/snap/db')
     raise Exception('the record is not in the store')
 
 sh('ip link set m2 master site')
-site.power_on(0, 1, 3)
+store = site.path(2, 'm2-etcd0', 'member/snap/db')
+own = os.stat(store).st_ino
+site.power_on(0, 1)
+if not within(60, lambda: os.stat(store).st_ino != own, 0.005):
+    raise Exception('the third was sent no store')
+site.power_off(1 - damaged)
+site.power_on(3)
+need(240, lambda: app(FILLER % 12000, 200).returncode == 0, 'the filler')
+site.power_on(1 - damaged)
+site.until_well()
 answer = lambda: sql('shop', 'SELECT group_concat(x) FROM t', limit=5) or ('no such table' in str(sql.error) and 'no table')
 rows = within(120, answer, 0.1)
 if not rows:

@@ -1,0 +1,15 @@
+# A name that had vanished from one store and its copy was created anew
+
+**How it showed.** `cluster/vanished_name_is_created_anew`: a name's record vanished whole from the leader's store, which was then sent to a member that had been cut off. Whoever opened the name before the stores were
+compared got an empty database. Each store then had what the other lacked, so an operator had to choose.
+
+**Cause.** A key counted as absent once two members said so, and one of those was a copy of the other.
+
+**Fix.** Before a name is given out, or an application is told that it does not exist, all three members are asked (`Node::is_used`). If one has not answered within 100 ms, the records that repeat the name are read instead: the first
+group's ownership records, and the name's signpost. If any of these shows it, the open waits, and the comparison mends the stores. Other names can still be created with a member down.
+An admin's commands, such as `list` and `info`, may still miss the name until then. What is left is in [vanished-record-spreads.md](vanished-record-spreads.md).
+
+**Test.** `a_name_that_two_replicas_have_lost_is_neither_created_anew_nor_said_to_be_missing`.
+
+**Cost.** One more read from each member for each creation, and for each open of a name that does not exist. While a member of the first group is down or slow, those also take up to 100 ms more, and one read for each 1,000
+of that group's databases. Not measured.
