@@ -9,6 +9,12 @@ waited for 20 to 30 s, and the database stayed there for as long as that lasted.
 stops reporting, and so is given no databases. After seven it hands its own to servers that still report, eight at a time. If all are starved, none reports.
 Each good heartbeat takes one off the count. In the same trial the database moved after 22 s, and its writers were back at their old rate.
 
-**Test.** `a_starved_server_hands_its_databases_over_unless_the_others_are_starved_too`.
+**Still open.** The fix brought two bugs. Neither gave an error, or cost a row or a lock.
+
+- A starved server still reports whenever it gains a database. So if all are starved, one new database starts a trade that feeds itself: 45 databases moved 93 times in 30 s,
+  and not once before the fix. The likely cure is to skip that report too.
+- Under a quota of less than a quarter of a core, an owner is late for its own work, and the idle servers are not. With 0.1 core each, a busy database moved five times in two minutes.
+
+**Test.** `a_starved_server_hands_its_databases_over_unless_the_others_are_starved_too`. `load/starved_servers_trade_databases` and `load/starved_owner_passes_database_on` are expected to fail.
 
 **Cost.** A cold cache for each database that moves.

@@ -1,0 +1,53 @@
+#!/usr/bin/python3
+"""Beside 100 writers that are validated by rows, 100 that are validated by pages make about one commit in forty. Over 5% of their attempts wait out
+`busy_timeout`, though hardly any two writers want the same row. Here it is a trace callback that makes them go by pages.
+
+In the control nobody has a callback.
+"""
+from lib import *
+import json, random
+
+THREADS, SECONDS = 10, 20
+
+if len(sys.argv) > 2:
+    name, is_traced, counts = sys.argv[2], sys.argv[3] == 'True', []
+
+    def write():
+        db, saved, busy = connect(name, timeout=5), 0, 0
+        is_traced and db.set_trace_callback(len)
+        while time.time() < float(sys.argv[4]):
+            try:
+                db.execute('BEGIN IMMEDIATE')
+                db.execute('UPDATE slots SET used = used + 1 WHERE id = ?', [random.randrange(100000)])
+                db.execute('INSERT INTO bookings VALUES (?, randomblob(100))', [random.getrandbits(62)])
+                time.sleep(0.05)
+                db.execute('COMMIT')
+                saved += 1
+            except sqlite3.OperationalError:
+                busy += 1
+                db.rollback()
+        counts.append((saved, busy))
+
+    [thread.join() for thread in [in_thread(write) for _ in range(THREADS)]]
+    print(json.dumps(counts))
+    sys.exit()
+
+
+def run(name, is_traced):
+    """The commits of the first half of the writers, and the commits and busy errors of the second."""
+    connect(name).executescript('''CREATE TABLE slots(id INTEGER PRIMARY KEY, used); CREATE TABLE bookings(id INTEGER PRIMARY KEY, notes);
+        WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n LIMIT 100000) INSERT INTO slots SELECT i, 0 FROM n''')
+    end = str(time.time() + SECONDS)
+    jobs = [subprocess.Popen([sys.executable, '-B', __file__, BIN, name, str(is_traced and i >= 10), end], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+            for i in range(20)]
+    children.extend(jobs)
+    counts = [count for job in jobs for count in json.loads(job.communicate()[0])]
+    first, second = counts[:len(counts) // 2], counts[len(counts) // 2:]
+    return sum(saved for saved, _ in first), sum(saved for saved, _ in second), sum(busy for _, busy in second)
+
+
+serve(7433)
+_, saved, busy = run('control', False)
+need(busy < saved / 20, 'without a callback, %d attempts were busy and %d committed' % (busy, saved))
+others, saved, busy = run('d', True)
+verdict(busy >= saved / 20, 'those with a callback made %d commits and were busy %d times, while the others made %d' % (saved, busy, others))
