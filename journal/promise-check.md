@@ -20,6 +20,8 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | c77eb6e, at a load of 150 to 280 | all 12 | 855947 | 278 | 81,930 | Every promise held, but **the harness failed** in `doctor` (8). X10 and X43: 0. |
 | db3292e, a dev build | `lock`, `ids`, `outages`, `moves` | 278106 | 168 | 17,545 | Held. No lock or row was lost. |
 | db3292e, a dev build | `disks` | 227466 | 24 | 16,843 | Held. |
+| 5c1d331, at a load of 120 to 220 | all 12 | 75195 | 290 | 77,671 | Every promise held, but **the harness failed** in `doctor` (9). X10 and X43: 0. |
+| ad9076c | `lock`, `everything`, `ids`, `outages`, `moves`, `merges`, `aborts` | 952071 | 296 | 114,091 | Held. X10 and X43: 0. |
 
 D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
 and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
@@ -38,6 +40,10 @@ and locks lost near a reset connection (X43). No run lost a commit, or gave a wr
    on the true holder. It counted the loss under X43 because a reset, which was not the cause, overlapped the start of the wait. Staged, the same happens on fef59dd and on 0f4ad6b.
    The extension could ask again after such a freeze, but that would not help a process that is frozen just after `BEGIN` has returned. Nothing was changed, and the round was not run again.
 8. One of 57 spoiled records was missed. `doctor` sets an answer to 1, and this one was 1 already. With another value the same record is caught, under B2.
+9. One of 57 ways to spoil the record had nothing to spoil. It needs a probe of the database `ids`, and in its 30 s the probe had asked only three others. With a probe of `merge` the same record is caught.
+
+Neither of the last two runs had a read beside a long hold with no fault, so they did not test D19 and D30. Staged on ad9076c, none of 894 reads waited for a holder who had written 40 MB.
+The lock was free 0.02 s after its holder's death, and 2.94 s after a freeze.
 
 `doctor` spoils a good record to test the checkers. On fef59dd they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
 The 3 GB index build and the upgrades were not repeated after fef59dd.
@@ -74,10 +80,46 @@ No server crashed or stuck, and the neighbour stopped nobody. It used only SQL, 
 - **(c)** With loose ids, statements with `RETURNING` can all fall back to the exclusive lock, at the start or after a failover, and stay there while the load lasts. If they keep their rows open for long,
   the line outgrows `busy_timeout`, and some writers are busy time after time. 0f4ad6b does the same. From reading, each holder takes the ids of those who wait for a predicate lock, who then ask for the whole database too. [Fixed since.](bugs/returning-stays-under-lock.md)
 
-Seed 11 lost no row and starved no writer, but neither (b) nor (c) has been fixed.
+Seed 11 lost no row and starved no writer, though neither (b) nor (c) had been fixed by then.
 
 Two staged cases also showed that a [predicate lock which had lapsed](bugs/lapsed-predicate-lock-is-reclaimed.md) could be reclaimed, and give an `AUTOINCREMENT` id twice. Fixed in d4c7e2e and 107fe52, but for what that entry leaves open.
 A [claim that was refused](bugs/refused-claim-stops-all-writers.md) could also stop every writer, which none of these runs met. Fixed in ed56e7a.
+
+### With frozen clients, proxies, revoked keys and starved servers
+
+These runs add *bookings*, which read and fill three of 182,500 slots and think for 5 ms, and writers whose signing key is removed. In a *freeze*, six client processes are stopped for 1.2 to 6 s.
+Only one that was stopped for over 3 s with the lock or a row in hand is excused, and not one that was waiting. *Traced* means that two processes in five set a trace callback, and what it is told is checked.
+Behind *proxies*, which the servers advertise, all connections are closed in good order now and then. To *starve* a server is to let it run for 20 ms in every 270 or so, for 32 s.
+
+| seed | commit | writers | faults | commits | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 20 | c77eb6e | as 21 | | | The harness failed, on a missing log. |
+| 21 | c77eb6e, as a control | 200, traced, proxies | 2 freezes, 2 kills, closes | 29,889 | **Failed**, as it should before 79f50d3: 3 times two holders at once, 4 rows lost, and the queue. |
+| 22 | 5c1d331 | 200, traced, proxies | 4 freezes, 1 series, kills, closes, 1 revocation | 29,883 | **Failed**: the queue, for one writer (d). |
+| 23 | 5c1d331 | 200 bookings | 0.1 core for each server | 11,938 | Held, but the database moved five times (f). |
+| 24 | 5c1d331 | 200, traced | one server starved twice, all three twice, 1 move | 19,455 | **Failed**, by a mistake of the check: the last fault outlasted the writers. Each had committed in their last 13 s. |
+| 25 | 5c1d331 | 250, proxies | 3 freezes, 4 series, kills, closes | 31,206 | Held. A frozen holder lost its row. |
+| 26 | 5c1d331 | 300 | 2 freezes, 3 series, 3 revocations, resets, 1 pause | 52,950 | Held. Frozen holders lost a row and a lock. |
+| 27 | 5c1d331 | 300 bookings, traced | 5 freezes, 1 move | 37,900 | Held, with 1.3% aborts. |
+| 28 | 5c1d331, at a load of 220 | 300 | 3 series, 1 kill, resets | 26,864 | **Failed**, by a mistake of the check: 29 I/O errors, after a series had kept a database from writers for 21 s. That is past the timeout, and so as documented. |
+| 29 | 5c1d331 | 300 bookings, traced | none | 19,565 | **Failed**: 4 traced writers starved (e). 2.1% aborts. |
+| 30 | 65cd63e | the same | none | 21,322 | Held, with 1.1% aborts, but 153 attempts of traced writers timed out (e). |
+| 31 | 0f4ad6b, on a less busy machine | the same | none | 46,223 | Held, with 0.2% aborts. Traced writers had the same small share, and waited for up to 9 s. |
+| 32 | ad9076c | 250, proxies | 5 freezes, 1 series, kills, closes, 2 revocations | 75,456 | Held. Six rows were lost with their key, which is a known issue, and the next use said so. |
+| 33 | ad9076c | 250 | 5 freezes, 1 series, kills, resets, 3 pauses | 86,103 | Held. |
+| 34 | ad9076c | 300 bookings | none | 234,830 | Held, with 0.03% aborts. Up to 277 that went on to commit were open at once. |
+
+After 79f50d3 no row was lost to an expired token or a proxy, and no waiter woke to a lock that another held.
+
+- **(d)** A traced `RETURNING` takes the exclusive lock. With 24 such writers that keep their rows open for 0.2 s on average, all 60 on that database went much as if one at a time. The line was longer than
+  `busy_timeout`, and one writer was busy five times running. Without traced writers, in seed 28, the rate fell while failovers went on, and came back within seconds of the last.
+- **(e)** Writers that are validated by pages [can starve beside those of rows](bugs/page-writers-starve.md). **Open.**
+- **(f)** Starved servers [can pass databases back and forth](bugs/starved-server-keeps-databases.md), in this way and in another. Both came with fe55f53.
+
+In four staged runs on 5c1d331, five holders of the lock or of a row thought for 50 s while one server or all three were starved, with stops of up to 0.35 or 1.4 s. None lost anything.
+
+`pagefold bench` on 5c1d331, with 250 processes under TLS and a scoped token and at a load of 130, had 0.03% aborts in `hot` and `slow`, 1.9% with `--keys serial` and 3.4% with `autoincrement`, and no wrong answer.
+With those two kinds of key some process committed nothing in the 8 s.
 
 ## The other checks
 
