@@ -78,6 +78,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [An adopted checkpoint could claim a held database's next layer](bugs/admin-token-destroys-held-history.md)
 - [A forged checkpoint made a backup delete what it had](bugs/admin-token-empties-backup.md)
 - [One ATTACH sent the token to any host](bugs/attach-leaks-token.md)
+- [A reader of an attached database was busy for having set a `journal_mode`](bugs/attached-reader-is-busy.md)
 - [A lost commit with nothing to save was interrupted in an attached database](bugs/attached-unchanged-write-is-interrupted.md)
 - [Ignoring `auto_vacuum` emptied a cache, and made a loop endless](bugs/auto-vacuum-is-not-harmless.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
@@ -91,6 +92,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A machine's new address or rack was not taken up](bugs/changed-address-or-rack.md)
 - [A clock that was ahead for a moment dated all later commits](bugs/clock-glitch-misdates-idle-databases.md)
 - [The extension closed one of a daemon's files](bugs/closed-descriptors-are-reused.md)
+- [`diff` exited with 0 once nobody read it](bugs/closed-output-hides-failed-diff.md)
 - [A closed output made a failure exit 0](bugs/closed-output-hides-failure.md)
 - [A commit was refused after another file had committed](bugs/commit-check-comes-too-late.md)
 - [A request was repeated after a thread or a queue had committed for it](bugs/commit-for-a-request-is-repeated.md)
@@ -99,6 +101,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A database of two pages took the console's memory](bugs/crafted-schema-kills-console.md)
 - [A power cut during the first start left something that never started](bugs/cut-in-first-start.md)
 - [The default ids hid rows from a reader that polls by rowid](bugs/default-ids-hide-rows-from-poller.md)
+- [A table's definition, or a row of nulls, took gigabytes to read](bugs/definition-swells-console.md)
 - [`diff` showed a default that no query gave](bugs/diff-invents-default-value.md)
 - [`diff` said that nothing differed, and `blame` that a row had never existed](bugs/diff-misses-changes.md)
 - [`diff --sql` stored extreme reals one bit off](bugs/diff-sql-changes-reals.md)
@@ -108,7 +111,6 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [etcd's log was bounded by entries and not by bytes](bugs/etcd-log-fills-its-disk.md)
 - [A write that the disk had failed was acknowledged](bugs/failed-fsync-is-acknowledged.md)
 - [A failover lost a row that `RETURNING` had given](bugs/failover-loses-returned-row.md)
-- [A reader of an attached database was busy for having set a `journal_mode`](bugs/attached-reader-is-busy.md)
 - [A sound schema was called corrupt, or changed](bugs/false-corrupt-schema.md)
 - [Recovered databases in two groups shared packs](bugs/family-split-across-groups-loses-packs.md)
 - [A recovery on a new machine whose date was ahead collected all history](bugs/fast-clock-eats-recovered-history.md)
@@ -118,10 +120,11 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A forked child hung on a mutex of its parent](bugs/forked-child-deadlocks.md)
 - [A lock that was dated ahead never ran out](bugs/future-lock-hangs-backup.md)
 - [A frozen waiter woke to a lock that it had already lost](bugs/grant-lapses-in-freeze.md)
+- [A sound schema was called corrupt after an outage](bugs/half-schema-is-called-corrupt.md)
 - [`--history` turned off the check for missing commits](bugs/history-option-hides-missing-commits.md)
 - [`import` made a private file readable in `/tmp`](bugs/import-exposes-private-file.md)
 - [`import` gave new rowids to a file with `auto_vacuum`](bugs/import-renumbers-rowids.md)
-- [`integrity_check` reports a busy error as a finding](bugs/integrity-check-gives-busy-as-row.md)
+- [`integrity_check` reported a busy error as a finding](bugs/integrity-check-gives-busy-as-row.md)
 - [After an interrupted reset, a driver's `commit()` succeeds with nothing saved](bugs/interrupted-reset-loses-transaction.md)
 - [A database that was attached to one in memory answered from the past](bugs/known-exclusive-mode.md)
 - [A statement was run again after code of the application had seen its first run](bugs/known-function-write-is-lost.md)
@@ -142,6 +145,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Django's `@never_retry` was ignored on a method](bugs/never-retry-is-ignored.md)
 - [A new ext4 disk never joined](bugs/new-ext4-disk-never-joins.md)
 - [Sound OSDs were formatted](bugs/new-monitors-erase-every-osd.md)
+- [`CREATE TABLE` was busy beside other writers, as if it were a rollback](bugs/new-table-is-taken-for-a-rollback.md)
 - [`pagefold.load` returned, and the program wrote a local file](bugs/node-load-writes-local-file.md)
 - [In Node, repeating one request erased another's write](bugs/node-retry-drops-other-request.md)
 - [In Node, what was left of a lost attempt wrote beside its repeat](bugs/node-retry-saves-twice.md)
@@ -156,14 +160,20 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A link that was broken one way stopped the pack store](bugs/one-way-link-hangs-packs.md)
 - [A query hung beside an integrity check that was not reset](bugs/open-check-hangs-reads.md)
 - [The first time that an `INSERT … RETURNING` is left open, the next statements fail](bugs/open-insert-fails-next-statement.md)
+- [An application that logged its SQL lost our safeguards](bugs/own-trace-callback-deafens.md)
 - [What owners kept for a tenant was charged to nobody](bugs/owners-memory-is-uncharged.md)
 - [A padded file was measured and checked](bugs/padding-is-measured.md)
+- [Writers that are validated by pages can starve beside those of rows](bugs/page-writers-starve.md)
 - [Commits that waited for ids kept all of the log](bugs/parked-commits-stop-all-writers.md)
 - [What a program printed to a closed stream went to the server](bugs/printing-reaches-the-server.md)
-- [A read token can keep moving its database](bugs/read-token-moves-database.md)
+- [A query in a profile callback ended a failed transaction unseen](bugs/profile-callback-ends-transaction.md)
+- [A query in a trace callback keeps `ALTER TABLE` busy](bugs/query-in-trace-callback-keeps-alter-busy.md)
+- [A read token could keep moving its database](bugs/read-token-moves-database.md)
 - [With `writers=one`, a transaction that only read kept the writers out](bugs/reader-takes-the-lock.md)
-- [`recover --verify` does not read a database that the backup lacks](bugs/recover-verify-skips-unbacked.md)
+- [What owners remember of their last commits was charged to nobody](bugs/recent-changes-are-charged-to-nobody.md)
+- [`recover --verify` did not read a database that the backup lacked](bugs/recover-verify-skips-unbacked.md)
 - [A claim that was refused after a failover stops every writer](bugs/refused-claim-stops-all-writers.md)
+- [A refused fork entered another tenant's log](bugs/refused-fork-enters-neighbours-log.md)
 - [`recover --from --release` deleted a fork that it had passed over](bugs/release-destroys-unrecovered-fork.md)
 - [An admin could release a held database that was lost](bugs/release-ends-hold.md)
 - [Writes succeeded in a transaction that had lost](bugs/release-lifts-poison.md)
@@ -177,7 +187,8 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Pages that a file lost before a base were in no commit's list](bugs/restore-across-lost-interval-corrupts.md)
 - [`import --retire` left the old file usable, and trusted its folder](bugs/retire-loses-writes.md)
 - [`@pagefold.retry` ran a function again after it had committed](bugs/retry-repeats-saved-transaction.md)
-- [With loose ids, `RETURNING` can stay under the exclusive lock](bugs/returning-stays-under-lock.md)
+- [A row that Django saved outside a transaction kept other requests from being served again](bugs/returning-keeps-other-requests-from-repeating.md)
+- [With loose ids, `RETURNING` stayed under the exclusive lock](bugs/returning-stays-under-lock.md)
 - [A revoked token kept its connections, and with them a lock](bugs/revoked-token-keeps-lock.md)
 - [A change that `ROLLBACK TO` had undone was committed](bugs/rolled-back-changes-commit.md)
 - [Statements with few rows and many pages took unbounded time and memory](bugs/rows-keep-every-page.md)
@@ -187,6 +198,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [With a rack lost, the guard went up and stayed up](bugs/second-osd-restart-stops-cell.md)
 - [sqlite3_serialize gave zeros for a page](bugs/serialize-leaves-out-pages.md)
 - [The server filled its own disk's reserve](bugs/server-eats-its-disk-reserve.md)
+- [Rows that share their overflow pages made `diff` take memory without bound](bugs/shared-overflow-swells-diff.md)
 - [Safeguards were off under a VFS shim, and in a build that locks exclusively](bugs/shim-disables-safeguards.md)
 - [A VACUUM that cut much off the file could never commit](bugs/shrinking-vacuum-never-commits.md)
 - [Each silent waiter kept all writers out for 3 s](bugs/silent-waiters-stall-writers.md)
@@ -196,17 +208,25 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`pagefold sql` treated foreign keys otherwise than SQLite](bugs/sql-commits-broken-foreign-keys.md)
 - [`pagefold sql` reported a failure for a file that it had applied](bugs/sql-fails-though-applied.md)
 - [Under SQLAlchemy, `PRAGMA foreign_keys=OFF` was ignored](bugs/sqlalchemy-ignores-foreign-keys-off.md)
+- [A starved server kept its databases](bugs/starved-server-keeps-databases.md)
 - [`status` succeeded with the pack store down](bugs/status-misses-dead-pack-store.md)
-- [`status` can say that a sound group's replicas differ](bugs/status-says-replicas-differ.md)
+- [`status` could say that a sound group's replicas differ](bugs/status-says-replicas-differ.md)
 - [Idle strangers cut a supervisor off](bugs/stranger-jams-supervisor.md)
+- [A request's lock kept out its own second connection](bugs/stray-commit-blocks-second-connection.md)
+- [A tenant's admin could take the loans that are meant for backups](bugs/tenant-takes-backups-loans.md)
 - [A blocked signal killed the program](bugs/thread-takes-blocked-signal.md)
 - [A timer's signals defeated the timeouts](bugs/timer-signal-hangs-commit.md)
 - [A storm of TLS handshakes never ended](bugs/tls-reconnect-storm-never-ends.md)
+- [A store that lost power in a write proved nothing](bugs/torn-store-proves-nothing.md)
 - [A driver's ROLLBACK failed, and it never committed again](bugs/typeorm-stops-committing.md)
 - [A conflict of a write that changed nothing gives `SQLITE_INTERRUPT`](bugs/unchanged-write-is-interrupted.md)
+- [A commit beside a second database is busy for an unrelated one](bugs/unrelated-commit-makes-busy.md)
 - [Uploads and predicate locks passed the limits on size](bugs/upload-passes-size-limits.md)
 - [VACUUM failed after a recovery around a missing pack](bugs/vacuum-fails-after-salvage.md)
+- [A name that had vanished from one store and its copy was created anew](bugs/vanished-name-is-created-anew.md)
+- [A record that vanished from one store spread to a second, and the sound one was erased](bugs/vanished-record-spreads.md)
 - [`verify --all` failed on a busy database that was older than its window](bugs/verify-all-never-passes.md)
+- [A container's uptime could end a window in a backup](bugs/virtual-uptime-ends-backup-window.md)
 - [Waiters and idle connections used up the memory that a holder needed](bugs/waiters-use-up-memory.md)
 - [A waiting commit used loose ids after they had been made exact](bugs/waiting-commit-uses-loose-ids.md)
 - [`journal_mode=WAL` left the journal off](bugs/wal-leaves-journal-off.md)
