@@ -21,6 +21,7 @@ _MOST_IN_MEMORY = 2 << 20
 
 # For how many seconds a transaction that may only be reading keeps other writers out. They usually wait for 5.
 _LONGEST_HOLD = 1.5
+_WAIT_FOR_TIMER = 1
 
 # The attempts that the running code is part of, from the outside in. A task or a thread with a copy can outlive them.
 _lineage = ContextVar("pagefold_attempts", default=())
@@ -197,9 +198,12 @@ class Transaction:
             self.attempt.transactions.add(self)
 
     def note_statement(self, sql):
-        # The timer may be half way through giving the lock up.
-        with self._mutex:
-            self._has_written |= is_write(sql) and not _RELEASE.match(sql)
+        if self._has_written or not is_write(sql) or _RELEASE.match(sql):
+            return
+        self._has_written = True
+        # The timer may be half way through giving the lock up. If a query's function has called us, it waits for that query.
+        if self._mutex.acquire(timeout=_WAIT_FOR_TIMER):
+            self._mutex.release()
 
     def has_written(self):
         return self._has_written or self.db.total_changes != self._changes

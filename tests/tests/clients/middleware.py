@@ -725,6 +725,20 @@ class SQLAlchemy(Case):
             self.serve(work=lambda: (self.log_in_block(), session.scalar(sqlalchemy.text("SELECT n FROM counter"))))
             elsewhere("UPDATE counter SET n = 10")
 
+    def test_a_function_can_use_its_connection_while_the_timer_waits_for_that(self):
+        def call(execute):
+            def slow_update():
+                time.sleep(1)
+                execute("SELECT n FROM counter").fetchall()
+                return execute("UPDATE counter SET n = 7").rowcount
+
+            execute("SELECT n FROM counter").cursor.connection.create_function("slow_update", 0, slow_update)
+            self.assertEqual(execute("SELECT slow_update()").scalar(), 1)
+
+        self.hold_locks_for(0.5)
+        self.assertEqual(self.after_a_commit(call), "200 OK")
+        self.assert_ended(7, attempts=0, lines=1)
+
     def test_no_callback_is_called_in_the_timers_thread_where_it_could_deadlock(self):
         def read_and_wait(execute):
             execute("SELECT n FROM counter").fetchall()
