@@ -64,6 +64,25 @@ fn a_name_that_two_replicas_have_lost_is_neither_created_anew_nor_said_to_be_mis
 }
 
 #[test]
+fn a_dropped_name_can_be_used_again_while_a_replica_is_silent() {
+    let mut rack = Rack::of(0);
+    let third_replica = Some(Err(StoreError::Unknown("no answer came".into())));
+    rack.add_on(Cable { third_replica, ..Cable::default() }, Default::default());
+    let (admin, uri) = (admin(rack.address(0)), uri("shop", rack.address(0)));
+    let create = |x: i64| connect(&uri).unwrap().run(&format!("CREATE TABLE t AS SELECT {x} AS x"));
+    create(1);
+    let first = admin.list().unwrap().remove(0);
+    admin.discard("shop").unwrap();
+    create(2);
+    admin.drop("shop").unwrap();
+    admin.undrop(&first).unwrap();
+    admin.fork("shop", "copy", pagefold_client::At::Latest).unwrap();
+    admin.discard("shop").unwrap();
+    admin.fork("copy", "shop", pagefold_client::At::Latest).unwrap();
+    assert_eq!(connect(&uri).unwrap().number("SELECT x FROM t"), 1);
+}
+
+#[test]
 fn a_name_that_a_server_recalls_never_leads_to_a_dropped_database() {
     let rack = Rack::of(2);
     connect(&uri("shop", rack.address(0))).unwrap().run("CREATE TABLE t AS SELECT 0 AS round");
