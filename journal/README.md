@@ -205,6 +205,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Sixteen backups elsewhere hid that a source had gone back](bugs/sixteen-backups-hide-a-history.md)
 - [A clock that had been behind made collection delete young versions](bugs/slow-clock-eats-the-window.md)
 - [One date could end a drop's window](bugs/slow-clock-makes-drop-final.md)
+- [A slow disk wedged a lone server that had many databases](bugs/slow-disk-wedges-lone-server.md)
 - [`pagefold sql` treated foreign keys otherwise than SQLite](bugs/sql-commits-broken-foreign-keys.md)
 - [`pagefold sql` reported a failure for a file that it had applied](bugs/sql-fails-though-applied.md)
 - [Under SQLAlchemy, `PRAGMA foreign_keys=OFF` was ignored](bugs/sqlalchemy-ignores-foreign-keys-off.md)

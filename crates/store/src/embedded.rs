@@ -1,13 +1,17 @@
 //! The commit store of a single machine: one redb file, synced before every acknowledgement.
+//!
+//! All calls that wait to write share the next sync. With one each, a slow disk would fall behind for good: callers
+//! give up, try again, and queue behind what they have left.
 
 use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition};
+use tokio::sync::{mpsc, oneshot};
 
 use crate::commit::{CommitStore, Op, StoreError, Write, check_writes};
 use crate::{files, space};
@@ -21,12 +25,22 @@ const SMALL_WRITE_BYTES: usize = 512;
 /// The embedded engine.
 pub struct Embedded {
     file: Arc<StoreFile>,
+    /// The way into the next transaction. It closes as that begins.
+    next_batch: Mutex<mpsc::UnboundedSender<Call>>,
+}
+
+/// A call of [`CommitStore::write`] that waits for its transaction.
+struct Call {
+    writes: Vec<Write>,
+    answer: oneshot::Sender<Result<Vec<bool>, StoreError>>,
 }
 
 struct StoreFile {
     folder: PathBuf,
     /// `None` after a failure: redb then refuses everything until it is opened again.
     database: RwLock<Option<Database>>,
+    /// Held while a batch is written.
+    writing: Mutex<()>,
     /// Keeps other processes out, even while the database is closed.
     _lock: File,
 }
@@ -42,11 +56,24 @@ impl Embedded {
             lock.try_lock()
                 .map_err(|_| "another server is using it; stop that one or name another folder")?;
             let database = open_database(&folder)?;
-            Ok(StoreFile { folder, database: RwLock::new(Some(database)), _lock: lock })
+            Ok(StoreFile {
+                folder,
+                database: RwLock::new(Some(database)),
+                writing: Mutex::default(),
+                _lock: lock,
+            })
         };
         let file =
             open().map_err(|e| StoreError::Refused(format!("cannot open {}: {e}", folder.display())))?;
-        Ok(Self { file: Arc::new(file) })
+        Ok(Self { file: Arc::new(file), next_batch: Mutex::new(mpsc::unbounded_channel().0) })
+    }
+
+    fn enqueue(&self, call: Call) {
+        let mut next_batch = self.next_batch.lock().unwrap_or_else(PoisonError::into_inner);
+        let Err(mpsc::error::SendError(call)) = next_batch.send(call) else { return };
+        let (file, (sender, others)) = (self.file.clone(), mpsc::unbounded_channel());
+        *next_batch = sender;
+        tokio::task::spawn_blocking(move || file.write_batch(call, others));
     }
 
     async fn run<T: Send + 'static>(
@@ -77,6 +104,22 @@ impl StoreFile {
             *self.database.write().unwrap_or_else(PoisonError::into_inner) = None;
             StoreError::Unknown(explain(e))
         })
+    }
+
+    fn write_batch(self: Arc<Self>, first: Call, mut others: mpsc::UnboundedReceiver<Call>) {
+        let writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
+        others.close();
+        let calls: Vec<_> =
+            [first].into_iter().chain(std::iter::from_fn(|| others.blocking_recv())).collect();
+        let outcome = self.run(|database| commit(database, &calls));
+        drop(writing);
+        // Whoever has its answer may close the store and open it again.
+        drop(self);
+        for (index, call) in calls.into_iter().enumerate() {
+            // Its caller may have given up.
+            let _ =
+                call.answer.send(outcome.as_ref().map(|held| held[index].clone()).map_err(StoreError::clone));
+        }
     }
 
     fn reopen(&self) -> Result<(), redb::Error> {
@@ -124,9 +167,17 @@ fn open_database(folder: &Path) -> Result<Database, redb::Error> {
     Ok(database)
 }
 
-fn apply(database: &Database, writes: &[Write]) -> Result<Vec<bool>, redb::Error> {
+/// Makes the calls in their order, in one transaction.
+fn commit(database: &Database, calls: &[Call]) -> Result<Vec<Vec<bool>>, redb::Error> {
     let transaction = database.begin_write()?;
     let mut table = transaction.open_table(ENTRIES)?;
+    let held = calls.iter().map(|call| apply(&mut table, &call.writes)).collect::<Result<_, _>>()?;
+    drop(table);
+    transaction.commit()?;
+    Ok(held)
+}
+
+fn apply(table: &mut Table<&[u8], &[u8]>, writes: &[Write]) -> Result<Vec<bool>, redb::Error> {
     let mut held = vec![true; writes.len()];
     for (write, held) in writes.iter().zip(&mut held) {
         for guard in &write.guards {
@@ -140,8 +191,6 @@ fn apply(database: &Database, writes: &[Write]) -> Result<Vec<bool>, redb::Error
             Op::Delete(range) => table.retain_in(&*range.start..&*range.end, |_, _| false)?,
         }
     }
-    drop(table);
-    transaction.commit()?;
     Ok(held)
 }
 
@@ -178,6 +227,44 @@ impl CommitStore for Embedded {
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
         check_writes(&writes)?;
         self.file.check_space(&writes)?;
-        self.run(move |database| apply(database, &writes)).await
+        let (answer, answered) = oneshot::channel();
+        self.enqueue(Call { writes, answer });
+        answered.await.map_err(|_| StoreError::Unknown("the write was cut short".into()))?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use futures::future::{join_all, poll_immediate};
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::commit::Guard;
+
+    #[tokio::test]
+    async fn writes_that_wait_for_a_slow_disk_hold_up_no_read_and_are_made_in_order() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Embedded::open(folder.path()).unwrap();
+        let slow_write = store.file.database.read().unwrap().as_ref().unwrap().begin_write().unwrap();
+        let (key, value) = (Bytes::from("counter"), |number: usize| Bytes::from(number.to_string()));
+        // Of each two that would raise the counter to the same number, only the first can.
+        let raise = |number: usize| Write {
+            guards: vec![Guard { key: key.clone(), value: number.checked_sub(1).map(value) }],
+            ops: vec![Op::Put(key.clone(), value(number))],
+        };
+        // More than there are threads for work that blocks.
+        let mut writes: Vec<_> = (0..1000).map(|call| store.write(vec![raise(call / 2)])).collect();
+        for write in &mut writes {
+            assert!(poll_immediate(write).await.is_none());
+        }
+        let read = timeout(Duration::from_secs(30), store.get(key.clone())).await;
+        drop(slow_write);
+        assert_eq!(read.expect("a read waited for the writes").unwrap(), None);
+        for (call, held) in join_all(writes).await.into_iter().enumerate() {
+            assert_eq!(held.unwrap(), [call % 2 == 0]);
+        }
+        assert_eq!(store.get(key).await.unwrap(), Some(value(499)));
     }
 }
