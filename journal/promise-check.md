@@ -114,7 +114,7 @@ After 79f50d3 no row was lost to an expired token or a proxy, and no waiter woke
 - **(d)** A traced `RETURNING` takes the exclusive lock. With 24 such writers that keep their rows open for 0.2 s on average, all 60 on that database went much as if one at a time. The line was longer than
   `busy_timeout`, and one writer was busy five times running. Without traced writers, in seed 28, the rate fell while failovers went on, and came back within seconds of the last.
 - **(e)** Writers that are validated by pages [can starve beside those of rows](bugs/page-writers-starve.md). **Open.**
-- **(f)** Starved servers [can pass databases back and forth](bugs/starved-server-keeps-databases.md), in this way and in another. Both came with fe55f53.
+- **(f)** Starved servers [passed databases back and forth](bugs/starved-server-keeps-databases.md), in this way and in another. Both came with fe55f53, and are fixed.
 
 In four staged runs on 5c1d331, five holders of the lock or of a row thought for 50 s while one server or all three were starved, with stops of up to 0.35 or 1.4 s. None lost anything.
 

@@ -33,12 +33,14 @@ const SAMPLE: usize = 16;
 const MAX_MEMBERS: usize = 10_000;
 /// Loads closer than this, in requests a second, count as equal.
 const LOAD_STEP: u64 = 1000;
+/// What a starved server reports as its load. Servers of every release then prefer any other.
+pub const STARVED_LOAD: u64 = u64::MAX;
 
 /// What a server says of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Member {
     pub address: String,
-    /// Requests a second.
+    /// Requests a second, or [`STARVED_LOAD`].
     pub load: u64,
     pub databases: u64,
     pub reported: Timestamp,
@@ -56,6 +58,10 @@ fn version_or_2<'de, D: Deserializer<'de>>(rest: D) -> Result<ProtocolVersion, D
 }
 
 impl Member {
+    pub fn is_starved(&self) -> bool {
+        self.load == STARVED_LOAD
+    }
+
     /// Small differences are ignored, or hundreds of databases that are placed at once would all follow them.
     fn has_much_less_than(&self, other: &Self) -> bool {
         if self.load.abs_diff(other.load) >= LOAD_STEP {
@@ -185,16 +191,17 @@ impl Members {
 
     /// An owner for a database: the less burdened of two servers that its id picks, from its group's server pool or
     /// else from ours. Always taking the least would send all of a dead server's databases to one survivor.
-    pub async fn choose(&self, group: &Group, database: DatabaseId, avoid: &[String]) -> Option<String> {
+    /// Starved servers come last.
+    pub async fn choose(&self, group: &Group, database: DatabaseId, avoid: &[String]) -> Option<Member> {
         for group in [group, &self.home] {
             let mut server_pool = self.server_pool(group).await;
             server_pool.retain(|member| !avoid.contains(&member.address));
-            server_pool.sort_by_key(|member| xxh3_64_with_seed(member.address.as_bytes(), database.0));
+            server_pool.sort_by_key(|member| {
+                (member.is_starved(), xxh3_64_with_seed(member.address.as_bytes(), database.0))
+            });
             match &server_pool[..] {
-                [first, second, ..] if second.has_much_less_than(first) => {
-                    return Some(second.address.clone());
-                }
-                [first, ..] => return Some(first.address.clone()),
+                [first, second, ..] if second.has_much_less_than(first) => return Some(second.clone()),
+                [first, ..] => return Some(first.clone()),
                 [] => {}
             }
         }

@@ -26,7 +26,7 @@ pub use self::session::ClientSession;
 use crate::actions::Actions;
 use crate::groups::{Group, Groups};
 use crate::keys::Upgrade;
-use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
+use crate::members::{HEARTBEAT, Members, QUICK_BEAT, STARVED_LOAD};
 use crate::names::Recent;
 use crate::overload::{Backlog, DatabaseQuota};
 use crate::owner::{Owner, TurnSettings};
@@ -71,6 +71,8 @@ pub struct Node {
     reporting: tokio::sync::Mutex<()>,
     /// Requests a second, at the last heartbeat.
     load: AtomicU64,
+    /// At the last heartbeat.
+    is_starved: AtomicBool,
     client_sessions: AtomicU64,
 }
 
@@ -85,6 +87,8 @@ struct Table {
 struct OwnerEntry {
     owner: Arc<Owner>,
     share: Arc<DatabaseQuota>,
+    /// When it came, if its last owner handed it over.
+    received: Option<Instant>,
     /// Since the last tick.
     was_asked: AtomicBool,
     /// Since the last heartbeat.
@@ -161,6 +165,7 @@ impl Node {
             leaving: AtomicBool::new(false),
             reporting: tokio::sync::Mutex::default(),
             load: AtomicU64::new(0),
+            is_starved: AtomicBool::new(false),
             client_sessions: AtomicU64::new(0),
         })
     }
@@ -217,19 +222,25 @@ impl Node {
     }
 
     /// Starts serving a database, unless this server is leaving.
-    pub fn install(&self, owner: Arc<Owner>) -> bool {
+    pub fn install(&self, was_handed_over: bool, owner: Arc<Owner>) -> bool {
         let mut table = self.table.lock();
         let accepted = self.accepting().is_ok();
         if accepted {
             table.former.remove(&owner.ownership().listing.id);
             let (share, (was_asked, requests, load)) = (DatabaseQuota::of(&self.backlog), Default::default());
+            let received = was_handed_over.then(Instant::now);
             table.owners.insert(
                 owner.ownership().listing.id,
-                Arc::new(OwnerEntry { owner, share, was_asked, requests, load }),
+                Arc::new(OwnerEntry { owner, share, received, was_asked, requests, load }),
             );
             self.gained.notify_one();
         }
         accepted
+    }
+
+    /// Whether a database was handed over to this server less than `time` ago.
+    pub fn has_received_within(&self, database: DatabaseId, time: Duration) -> bool {
+        self.owner_entry(database).and_then(|it| it.received).is_some_and(|at| at.elapsed() < time)
     }
 
     /// Stops any owner of a database here, and returns the last version that this server knew of it.
@@ -298,7 +309,8 @@ impl Node {
         let _reporting = self.reporting.lock().await;
         self.accepting()?;
         let databases = self.table.lock().owners.len() as u64;
-        self.members.report(&self.address, self.load(), databases).await
+        let load = if self.is_starved.load(Relaxed) { STARVED_LOAD } else { self.load() };
+        self.members.report(&self.address, load, databases).await
     }
 
     /// Does the chores until it is cancelled.
@@ -366,8 +378,8 @@ impl Node {
                 .collect();
             self.load.store(loads.iter().map(|(_, load)| load).sum(), Relaxed);
             strain.measure(period, &self.groups.conditions().lag);
-            let reported = if strain.is_starved() { Ok(()) } else { self.report().await };
-            match reported.and(self.members.refresh(&self.members.home).await) {
+            self.is_starved.store(strain.is_starved(), Relaxed);
+            match self.report().await.and(self.members.refresh(&self.members.home).await) {
                 Ok(()) => self.balance(loads, &mut strain).await,
                 Err(refusal) => tracing::debug!(%refusal, "could not report to the cluster"),
             }

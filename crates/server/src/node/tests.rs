@@ -1,6 +1,6 @@
 //! A server without its sockets, on one thread. Nothing else runs until a test waits, so requests pile up at will.
 
-use pagefold_access::Scope;
+use pagefold_access::{Access, Scope};
 use pagefold_format::{CommitId, Delta, Epoch, Label, PageNo, Timestamp};
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::frame::{self, Decoder, Frame};
@@ -15,6 +15,7 @@ use crate::authorization::Security;
 use crate::groups::{CommitStores, Host};
 use crate::log::Log;
 use crate::overload::AdmissionQueue;
+use crate::ownership::OwnershipState;
 use crate::reply::Peer;
 
 /// What servers share. Its clock is the runtime's.
@@ -233,28 +234,63 @@ async fn an_owner_that_has_barred_many_ids_stops_if_its_tenant_has_too_much() {
     }
 }
 
-/// Whether a busy database stays for a minute with its owner, if that server's threads and the other's are so late.
-async fn stays_with_delays(millis: [u64; 2]) -> bool {
-    let stores = Stores::new();
-    let first = start_on(&stores, "first").await;
-    let database = Client::connect(&first, Arc::default()).create("shop").await;
-    let owner = first.owner(database).unwrap();
-    for (node, millis) in [first, start_on(&stores, "second").await].into_iter().zip(millis) {
-        let (conditions, visit) =
-            (node.groups.conditions().clone(), move || sleep(Duration::from_millis(millis)));
-        tokio::spawn(async move { conditions.lag.keep_sampling(visit).await });
-        tokio::spawn(node.keep_house());
-    }
-    for _ in 0..2000 {
+/// Starts a server's chores, with threads that are so late.
+fn keep_house_late(node: &Arc<Node>, millis: u64) {
+    let (conditions, visit) =
+        (node.groups.conditions().clone(), move || sleep(Duration::from_millis(millis)));
+    tokio::spawn(async move { conditions.lag.keep_sampling(visit).await });
+    tokio::spawn(node.clone().keep_house());
+}
+
+/// Whether a database that is in use stays with its owner for so many seconds.
+async fn stays_for(owner: &Owner, seconds: u64) -> bool {
+    for _ in 0..seconds * 40 {
         owner.lease().note_use();
-        sleep(Duration::from_millis(30)).await;
+        sleep(Duration::from_millis(25)).await;
     }
     owner.is_serving()
 }
 
+/// Two servers, and the owner of a database on the first.
+async fn start_two() -> (Arc<Node>, Arc<Node>, Arc<Owner>) {
+    let stores = Stores::new();
+    let first = start_on(&stores, "first").await;
+    let database = Client::connect(&first, Arc::default()).create("shop").await;
+    let owner = first.owner(database).unwrap();
+    (first, start_on(&stores, "second").await, owner)
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_starved_server_hands_its_databases_over_unless_the_others_are_starved_too() {
-    assert!(stays_with_delays([20, 0]).await);
-    assert!(stays_with_delays([200, 200]).await);
-    assert!(!stays_with_delays([200, 0]).await);
+    for (own_delay, other_delay, stays) in [(20, 0, true), (200, 200, true), (200, 0, false)] {
+        let (first, second, owner) = start_two().await;
+        keep_house_late(&first, own_delay);
+        keep_house_late(&second, other_delay);
+        assert_eq!(stays_for(&owner, 60).await, stays);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_server_is_known_to_be_up_and_is_handed_nothing_when_it_gains_a_database() {
+    let (first, second, owner) = start_two().await;
+    keep_house_late(&first, 200);
+    keep_house_late(&second, 200);
+    assert!(stays_for(&owner, 60).await);
+    let is_up = first.find_successor("second").await.unwrap().is_some();
+    second.gained.notify_one();
+    assert_eq!((is_up, stays_for(&owner, 20).await), (true, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_server_does_not_soon_pass_on_a_database_that_it_was_handed() {
+    let (first, second, owner) = start_two().await;
+    let database = owner.ownership().listing.id;
+    let vacant = OwnershipState::Vacant { successor: Some("second".into()) };
+    assert!(first.release(&owner, vacant).await.unwrap());
+    second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
+    let owner = second.owner(database).unwrap();
+    keep_house_late(&first, 0);
+    keep_house_late(&second, 200);
+    assert!(stays_for(&owner, 540).await);
+    assert!(!stays_for(&owner, 120).await);
 }

@@ -5,8 +5,8 @@
 //! the difference has lasted.
 //!
 //! A server is *starved* if its threads are late for over a third of the time though it uses little processor time: something else has its cores.
-//! It stops reporting, and so is given no databases, and then hands its own to servers that still report. If all are
-//! starved, none does, and nothing moves.
+//! It says so in its reports, and so is given no databases, and then hands its own to servers that are not starved. If all
+//! are, nothing moves.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,8 +36,11 @@ const BUSY_CORES: f64 = 0.5;
 const STARVED_CORES: f64 = 0.25;
 /// A pause makes a server late for two heartbeats at most.
 const BEATS_UNTIL_STARVED: u32 = 3;
-/// By then the last report of any server that was starved along with it is stale.
+/// By then any server that was starved along with it has said so.
 const BEATS_UNTIL_LEAVING: u32 = BEATS_UNTIL_STARVED + 4;
+/// A starved server keeps a database that it was handed less than this long ago. Under a small quota of processor
+/// time it is the database that starves its owner, and would starve the next one too.
+const SHORTEST_STAY: Duration = Duration::from_secs(600);
 
 /// What is carried from one heartbeat to the next.
 #[derive(Default)]
@@ -87,13 +90,14 @@ impl Node {
     }
 
     async fn hand_over_busiest(&self, mut loads: Vec<(Arc<Owner>, u64)>) {
+        loads.retain(|(owner, _)| !self.has_received_within(owner.ownership().listing.id, SHORTEST_STAY));
         loads.sort_by_key(|(_, load)| std::cmp::Reverse(*load));
         let (deadline, avoid) = (Instant::now() + HOLDERS_TIMEOUT, [self.address.clone()]);
         for (owner, _) in loads.into_iter().filter(|(owner, _)| owner.is_serving()).take(MAX_MOVES) {
             let database = owner.ownership().listing.id;
             let group = self.groups.known(database).unwrap_or_else(|| self.members.home.clone());
             let Some(successor) = self.members.choose(&group, database, &avoid).await else { return };
-            if !self.hand_over_by(deadline, &owner, &successor).await {
+            if successor.is_starved() || !self.hand_over_by(deadline, &owner, &successor.address).await {
                 return;
             }
         }

@@ -176,7 +176,7 @@ impl Node {
             };
             let candidate = match successor {
                 _ if chosen => None,
-                None => self.members.choose(&group, database, &suspects).await,
+                None => self.members.choose(&group, database, &suspects).await.map(|it| it.address),
                 successor => successor,
             };
             if let Some(other) = candidate.filter(|candidate| *candidate != self.address) {
@@ -243,6 +243,7 @@ impl Node {
         };
         self.quarantine.remove(database);
         let (head, epoch) = (history.head().version, history.epoch());
+        let was_handed_over = matches!(old.state, OwnershipState::Vacant { successor: Some(_) });
         let owner = Owner::new(
             ownership.clone(),
             history,
@@ -270,7 +271,7 @@ impl Node {
                 // The drop has been undone.
                 owner.history().set_dropped(None).await.map_err(refusal::of)?;
             }
-            Ok(self.install(owner.clone()))
+            Ok(self.install(was_handed_over, owner.clone()))
         };
         let result = confirm.await;
         match result {
