@@ -2,6 +2,8 @@
 """Beside 100 writers that are validated by rows, 100 that are validated by pages make about one commit in forty. Over 5% of their attempts wait out
 `busy_timeout`, though hardly any two writers want the same row. Here it is a trace callback that makes them go by pages.
 
+Cause: early losses cut their class's concurrency limit to 1, which is slow to open again (`ByLosses` in crates/sequencer). Their line then takes 5 s.
+
 In the control nobody has a callback.
 """
 from lib import *
