@@ -79,6 +79,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A forged checkpoint made a backup delete what it had](bugs/admin-token-empties-backup.md)
 - [One ATTACH sent the token to any host](bugs/attach-leaks-token.md)
 - [A reader of an attached database was busy for having set a `journal_mode`](bugs/attached-reader-is-busy.md)
+- [A new table beside an attached database leaves free pages](bugs/attached-schema-change-leaves-free-pages.md)
 - [A lost commit with nothing to save was interrupted in an attached database](bugs/attached-unchanged-write-is-interrupted.md)
 - [Ignoring `auto_vacuum` emptied a cache, and made a loop endless](bugs/auto-vacuum-is-not-harmless.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)

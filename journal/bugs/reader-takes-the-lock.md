@@ -15,5 +15,4 @@ then failed behind any long transaction, each time, to spare one reader one wait
 What is still open is shown by `programs/reader_is_taken_for_writer`, which is expected to fail.
 
 **Cost.** A transaction that reads for longer than that before its first write can be overtaken, as on a local file in WAL mode.
-Among concurrent writers, a change of the schema beside an attached database can now begin in a padded file, as `CREATE … IF NOT EXISTS` always could. Its new root then lies behind the padding, which
-becomes free pages: 120 tables and indexes made so, on a server with `--force-rows`, left 46,849 in a file that used 82. They are not stored, and later writes use them. Once they are 1 GiB more than the rest, such a change is busy, and its retry runs alone.
+Among concurrent writers, a change of the schema beside an attached database can now [leave free pages](attached-schema-change-leaves-free-pages.md).
