@@ -43,6 +43,8 @@ The run in the new clone used 170 minutes of processor time, so it got ten of th
 | `half_connected_and_flapping_machines…` | a founder of etcd that came late behind a broken link could never join | [in the supervisor](leaders.md#every-step-that-needs-one-particular-peer) |
 | `large_commits_leave_few_holes…` | it begins two writers so that the owner expects more. If the owner's timer fell between them, the first one's lease of 0 s ran out, and no overlap was seen. The next writer was then shown an exact file, and lost | in the scheduler: a writer whose lease has run out counts until it ends, as it may yet commit |
 | `failed_requests`, under `cargo test` with 32 threads | 31 tests in four ways each claimed two runs of ports, and there are 200 | a server and its proxy share one |
+| `a_group_waits_if_a_damaged_disk_proves_writes…` | a member that was killed as it wrote its store [proved no commits](bugs/torn-store-proves-nothing.md) | in the supervisor |
+| the trials of `failed_requests`, on a busy disk | the lone server's writes [piled up for good](bugs/slow-disk-wedges-lone-server.md) | in the embedded store |
 
 The second failed once in 24 runs when twelve shared one core, which is a cheap way to starve a test without a busy machine: `taskset -c 0`. With a pause of 1.5 s between the
 two beginnings it failed at the same page. Eight other tests begin in the same way.

@@ -6,12 +6,13 @@ use std::process::{Command, Stdio};
 const API: &str = include_str!("../src/api.rs");
 
 /// The functions that take any number of arguments or may be missing, and so can't be in the list: each by its type's name there.
-const UNLISTED: [(&str, &str); 5] = [
+const UNLISTED: [(&str, &str); 6] = [
     ("WalHook", "wal_hook"),
     ("Mprintf", "mprintf"),
     ("Log", "log"),
     ("Expired", "expired"),
     ("Used", "compileoption_used"),
+    ("Profile", "profile"),
 ];
 
 /// Each slot that `api.rs` uses, and the function that it expects there.
