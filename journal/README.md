@@ -220,6 +220,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A timer's signals defeated the timeouts](bugs/timer-signal-hangs-commit.md)
 - [A storm of TLS handshakes never ended](bugs/tls-reconnect-storm-never-ends.md)
 - [A store that lost power in a write proved nothing](bugs/torn-store-proves-nothing.md)
+- [RETURNING under a trace callback holds up every writer](bugs/traced-returning-holds-up-writers.md)
 - [A driver's ROLLBACK failed, and it never committed again](bugs/typeorm-stops-committing.md)
 - [A conflict of a write that changed nothing gives `SQLITE_INTERRUPT`](bugs/unchanged-write-is-interrupted.md)
 - [A commit beside a second database is busy for an unrelated one](bugs/unrelated-commit-makes-busy.md)
