@@ -2,7 +2,7 @@
 
 The independent check was written from a list of the 78 promises of 0f4ad6b, by someone who wrote none of the code. Every node is a process of its own. Stock SQLite clients
 write down what they send and get while nodes and clients are killed, paused, starved, cut off and restarted with old or damaged disks, and plain SQLite replays the record.
-The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one machine of 32 cores, whose load average was around 100, and around 20 for the runs of fef59dd.
+The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one machine of 32 cores, whose load average was around 100, around 20 for the runs of fef59dd, and around 35 for those of 633c495.
 
 ## The independent check
 
@@ -12,7 +12,7 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | 72b4712, from 0f4ad6b | `upgrade` | 424902 | 52 | 26,259 | **Failed**, by two mistakes of the check (4, 5). |
 | 107fe52, a dev build | `lock`, `ids`, `outages`, `moves` | 270687 | 177 | 44,474 | Held. No lock or row was lost. |
 | 724c469, a dev build | `everything`, `doctor`, after the fix of 1 | 622767 | 72 | 88,145 | **Failed**: D10 three times in `doctor` (6). `everything` held. |
-| fef59dd, after the last fixes | all 12 | 563774 | 361 | 414,406 | **Failed**: D27 and D28 once, in `lock`, by a waiter that was frozen for 4 s (7). The other 11 rounds held. X10: 0. X43: 1, which is that same waiter. |
+| fef59dd | all 12 | 563774 | 361 | 414,406 | **Failed**: D27 and D28 once, in `lock`, by a waiter that was frozen for 4 s (7). The other 11 rounds held. X10: 0. X43: 1, which is that same waiter. |
 | fef59dd, from 0f4ad6b | `upgrade` | 111870 | 55 | 21,656 | **Failed**, by mistake 4 alone: all 1,253 violations are that one. |
 | fef59dd, from 0f4ad6b | an upgrade of the servers under new clients, on `lock`, `loose` and `brief` | 31337 | 54 | 24,864 | Held. It counted no hold of the lock. |
 | fef59dd, from version 3 | `upgrade` | 935805 | 52 | 30,000 | Held. |
@@ -22,6 +22,9 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | db3292e, a dev build | `disks` | 227466 | 24 | 16,843 | Held. |
 | 5c1d331, at a load of 120 to 220 | all 12 | 75195 | 290 | 77,671 | Every promise held, but **the harness failed** in `doctor` (9). X10 and X43: 0. |
 | ad9076c | `lock`, `everything`, `ids`, `outages`, `moves`, `merges`, `aborts` | 952071 | 296 | 114,091 | Held. X10 and X43: 0. |
+| 633c495, after the last fixes | all 12 | 37154 | 362 | 306,577 | Held. X10 and X43: 0. One lock was lost by a holder that was frozen or cut off, as documented. |
+| 633c495, from version 3 | `upgrade` | 389334 | 53 | 38,879 | Held. |
+| 633c495, from 0f4ad6b | `upgrade` | 955662 | 50 | 56,566 | **Failed**, by mistake 4 alone: all 949 violations are that one. |
 
 D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
 and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
@@ -42,11 +45,11 @@ and locks lost near a reset connection (X43). No run lost a commit, or gave a wr
 8. One of 57 spoiled records was missed. `doctor` sets an answer to 1, and this one was 1 already. With another value the same record is caught, under B2.
 9. One of 57 ways to spoil the record had nothing to spoil. It needs a probe of the database `ids`, and in its 30 s the probe had asked only three others. With a probe of `merge` the same record is caught.
 
-Neither of the last two runs had a read beside a long hold with no fault, so they did not test D19 and D30. Staged on ad9076c, none of 894 reads waited for a holder who had written 40 MB.
+The runs of 5c1d331 and ad9076c had no read beside a long hold with no fault, so they did not test D19 and D30. That of 633c495 had 108. Staged on ad9076c, none of 894 reads waited for a holder who had written 40 MB.
 The lock was free 0.02 s after its holder's death, and 2.94 s after a freeze.
 
-`doctor` spoils a good record to test the checkers. On fef59dd they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
-The 3 GB index build and the upgrades were not repeated after fef59dd.
+`doctor` spoils a good record to test the checkers. On fef59dd and 633c495 they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
+The 3 GB index build was not repeated after fef59dd.
 The check says nothing of B16, D11, D15, D17, D32, D36, D38, D39, D41, D43, D44, D48 to D54, D57 to D59, D61 and D62.
 
 ## Crowds under TLS and tokens
@@ -108,6 +111,7 @@ Behind *proxies*, which the servers advertise, all connections are closed in goo
 | 32 | ad9076c | 250, proxies | 5 freezes, 1 series, kills, closes, 2 revocations | 75,456 | Held. Six rows were lost with their key, which is a known issue, and the next use said so. |
 | 33 | ad9076c | 250 | 5 freezes, 1 series, kills, resets, 3 pauses | 86,103 | Held. |
 | 34 | ad9076c | 300 bookings | none | 234,830 | Held, with 0.03% aborts. Up to 277 that went on to commit were open at once. |
+| 35 | 633c495 | 250 | 4 freezes, 4 kills, 1 bout of resets, 1 move, one server starved twice | 156,599 | **Failed**, by the same mistake as 24: the last fault outlasted the writers by 6 s. Each had committed its last attempt. A holder frozen for 3.4 s lost 11 rows, and the next use said so. See (g). |
 
 After 79f50d3 no row was lost to an expired token or a proxy, and no waiter woke to a lock that another held.
 
@@ -115,6 +119,9 @@ After 79f50d3 no row was lost to an expired token or a proxy, and no waiter woke
   `busy_timeout`, and one writer was busy five times running. Without traced writers, in seed 28, the rate fell while failovers went on, and came back within seconds of the last.
 - **(e)** Writers that are validated by pages [can starve beside those of rows](bugs/page-writers-starve.md). **Open.**
 - **(f)** Starved servers [passed databases back and forth](bugs/starved-server-keeps-databases.md), in this way and in another. Both came with fe55f53, and are fixed.
+- **(g)** Each starved server handed its databases over after 23 to 30 s. But until it says that it is starved, its load is low, and so busy servers prefer it: three databases were offered to one
+  4 s into its starvation. Another server took them. Had it taken them, it would have kept them for [up to ten minutes](bugs/starved-server-keeps-databases.md).
+  As in 28, the writers with loose ids nearly stopped for some 15 s around kills in a row, and then came back.
 
 In four staged runs on 5c1d331, five holders of the lock or of a row thought for 50 s while one server or all three were starved, with stops of up to 0.35 or 1.4 s. None lost anything.
 
