@@ -167,3 +167,7 @@ Nine late fixes were also tried with faults and variants, on fef59dd:
 On a release build of a1f7118, 136 of the 141 reproductions of 0f4ad6b passed, and so did all 58 of 9bf803e. Three still show, at least in part: `client/known_kept_snapshot`,
 `client/known_returning_row_is_lost` and `cluster/new_address_stops_cluster`. Two can no longer reach their faults: `client/late_report_is_swallowed` and `client/commit_check_comes_too_late`.
 Someone who did not write those two fixes showed both dangers in another way on 0f4ad6b, and found them gone.
+
+On 633c495, 136 passed, and all 58. `client/known_returning_row_is_lost` still shows, for a process that is frozen for over 3 s. Besides the two above, `programs/never_retry_is_ignored` can't reach its fault: its
+control needs a saved commit to be repeated. With its rival in another process it shows on 0f4ad6b, and passes now. `server/line_of_losers_overflows_stack` lined up too few writers in that run, beside other load.
+In 24 more runs it passed 21 times and missed its set-up 3 times, against 22 and 2 on fef59dd. No server died.
