@@ -89,6 +89,12 @@ impl Plain {
         Ok(self.db.query_row(sql, [table], |row| row.get(0))?)
     }
 
+    /// Raises a sequence, but only if the open transaction has itself taken an id beyond the `stored` value.
+    pub fn raise_own_sequence(&self, table: &str, stored: i64, value: i64) -> Result<()> {
+        let sql = "UPDATE sqlite_sequence SET seq = ?3 WHERE name = ?1 AND seq > ?2 AND seq < ?3";
+        Ok(self.db.execute(sql, (table, stored, value)).map(drop)?)
+    }
+
     /// The id that SQLite would give a table's next row.
     pub fn next_id(&self, table: &str) -> Result<i64> {
         let sql = format!("SELECT coalesce(max(rowid), 0) FROM {table}");

@@ -6,7 +6,7 @@
 //!
 //! Two things about ids may differ from one SQLite, and the replay then gives the insert the id that it was told of.
 //! An attempt that does not commit may get a higher id, which counts on commits still to come. And a table whose ids
-//! are loose may give any id that is free.
+//! are loose may give any id that is free. A trigger's higher id is told only by `sqlite_sequence`.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -19,6 +19,9 @@ use super::plain::{Contents, Plain};
 use crate::sql::attempt::{Attempt, Outcome};
 use crate::sql::call::{Call, Output};
 use crate::sql::record::{Exchange, Record};
+
+/// The table with `AUTOINCREMENT` into which only a trigger inserts.
+const TRIGGERED: &str = "events";
 
 /// The attempts that have their place at one version.
 #[derive(Default)]
@@ -182,11 +185,22 @@ fn run_and_undo(plain: &Plain, attempt: &Attempt, leeway: Leeway) -> Result<()> 
 /// Runs an attempt in a transaction, which it leaves open. Fails at the first call that gives something else.
 fn run(plain: &Plain, attempt: &Attempt, leeway: Leeway) -> Result<()> {
     plain.query("BEGIN")?;
+    let shows_ahead = leeway.may_be_ahead && attempt.steps().any(|step| shown_sequence(step).is_some());
+    let stored = shows_ahead.then(|| plain.sequence(TRIGGERED)).transpose()?;
     for step in attempt.steps() {
+        if let Some((stored, shown)) = stored.zip(shown_sequence(step)) {
+            plain.raise_own_sequence(TRIGGERED, stored, shown)?;
+        }
         let call = leeway.call_for(plain, step)?;
         run_step(plain, attempt, step, &call).with_context(|| format!("{attempt} ran {}", step.call))?;
     }
     Ok(())
+}
+
+/// What a step read in `sqlite_sequence` for [`TRIGGERED`].
+fn shown_sequence(step: &Exchange) -> Option<i64> {
+    let rows = &step.output().filter(|_| step.call.sql.contains(" FROM sqlite_sequence "))?.rows;
+    rows.iter().find_map(|row| row.strip_prefix(&format!("'{TRIGGERED}'|"))?.parse().ok())
 }
 
 fn run_step(plain: &Plain, attempt: &Attempt, step: &Exchange, call: &Call) -> Result<()> {
