@@ -9,6 +9,8 @@ kept writers out to its end, if it began with the same statement as transactions
 expected to write gives up its turn once it has read for 0.4 s. **Still open:** the first such reader of a process still waits for its turn, and then reads whether it has got it or not.
 Up to its first read it is the same as the writers before it. Giving up after a second in which nobody had committed was tried, and undone: every such writer
 then failed behind any long transaction, each time, to spare one reader one wait.
+No rule can spare both. While another holds the lock, the two have made the same calls, so they get the same answer. If that is a row at once, the writer fails as soon as the holder changes the row.
+If it is a wait, the reader waits. Never waiting is what a local file does, where TypeORM fails 305 operations of 320 against 32 here. Asking for more evidence first only moves the case to a later reader.
 
 **Test.** `a_copy_into_an_attached_database_neither_takes_the_lock_nor_waits_for_it`, `a_long_report_that_was_taken_for_a_writer_lets_the_writers_in`,
 `a_plain_begin_that_waits_its_turn_is_not_overtaken_by_a_long_transaction`.

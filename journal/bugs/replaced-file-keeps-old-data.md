@@ -13,12 +13,18 @@ was not retired has none (`programs/removal_outside_run_keeps_old_data`). So `im
 An open fails if a note has gone since, or a database there has changed, unless the database has been dropped. A record that is older than the folder in which the program starts
 does not count for a file within it, or every deployment to a fresh folder would be refused. A record is renamed into place, and only among the user's own folders, since root may run `import` with another's `HOME`.
 
-**Still open:** the record is one user's, on one machine. If a file that was not retired is replaced before that user has imported or opened it, `run` only warns.
-The file's time of change would tell, but so would every copy of an unchanged file to a new machine. Nor is it noticed if the folder in which the program starts is itself
+Three more ways went unnoticed. A program that was killed after the import left its commits in the write-ahead log alone, so the record covers that too. The record was one user's, so
+`import` without `--retire` also leaves a hash of it in `/var/tmp`, as the text of a link whose name only those who know the database's id can work out. And `mv ann.db bob.db` outside `run`
+gave Bob an empty database. So an open fails if the note names another database, and the patterns give that one to a file which has had a note. A pattern that has only been pointed at a fork goes on working.
+
+**Still open:** the records are one machine's. If a file that was not retired is replaced where neither can be seen, and before it has been opened there, `run` only warns.
+A hash in the import's commit would tell, but would also refuse every deployment that brings a developer's copy of the file, which works on 0f4ad6b.
+The file's time of change would refuse every copy of an unchanged file to a new machine. Nor is it noticed if the folder in which the program starts is itself
 removed and made anew. Refusing that was tried, but a deployment does just the same.
 
 **Test.** Those about removing and replacing in `tests/tests/sqlite/listed_files.rs`.
 What is still open is shown by `programs/removal_outside_run_keeps_old_data`, which is expected to fail.
 
 **Cost.** A program that deletes its database must be changed, or the operator must use `pagefold drop`. `run` leaves two small files for each database that it opens.
-An operator who has deleted a note must put one back. So must a deployment that empties the program's folder, and keeps both that and its user's home. A record is never removed: one small file stays for each path. Each open reads one more small file; speed was not measured.
+An operator who has deleted a note must put one back. So must a deployment that empties the program's folder, and keeps both that and its user's home. So must one who copies or renames a note after `pagefold fork`, or lists a file's former database under another file. A record is never removed: one small file stays for each path, and one link for each import without `--retire`.
+Under a pattern that ends in `*`, logs and other files can't be removed or renamed either until they are listed with `!`, since their names don't tell them from databases. Each open reads one more small file; speed was not measured.

@@ -1,26 +1,27 @@
 //! Keeping programs that miss Pagefold away from listed files that were not retired.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::fd::IntoRawFd;
 
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
-use pagefold_client::{Files, Place};
+use pagefold_client::{Files, Place, Resolved};
 use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
 
 use crate::{output, source};
 
 /// Locks each database that `files` stands in for and that can be found, for as long as this process or a child lives.
 pub fn lock_all(files: &Files) {
-    let entries = files.folders().filter_map(|folder| fs::read_dir(folder).ok()).flatten().flatten();
-    let mut found: Vec<_> = entries.filter_map(|entry| std::path::absolute(entry.path()).ok()).collect();
+    let folders: BTreeSet<_> = files.folders().map(|folder| Resolved::new(folder).path).collect();
+    let entries = folders.iter().filter_map(|folder| fs::read_dir(folder).ok()).flatten().flatten();
+    let mut found: Vec<_> = entries.map(|entry| entry.path()).collect();
     found.retain(|path| {
         matches!(files.place(path), Place::Pagefold(_))
             && path.is_file()
             && source::has_header(path).unwrap_or(false)
     });
     found.sort();
-    found.dedup();
     let Some(first) = found.first() else { return };
     output::complain(format!(
         "warning: {} is still a local database, and is locked while this runs if it can be; \

@@ -2,12 +2,14 @@
 //!
 //! It would otherwise make a listed file locally. It is told which files those are, so that it is refused them. It is given no
 //! server and no token, which its parent may have meant to keep from it.
-//! These are called after `vfork` and in signal handlers, so nothing is allocated.
+//! Those that need no shell are called after `vfork` and in signal handlers, so they allocate nothing.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::io::Write;
 use std::ptr::null;
 use std::slice;
+
+use pagefold_client::Files;
 
 use crate::library::interpose;
 use crate::setting::{GUARD, GUARDED_FILES, Guard};
@@ -37,6 +39,36 @@ interpose! {
         |next| guarded(given, |it| next(child, path, actions, options, words, it));
     fn posix_spawnp(child: Opaque, name: Text, actions: Opaque, options: Opaque, words: List, given: List) -> c_int =>
         |next| guarded(given, |it| next(child, name, actions, options, words, it));
+    // The C library starts these shells without coming to any of the above.
+    fn system(command: Text) -> c_int => |next| if lacks_guard(environ) { in_shell(command, |it| next(it)) } else { next(command) };
+    fn popen(command: Text, mode: Text) -> Opaque =>
+        |next| if lacks_guard(environ) { in_shell(command, |it| next(it, mode)) } else { next(command, mode) };
+}
+
+/// Defines functions that take the words as arguments, which Rust can't. Each passes them on as a list.
+macro_rules! with_listed_words {
+    ($(fn $name:ident => |$path:ident, $words:ident| $body:expr;)*) => {$(
+        #[cfg(target_arch = "x86_64")]
+        #[unsafe(naked)]
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name() -> c_int {
+            unsafe extern "C" fn start($path: Text, $words: List) -> c_int {
+                // SAFETY: the same contract.
+                unsafe { $body }
+            }
+            // Five words come in registers, and the rest lie above the return address. That makes way for the five.
+            std::arch::naked_asm!(
+                "pop r11", "push r9", "push r8", "push rcx", "push rdx", "push rsi", "mov rsi, rsp", "push r11",
+                "call {}", "pop r11", "add rsp, 40", "push r11", "ret", sym start
+            )
+        }
+    )*};
+}
+
+with_listed_words! {
+    fn execl => |path, words| execv(path, words);
+    fn execlp => |name, words| execvp(name, words);
+    fn execle => |path, words| execve(path, words, words.add(Environment::new(words).0.len() + 1).read().cast());
 }
 
 /// The variables that a child is to get, each a C string.
@@ -74,19 +106,54 @@ impl<'a> Environment<'a> {
         self.get(PRELOAD).split(|it| b" :".contains(it)).any(|path| path.ends_with(b"libpagefold_preload.so"))
     }
 
-    fn has_patterns(self) -> bool {
-        !self.get("PAGEFOLD_FILES").is_empty() || !self.get(GUARDED_FILES).is_empty()
+    /// The variables of the guard that it needs and does not have.
+    fn missing(self, guard: &Guard) -> &[CString] {
+        let patterns = self.get("PAGEFOLD_FILES");
+        if patterns.is_empty() && self.get(GUARDED_FILES).is_empty() {
+            &guard.variables
+        } else if patterns == guard.patterns.as_encoded_bytes() && self.get(Files::HOME).is_empty() {
+            &guard.home_variables
+        } else {
+            &[]
+        }
     }
 }
 
 unsafe fn lacks_guard(given: List) -> bool {
     // SAFETY: the list is as `execve` takes it.
     let given = unsafe { Environment::new(given) };
-    GUARD.get().is_some() && !(given.has_library() && given.has_patterns())
+    GUARD.get().is_some_and(|guard| !given.has_library() || !given.missing(guard).is_empty())
+}
+
+/// Gives `start` a command that sets what this process's environment lacks of the guard, and then runs this one in a new shell.
+///
+/// The environment itself is left alone, since other threads may be reading it.
+#[inline(never)]
+unsafe fn in_shell<T>(command: Text, start: impl Fn(Text) -> T) -> T {
+    if command.is_null() {
+        return start(command);
+    }
+    // SAFETY: the command and each variable are C strings, and `environ` is as `execve` takes it.
+    let script = unsafe {
+        let own = Environment::new(environ).0;
+        guarded(environ, |list| {
+            let added = Environment::new(list).0.iter().filter(|it| !own.contains(it));
+            let exports = added.flat_map(|it| [b"export ", &*quoted(CStr::from_ptr(*it)), b"; "].concat());
+            let rest = [b"exec /bin/sh -c ", &*quoted(CStr::from_ptr(command)), b" sh\0"].concat();
+            exports.chain(rest).collect::<Vec<u8>>()
+        })
+    };
+    start(script.as_ptr().cast())
+}
+
+/// As one word for a shell.
+fn quoted(text: &CStr) -> Vec<u8> {
+    let parts: Vec<_> = text.to_bytes().split(|byte| *byte == b'\'').collect();
+    [b"'", &*parts.join(&br"'\''"[..]), b"'"].concat()
 }
 
 /// Starts a child with that environment, and what it lacks of the guard.
-unsafe fn guarded(given: List, start: impl Fn(List) -> c_int) -> c_int {
+unsafe fn guarded<T>(given: List, start: impl Fn(List) -> T) -> T {
     // SAFETY: the list is as `execve` takes it.
     let amended = unsafe {
         GUARD
@@ -99,7 +166,7 @@ unsafe fn guarded(given: List, start: impl Fn(List) -> c_int) -> c_int {
 
 /// It takes much of the stack, so it is not to be part of its caller.
 #[inline(never)]
-fn start_amended(given: Environment<'_>, guard: &Guard, start: &dyn Fn(List) -> c_int) -> Option<c_int> {
+fn start_amended<T>(given: Environment<'_>, guard: &Guard, start: &dyn Fn(List) -> T) -> Option<T> {
     let mut preload = [0; LONGEST_PRELOAD];
     let library = if given.has_library() { &[][..] } else { guard.library.to_bytes() };
     let colon = if library.is_empty() || given.get(PRELOAD).is_empty() { "" } else { ":" };
@@ -110,7 +177,7 @@ fn start_amended(given: Environment<'_>, guard: &Guard, start: &dyn Fn(List) -> 
     }
 
     let kept = given.named(PRELOAD).filter(|(_, value)| value.is_none()).map(|(variable, _)| variable);
-    let patterns = guard.variables.iter().filter(|_| !given.has_patterns()).map(|it| it.as_ptr());
+    let patterns = given.missing(guard).iter().map(|it| it.as_ptr());
     let mut list = [null(); MOST_VARIABLES + 1];
     for (at, variable) in kept.chain(patterns).chain([preload.as_ptr().cast()]).enumerate() {
         *list[..MOST_VARIABLES].get_mut(at)? = variable;

@@ -163,7 +163,7 @@ fn refuse(entry: Entry<'_>, database: Option<String>) -> bool {
     let Some(name) = database else { return false };
     crate::complain(&format!(
         "{} cannot be removed, moved or replaced, since the database {name} would stay as it is. \
-         Use `pagefold drop`, `fork` or `import` for that",
+         Use `pagefold drop`, `fork` or `import` for that. If it is no database, list it as !FILE",
         entry.path.to_string_lossy()
     ));
     // SAFETY: each thread has its own.

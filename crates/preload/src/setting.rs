@@ -1,7 +1,7 @@
 //! `PAGEFOLD_FILES`, as it was when the program started.
 
 use std::env;
-use std::ffi::{CString, OsStr};
+use std::ffi::{CString, OsStr, OsString};
 use std::path::PathBuf;
 use std::sync::OnceLock;
 
@@ -21,8 +21,11 @@ pub struct Guard {
     /// Whether this process is such a child itself.
     pub is_inherited: bool,
     pub library: CString,
-    /// The two variables, each as `NAME=value`.
-    pub variables: [CString; 2],
+    pub patterns: OsString,
+    /// For a child that has no patterns, each as `NAME=value`.
+    pub variables: Vec<CString>,
+    /// The same for one that has these patterns but not their home. It would take its own working directory for that.
+    pub home_variables: Vec<CString>,
 }
 
 /// `open` may be called from a signal handler, or before `malloc` works, so the setting is read as the program starts.
@@ -41,13 +44,19 @@ fn read_setting() -> Option<()> {
     let (files, home) =
         if is_inherited { (GUARDED_FILES, GUARDED_HOME) } else { ("PAGEFOLD_FILES", Files::HOME) };
     let (files, home) = (read(files)?, PathBuf::from(read(home).unwrap_or_default()));
+    let link = Files::link_from_env();
     // The extension reports one that is wrong.
-    FILES.set(Files::new(&files.to_string_lossy(), &home).ok()?).ok()?;
+    FILES.set(Files::new(&files.to_string_lossy(), &home, link.as_deref()).ok()?).ok()?;
 
     let variable = |name: &str, value: &OsStr| {
         CString::new([name.as_bytes(), b"=", value.as_encoded_bytes()].concat()).ok()
     };
-    let home = Resolved::new(&home.join(".")).path;
-    let variables = [variable(GUARDED_FILES, &files)?, variable(GUARDED_HOME, home.as_os_str())?];
-    GUARD.set(Guard { is_inherited, library: own_path()?.into(), variables }).ok()
+    let (has_home, home) = (home.is_absolute(), Resolved::new(&home.join(".")).path);
+    let link = link.and_then(|link| variable(Files::HOME_LINK, link.as_os_str()));
+    let with_link = |name| variable(name, home.as_os_str()).into_iter().chain(link.clone());
+    let variables = variable(GUARDED_FILES, &files).into_iter().chain(with_link(GUARDED_HOME)).collect();
+    let home_variables = with_link(Files::HOME).filter(|_| has_home).collect();
+    GUARD
+        .set(Guard { is_inherited, library: own_path()?.into(), patterns: files, variables, home_variables })
+        .ok()
 }

@@ -324,3 +324,86 @@ fn a_template_that_a_program_copies_to_a_new_listed_file_is_not_ignored() {
     pagefold.command(&["import", "--retire", "tenants/bob.db", "tenants/bob"]);
     assert_eq!(output(&mut shell(&pagefold, &files, "sqlite3 tenants/bob.db 'SELECT n FROM t'")), "1\n");
 }
+
+#[test]
+fn a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release() {
+    let pagefold = moved();
+    let layout = "mkdir 1 2 3 4; cp shop.db.imported 2/shop.db; ln -s ../shop.db 4; ln -s 1 current";
+    output(pagefold.client("sh").args(["-ec", layout]));
+    let deployments = "top=${PWD%/*}; add() { sqlite3 $1/shop.db 'INSERT INTO t VALUES (2)'; }
+        for release in 2 3 4; do add .; ln -sfn $release $top/current; add $top/current; done
+        sqlite3 $top/current/shop.db \".backup $top/backups/shop.db\"; sqlite3 $top/backups/shop.db 'DELETE FROM t'";
+    let mut program = shell(&pagefold, "shop.db=shop,!*", deployments);
+    output(program.current_dir(pagefold.path("current")).env("PWD", pagefold.path("current")));
+    assert_eq!(rows(&pagefold, "shop"), 7);
+
+    // That link goes wherever the program does.
+    let drill = "cd backups; sqlite3 shop.db 'DELETE FROM t'";
+    output(shell(&pagefold, "shop.db=shop,!*", drill).env("PWD", "/proc/self/cwd"));
+    assert_eq!(rows(&pagefold, "shop"), 7);
+}
+
+#[test]
+fn a_child_that_is_given_the_patterns_and_not_their_home_takes_no_copy_for_the_database() {
+    let pagefold = moved();
+    let drill = "cp shop.db.imported backups/shop.db; cd backups
+        env -i PAGEFOLD_URL=$PAGEFOLD_URL PAGEFOLD_FILES=shop.db=shop sh -ec \"
+            sqlite3 shop.db 'DELETE FROM t'; sqlite3 ../shop.db 'INSERT INTO t VALUES (2)'\"";
+    output(&mut shell(&pagefold, "shop.db=shop", drill));
+    assert_eq!(rows(&pagefold, "shop"), 2);
+}
+
+#[test]
+fn copying_or_renaming_a_listed_file_outside_run_is_noticed_at_the_next_open() {
+    let pagefold = moved();
+    let open =
+        |files: &str, file: &str| shell(&pagefold, files, &format!("sqlite3 {file} 'PRAGMA user_version'"));
+    // A pattern may be given another database.
+    output(&mut open("shop.db=restored,*.db=*x", "shop.db"));
+    output(&mut open(&format!("{}/*.db=*", pagefold.path("tenants").display()), "tenants/ann.db"));
+    for (change, file) in [
+        ("cp shop.db tenants/bob.db", "tenants/bob.db"),
+        ("mv tenants/acme tenants/apex", "tenants/apex/pay.db"),
+        ("mv tenants/ann.db tenants/cy.db", "tenants/cy.db"),
+    ] {
+        output(pagefold.client("sh").args(["-ec", change]));
+        assert!(complaint(&mut open(&patterns(&pagefold), file)).contains("copied or moved"), "{change}");
+        fs::write(pagefold.path(file), "moved\n").unwrap();
+        output(&mut open(&patterns(&pagefold), file));
+    }
+}
+
+#[test]
+fn what_is_written_locally_after_an_import_is_noticed_by_every_user_even_if_it_is_only_in_the_log() {
+    let pagefold = Pagefold::serve();
+    let write_and_die = |sql: &str| {
+        let script = "import os, sqlite3, sys; db = sqlite3.connect('app.db'); db.executescript(sys.argv[1]); os._exit(0)";
+        output(pagefold.client("/usr/bin/python3").args(["-c", script, sql]));
+    };
+    let open = |user: &str| {
+        let mut program = shell(&pagefold, "app.db=shop", "sqlite3 app.db 'SELECT n FROM t'");
+        program.env("XDG_STATE_HOME", pagefold.path(user));
+        program
+    };
+    write_and_die("PRAGMA journal_mode = WAL; CREATE TABLE t(n)");
+    pagefold.command(&["import", "app.db", "shop"]);
+    output(&mut open("ann"));
+    write_and_die("INSERT INTO t VALUES (1)");
+    for user in [".state", "ann", "bob"] {
+        assert!(complaint(&mut open(user)).contains("has been replaced or written"), "{user}");
+    }
+    fs::write(pagefold.path("app.db"), "moved\n").unwrap();
+    output(&mut open("bob"));
+}
+
+#[test]
+fn a_program_starts_though_hundreds_of_files_are_listed_one_by_one() {
+    let pagefold = Pagefold::serve();
+    let names: Vec<_> = (0..300).map(|number| format!("tenant{number}")).collect();
+    names.iter().for_each(|name| fs::write(pagefold.path(name), "moved\n").unwrap());
+    let files: Vec<_> = names.iter().map(|name| format!("{name}={name}")).collect();
+    // It is seconds of CPU time, so a busy machine makes no difference.
+    let mut limited = pagefold.client("sh");
+    limited.args(["-c", "ulimit -t 30; exec \"$@\"", "sh"]).arg(binary());
+    output(limited.args(["run", "--files", &files.join(","), "true"]));
+}

@@ -112,8 +112,9 @@ fn a_program_that_escapes_cannot_use_the_file_that_was_imported() {
     output(pagefold.client("sqlite3").args(["app.db", "PRAGMA journal_mode = WAL; CREATE TABLE t(n)"]));
     let insert = ["sqlite3", "app.db", "INSERT INTO t VALUES (1)"];
     pagefold.command(&["import", "app.db", "shop"]);
-    // The C library starts this one by itself, and so without ours.
-    let script = "import os, shlex, sys; os.environ.clear(); exit(os.system(shlex.join(sys.argv[1:])) != 0)";
+    // A function that is taken from the C library by its name is not ours.
+    let script = "import ctypes, os, shlex, sys; os.environ.clear()
+exit(ctypes.CDLL('libc.so.6').system(shlex.join(sys.argv[1:]).encode()) != 0)";
     let escaping = [&["/usr/bin/python3", "-c", script][..], &insert].concat();
     let said = complaint(&mut run(&pagefold, &escaping));
     assert!(said.contains("database is locked") && said.contains("--retire"), "{said}");
@@ -132,6 +133,49 @@ fn a_program_that_escapes_cannot_use_the_file_that_was_imported() {
     output(&mut run(&pagefold, &insert));
     assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), 1);
     assert_eq!(output(pagefold.client("sqlite3").args(["app.db.imported", "SELECT count(*) FROM t"])), "0\n");
+}
+
+#[test]
+fn no_function_of_the_c_library_starts_a_child_that_can_make_a_listed_file() {
+    let pagefold = Pagefold::serve();
+    let source = r#"#include <stdio.h>
+        #include <stdlib.h>
+        #include <sys/wait.h>
+        #include <unistd.h>
+        #define WORDS "sh", "-c", given[2], "sh", "1", "2", "3", "4", NULL
+        int main(int count, char **given) {
+            char *own[] = {"A=b", NULL};
+            clearenv();
+            if (!system(NULL) || execl("/missing", WORDS) != -1) return 99;
+            if (*given[1] != 'e') putenv(own[0]);
+            switch (*given[1]) {
+                case 's': return WEXITSTATUS(system(given[2]));
+                case 'o': return WEXITSTATUS(pclose(popen(given[2], "w")));
+                case 'l': return execl("/bin/sh", WORDS);
+                case 'p': return execlp("sh", WORDS);
+                case 'e': return execle("/bin/sh", WORDS, own);
+            }
+        }"#;
+    compile(&pagefold, source, &[]);
+    let ways = [("s", ""), ("o", ""), ("l", "1 2 3 4"), ("p", "1 2 3 4"), ("e", "1 2 3 4")];
+    for (way, words) in ways.into_iter().filter(|it| it.1.is_empty() || cfg!(target_arch = "x86_64")) {
+        let start = |script| {
+            let mut command = pagefold.client(binary());
+            command.args(["run", "--files", "*.db=*,!it's", "--", "./a.out", way, script]);
+            command
+        };
+        let said = complaint(&mut start("sqlite3 new.db 'CREATE TABLE t(n)'"));
+        assert!(
+            said.contains("cleared its environment") && !pagefold.path("new.db").exists(),
+            "{way}: {said}"
+        );
+        let result = start("echo \"$0 '$A' $PAGEFOLD_URL$*\"; exit 3").output().unwrap();
+        assert_eq!(
+            (result.status.code(), result.stdout),
+            (Some(3), format!("sh 'b' {words}\n").into()),
+            "{way}"
+        );
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use anyhow::{Context, anyhow, ensure};
 use elf::ElfStream;
 use elf::abi::PT_INTERP;
 use elf::endian::AnyEndian;
-use pagefold_client::{Files, note};
+use pagefold_client::{Files, Resolved, note};
 
 use crate::{inherited, local_copy};
 
@@ -38,9 +38,10 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
     // Under another `pagefold run`, the same patterns go on meaning the same files.
     let inherited =
         env::var_os(Files::HOME).filter(|_| env::var("PAGEFOLD_FILES").is_ok_and(|it| it == files));
+    let link = if inherited.is_some() { Files::link_from_env() } else { link_to_working_directory() };
     let found = inherited.map_or_else(env::current_dir, |home| Ok(home.into()));
     let home = found.as_deref().unwrap_or(Path::new("/")).to_owned();
-    let patterns = Files::new(&files, &home).map_err(anyhow::Error::msg)?;
+    let patterns = Files::new(&files, &home, link.as_deref()).map_err(anyhow::Error::msg)?;
     if patterns.needs_home() {
         found.context("no working directory")?;
     }
@@ -55,14 +56,24 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
     local_copy::lock_all(&patterns);
     // The folder may be read-only, and then no program can make the file either.
     patterns.named().for_each(|file| _ = note::reserve(&file));
+    let mut command = Command::new(program);
+    command.env_remove(Files::HOME_LINK).envs(link.map(|link| (Files::HOME_LINK, link)));
     // It takes this process's place, so its signals and its status are its own.
-    let error = inherited::pass_on(&mut Command::new(program))
+    let error = inherited::pass_on(&mut command)
         .args(arguments)
         .env("PAGEFOLD_FILES", files)
         .env(Files::HOME, home)
         .env("LD_PRELOAD", preload)
         .exec();
     Err(anyhow!(error).context(cannot_run()))
+}
+
+/// The path by which the shell came here, if that has a link in it. Those under `/proc` lead elsewhere for each process.
+fn link_to_working_directory() -> Option<PathBuf> {
+    let given = PathBuf::from(env::var_os("PWD")?);
+    let Resolved { path, links } = Resolved::new(&given);
+    let is_link = !links.is_empty() && links.iter().all(|(link, _)| !link.starts_with("/proc"));
+    (given.is_absolute() && is_link && path == env::current_dir().ok()?).then_some(given)
 }
 
 fn preload_library() -> anyhow::Result<PathBuf> {

@@ -25,7 +25,8 @@ use rule::Rule;
 #[derive(Clone)]
 pub struct Files {
     rules: Vec<Rule>,
-    home: PathBuf,
+    /// The home, and then the link by which it was reached, if there was one.
+    homes: Vec<PathBuf>,
     read_at: SystemTime,
 }
 
@@ -46,29 +47,43 @@ impl Files {
     /// The variable in which `pagefold run` gives the home to a program, which may change its working directory.
     pub const HOME: &str = "PAGEFOLD_FILES_HOME";
 
+    /// The same for the path by which the home was reached, such as `/srv/current`, if that has a link in it.
+    ///
+    /// A deployment moves it on to the next release, and a server then starts its new workers there.
+    pub const HOME_LINK: &str = "PAGEFOLD_FILES_HOME_LINK";
+
     /// Reads `PAGEFOLD_FILES`, if that is set.
     pub fn from_env() -> Result<Option<Self>, String> {
         let setting = env::var_os("PAGEFOLD_FILES").filter(|setting| !setting.is_empty());
         let home = || env::var_os(Self::HOME).map(PathBuf::from).unwrap_or_default();
-        setting.map(|setting| Self::new(&setting.to_string_lossy(), &home())).transpose()
+        let link = Self::link_from_env();
+        setting.map(|setting| Self::new(&setting.to_string_lossy(), &home(), link.as_deref())).transpose()
+    }
+
+    /// Reads [`Self::HOME_LINK`].
+    pub fn link_from_env() -> Option<PathBuf> {
+        env::var_os(Self::HOME_LINK).map(PathBuf::from).filter(|link| link.is_absolute())
     }
 
     /// Reads a setting. If `home` is empty, it is the working directory.
-    pub fn new(setting: &str, home: &Path) -> Result<Self, String> {
-        let home = Resolved::new(&home.join(".")).path;
-        let rule = |text: &str| {
-            Rule::parse(text.trim(), &home).ok_or_else(|| {
+    pub fn new(setting: &str, home: &Path, link: Option<&Path>) -> Result<Self, String> {
+        let homes: Vec<_> =
+            [Resolved::new(&home.join(".")).path].into_iter().chain(link.map(Into::into)).collect();
+        let rule = |text: &str, home: &Path| {
+            Rule::parse(text.trim(), home).ok_or_else(|| {
                 format!(
                     "PAGEFOLD_FILES cannot have {text:?}: write FILE=DATABASE or !FILE, where FILE is a \
                      file's name or absolute path, with one * on both sides or on neither"
                 )
             })
         };
-        Ok(Self {
-            rules: setting.split(',').map(rule).collect::<Result<_, _>>()?,
-            home,
-            read_at: SystemTime::now(),
-        })
+        let mut rules = Vec::new();
+        for text in setting.split(',') {
+            let first = rule(text, &homes[0])?;
+            let by_link = link.filter(|_| !first.is_absolute()).map(|link| rule(text, link)).transpose()?;
+            rules.extend([first].into_iter().chain(by_link));
+        }
+        Ok(Self { rules, homes, read_at: SystemTime::now() })
     }
 
     /// Where the file belongs, however its path is spelled.
@@ -87,15 +102,31 @@ impl Files {
 
     /// Fails if what lies in this listed file's place shows that its database is not what the program expects.
     pub fn ensure_undisturbed(&self, file: &Path, name: &str) -> Result<(), String> {
-        note::ensure_undisturbed(file, name, self.read_at)
+        note::ensure_undisturbed(file, name, self.read_at)?;
+        if note::database_in(file).is_some_and(|noted| noted != name && self.has_own_file(&noted)) {
+            return Err(note::disturbed(file, "copied or moved from another listed file"));
+        }
+        Ok(())
+    }
+
+    /// Whether this database stands in for a file that has had a note.
+    ///
+    /// If not, a note that names it only shows that the pattern has since been given another database, such as a fork.
+    fn has_own_file(&self, name: &str) -> bool {
+        let files = self.rules.iter().filter_map(|rule| rule.file_for(name));
+        let mut own = files.filter(|file| self.place(file) == Place::Pagefold(name.into()));
+        own.any(|file| {
+            let file = Resolved::new(&file).path;
+            Contents::at(&file) == Contents::Text || note::has_sign(&file) || record::is_of_note(&file)
+        })
     }
 
     /// When the home was made, if the file is within it and that is known.
     ///
     /// A home that is made anew is a new deployment. As on a new machine, what used to lie there says nothing of the databases.
     pub fn deployed_at(&self, file: &Path) -> SystemTime {
-        let home = self.home.metadata().ok().filter(|_| file.starts_with(&self.home));
-        home.and_then(|it| it.created().ok()).unwrap_or(SystemTime::UNIX_EPOCH)
+        let home = self.homes.iter().find(|home| file.starts_with(Resolved::new(home).path));
+        home.and_then(|it| it.metadata().ok()?.created().ok()).unwrap_or(SystemTime::UNIX_EPOCH)
     }
 
     /// The database that a program would mean to remove or replace, if it did so to this entry of a folder.
@@ -169,8 +200,10 @@ impl Files {
             return None;
         }
         let earlier = &self.rules[..deciding.unwrap_or(self.rules.len())];
-        let listed = earlier.iter().find_map(|rule| Some(rule.file(&rule.matched_by_name(path)?)))?;
-        let is_another = Contents::at(&listed) == Contents::Text && Contents::at(path) != Contents::Text;
+        let mut namesakes = earlier.iter().filter_map(|rule| Some(rule.file(&rule.matched_by_name(path)?)));
+        let listed = namesakes.clone().next()?;
+        let is_text = |file: &Path| Contents::at(file) == Contents::Text;
+        let is_another = namesakes.any(|file| is_text(&file)) && !is_text(path);
         (!is_another).then(|| {
             Place::Refused(format!(
                 "PAGEFOLD_FILES lists {0}, and not {1}; if that is the database, list it as {1}=DATABASE, \
@@ -189,7 +222,7 @@ mod tests {
     #[test]
     fn the_first_matching_pattern_decides() {
         let setting = "shop.db=shop, !/var/t/old.db, /var/t/*.db=tenants/*";
-        let files = Files::new(setting, "/srv".as_ref()).unwrap();
+        let files = Files::new(setting, "/srv".as_ref(), None).unwrap();
         assert_eq!(files.place("/srv/shop.db"), Place::Pagefold("shop".into()));
         assert_eq!(files.place("/var/t/old.db"), Place::Local);
         assert_eq!(files.place("/var/t/ann.db"), Place::Pagefold("tenants/ann".into()));
@@ -200,7 +233,7 @@ mod tests {
     fn a_setting_that_cannot_mean_what_it_says_is_refused() {
         for setting in ["shop", "=shop", "a=", "*.db=shop", "a=*", "a/b=c", "a=/b", "a=b c", "**=**", "a=b,"]
         {
-            assert!(Files::new(setting, "/srv".as_ref()).is_err(), "{setting}");
+            assert!(Files::new(setting, "/srv".as_ref(), None).is_err(), "{setting}");
         }
     }
 }

@@ -14,7 +14,7 @@ pub const RETIRED: &str = ".imported";
 /// An empty file with this after the name shows that [`leave`] has written a note, as the retired file does for an import.
 pub const NOTED: &str = ".noted";
 
-const LOG: &str = "-wal";
+pub(super) const LOG: &str = "-wal";
 
 /// The length of every database is a multiple of this.
 const SMALLEST_PAGE: u64 = 512;
@@ -62,6 +62,11 @@ pub(super) fn is_sign(file: &Path) -> bool {
     noted.is_some_and(|noted| Contents::at(noted.as_ref()) == Contents::Text)
 }
 
+/// Whether something beside the file shows that it has had a note.
+pub(super) fn has_sign(file: &Path) -> bool {
+    [RETIRED, NOTED].iter().any(|suffix| with_suffix(file, suffix).exists())
+}
+
 /// Writes a note if the file is missing or empty. From then on the program finds its file, as it would without Pagefold.
 pub fn leave(file: &Path, name: &str) -> io::Result<()> {
     if Contents::at(file) == Contents::Nothing {
@@ -88,7 +93,7 @@ pub fn reserve(file: &Path) -> io::Result<()> {
 /// Where there has never been a note, a database that has not changed `since` is taken for the one that was imported.
 pub(super) fn ensure_undisturbed(file: &Path, name: &str, since: SystemTime) -> Result<(), String> {
     // Another process may be leaving a note. It makes the sign last, so we look for that first.
-    let had_note = [RETIRED, NOTED].iter().any(|suffix| with_suffix(file, suffix).exists());
+    let had_note = has_sign(file);
     let is_reserved = with_suffix(file, LOG).is_dir();
     let changed = fs::metadata(file).and_then(|it| it.modified());
     let what = match Contents::at(file) {

@@ -3,9 +3,12 @@
 //! A sign beside the file goes with its folder, or with `rm app.db*`, and a file that was not retired has none. So a record
 //! is kept among the user's own state. It names the database, and counts for nothing once that has been dropped.
 //! Where it can't be kept, the signs are all there is.
+//!
+//! The program often runs as another user than the import, so that also leaves a hash of its record where anybody can read it.
 
+use std::fs::Metadata;
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{env, fs};
@@ -17,6 +20,10 @@ use tempfile::NamedTempFile;
 use super::note::{self, Contents};
 
 const NOTE: &str = "note";
+const CHANGED: &str = "replaced or written";
+
+/// Any user may write there, and it outlasts a reboot.
+const SHARED_FOLDER: &str = "/var/tmp";
 
 /// Records what is in this resolved path's place, unless nothing is.
 pub fn keep(file: &Path, database: DatabaseId) -> Option<()> {
@@ -39,17 +46,48 @@ pub fn refresh(file: &Path) -> Option<()> {
     keep(file, read(file, SystemTime::UNIX_EPOCH)?.0)
 }
 
+/// Tells this machine's other users what has been imported from this resolved path.
+///
+/// It is the text of a link, which is made in one step and read without opening anything.
+pub fn share(file: &Path, database: DatabaseId) -> Option<()> {
+    symlink(hash(file, database, &describe(file)?), shared_place_for(file, database)).ok()
+}
+
+/// Whether the file had a note when it was last recorded, for whichever database.
+pub(super) fn is_of_note(file: &Path) -> bool {
+    read(file, SystemTime::UNIX_EPOCH).is_some_and(|(_, contents)| contents == NOTE)
+}
+
 /// Fails if the file has been removed or replaced since it stood for this database. A record from before `since` does not count.
 pub fn ensure_undisturbed(file: &Path, database: DatabaseId, since: SystemTime) -> Result<(), String> {
     // Another process may be leaving a note. It makes the record last, so we look at that first.
     let record = read(file, since).filter(|(recorded, _)| *recorded == database);
-    let Some((_, before)) = record else { return Ok(()) };
+    let Some((_, before)) = record else { return ensure_as_shared(file, database, since) };
     match describe(file) {
         // It is right to delete a file that has been imported and not retired.
         None if before == NOTE => Err(note::disturbed(file, "removed or emptied")),
-        Some(now) if now != NOTE && now != before => Err(note::disturbed(file, "replaced or written")),
+        Some(now) if now != NOTE && now != before => Err(note::disturbed(file, CHANGED)),
         _ => Ok(()),
     }
+}
+
+fn ensure_as_shared(file: &Path, database: DatabaseId, since: SystemTime) -> Result<(), String> {
+    let is_changed = || {
+        let (now, place) = (describe(file).filter(|it| it != NOTE)?, shared_place_for(file, database));
+        place.symlink_metadata().ok()?.modified().ok().filter(|at| *at >= since)?;
+        Some(fs::read_link(place).ok()? != Path::new(&hash(file, database, &now)))
+    };
+    if is_changed() == Some(true) { Err(note::disturbed(file, CHANGED)) } else { Ok(()) }
+}
+
+fn shared_place_for(file: &Path, database: DatabaseId) -> PathBuf {
+    Path::new(SHARED_FOLDER).join(format!("pagefold-imported-{}", hash(file, database, "")))
+}
+
+/// A database's id is random, so whoever can't open it learns nothing from this, and can't foresee it.
+fn hash(file: &Path, database: DatabaseId, contents: &str) -> String {
+    let parts = [&database.0.to_le_bytes(), file.as_os_str().as_encoded_bytes(), b"\0", contents.as_bytes()];
+    blake3::hash(&parts.concat()).to_hex().to_string()
 }
 
 fn describe(file: &Path) -> Option<String> {
@@ -57,8 +95,13 @@ fn describe(file: &Path) -> Option<String> {
         Contents::Nothing => None,
         Contents::Text => Some(NOTE.into()),
         Contents::Database => {
-            let it = file.metadata().ok()?;
-            Some(format!("{} {} {}.{:09}", it.len(), it.ino(), it.mtime(), it.mtime_nsec()))
+            let stamp =
+                |it: Metadata| format!("{} {} {}.{:09}", it.len(), it.ino(), it.mtime(), it.mtime_nsec());
+            // A program that is killed leaves its last commits there, and the file as it was.
+            let log =
+                note::with_suffix(file, note::LOG).metadata().ok().filter(|it| it.is_file() && it.len() > 0);
+            let stamps: Vec<_> = [file.metadata().ok()?].into_iter().chain(log).map(stamp).collect();
+            Some(stamps.join(" "))
         }
     }
 }

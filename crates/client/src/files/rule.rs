@@ -88,6 +88,11 @@ impl Rule {
         self.folder.join(self.rest.replace('*', part))
     }
 
+    /// The file to which the rule would give this database.
+    pub fn file_for(&self, name: &str) -> Option<PathBuf> {
+        Some(self.file(&star(self.database.as_deref()?, name)?))
+    }
+
     /// Where the pattern leads, if it has no `*`.
     pub fn only_file(&self) -> Option<PathBuf> {
         self.at_start.file.clone()

@@ -59,7 +59,7 @@ fn import(file: &Path, name: &Name, retires: bool) -> anyhow::Result<()> {
     let (source, tables, retiring) = prepare(file, retires)?;
     drop(checking);
     let progress = output::progress("importing", source.shape.file_size());
-    let version = copy(&source, Client::from_env()?, name, note, &progress)?;
+    let version = copy(&source, Client::from_env()?, name, note, retires, &progress)?;
     drop(progress);
     retire(&source, retiring, name)?;
     output::print(format!(
@@ -132,6 +132,7 @@ fn copy(
     client: Client,
     name: &Name,
     note: Option<Label>,
+    retires: bool,
     progress: &ProgressBar,
 ) -> anyhow::Result<Version> {
     let file = source.open()?;
@@ -157,5 +158,9 @@ fn copy(
     source.ensure_unchanged()?;
     db.commit(&mut busy_handler())?;
     record::keep(&source.original, db.database());
+    // A file that is retired has its sign.
+    if !retires {
+        record::share(&source.original, db.database());
+    }
     Ok(db.version())
 }
