@@ -3,13 +3,14 @@
 **How it showed.** After `cd /srv/current; pagefold run --files app.db=shop -- …`, a deployment moved the link `current` on, and the server started new workers there, as gunicorn does at `SIGHUP`.
 They were refused `app.db`, or wrote it locally with no error if the release had brought such a file. That had worked on 0f4ad6b.
 And a child that was given only `PAGEFOLD_URL` and `PAGEFOLD_FILES`, in `backups/`, emptied the live database when it meant the copy.
+A `run` within another, with other patterns in `PAGEFOLD_FILES`, kept the outer one's folder, and so its program wrote a local file.
 
 **Cause.** `run` passed on the working directory with its links followed. A child without `PAGEFOLD_FILES_HOME` took its own.
 
 **Fix.** If `$PWD` names the working directory by a link, `run` passes that on too, and the pattern holds both where it led and where it leads, as a whole path's does.
-The preloaded library gives both back to a child that has the same patterns. Where nothing sets `$PWD` the link can't be known, so the pattern must be the whole path.
+The preloaded library gives both back to a child that has the same patterns, and an inner `run` keeps them only for the patterns that the outer one had. Where nothing sets `$PWD` the link can't be known, so the pattern must be the whole path.
 
-**Test.** `a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release` and
+**Test.** `a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release`, `a_run_within_another_keeps_its_home_only_for_the_same_patterns` and
 `a_child_that_is_given_the_patterns_and_not_their_home_takes_no_copy_for_the_database`.
 
-**Cost.** One more variable, `PAGEFOLD_FILES_HOME_LINK`, and twice the rules to match where it is set. Speed was not measured.
+**Cost.** Two more variables, `PAGEFOLD_FILES_HOME_LINK` and `PAGEFOLD_FILES_HOME_FOR`, and twice the rules to match where there is a link. Speed was not measured.

@@ -407,3 +407,14 @@ fn a_program_starts_though_hundreds_of_files_are_listed_one_by_one() {
     limited.args(["-c", "ulimit -t 30; exec \"$@\"", "sh"]).arg(binary());
     output(limited.args(["run", "--files", &files.join(","), "true"]));
 }
+
+#[test]
+fn a_run_within_another_keeps_its_home_only_for_the_same_patterns() {
+    let pagefold = moved();
+    output(pagefold.client("cp").args(["shop.db.imported", "backups/shop.db"]));
+    pagefold.command(&["import", "backups/shop.db", "other"]);
+    let inner = "cd backups; \"$0\" run sqlite3 ../shop.db 'DELETE FROM t'
+        PAGEFOLD_FILES=shop.db=other \"$0\" run sqlite3 shop.db 'INSERT INTO t VALUES (2)'";
+    output(shell(&pagefold, "shop.db=shop", inner).arg(binary()));
+    assert_eq!((rows(&pagefold, "shop"), rows(&pagefold, "other")), (0, 2));
+}

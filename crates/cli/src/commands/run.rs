@@ -16,6 +16,9 @@ use crate::{inherited, local_copy};
 
 const PRELOAD: &str = "libpagefold_preload.so";
 
+/// The patterns that the home was chosen for. `PAGEFOLD_FILES` can't tell, since a `run` within this one may be given its own in that.
+const HOME_FOR: &str = "PAGEFOLD_FILES_HOME_FOR";
+
 /// Where the libraries may be, from the command's folder: in a build, and as a package installs them.
 const LIBRARY_FOLDERS: [&str; 2] = [".", "../lib/pagefold"];
 
@@ -36,8 +39,8 @@ pub struct Args {
 
 pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
     // Under another `pagefold run`, the same patterns go on meaning the same files.
-    let inherited =
-        env::var_os(Files::HOME).filter(|_| env::var("PAGEFOLD_FILES").is_ok_and(|it| it == files));
+    let outer = env::var(HOME_FOR).or_else(|_| env::var("PAGEFOLD_FILES"));
+    let inherited = env::var_os(Files::HOME).filter(|_| outer.is_ok_and(|it| it == files));
     let link = if inherited.is_some() { Files::link_from_env() } else { link_to_working_directory() };
     let found = inherited.map_or_else(env::current_dir, |home| Ok(home.into()));
     let home = found.as_deref().unwrap_or(Path::new("/")).to_owned();
@@ -61,7 +64,7 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
     // It takes this process's place, so its signals and its status are its own.
     let error = inherited::pass_on(&mut command)
         .args(arguments)
-        .env("PAGEFOLD_FILES", files)
+        .envs([("PAGEFOLD_FILES", &files), (HOME_FOR, &files)])
         .env(Files::HOME, home)
         .env("LD_PRELOAD", preload)
         .exec();
