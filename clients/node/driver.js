@@ -69,6 +69,8 @@ class Connection {
   transaction = null;
   // The attempts whose transaction has failed, and whose driver has yet to roll it back.
   owedRollbacks = new WeakSet();
+  // The attempts that have been refused a part in another's transaction.
+  turnedAway = new WeakSet();
   // When code that is part of no attempt last saved something.
   lastStrayCommit = -Infinity;
   // Code that can't wait has met a request's transaction here. So those take the lock, and can be joined as on a local file.
@@ -92,7 +94,9 @@ class Connection {
     if (!this.transaction) return this.open(kind, sql, run);
     // A first read that is expected to lead to a write would wait for the lock.
     if (kind === "read" && this.otherHolders().length) this.ask("PRAGMA schema_version");
-    return this.report(kind, sql, run);
+    const result = this.report(kind, sql, run);
+    if (kind === "savepoint") this.transaction.savepoints.add(sql);
+    return result;
   }
 
   // Runs a statement that may begin a transaction. That must not lose if it can't be repeated, or may hold others' writes.
@@ -138,8 +142,9 @@ class Connection {
     try {
       return this.report(kind, sql.replace(BEGIN, "BEGIN EXCLUSIVE"), run);
     } catch (error) {
-      // It can't write, and so can't lose.
-      if (this.transaction || !String(error.code).startsWith("SQLITE_READONLY")) throw error;
+      // A plain BEGIN never fails on a file. If it does, TypeORM believes for ever that it is in a transaction, and begins none.
+      const isPlain = kind === "begin" && !LOCKS.test(sql);
+      if (this.transaction || !(isPlain || String(error.code).startsWith("SQLITE_READONLY"))) throw error;
       return this.report(kind, sql, run);
     }
   }
@@ -158,7 +163,8 @@ class Connection {
   // Notices that a transaction has begun or ended.
   follow(attempts, sql = "") {
     if (this.db.inTransaction && !this.transaction) {
-      this.transaction = { attempts, isLocked: /\bBEGIN\s+EXCLUSIVE\b/i.test(sql), hasWritten: false, isLost: false };
+      const isLocked = /\bBEGIN\s+EXCLUSIVE\b/i.test(sql);
+      this.transaction = { attempts, isLocked, hasWritten: false, isLost: false, savepoints: new Set() };
       for (const attempt of attempts) attempt.transactions.add(this);
     } else if (!this.db.inTransaction && this.transaction) {
       this.release();
@@ -257,10 +263,17 @@ class Connection {
       throw refusal();
     }
     if (!this.transaction || this.transaction.isLost) return;
-    if (isAnothers && this.transaction.attempts.some((it) => it.isAbandoned)) throw busy(IN_ANOTHERS);
+    if (isAnothers && this.transaction.attempts.some((it) => it.isAbandoned)) throw this.turnAway();
+    // TypeORM follows a refused SAVEPOINT with a ROLLBACK, which would end the other's transaction.
+    if (isAnothers && kind.startsWith("rollback") && this.turnedAway.has(underWay()[0])) throw this.turnAway();
     if (this.mayLoseStrangersWrite()) this.protect(kind);
     // Their work is now saved or lost together. To repeat one would double it, or hide that the other's is gone.
     if (isAnothers) markEffects([...this.transaction.attempts, ...lineage()]);
+  }
+
+  turnAway() {
+    if (underWay().length) this.turnedAway.add(underWay()[0]);
+    return busy(IN_ANOTHERS);
   }
 
   // Whether the running code may be answered, and its write then be lost with a transaction that is not its own.
@@ -275,7 +288,7 @@ class Connection {
   // that, and the transaction gives way as if it had lost.
   protect(kind) {
     const owner = this.transaction.attempts.find((it) => !it.isOver);
-    if (owner && underWay()[0]?.canRepeat()) throw busy(IN_ANOTHERS);
+    if (owner && underWay()[0]?.canRepeat()) throw this.turnAway();
     // The transaction's own end may come from a queue or an event.
     if (["begin", "commit", "rollback", "rollbackTo"].includes(kind)) return;
     if (owner) this.isShared = true;
@@ -294,6 +307,9 @@ class Connection {
     } catch (error) {
       exec.call(this.db, "BEGIN");
       throw error;
+    } finally {
+      // TypeORM has whoever ends first release the last one, and commits nothing more if that fails.
+      for (const sql of this.transaction.savepoints) exec.call(this.db, sql);
     }
     this.transaction.isLocked = true;
   }

@@ -12,7 +12,7 @@ Two mistakes in making way were found before any release. The packages ignored a
 write: a `CREATE TABLE` in `pagefold.transaction` was lost with no error. Now the extension lets such a transaction commit if it has truly changed nothing, and
 no error is ignored. And the timer that gives the lock up called a program's trace callback or authorizer, which froze the process if the request was fetching rows.
 It now only prepares its pragma, and a connection that may have an authorizer has no timer.
-A statement that a query's function ran could also wait for ever for the timer, which was waiting for that query. Now only a transaction's first write waits for it, and for a second at most.
+A statement that a query's function ran could also wait for ever for the timer, which was waiting for that query. Now the timer [waits for the program's call to end](timer-hides-query-error.md) before it takes anything.
 
 **Test.** In `tests/tests/clients/middleware.py`: both `test_a_request_does_not_lock_out_its_own_second_connection`, and
 `test_nor_does_it_after_a_background_job_has_committed`, `test_a_function_can_use_its_connection_while_the_timer_waits_for_that`, and `test_no_callback_is_called_in_the_timers_thread_where_it_could_deadlock`.

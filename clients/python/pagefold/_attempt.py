@@ -15,13 +15,13 @@ from contextlib import contextmanager, suppress
 from contextvars import Context, ContextVar
 
 from . import _threads
+from ._connection import Cursor, can_be_shared, mutex_of
 from ._load import is_current, note_request, set_reporting, unreported_commits
 
 _MOST_IN_MEMORY = 2 << 20
 
 # For how many seconds a transaction that may only be reading keeps other writers out. They usually wait for 5.
 _LONGEST_HOLD = 1.5
-_WAIT_FOR_TIMER = 1
 
 # The attempts that the running code is part of, from the outside in. A task or a thread with a copy can outlive them.
 _lineage = ContextVar("pagefold_attempts", default=())
@@ -29,12 +29,15 @@ _lineage = ContextVar("pagefold_attempts", default=())
 # When something was last saved by code that is part of no request.
 _last_stray_commit = -math.inf
 
+COMMENTS = r"(?:\s|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/)*"
+
 # Any other statement is taken for a write.
 _HARMLESS = re.compile(
-    r"[\s(]*(SELECT|BEGIN|SAVEPOINT|ROLLBACK|EXPLAIN|PRAGMA(?!.*\b(user_version|application_id)\s*[=(]))\b",
+    COMMENTS + r"(\(\s*)*(SELECT|BEGIN|SAVEPOINT|ROLLBACK|EXPLAIN"
+    r"|WITH(?!.*\b(INTO|UPDATE|DELETE)\b)|PRAGMA(?!.*\b(user_version|application_id)\s*[=(]))\b",
     re.IGNORECASE | re.DOTALL,
 )
-_LOCKS = re.compile(r"\s*BEGIN\s+(IMMEDIATE|EXCLUSIVE)\b", re.IGNORECASE)
+_LOCKS = re.compile(COMMENTS + r"BEGIN\s+(IMMEDIATE|EXCLUSIVE)\b", re.IGNORECASE)
 _RELEASE = re.compile(r"\s*RELEASE\b", re.IGNORECASE)
 
 
@@ -113,6 +116,10 @@ class Attempt:
         # Helpers first, since one may commit as it ends.
         return _threads.have_ended(self.helpers) and not self.may_have_effects() and time.monotonic() <= self.deadline
 
+    def can_restart(self):
+        # A helper can't wait for itself to end. `attempts` looks again once the attempt has unwound.
+        return (self in _threads.helped() or _threads.have_ended(self.helpers)) and not self.may_have_effects()
+
     def should_repeat(self):
         """For work that has failed, in whatever way its framework reports a busy error."""
         return self.has_lost and self.can_repeat()
@@ -121,8 +128,11 @@ class Attempt:
 def attempts(timeout, *, is_request=False):
     """Endless attempts, with pauses between them. None that ends after the timeout can be repeated."""
     deadline, longest_pause, to_lock = time.monotonic() + timeout, 0.0, set()
+    _threads.follow(_under_way)
     while True:
-        yield Attempt(deadline, is_request, to_lock)
+        yield (attempt := Attempt(deadline, is_request, to_lock))
+        if attempt.is_restarting and (not _threads.have_ended(attempt.helpers) or attempt.may_have_saved()):
+            raise _busy("another writer has got ahead, and the work can't begin again since part of it may be saved")
         # The server gives a loser priority, so the first retry does not pause.
         time.sleep(random.uniform(0, longest_pause))
         longest_pause = min(2 * longest_pause + 0.001, 0.1)
@@ -134,10 +144,6 @@ def _under_way():
 
 def current():
     return next(reversed(_under_way()), None)
-
-
-def follow_threads():
-    _threads.follow(_under_way)
 
 
 def must_lock(db, will_write=True):
@@ -168,7 +174,7 @@ def _holders(db):
 
 def begin_reading(db):
     """Gives a transaction its snapshot as a reader. One that is expected to write would wait for whoever has the lock."""
-    sqlite3.Cursor(db).execute("PRAGMA schema_version").fetchall()
+    Cursor(db).execute("PRAGMA schema_version").fetchall()
 
 
 def make_way(db):
@@ -193,17 +199,14 @@ class Transaction:
         self.is_on_trial = False
         #: It has the lock by our choice, and not the program's.
         self._may_release = False
-        self._timer, self._mutex = None, threading.RLock()
+        self._timer, self._mutex = None, mutex_of(db)
         if self.attempt:
             self.attempt.transactions.add(self)
 
     def note_statement(self, sql):
-        if self._has_written or not is_write(sql) or _RELEASE.match(sql):
-            return
-        self._has_written = True
-        # The timer may be half way through giving the lock up. If a query's function has called us, it waits for that query.
-        if self._mutex.acquire(timeout=_WAIT_FOR_TIMER):
-            self._mutex.release()
+        # The timer may be half way through giving the lock up.
+        with self._mutex:
+            self._has_written |= is_write(sql) and not _RELEASE.match(sql)
 
     def has_written(self):
         return self._has_written or self.db.total_changes != self._changes
@@ -231,12 +234,13 @@ class Transaction:
         return self.is_block
 
     def _lapse(self):
-        if not self._needs_lock():
-            self.make_way()
+        with self._mutex:
+            if not self._needs_lock() and can_lapse(self.db):
+                self.make_way()
 
     def take_lock(self):
         """Takes the lock now, unless another writer has got ahead."""
-        ask = lambda sql: sqlite3.Cursor(self.db).execute(sql).fetchall()
+        ask = lambda sql: Cursor(self.db).execute(sql).fetchall()
         with suppress(sqlite3.Error):
             if (answer := _text(ask("PRAGMA pagefold_take_lock"))) == "later":
                 ask("SELECT 1 FROM sqlite_schema LIMIT 1")
@@ -250,7 +254,7 @@ class Transaction:
         """Releases a lock that we took, if it has only read. It goes on, and is validated as any other is."""
         with self._mutex, suppress(sqlite3.ProgrammingError):
             if self._may_release and not self._has_written and is_current():
-                # It acts as it is prepared. To run it would call a trace callback, and so deadlock as `can_lapse` says.
+                # It acts as it is prepared. To run it would call a trace callback, and so deadlock as `can_be_shared` says.
                 self.db("PRAGMA pagefold_release_lock")
                 self.is_locked = self._may_release = False
 
@@ -264,22 +268,9 @@ class Transaction:
             self.attempt.transactions.discard(self)
 
 
-class Connection(sqlite3.Connection):
-    has_authorizer = False
-
-    def set_authorizer(self, authorizer_callback):
-        self.has_authorizer = authorizer_callback is not None
-        super().set_authorizer(authorizer_callback)
-
-
 def can_lapse(db):
-    """Whether a timer can give up a transaction's lock.
-
-    SQLite must not call Python in that thread. It would wait for the GIL while it has the connection, and a thread that is
-    fetching rows does the reverse. A program's own kind of connection may have an authorizer that we don't know of.
-    """
-    is_silent = not getattr(db, "has_authorizer", True)
-    return is_silent and sqlite3.threadsafety == 3 and _threads.are_real() and is_current()
+    """Whether a timer can give up a transaction's lock."""
+    return can_be_shared(db) and _threads.are_real() and is_current()
 
 
 def _text(rows):
@@ -290,7 +281,7 @@ def _text(rows):
 def database_of(db):
     """The name of a connection's database, or None if this thread can't ask it."""
     try:
-        [(_, _, alias), *_] = sqlite3.Cursor(db).execute("PRAGMA database_list").fetchall()
+        [(_, _, alias), *_] = Cursor(db).execute("PRAGMA database_list").fetchall()
     except sqlite3.ProgrammingError:
         return None
     # SQLite knows a database by a path that ends in its name and a serial number.
@@ -313,7 +304,7 @@ def prepare_effect(db=None, matters=lambda transaction: transaction.is_worth_loc
                 continue
             if transaction.is_on_trial and not transaction.is_stale:
                 continue
-            if not attempt.may_have_effects() and name not in attempt.to_lock:
+            if name not in attempt.to_lock and attempt.can_restart():
                 attempt.to_lock.add(name)
                 attempt.is_restarting = True
             elif transaction.is_stale and transaction.has_written() and not attempt.is_restarting:

@@ -4,11 +4,11 @@ import re
 import sqlite3
 from contextlib import contextmanager, nullcontext, suppress
 
-from . import _attempt, _places
+from . import _attempt, _connection, _places
 
-_COMMENTS = r"(?:\s|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/)*"
-_SETS_FOREIGN_KEYS = re.compile(_COMMENTS + r"PRAGMA\W+(\w+\W+)?foreign_keys\b[^=(]*[=(]", re.IGNORECASE)
-_BEGINS_ON_A_FILE = re.compile(_COMMENTS + r"(INSERT|UPDATE|DELETE|REPLACE|SAVEPOINT)\b", re.IGNORECASE)
+_SETS_FOREIGN_KEYS = re.compile(_attempt.COMMENTS + r"PRAGMA\W+(\w+\W+)?foreign_keys\b[^=(]*[=(]", re.IGNORECASE)
+_BEGINS_ON_A_FILE = re.compile(_attempt.COMMENTS + r"(INSERT|UPDATE|DELETE|REPLACE|SAVEPOINT)\b", re.IGNORECASE)
+_BEGINS_UNLOCKED = re.compile(r"\s*BEGIN\b(?!.*\bEXCLUSIVE\b)", re.IGNORECASE | re.DOTALL)
 
 # For how many milliseconds a transaction on trial waits for the lock. New processes must not fill the line with those.
 _TRIAL_WAIT = 250
@@ -111,7 +111,7 @@ class Transaction(_attempt.Transaction):
                 _attempt.begin_reading(self.db)
 
 
-class _Cursor(sqlite3.Cursor):
+class _Cursor(_connection.Cursor):
     """A program can also go past SQLAlchemy, to the driver's own connection."""
 
     def execute(self, sql, parameters=(), /):
@@ -129,18 +129,9 @@ class _Cursor(sqlite3.Cursor):
         return super().executescript(script)
 
 
-class Connection(_attempt.Connection):
+class Connection(_connection.Connection):
     def cursor(self, factory=_Cursor):
         return super().cursor(factory)
-
-    def execute(self, sql, parameters=(), /):
-        return self.cursor().execute(sql, parameters)
-
-    def executemany(self, sql, parameters, /):
-        return self.cursor().executemany(sql, parameters)
-
-    def executescript(self, script, /):
-        return self.cursor().executescript(script)
 
     def commit(self):
         with _attempt.watch_commit(self, has_written(self)):
@@ -164,6 +155,15 @@ def begin(db):
     end(db)
     sqlite3.Cursor(db).execute("BEGIN")
     transactions[db] = Transaction(db)
+
+
+def adopt(db, sql):
+    """Comes after a statement. SQLAlchemy's manual has a program send `BEGIN` itself, from a listener."""
+    if not db.in_transaction:
+        end(db)
+    elif db not in transactions and _BEGINS_UNLOCKED.match(sql):
+        transactions[db] = Transaction(db)
+        transactions[db].is_early = False
 
 
 def end(db):

@@ -1,13 +1,16 @@
-"""Following the threads that a request starts, and the jobs that it gives to pools. They may commit after it has failed."""
+"""Following the threads that an attempt starts, and the jobs that it gives to pools. They may commit after it has failed."""
 
 import functools
 import inspect
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import Context
 
-# For how many seconds a failed request waits for them.
+from ._load import unreported_commits
+
+# For how many seconds a failed attempt waits for them.
 _SETTLING = 0.2
 
 _HELPED = "_pagefold_attempts"
@@ -41,7 +44,7 @@ def follow(under_way):
     @functools.wraps(plain_start)
     def start(thread):
         if attempts := under_way():
-            setattr(thread, _HELPED, attempts)
+            thread.run = functools.partial(_help, attempts, thread.run)
         for attempt in attempts:
             attempt.helpers.append(thread.is_alive)
         return plain_start(thread)
@@ -52,8 +55,10 @@ def follow(under_way):
             return plain_submit(pool, job, *arguments, **options)
         # A thread that the pool starts for this outlives the job.
         future = Context().run(plain_submit, pool, functools.partial(_help, attempts, job), *arguments, **options)
-        for attempt in attempts:
-            attempt.helpers.append(lambda: not future.done())
+        # Django runs an asynchronous view in such a job. That is the request itself, which waits for it.
+        if sys._getframe(1).f_globals.get("__name__") != "asgiref.sync":
+            for attempt in attempts:
+                attempt.helpers.append(lambda: not future.done())
         return future
 
     threading.Thread.start, ThreadPoolExecutor.submit = start, submit
@@ -61,7 +66,11 @@ def follow(under_way):
 
 def _help(attempts, job, /, *arguments, **options):
     setattr(threading.current_thread(), _HELPED, attempts)
+    commits = unreported_commits(False)
     try:
         return job(*arguments, **options)
     finally:
+        if unreported_commits(False) != commits:
+            for attempt in attempts:
+                attempt.has_saved = True
         setattr(threading.current_thread(), _HELPED, ())

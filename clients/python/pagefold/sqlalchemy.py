@@ -42,6 +42,7 @@ class Dialect(SQLiteDialect_pysqlite):
             transaction.is_reloading = _is_reload(context)
         with _early.watch_statement(cursor.connection, statement):
             _early.plain(cursor).execute(statement, parameters)
+        _early.adopt(cursor.connection, statement)
 
     def do_execute_no_params(self, cursor, statement, context=None):
         self.do_execute(cursor, statement, (), context)
@@ -106,7 +107,6 @@ class RetryMiddleware:
 
     def __init__(self, application, *, timeout=10.0):
         self.application, self.timeout = application, timeout
-        _attempt.follow_threads()
         if not event.contains(Engine, "before_cursor_execute", _note_other_databases):
             event.listen(Engine, "before_cursor_execute", _note_other_databases)
 

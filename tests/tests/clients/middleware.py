@@ -288,6 +288,48 @@ class Django(Case):
         self.assertEqual((self.serve(view).status_code, payments()), (200, 1))
         self.assert_ended(11, attempts=1)
 
+    def overtaken(self):
+        self.attempts += 1
+        if execute("SELECT n FROM counter").fetchall() == [(0,)]:
+            elsewhere("UPDATE counter SET n = 10")
+
+    def test_so_does_an_asynchronous_one(self):
+        work = transaction.atomic(lambda: (self.overtaken(), pagefold.note_effects(), self.assertTrue(is_locked())))
+
+        async def view(request):
+            await sync_to_async(work)()
+            return HttpResponse()
+
+        self.assertEqual(self.serve(view).status_code, 200)
+        self.assert_ended(10, attempts=2)
+
+    def test_it_does_not_begin_again_while_a_job_of_its_own_may_still_commit(self):
+        answered = threading.Event()
+
+        @transaction.atomic
+        def view(request):
+            self.overtaken()
+            pool.submit(lambda: answered.wait() and ledger.execute("INSERT INTO payment VALUES (1)"))
+            pagefold.note_effects()
+            return HttpResponse()
+
+        with ThreadPoolExecutor(1) as pool:
+            response = self.serve(view)
+            answered.set()
+        self.assertEqual((response.status_code, payments()), (200, 1))
+
+    def test_nor_if_it_has_saved_something_as_it_unwound(self):
+        def view(request):
+            try:
+                with transaction.atomic():
+                    self.overtaken()
+                    pagefold.note_effects()
+            finally:
+                ledger.execute("INSERT INTO payment VALUES (1)")
+            return HttpResponse()
+
+        self.assertEqual((self.serve(view).status_code, payments()), (500, 1))
+
     def test_one_that_cannot_begin_again_has_no_effect_once_it_is_sure_to_lose(self):
         def view_beside(sql):
             @transaction.atomic
@@ -609,6 +651,24 @@ class SQLAlchemy(Case):
         self.assertEqual(self.after_a_commit(self.add_one_under_the_lock), "200 OK")
         self.assert_ended(1, attempts=1, lines=1)
 
+    def test_so_does_one_in_a_transaction_that_a_listener_begins(self):
+        for begin in "BEGIN", "BEGIN IMMEDIATE":
+            self.setUp()
+            pagefold._places._has_written.clear()
+            self.engine = sqlalchemy.create_engine("sqlite+pagefold:///requests")
+            sqlalchemy.event.listen(self.engine, "connect", lambda db, _: setattr(db, "isolation_level", None))
+            sqlalchemy.event.listen(self.engine, "begin", lambda db: db.exec_driver_sql(begin))
+            self.assertEqual(self.after_a_commit(self.add_one_under_the_lock), "200 OK")
+            self.assert_ended(1, attempts=1, lines=1)
+
+    def test_a_query_is_no_write_for_beginning_with_a_comment_or_a_common_table_expression(self):
+        for start in "/* report */", "-- report\n", "WITH one AS (SELECT 1)":
+            for rest, is_write in ("SELECT n FROM counter", False), ("DELETE FROM log /* of a */ -- SELECT", True):
+                pagefold._places._has_written.clear()
+                work = lambda execute: (execute(f"{start} {rest}").close(), self.assert_lock(is_held))
+                for is_held in True, is_write:
+                    self.assertEqual(self.after_a_commit(work), "200 OK")
+
     def assert_lock(self, is_held):
         if is_held:
             self.assertTrue(is_locked())
@@ -738,6 +798,29 @@ class SQLAlchemy(Case):
         self.hold_locks_for(0.5)
         self.assertEqual(self.after_a_commit(call), "200 OK")
         self.assert_ended(7, attempts=0, lines=1)
+
+    def test_the_timer_does_not_hide_the_error_of_a_query_and_so_cut_its_rows_short(self):
+        def fail_at_third(n):
+            if n == 3:
+                time.sleep(1)
+                # With that thread at work, this one waits for the GIL between the failure and asking for its error.
+                spinner.start()
+                raise ValueError
+            return n
+
+        def spin():
+            while not ended.is_set():
+                pass
+
+        def query(execute):
+            execute("SELECT n FROM counter").cursor.connection.create_function("fail_at_third", 1, fail_at_third)
+            with self.assertRaises(sqlalchemy.exc.OperationalError):
+                execute("SELECT fail_at_third(column1) FROM (VALUES (1), (2), (3), (4))").all()
+
+        self.hold_locks_for(0.5)
+        spinner, ended = threading.Thread(target=spin), threading.Event()
+        self.addCleanup(ended.set)
+        self.assertEqual(self.after_a_commit(query), "200 OK")
 
     def test_no_callback_is_called_in_the_timers_thread_where_it_could_deadlock(self):
         def read_and_wait(execute):

@@ -185,8 +185,11 @@ test("a write that can't wait is neither refused nor lost when it meets a reques
   }
 });
 
+const openTypeORM = (options) =>
+  new (require("typeorm").DataSource)({ type: "better-sqlite3", database: "counter.db", ...options }).initialize();
+
 test("TypeORM goes on saving after that", async () => {
-  const source = await new (require("typeorm").DataSource)({ type: "better-sqlite3", database: "counter.db" }).initialize();
+  const source = await openTypeORM();
   const [read, written] = [gate(), gate()];
   const addOne = async (it) => {
     const [{ n }] = await it.query("SELECT n FROM counter");
@@ -204,6 +207,49 @@ test("TypeORM goes on saving after that", async () => {
   await assert.rejects(first, pagefold.isBusy);
   await source.transaction(log);
   assert.deepEqual([count(), lines()], [10, 2]);
+  await source.destroy();
+});
+
+test("it does so too if the transaction that gave way had a nested one", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const [nested, joined, failed, ended] = [gate(), gate(), gate(), gate()];
+  const log = (it) => it.query("INSERT INTO log VALUES (1)");
+  const inner = async (it) => (await it.query("UPDATE counter SET n = n + 1"), nested.open(), await joined, log(it));
+  const first = pagefold.retry(() => source.transaction((it) => it.transaction(inner).finally(() => (failed.open(), ended))))();
+  await nested;
+  interfere();
+  await source.transaction(async (it) => (await log(it), joined.open(), failed)).finally(ended.open);
+  await assert.rejects(first, pagefold.isBusy);
+  await source.transaction(log);
+  assert.deepEqual([count(), lines()], [10, 2]);
+  await source.destroy();
+});
+
+test("TypeORM's saves stay atomic after one has waited in vain for the lock", async () => {
+  const columns = { id: { type: Number, primary: true }, word: { type: String, nullable: true } };
+  const entities = [new (require("typeorm").EntitySchema)({ name: "note", columns })];
+  db.exec("CREATE TABLE note(id INTEGER PRIMARY KEY, word NOT NULL)");
+  const source = await openTypeORM({ entities, timeout: 100 });
+  rival.exec("BEGIN EXCLUSIVE");
+  await assert.rejects(source.manager.save("note", { id: 1, word: "late" }), pagefold.isBusy).finally(() => rival.exec("ROLLBACK"));
+  await source.query("PRAGMA busy_timeout = 60000");
+  await assert.rejects(source.manager.save("note", [{ id: 2, word: "half" }, { id: 3, word: null }], { chunk: 1 }), /NOT NULL/);
+  assert.deepEqual(rival.prepare("SELECT * FROM note").all(), []);
+  await source.destroy();
+});
+
+test("a request that is turned away from TypeORM's transaction does not roll that back", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const [begun, ended, response] = [gate(), gate(), {}];
+  const log = (it) => it.query("INSERT INTO log VALUES (1)");
+  const first = pagefold.retry(() => source.transaction(async (it) => (await log(it), begun.open(), await ended, log(it))))();
+  await begun;
+  // As when its time runs out just then.
+  source.subscribers.push({ beforeTransactionRollback: () => (response.headersSent = true) });
+  await assert.rejects(pagefold.retry(() => source.transaction(log))(response), pagefold.isBusy);
+  ended.open();
+  await first;
+  assert.equal(lines(), 2);
   await source.destroy();
 });
 

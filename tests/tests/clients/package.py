@@ -8,7 +8,9 @@ import sqlite3
 import subprocess
 import sys
 import tempfile
+import threading
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 
 import django
@@ -83,6 +85,24 @@ class Package(unittest.TestCase):
 
         self.assertRaises(OperationalError, work)
         self.assertEqual((count(), self.attempts), (10, 1))
+
+    def test_nor_is_one_whose_thread_or_job_has_committed(self):
+        def in_thread(job):
+            thread = threading.Thread(target=job)
+            thread.start()
+            thread.join()
+
+        mine, aside = pagefold.connect("counter"), pagefold.connect("aside", isolation_level=None, check_same_thread=False)
+        aside.execute("CREATE TABLE payment(a)")
+        pay = lambda: aside.execute("INSERT INTO payment VALUES (1)")
+        with ThreadPoolExecutor(1) as pool:
+            for run in in_thread, lambda job: pool.submit(job).result():
+                self.setUp()
+                work = lambda job: (run(job), self.add_one_and_lose_twice(mine.execute))
+                self.assertRaises(sqlite3.OperationalError, pagefold.transaction, mine, lambda: work(pay))
+                self.assertEqual(self.attempts, 1)
+                pagefold.transaction(mine, lambda: work(int))
+                self.assertEqual((count(), self.attempts), (21, 3))
 
     def test_such_a_commit_is_noticed_though_another_copy_of_the_extension_came_first(self):
         program = """

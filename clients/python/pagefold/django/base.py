@@ -8,7 +8,7 @@ from django.db.backends.base.creation import BaseDatabaseCreation
 from django.db.backends.sqlite3 import base
 
 import pagefold
-from pagefold import _attempt
+from pagefold import _attempt, _connection
 from pagefold._load import set_reporting
 
 
@@ -70,14 +70,14 @@ def _may_end_write(method):
     return call
 
 
-class Cursor(base.SQLiteCursorWrapper):
+class Cursor(base.SQLiteCursorWrapper, _connection.Cursor):
     has_reported_commit = False
 
-    fetchone = _may_end_write(sqlite3.Cursor.fetchone)
-    fetchmany = _may_end_write(sqlite3.Cursor.fetchmany)
-    fetchall = _may_end_write(sqlite3.Cursor.fetchall)
-    __next__ = _may_end_write(sqlite3.Cursor.__next__)
-    close = _may_end_write(sqlite3.Cursor.close)
+    fetchone = _may_end_write(_connection.Cursor.fetchone)
+    fetchmany = _may_end_write(_connection.Cursor.fetchmany)
+    fetchall = _may_end_write(_connection.Cursor.fetchall)
+    __next__ = _may_end_write(_connection.Cursor.__next__)
+    close = _may_end_write(_connection.Cursor.close)
 
     def execute(self, query, params=None):
         self._note(query)
@@ -115,7 +115,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
 
     def get_connection_params(self):
         given = super().get_connection_params()
-        return {"factory": _attempt.Connection} | given | {"database": self.uri(self.settings_dict["NAME"])}
+        return {"factory": _connection.Connection} | given | {"database": self.uri(self.settings_dict["NAME"])}
 
     def is_in_memory_db(self):
         return False

@@ -52,7 +52,6 @@ class RetryMiddleware:
 
     def __init__(self, get_response):
         self.get_response = get_response
-        _attempt.follow_threads()
 
     def __call__(self, request):
         if hasattr(request, "session") or request._read_started:

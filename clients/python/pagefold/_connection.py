@@ -1,0 +1,71 @@
+"""Connections that our timer can use in its own thread, between the program's calls.
+
+Python asks SQLite for an error only once the call that failed has returned. A call from another thread in between would
+clear it, and a query that had failed would seem to have no more rows.
+"""
+
+import functools
+import sqlite3
+import threading
+
+
+def mutex_of(db):
+    return db.pagefold_mutex if isinstance(db, Connection) else threading.RLock()
+
+
+def _guarded(method):
+    @functools.wraps(method)
+    def call(cursor, *arguments, **options):
+        with mutex_of(cursor.connection):
+            return method(cursor, *arguments, **options)
+
+    return call
+
+
+class Cursor(sqlite3.Cursor):
+    execute = _guarded(sqlite3.Cursor.execute)
+    executemany = _guarded(sqlite3.Cursor.executemany)
+    executescript = _guarded(sqlite3.Cursor.executescript)
+    fetchone = _guarded(sqlite3.Cursor.fetchone)
+    fetchmany = _guarded(sqlite3.Cursor.fetchmany)
+    fetchall = _guarded(sqlite3.Cursor.fetchall)
+    __next__ = _guarded(sqlite3.Cursor.__next__)
+
+
+class Connection(sqlite3.Connection):
+    def __init__(self, *arguments, **options):
+        self.pagefold_mutex, self.has_authorizer, self.has_foreign_cursors = threading.RLock(), False, False
+        super().__init__(*arguments, **options)
+
+    def set_authorizer(self, authorizer_callback):
+        self.has_authorizer = authorizer_callback is not None
+        super().set_authorizer(authorizer_callback)
+
+    def cursor(self, factory=Cursor):
+        cursor = super().cursor(factory)
+        if not isinstance(cursor, Cursor):
+            with self.pagefold_mutex:
+                self.has_foreign_cursors = True
+        return cursor
+
+    def execute(self, sql, parameters=(), /):
+        return self.cursor().execute(sql, parameters)
+
+    def executemany(self, sql, parameters, /):
+        return self.cursor().executemany(sql, parameters)
+
+    def executescript(self, script, /):
+        return self.cursor().executescript(script)
+
+    def commit(self):
+        with self.pagefold_mutex:
+            super().commit()
+
+
+def can_be_shared(db):
+    """Whether another thread can use `db` while it has its mutex.
+
+    SQLite must not call Python in that thread. It would wait for the GIL while it has the connection, and another thread may
+    do the reverse. A program's own kind of connection may have an authorizer that we don't know of.
+    """
+    return isinstance(db, Connection) and not (db.has_authorizer or db.has_foreign_cursors) and sqlite3.threadsafety == 3
