@@ -5,8 +5,8 @@
 
 **Cause.** Such a query was taken for a write. And the dialect knew only of the transactions that it had begun itself.
 
-**Fix.** Comments are skipped, and `WITH` is a read unless `INTO`, `UPDATE` or `DELETE` follows. A transaction that the program begins is treated as the dialect's own, unless it is exclusive.
+**Fix.** Comments are skipped, and `WITH` is a read unless `INTO`, `UPDATE` or `DELETE` follows. A transaction that the program begins is treated as the dialect's own, unless it is exclusive or has `writers=one`.
 
-**Test.** In `tests/tests/clients/middleware.py`: `test_so_does_one_in_a_transaction_that_a_listener_begins` and the next.
+**Test.** In `tests/tests/clients/middleware.py`: `test_a_read_after_a_commit_takes_the_lock_in_a_transaction_that_a_listener_begins` and the next.
 
 **Cost.** Such programs now take the lock [where others do](request-left-half-done.md).

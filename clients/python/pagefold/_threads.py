@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import Context
+from types import MethodType
 
 from ._load import unreported_commits
 
@@ -44,7 +45,8 @@ def follow(under_way):
     @functools.wraps(plain_start)
     def start(thread):
         if attempts := under_way():
-            thread.run = functools.partial(_help, attempts, thread.run)
+            # Others wrap it too, as Sentry does, and expect a method.
+            thread.run = MethodType(lambda _, run=thread.run: _help(attempts, run), thread)
         for attempt in attempts:
             attempt.helpers.append(thread.is_alive)
         return plain_start(thread)

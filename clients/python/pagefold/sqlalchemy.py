@@ -1,6 +1,7 @@
 """SQLAlchemy's `sqlite+pagefold:///NAME`. Its query takes `timeout`, and what `pagefold.uri` does."""
 
 import math
+import os
 import weakref
 from contextlib import closing, nullcontext
 
@@ -18,6 +19,7 @@ _saved = weakref.WeakSet()
 class Dialect(SQLiteDialect_pysqlite):
     driver = "pagefold"
     supports_statement_cache = True
+    has_many_writers = True
 
     @classmethod
     def get_pool_class(cls, url):
@@ -27,6 +29,7 @@ class Dialect(SQLiteDialect_pysqlite):
         if not url.database or url.host:
             raise ValueError("name the database after three slashes, as in sqlite+pagefold:///shop")
         query = dict(url.query)
+        self.has_many_writers = query.get("writers", os.environ.get("PAGEFOLD_WRITERS")) != "one"
         options = {"uri": True, "check_same_thread": False, "timeout": float(query.pop("timeout", 5))}
         return [uri(url.database, **query)], options | {"factory": _early.Connection}
 
@@ -42,7 +45,9 @@ class Dialect(SQLiteDialect_pysqlite):
             transaction.is_reloading = _is_reload(context)
         with _early.watch_statement(cursor.connection, statement):
             _early.plain(cursor).execute(statement, parameters)
-        _early.adopt(cursor.connection, statement)
+        # With one writer, the program's `BEGIN IMMEDIATE` has taken the lock, and that is not ours to give up.
+        if self.has_many_writers:
+            _early.adopt(cursor.connection, statement)
 
     def do_execute_no_params(self, cursor, statement, context=None):
         self.do_execute(cursor, statement, (), context)

@@ -651,13 +651,23 @@ class SQLAlchemy(Case):
         self.assertEqual(self.after_a_commit(self.add_one_under_the_lock), "200 OK")
         self.assert_ended(1, attempts=1, lines=1)
 
-    def test_so_does_one_in_a_transaction_that_a_listener_begins(self):
+    def begin_in_listener(self, begin, query=""):
+        pagefold._places._has_written.clear()
+        self.engine = sqlalchemy.create_engine("sqlite+pagefold:///requests" + query)
+        sqlalchemy.event.listen(self.engine, "connect", lambda db, _: setattr(db, "isolation_level", None))
+        sqlalchemy.event.listen(self.engine, "begin", lambda db: db.exec_driver_sql(begin))
+
+    def test_a_lock_that_a_listener_has_taken_is_kept(self):
+        self.hold_locks_for(0.01)
+        read = lambda execute: (execute("SELECT n FROM counter").fetchall(), time.sleep(0.1), self.assert_lock(True))
+        for begin, query in ("BEGIN EXCLUSIVE", ""), ("BEGIN IMMEDIATE", "?writers=one"):
+            self.begin_in_listener(begin, query)
+            self.assertEqual(self.after_a_commit(read), "200 OK")
+
+    def test_a_read_after_a_commit_takes_the_lock_in_a_transaction_that_a_listener_begins(self):
         for begin in "BEGIN", "BEGIN IMMEDIATE":
             self.setUp()
-            pagefold._places._has_written.clear()
-            self.engine = sqlalchemy.create_engine("sqlite+pagefold:///requests")
-            sqlalchemy.event.listen(self.engine, "connect", lambda db, _: setattr(db, "isolation_level", None))
-            sqlalchemy.event.listen(self.engine, "begin", lambda db: db.exec_driver_sql(begin))
+            self.begin_in_listener(begin)
             self.assertEqual(self.after_a_commit(self.add_one_under_the_lock), "200 OK")
             self.assert_ended(1, attempts=1, lines=1)
 
