@@ -15,7 +15,7 @@ from contextlib import contextmanager, suppress
 from contextvars import Context, ContextVar
 
 from . import _threads
-from ._connection import Cursor, can_be_shared, mutex_of
+from ._connection import Cursor, can_be_shared, database_of, mutex_of
 from ._load import is_current, note_request, set_reporting, unreported_commits
 
 _MOST_IN_MEMORY = 2 << 20
@@ -163,9 +163,9 @@ def must_lock(db, will_write=True):
 
 
 def _others(db, matters):
-    """The work's transactions on other connections to this one's database."""
+    """The work's transactions on other connections to this one's database, that may not end until this code has."""
     others = [it for attempt in _under_way() for it in list(attempt.transactions) if it.db is not db and matters(it)]
-    return [it for it in others if database_of(it.db) == database_of(db)]
+    return [it for it in others if it.may_wait_for_us() and it.database() == database_of(db)]
 
 
 def _holders(db):
@@ -200,6 +200,9 @@ class Transaction:
         #: It has the lock by our choice, and not the program's.
         self._may_release = False
         self._timer, self._mutex = None, mutex_of(db)
+        self._thread = threading.get_ident()
+        # Another thread could not ask while this one waits for the lock, and may be the holder.
+        self._database = database_of(db) if self.attempt and is_watched else None
         if self.attempt:
             self.attempt.transactions.add(self)
 
@@ -213,6 +216,13 @@ class Transaction:
 
     def may_write(self):
         return self.is_block or self.has_written()
+
+    def database(self):
+        return self._database or database_of(self.db)
+
+    def may_wait_for_us(self):
+        """One in a helper's thread goes on by itself, so others can wait for its lock as for a stranger's."""
+        return self._thread in (threading.get_ident(), self.attempt._thread)
 
     def is_worth_locking(self, is_asked=False):
         return True
@@ -278,28 +288,18 @@ def _text(rows):
     return next((it if isinstance(it, str) else it.decode() for it, in rows), None)
 
 
-def database_of(db):
-    """The name of a connection's database, or None if this thread can't ask it."""
-    try:
-        [(_, _, alias), *_] = Cursor(db).execute("PRAGMA database_list").fetchall()
-    except sqlite3.ProgrammingError:
-        return None
-    # SQLite knows a database by a path that ends in its name and a serial number.
-    return re.sub(r".*/(.*)~\d+$", r"\1", "/" + (alias if isinstance(alias, str) else alias.decode()))
-
-
 def at_risk(attempt, db, matters):
     """The attempt's transactions that can still lose, on databases other than that of `db`."""
     others = [it for it in list(attempt.transactions) if it.db is not db and not it.is_locked]
     # The lock would keep out the request's own second connection.
-    return [it for it in others if database_of(it.db) not in (None, db and database_of(db)) and matters(it)]
+    return [it for it in others if it.database() not in (None, db and database_of(db)) and matters(it)]
 
 
 def prepare_effect(db=None, matters=lambda transaction: transaction.is_worth_locking()):
     """Comes before an effect, in `db` or outside. Were a transaction to lose after it, the work would be half done."""
     for attempt in _under_way():
         for transaction in [] if attempt.is_restarting else at_risk(attempt, db, matters):
-            name = database_of(transaction.db)
+            name = transaction.database()
             if _holders(transaction.db) or transaction.take_lock():
                 continue
             if transaction.is_on_trial and not transaction.is_stale:

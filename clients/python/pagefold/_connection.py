@@ -5,6 +5,7 @@ clear it, and a query that had failed would seem to have no more rows.
 """
 
 import functools
+import re
 import sqlite3
 import threading
 
@@ -36,6 +37,7 @@ class Connection(sqlite3.Connection):
     def __init__(self, *arguments, **options):
         self.pagefold_mutex, self.has_authorizer, self.has_foreign_cursors = threading.RLock(), False, False
         super().__init__(*arguments, **options)
+        self.pagefold_database = database_of(self)
 
     def set_authorizer(self, authorizer_callback):
         self.has_authorizer = authorizer_callback is not None
@@ -60,6 +62,18 @@ class Connection(sqlite3.Connection):
     def commit(self):
         with self.pagefold_mutex:
             super().commit()
+
+
+def database_of(db):
+    """The name of a connection's database, or None if this thread can't ask it."""
+    if name := getattr(db, "pagefold_database", None):
+        return name
+    try:
+        [(_, _, alias), *_] = Cursor(db).execute("PRAGMA database_list").fetchall()
+    except sqlite3.Error:
+        return None
+    # SQLite knows a database by a path that ends in its name and a serial number.
+    return re.sub(r".*/(.*)~\d+$", r"\1", "/" + (alias if isinstance(alias, str) else alias.decode()))
 
 
 def can_be_shared(db):

@@ -875,6 +875,22 @@ class SQLAlchemy(Case):
         self.assertEqual(self.serve(work=report)[0], "200 OK")
         self.assert_ended(0, attempts=0, lines=2)
 
+    def test_threads_that_write_for_one_request_take_turns(self):
+        def add_one():
+            with patient.begin() as db:
+                n = db.exec_driver_sql("SELECT n FROM counter").scalar()
+                time.sleep(0.1)
+                db.exec_driver_sql(f"UPDATE counter SET n = {n + 1}")
+
+        async def add_four():
+            await asyncio.gather(*(asyncio.to_thread(add_one) for _ in range(4)))
+
+        for options in {}, {"creator": lambda: pagefold.connect("requests", timeout=60, check_same_thread=False)}:
+            self.setUp()
+            patient = sqlalchemy.create_engine("sqlite+pagefold:///requests?timeout=60", **options)
+            self.assertEqual(self.serve(self.log_in_block, work=lambda: asyncio.run(add_four()))[0], "200 OK")
+            self.assert_ended(4, attempts=0, lines=1)
+
     def test_a_request_is_not_served_again_if_its_thread_has_served_another_that_saved_something(self):
         def work():
             with self.engine.connect() as db:
