@@ -16,7 +16,9 @@ connection, at the request's end, and after 1.5 s if nothing says that it will w
 tried, and is a global lock: nearly every request reloads an object. 200 writers that shared no row, and spent 50 ms after that, served 631 requests where they had served 12,555.
 If they read a central database and wrote another, they served 217 for 17,870, and 154 failed.
 One that has made way can lose, with an error (`programs/reader_that_made_way_loses`, which is expected to fail). What it has read is with the
-program by then, so the only cure is to keep the lock, and with it the false busy errors that making way prevents.
+program by then, so the only cure is to keep the lock, and with it the false busy errors that making way prevents. The same goes for a transaction that was overtaken before an effect,
+in a request that can't begin again. To refuse that effect would fail nearly all such requests on a busy database, though few would lose.
+Taking the lock when a reloaded object is first changed would be no cure: others commit while it waits for that.
 
 **Test.** In `tests/tests/clients/middleware.py`: `test_a_request_whose_first_effect_comes_inside_a_transaction_is_not_left_half_done`, the four after
 it, and SQLAlchemy's `test_a_request_that_cannot_be_repeated_takes_the_lock_and_is_not_left_half_done`, `test_a_read_after_a_commit_takes_the_lock` and those
