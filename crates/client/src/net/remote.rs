@@ -431,6 +431,8 @@ impl Remote {
             Progress::Responded(frame) => *frame,
             Progress::Waiting => return None,
             Progress::Broken(reason) => return Some(Outcome::Lost(reason)),
+            // One that was retired for its token may still answer, and no other would. One that has failed says so next.
+            Progress::Suspect(_) if call.link.is_broken() => return None,
             Progress::Suspect(reason) => {
                 return self.route.replace(&self.network, &call.link).then_some(Outcome::Lost(reason));
             }
@@ -482,25 +484,60 @@ mod tests {
     use crate::Settings;
     use crate::net::Credentials;
 
-    /// A line to an owner that sends `greeting`, and answers `Done` to everything.
-    fn line_to(greeting: &'static [u8]) -> Remote {
+    /// The address of a server that sends `greeting`, and has one response to everything, or none.
+    fn serve(greeting: Vec<u8>, response: Option<Response>) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         std::thread::spawn(move || {
             let ((mut socket, _), mut decoder) = (listener.accept().unwrap(), frame::Decoder::default());
-            socket.write_all(greeting).unwrap();
+            socket.write_all(&greeting).unwrap();
             while let Ok(count @ 1..) = socket.read(decoder.space()) {
                 decoder.filled(count);
                 while let Some(request) = decoder.frame::<Request>().unwrap() {
-                    let _ =
-                        socket.write_all(&frame::encode(request.id, &Response::Ok(Answer::Done)).unwrap());
+                    if let Some(response) = &response {
+                        let _ = socket.write_all(&frame::encode(request.id, response).unwrap());
+                    }
                 }
             }
         });
-        let credentials = Credentials::new(&Settings::new(&address)).unwrap();
-        let network = Network::new(vec![address.clone()], credentials, Duration::from_secs(120));
-        let route = Route::new("shop".parse().unwrap(), DatabaseId(1), true, Destination::Owner(address));
+        address
+    }
+
+    /// A line to the first of some servers.
+    fn line_among(servers: Vec<String>) -> Remote {
+        let owner = servers[0].clone();
+        let credentials = Credentials::new(&Settings::new(&owner)).unwrap();
+        let network = Network::new(servers, credentials, Duration::from_secs(120));
+        let route = Route::new("shop".parse().unwrap(), DatabaseId(1), true, Destination::Owner(owner));
         Remote::new(network.clone(), Arc::new(route), network.handle())
+    }
+
+    /// A line to an owner that sends `greeting`, and answers `Done` to everything.
+    fn line_to(greeting: &[u8]) -> Remote {
+        line_among(vec![serve(greeting.into(), Some(Ok(Answer::Done)))])
+    }
+
+    #[test]
+    fn a_slow_owner_is_waited_for_while_its_link_lasts_if_the_token_has_ended() {
+        let denial: Response = Err(Refusal::Denied("the token has expired".into()));
+        let warning = [&frame::GREETING[..], &frame::encode(frame::ONE_WAY, &denial).unwrap()].concat();
+        let wait = |greeting: &[u8]| {
+            let other = serve(frame::GREETING.into(), Some(denial.clone()));
+            let mut remote = line_among(vec![serve(greeting.into(), None), other]);
+            let mut deadline = remote.network.deadline();
+            let mut call = remote.send(&transaction::Request::Renew, &mut deadline).unwrap();
+            loop {
+                match remote.wait(&mut call, Duration::from_millis(10)) {
+                    None => remote.notice_hang_up(),
+                    Some(Outcome::Lost(why)) => return assert!(why.contains("lost the connection"), "{why}"),
+                    Some(_) => panic!("the owner has not answered"),
+                }
+            }
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| wait(&frame::GREETING));
+            wait(&warning);
+        });
     }
 
     #[test]

@@ -107,7 +107,8 @@ impl Route {
         match self.ask(network, &server, false, &mut network.deadline(), meanwhile) {
             Ok(Ok(Destination::Owner(owner))) if owner == link.address => return false,
             Ok(Ok(destination)) => self.leave(link, Step::Follow(destination)),
-            Ok(Err(_)) => return false,
+            // With a token that has ended, only this link can still tell what became of a commit.
+            Ok(Err(_)) | Err(Error::Denied(_)) => return false,
             Err(_) => self.leave(link, Step::Ask(None)),
         }
         true

@@ -115,6 +115,7 @@ async fn serve(
         socket,
         is_relayed,
         ciphertext,
+        unopened: 0,
         decoder: Decoder::default(),
         charge,
         large_frame: None,
@@ -183,6 +184,8 @@ struct Inbox<'a> {
     is_relayed: bool,
     /// With TLS, where bytes arrive before they are opened.
     ciphertext: Option<Vec<u8>>,
+    /// How many have. The end of a grant can cut the wait for a slice short, and TLS could not go on without them.
+    unopened: usize,
     decoder: Decoder,
     charge: Charge,
     /// For the part of the decoder's buffer that an idle one lacks.
@@ -279,32 +282,37 @@ impl Inbox<'_> {
         }
     }
 
-    /// Waits for more bytes.
+    /// Waits for more bytes. None is lost if it is cancelled.
     async fn receive(&mut self) -> io::Result<()> {
         self.size_buffer()?;
+        if self.unopened == 0 {
+            self.unopened = self.read_socket().await?;
+        }
+        let Some(ciphertext) = &self.ciphertext else {
+            self.decoder.filled(std::mem::take(&mut self.unopened));
+            return Ok(());
+        };
+        let slice = await_slice(&self.tenant, self.reactor, self.outbox, self.decoder.version()).await;
+        // A handshake is dear, and after a stall most of those that wait have been given up.
+        if self.decoder.version().is_none() && has_hung_up(&self.socket) {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let opened = self.outbox.open(&ciphertext[..std::mem::take(&mut self.unopened)], &mut self.decoder);
+        slice.end().await;
+        opened
+    }
+
+    /// Reads at least one byte, and says how many.
+    async fn read_socket(&mut self) -> io::Result<usize> {
         let is_amid_frame = self.decoder.is_amid_frame();
         let read = self.socket.read(self.ciphertext.as_deref_mut().unwrap_or(self.decoder.space()));
         let count = if is_amid_frame { timeout(LONGEST_GAP, read).await?? } else { read.await? };
-        match &self.ciphertext {
-            _ if count == 0 => {
-                // A reset is reported once, and a write may have been the one to hear of it.
-                self.client_session.has_closed = self.outbox.is_open() && !self.is_relayed;
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
-            Some(ciphertext) => {
-                let slice =
-                    await_slice(&self.tenant, self.reactor, self.outbox, self.decoder.version()).await;
-                // A handshake is dear, and after a stall most of those that wait have been given up.
-                if self.decoder.version().is_none() && has_hung_up(&self.socket) {
-                    return Err(io::ErrorKind::UnexpectedEof.into());
-                }
-                let opened = self.outbox.open(&ciphertext[..count], &mut self.decoder);
-                slice.end().await;
-                opened?;
-            }
-            None => self.decoder.filled(count),
+        if count == 0 {
+            // A reset is reported once, and a write may have been the one to hear of it.
+            self.client_session.has_closed = self.outbox.is_open() && !self.is_relayed;
+            return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        Ok(())
+        Ok(count)
     }
 
     /// Makes the buffer as large as the next bytes need and no larger, and charges for it.
@@ -391,7 +399,75 @@ fn no_room() -> io::Error {
 
 #[cfg(test)]
 mod tests {
+    use pagefold_access::{Access, Grant, Scope, SigningKey};
+    use pagefold_protocol::{Refusal, Request, Token};
+    use tokio::sync::watch;
+
     use super::*;
+
+    struct TlsClient(TcpStream, tls::Session, Decoder);
+
+    impl TlsClient {
+        /// Connects to a server that runs on this thread.
+        async fn connect(node: Arc<Node>, mut security: Security) -> Self {
+            let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+            let (certificate, file) = (made.cert.pem(), tempfile::NamedTempFile::new().unwrap());
+            std::fs::write(&file, &certificate).unwrap();
+            let identity =
+                tls::Identity::new(certificate.as_bytes(), made.signing_key.serialize_pem().as_bytes());
+            security.identity = Some(watch::channel(identity.unwrap()).1);
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            tokio::spawn(serve(listener.accept().await.unwrap().0, None, node, Default::default(), security));
+            let session = tls::Trust::new(Some(file.path())).unwrap().connect("127.0.0.1").unwrap();
+            let mut client = Self(socket, session, Decoder::default());
+            client.write(&frame::GREETING).await;
+            client
+        }
+
+        async fn write(&mut self, plain: &[u8]) {
+            self.0.write_all(&self.1.encrypt(plain).unwrap()).await.unwrap();
+        }
+
+        async fn send(&mut self, id: u32, request: Request) {
+            self.write(&frame::encode(id, &request).unwrap()).await;
+        }
+
+        async fn receive(&mut self, id: u32) -> Response {
+            loop {
+                match self.2.frame().unwrap() {
+                    Some(frame) if frame.id == id => return frame.message,
+                    Some(_) => continue,
+                    None => self.write(&[]).await,
+                }
+                let mut ciphertext = Vec::with_capacity(4096);
+                assert_ne!(self.0.read_buf(&mut ciphertext).await.unwrap(), 0, "no answer came");
+                self.1.open(&ciphertext, |plain| self.2.extend(plain)).unwrap();
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_request_that_waits_to_be_decrypted_when_its_grant_ends_is_answered() {
+        let (node, scope) = (crate::node::tests::start().await, Scope("shop".into()));
+        let [key, next_key] = [(); 2].map(|()| SigningKey::generate().unwrap());
+        let only = |key: &SigningKey| key.public().to_string().parse().unwrap();
+        let (trust, keyring) = watch::channel(only(&key));
+        let security = Security { keyring: Some(keyring), ..Security::default() };
+        let mut client = TlsClient::connect(node.clone(), security).await;
+        let (subject, quota) = Default::default();
+        let grant =
+            Grant { databases: scope.clone(), access: Access::Write, expires: u64::MAX, subject, quota };
+        client.send(frame::ONE_WAY, Request::Authenticate(Token(key.sign(&grant)))).await;
+        client.send(1, Request::Probe(None)).await;
+        client.receive(1).await.unwrap();
+        node.tenants.of(&scope).throttle.as_ref().unwrap().charge(Duration::from_secs(1000));
+        client.send(2, Request::Probe(None)).await;
+        // A sign of life shows that the connection waits for its tenant's time.
+        client.receive(frame::ONE_WAY).await.unwrap();
+        trust.send(only(&next_key)).unwrap();
+        assert!(matches!(client.receive(2).await, Err(Refusal::Denied(_))));
+    }
 
     #[test]
     fn a_connection_is_relayed_only_if_it_comes_in_at_another_address_than_is_advertised() {

@@ -4,7 +4,7 @@ mod gaps;
 mod recent_changes;
 mod session;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -41,7 +41,7 @@ impl Clock for Stores {
     }
 }
 
-async fn start() -> Arc<Node> {
+pub async fn start() -> Arc<Node> {
     start_on(&Stores::new(), "here").await
 }
 
@@ -168,6 +168,41 @@ async fn commits_that_change_nothing_cannot_overfill_a_write_to_the_log() {
     for index in 0..EACH * clients.len() {
         clients[index % clients.len()].assert_saved().await;
     }
+}
+
+/// Has another client send commits while the owner is judging, so that they are left to it.
+struct Interloper(Mutex<Client>, DatabaseId);
+
+impl Peer for Interloper {
+    fn send(&self, _: Vec<u8>) {
+        for handle in 0..20 {
+            self.0.lock().send(Request::Transaction(self.1, Handle(handle), Step::Commit(resize(1, 1))));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_is_yet_to_be_judged_when_its_grant_ends_is_told_that_it_had_no_effect() {
+    let node = start().await;
+    let mut client = Client::connect(&node, Arc::default());
+    let (database, barred) = (client.create("shop").await, resize(1, 1));
+    let resolve = Step::Resolve { id: barred.id, snapshot: Version(1), epoch: Epoch(1) };
+    client.send(Request::Transaction(database, Handle(0), resolve));
+    client.receive().await.unwrap();
+    let interloper = Arc::new(Interloper(client.into(), database));
+    let mut leader = ClientSession::new(node, interloper.clone(), Arc::default(), &Security::default());
+    send(&mut leader, Request::Transaction(database, Handle(0), Step::Commit(barred)));
+    drop(leader);
+    let mut client = Arc::into_inner(interloper).unwrap().0.into_inner();
+    client.session.expel();
+    let mut refusals = Vec::new();
+    for _ in 0..20 {
+        refusals.extend(client.receive().await.err());
+    }
+    assert!(
+        !refusals.is_empty() && refusals.iter().all(|it| matches!(it, Refusal::Later(_))),
+        "{refusals:?}"
+    );
 }
 
 /// Stands for any bug on a request's way.

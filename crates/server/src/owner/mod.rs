@@ -339,8 +339,10 @@ impl Owner {
     /// reservations, unless it `has_closed` the connection itself.
     pub fn disconnected(self: &Arc<Self>, peer: PeerId, has_closed: bool) {
         let mut state = self.state.lock();
-        // They are as good as lost with the connection.
-        self.submissions.remove(|(_, waiter)| waiter.caller.peer == peer);
+        // A client whose grant has ended still listens, and could not ask what became of an abandoned commit.
+        let unjudged = self.submissions.remove(|(_, waiter)| waiter.caller.peer == peer);
+        let refusal = Refusal::Later("the connection is being closed".into());
+        unjudged.into_iter().for_each(|(_, waiter)| waiter.reply.refuse(refusal.clone()));
         state.uploads.retain(|caller, _| caller.peer != peer);
         match has_closed {
             true => state.sequencer.disconnect(peer.0, now()),
