@@ -5,12 +5,14 @@ with nothing attached. The process had run the same statements before, on anothe
 Nothing is lost, and the file is sound. The free pages are not stored, but count in `page_count` until later writes use them.
 It came with the fix of [reader-takes-the-lock](reader-takes-the-lock.md).
 
-**Cause.** Nothing public says which of a connection's databases a statement writes, so the change is not taken for one that runs alone. Once its statement is known to write, it begins in a padded file.
-Its new root can't be renumbered. It stays behind the padding, which becomes free pages. `CREATE … IF NOT EXISTS`, and a change after `BEGIN IMMEDIATE`, can do the same with nothing attached.
+**Cause.** Nothing public says which of a connection's databases a statement writes, so the change was not taken for one that runs alone. Once its statement was known to write, it began in a padded file.
+Its new root can't be renumbered. It stays behind the padding, which becomes free pages. `CREATE … IF NOT EXISTS` did the same with nothing attached.
 
-**Fix.** None: it is **still open**. Taking the change for a write to every database is what made readers take the lock, and refusing it in a padded file would make migrations busy.
+**Fix.** The statement's own program says which databases it opens for writing. A change of the schema that writes this one runs alone, with or without `IF NOT EXISTS`.
+
+**Still open** in a transaction that has begun with something else, such as `BEGIN IMMEDIATE`, and where programs can't be read. The file is padded by then, and refusing the change would make migrations busy.
 The growth is bounded: once the free pages are 1 GiB more than the rest, such a change is busy, and its retry runs alone. `BEGIN EXCLUSIVE` avoids it.
 
-**Test.** `client/attached_schema_change_leaves_free_pages`, which is expected to fail.
+**Test.** `a_new_table_beside_other_writers_and_an_attached_database_leaves_no_free_pages`. What is left is shown by `client/attached_schema_change_leaves_free_pages`, which is expected to fail.
 
-**Cost.** None, as nothing was changed.
+**Cost.** `CREATE … IF NOT EXISTS` waits for its turn as a plain `CREATE` does, if there is something to make. Not measured.

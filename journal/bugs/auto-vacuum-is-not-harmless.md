@@ -12,11 +12,13 @@ It is set by the commit that makes the file, by `VACUUM` and by `import`. SQLite
 With the application's own trace callback, or `PAGEFOLD_SQLITE_INTERNALS=off`, the counts stayed as before (`programs/auto_vacuum_counts_free_pages`). Ours now goes in
 front of the application's. Where the row still can't be changed, a snapshot that is taken for the pragma alone gets a page 1 with those counts, and any other use of
 it fails. Inside a transaction SQLite needs the true page, so there the pragma is refused as it is prepared, if there are free pages.
+One that was prepared earlier is interrupted as it starts.
 
-**Still open.** There, a count that was prepared before the transaction can't be refused. A file could answer the pragma itself, but with a text, under the wrong column's
+**Still open.** That can't be done on an unheard connection, and is not done beside an open write, which it would undo. A file could answer the pragma itself, but with a text, under the wrong column's
 name, and to `sqlite3_serialize` too, which would copy too few pages.
 
-**Test.** `with_auto_vacuum_the_counts_leave_out_free_pages_on_every_connection`, `with_auto_vacuum_no_count_includes_free_pages_whatever_can_be_heard`, and
+**Test.** `with_auto_vacuum_the_counts_leave_out_free_pages_on_every_connection`, `with_auto_vacuum_no_count_includes_free_pages_whatever_can_be_heard`,
+`with_auto_vacuum_a_count_that_was_prepared_before_its_transaction_includes_no_free_pages` and
 `import_turns_auto_vacuum_off_in_the_copy_alone`. What is still open is shown by `programs/auto_vacuum_counts_free_pages`, and the refusal by
 `programs/count_is_refused_in_transaction`. Both are expected to fail.
 

@@ -10,9 +10,11 @@ After `BEGIN EXCLUSIVE` with attached databases, SQLite tells an unchanged one o
 answer (`programs/lost_mutex_with_attached_commits`). So the trace callback asks as `COMMIT` starts. If the lock is lost it rolls back, and `COMMIT` gives `SQLITE_INTERRUPT`.
 
 **Still open** on an unheard connection, where SQLite makes no earlier call. Failing at the late one was tried.
+The lock is now asked about there, and if it is lost, the connection's next use of that database fails.
 
 **Test.** `a_holder_that_has_changed_nothing_is_told_if_another_has_committed_meanwhile` and
-`a_holder_with_attached_databases_is_told_of_a_lost_lock_before_any_of_them_is_saved`.
+`a_holder_with_attached_databases_is_told_of_a_lost_lock_before_any_of_them_is_saved`, and for the next use
+`an_unheard_holder_with_attached_databases_is_told_of_a_lost_lock_by_its_next_use`.
 What is still open is shown by `programs/lost_mutex_with_attached_commits`, which is expected to fail.
 
 **Cost.** Up to two more round trips for a transaction that takes the lock and commits no change.

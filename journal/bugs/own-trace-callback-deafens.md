@@ -12,7 +12,7 @@ The relay keeps the application's context, which `sqlite3_trace` hands back for 
 all, and nothing to keep or free for a connection. Such a connection still goes by pages, and nothing is believed there that takes every statement to have been heard.
 
 **Still open** where there is no relay: with `PAGEFOLD_SQLITE_INTERNALS=off`, on a SQLite that is not certified, and until the next call to a file. SQLite has no function
-that gives the callback. The scripts now show that case.
+that gives the callback. The scripts that remain show that case.
 
 **Test.** `an_applications_trace_callback_is_told_just_what_it_would_be_on_a_local_file`, the four tests in `failed_requests/refusals.py` with `if_the_application_logs` in
 their names, and `Kind.LOGGED` in every trial. The older tests of a replaced callback keep the relay out by `PRAGMA pagefold_stay_deaf`, and assert what they did.

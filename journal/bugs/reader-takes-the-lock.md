@@ -17,4 +17,4 @@ If it is a wait, the reader waits. Never waiting is what a local file does, wher
 What is still open is shown by `programs/reader_is_taken_for_writer`, which is expected to fail.
 
 **Cost.** A transaction that reads for longer than that before its first write can be overtaken, as on a local file in WAL mode.
-Among concurrent writers, a change of the schema beside an attached database can now [leave free pages](attached-schema-change-leaves-free-pages.md).
+Among concurrent writers, and where programs can't be read, a change of the schema beside an attached database can now [leave free pages](attached-schema-change-leaves-free-pages.md).

@@ -444,8 +444,13 @@ impl<H: HostView> Machine<H> {
         // beside an open cursor that would last.
         let is_excused =
             self.abort.has_only_failed_to_read && host.is_some_and(|it| it.is_checking_integrity());
-        // No cursor can have changed the schema, and SQLite 3.55 can't drop half of one beside them.
-        if self.is_outlived && host.is_some_and(|it| it.is_loading_schema()) {
+        // No cursor can have changed the schema, and SQLite 3.55 can't drop half of one beside them. So in a transaction
+        // that has failed, it is the statement's own reads that are refused.
+        let is_spared = |it: &H| match self.is_outlived {
+            true => it.is_loading_schema(),
+            false => self.abort.reason().is_some() && would_keep_half_a_schema(it),
+        };
+        if host.is_some_and(is_spared) {
             self.cookie.force_reload();
             return Ok(());
         }
@@ -468,14 +473,9 @@ impl<H: HostView> Machine<H> {
         let Some(host) = host else { return false };
         let has_written = self.lock >= codes::LOCK_RESERVED && !host.autocommit();
         let is_resetting = || has_written && self.being_reset(host).any(|it| it.sql().is_some());
-        let would_keep_half_a_schema = || {
-            host.keeps_schema_for_cursors()
-                && host.is_loading_schema()
-                && host.running().any(|it| it.is_blob() || it.sql().is_some() && it.may_be_at_a_row())
-        };
         matches!(error, Error::Unavailable(_) | Error::Busy(_))
             && (host.is_serializing()
-                || (host.is_checking_integrity() || is_resetting() || would_keep_half_a_schema())
+                || (host.is_checking_integrity() || is_resetting() || would_keep_half_a_schema(host))
                     && !host.is_interrupted())
     }
 
@@ -511,7 +511,9 @@ impl<H: HostView> Machine<H> {
             let message = format!("sqlite3_serialize left out a page: {error}");
             self.abort.report_later(Failure::new(codes::IOERR_READ, message));
         }
-        let interrupts = stops_integrity_check(host, error);
+        // The interruption lasts for just as long as that half does, and fails each statement before it is called corrupt.
+        let interrupts = stops_integrity_check(host, error)
+            || !matches!(error, Error::Damaged(_)) && would_keep_half_a_schema(host);
         let (is_hidden, has_written) = (host.may_hide_errors(), self.lock >= codes::LOCK_RESERVED);
         if is_hidden {
             self.cookie.force_reload();
@@ -668,6 +670,12 @@ impl<H: HostView> Machine<H> {
         }
     }
 
+    /// A commit is succeeding though it may have lost its lock, since it is too late to fail. The next use does.
+    pub fn note_lost_lock(&mut self, error: &Error) {
+        let message = format!("the last transaction ended without the lock that it had asked for: {error}");
+        self.abort.report_later(Failure::new(codes::IOERR_LOCK, message));
+    }
+
     /// Tells SQLite that it can't write out any page, be that for a commit or because its cache is full.
     pub fn write_out_failed(&mut self, host: &H, error: Error) -> Failure {
         self.abort.defer(error.clone());
@@ -757,4 +765,11 @@ impl<H: HostView> Machine<H> {
 
 fn stops_integrity_check(host: &impl HostView, error: &Error) -> bool {
     !matches!(error, Error::Damaged(_)) && host.is_checking_integrity()
+}
+
+/// Whether the schema is being loaded beside a cursor, in a SQLite that can't drop it again until that is closed.
+fn would_keep_half_a_schema(host: &impl HostView) -> bool {
+    host.keeps_schema_for_cursors()
+        && host.is_loading_schema()
+        && host.running().any(|it| it.is_blob() || it.sql().is_some() && it.may_be_at_a_row())
 }

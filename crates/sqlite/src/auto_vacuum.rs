@@ -152,6 +152,10 @@ pub fn hear(cell: &Mutex<Database>, event: Event, statement: Statement<'_>) -> O
     let host = database.host.filter(|host| is_about(statement, host))?;
     database.auto_vacuum.can_replace = internals::is_allowed() == Ok(true);
     match event {
+        Event::Start | Event::NestedStart if !database.auto_vacuum.can_replace => {
+            drop(database);
+            stop_if_wrong(cell, &host)?;
+        }
         // Page 1 may have yet to be read.
         Event::Start | Event::NestedStart => database.dry_runs.hear_rows(&host),
         Event::Row if database.is_shortened() || !database.auto_vacuum.can_replace => {}
@@ -166,6 +170,16 @@ pub fn hear(cell: &Mutex<Database>, event: Event, statement: Statement<'_>) -> O
         }
         Event::Row | Event::End => {}
     }
+    Some(())
+}
+
+/// Stops a count that is starting, if it would have been refused had it been prepared only now.
+fn stop_if_wrong(cell: &Mutex<Database>, host: &Host) -> Option<()> {
+    // The interruption would undo a write that has given its rows.
+    (!host.running().any(Statement::writes)).then_some(())?;
+    let failure = check_count(cell).err()?;
+    cell.try_lock().ok()?.last_error = failure.message;
+    host.interrupt();
     Some(())
 }
 

@@ -260,13 +260,11 @@ impl Database {
         if self.machine.is_locked()
             && let Err(error) = self.read_ahead_for_serialize()
         {
-            // Beside a cursor an interruption would last, and stop even `ROLLBACK`.
-            let is_alone = host.only_running().is_some();
-            if is_alone || host.can_take_back_interruption() {
-                self.interrupted = (!is_alone).then(|| statement.id());
-                self.failed(Failure::of(&error, During::Read));
-                return true;
-            }
+            // Beside a cursor an interruption lasts, and stops even `ROLLBACK`. That is still better than a false image.
+            let takes_back = host.only_running().is_none() && host.can_take_back_interruption();
+            self.interrupted = takes_back.then(|| statement.id());
+            self.failed(Failure::of(&error, During::Read));
+            return true;
         }
         event == Event::Start && self.lets_writes_through() && statement.writes() && !host.autocommit()
     }
@@ -320,7 +318,9 @@ impl Database {
             || host.autocommit() && host.has_other_writer() && !host.running().any(Statement::begins);
         // If there turns out to be nothing to sync, this one is checked too late for any other database, be it later or in
         // memory. So `COMMIT` is checked now as a reader, and any changes are validated at the sync as well.
-        let may_skip_sync = is_commit && !has_changes && !host.is_alone();
+        // The later check can be busy only if the trace callback is there to keep a transaction open.
+        let is_unheard = host.is_committing() && self.machine.stepping().is_none();
+        let may_skip_sync = is_commit && !has_changes && (!host.is_alone() || is_unheard);
         // If the cache is spilling inside a transaction, there is no telling which files it will go on to write.
         let is_behind = self.is_behind_changes(host)
             || host.forbids_busy_sync()
@@ -771,6 +771,14 @@ impl Database {
             if is_alone { self.connection.check_lock() } else { Ok(()) }
         };
         let confirmed = self.machine.confirm(check).inspect(|()| self.leftover.note_commit());
+        // Nothing has been able to ask about the lock beforehand.
+        let is_unchecked = !is_alone && self.machine.stepping().is_none() && !self.machine.is_saved();
+        if confirmed.is_ok()
+            && is_unchecked
+            && let Err(error) = self.connection.check_lock()
+        {
+            self.machine.note_lost_lock(&error);
+        }
         confirmed.map_err(|failure| self.machine.confirmation_failed(self.host.as_ref(), failure, is_alone))
     }
 

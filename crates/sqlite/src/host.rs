@@ -165,6 +165,18 @@ impl Host {
             || self.is_alone() && self.status(ffi::DBSTATUS_SCHEMA_USED) > 0
     }
 
+    /// Whether a statement's program is known to write this file.
+    pub fn is_written_by(&self, statement: Statement<'_>) -> bool {
+        let (Some(layout), Some(own)) = (Internals::of(self.api).layout(), self.schema()) else {
+            return false;
+        };
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        unsafe {
+            let index = names(self.api, self.db()).position(|name| name == own.name);
+            index.is_some_and(|index| layout.writes_database(statement.raw, index))
+        }
+    }
+
     fn status(&self, which: c_int) -> c_int {
         let (mut now, mut highest) = (0, 0);
         // SAFETY: the connection is open.
@@ -344,11 +356,16 @@ pub unsafe fn files(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = *mut ffi
 }
 
 unsafe fn databases<'a>(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = (&'a CStr, *mut ffi::File)> {
-    // SAFETY: the connection is open, and a name lasts until its database is detached.
+    // SAFETY: the connection is open.
     unsafe {
-        let names = (0..).map_while(move |index| optional(api.db_name(db, index)));
-        names.filter_map(move |name| Some((name, pointer(api, db, name, ffi::FCNTL_FILE_POINTER)?)))
+        names(api, db).filter_map(move |name| Some((name, pointer(api, db, name, ffi::FCNTL_FILE_POINTER)?)))
     }
+}
+
+/// By SQLite's indexes, which count `temp` though it may have no file yet.
+unsafe fn names<'a>(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = &'a CStr> {
+    // SAFETY: the connection is open, and a name lasts until its database is detached.
+    (0..).map_while(move |index| unsafe { optional(api.db_name(db, index)) })
 }
 
 unsafe fn pointer(api: Api, db: *mut ffi::Db, schema: &CStr, operation: c_int) -> Option<*mut ffi::File> {

@@ -32,6 +32,7 @@ pub fn guess(host: &Host) -> Purpose {
     }
     let is_vacuum = sql::tokens(text).next().is_some_and(|verb| sql::is_any(verb, &["vacuum"]));
     match of_writer(text) {
+        Some(Purpose::Bulk | Purpose::Unsure { .. }) if host.is_written_by(statement) => Purpose::Bulk,
         // Nothing public says which of a connection's databases a statement writes.
         Some(Purpose::Bulk) if !is_vacuum && host.others().any(|other| !other.is_temp()) => unsure(),
         Some(purpose) => purpose,

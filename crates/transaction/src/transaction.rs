@@ -229,7 +229,8 @@ impl Transaction {
         result
     }
 
-    /// What to tell the owner in a request for the exclusive lock. With `may_move`, that may come with a later snapshot.
+    /// What to tell the owner in a request for the exclusive lock. That may come with a later snapshot, for a padded view
+    /// only if it `may_move`.
     pub fn position_for_lock(&self, may_move: bool) -> Result<Position, Error> {
         // The lock would not make up for a failure. That outlasts a rollback if a cursor stays open.
         self.file.status.check()?;
@@ -237,10 +238,12 @@ impl Transaction {
         if self.rows().is_some_and(|rows| rows.ids().rests_on_allocations()) {
             return Err(Error::Busy("a statement that was open at a rollback must be reset first".into()));
         }
-        let FileState { snapshot, view, read_set, is_writing, .. } = &self.file;
+        let FileState { snapshot, view, read_set, .. } = &self.file;
         // A view that is not padded fits another version only if that has the same length, and neither has a free list.
-        let may_fit = view.is_exact() && view.shape().free_count == 0 && !is_writing;
-        let can_move = may_move && (self.file.can_move || may_fit) && self.rows().is_none();
+        let may_fit = view.is_exact() && view.shape().free_count == 0;
+        // The request says nothing of rows.
+        let has_only_pages = self.rows().is_none_or(|rows| !rows.has_begun() && !rows.is_in_statement());
+        let can_move = (may_move && self.file.can_move || may_fit) && has_only_pages;
         Ok(Position {
             snapshot: snapshot.version,
             reads: if can_move { read_set.reads().clone() } else { Default::default() },

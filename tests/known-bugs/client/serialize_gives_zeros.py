@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """sqlite3_serialize succeeds with zeros for the pages that it could not read, and only the connection's next use fails.
 
-It takes a transaction with an open cursor, or one under the application's own trace callback. Here the reads fail because the token has expired.
-The control is a plain transaction, in which the call fails.
+It takes a transaction under the application's own trace callback. Here the reads fail because the token has expired.
+The controls are a plain transaction and one with an open cursor, in which the call fails.
 Cause: SQLite ignores a failed read there. Elsewhere we read the file beforehand, from our trace callback, and interrupt the call.
 That is left only where the extension must keep out of SQLite's private memory.
 """
@@ -36,5 +36,5 @@ def empty_pages(app):
 
 
 counts = {name: empty_pages(app) for name, app in apps.items()}
-need(not counts.pop('control'), 'the control failed')
+need(not counts.pop('control') and not counts.pop('cursor'), 'a control failed')
 verdict(any(counts.values()), 'pages of zeros in an image that was given with no error: %s' % counts)

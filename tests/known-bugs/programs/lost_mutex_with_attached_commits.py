@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""With an attached database, a holder of BEGIN EXCLUSIVE that has lost the lock and changed nothing is never told.
+"""With an attached database, a holder of BEGIN EXCLUSIVE that has lost the lock and changed nothing is not told by its COMMIT.
 
-It is frozen, another takes the lock and commits, and its own COMMIT then succeeds. So two were inside a mutex at once, and neither knows.
+It is frozen, another takes the lock and commits, and its own COMMIT then succeeds. So two were inside a mutex at once, and only its next use fails.
 It takes a trace callback of its own that ours is not in front of: one that is set just before, or any with PAGEFOLD_SQLITE_INTERNALS=off.
 The control has nothing attached, and is busy.
 Cause: SQLite tells an unchanged file of the commit only once the others are saved, and with two files it ignores the answer.

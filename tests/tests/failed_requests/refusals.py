@@ -67,6 +67,11 @@ def overlap(db, other):
         it.execute(sql)
 
 
+def without_private_memory(program, **options):
+    environment = dict(os.environ, PYTHONPATH=os.path.dirname(__file__), PAGEFOLD_SQLITE_INTERNALS="off")
+    return subprocess.Popen([sys.executable, "-Bc", program], env=environment, **options)
+
+
 def uri(name):
     return f"file:{name}?vfs=pagefold&token=other"
 
@@ -95,6 +100,21 @@ def a_statement_that_is_refused_after_it_has_written_fails_its_transaction():
             db.rollback()
             assert added(other) == 1
             assert failure_of(db, *alter, "COMMIT") == 0
+
+
+def a_query_in_a_trace_callback_does_not_keep_a_change_of_schema_busy():
+    name, inside = new_database(LOG), []
+    with closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
+
+        def log(sql):
+            if sql == "BEGIN IMMEDIATE":
+                inside.append(failure_of(db, OPEN_QUERY))
+
+        overlap(db, other)
+        db.set_trace_callback(log)
+        alter = ["BEGIN IMMEDIATE", ADD, "ALTER TABLE log ADD COLUMN age CHECK(age > 0)"]
+        assert failure_of(db, *alter) & 0xFF == SQLITE_BUSY
+        assert failure_of(db, "ROLLBACK", *alter, "COMMIT") == 0 and inside == [0, 0], inside
 
 
 def no_local_write_commits_alone_after_a_change_of_schema_has_failed_its_transaction():
@@ -247,6 +267,24 @@ def a_serialized_image_lacks_no_page_beside_a_cursor_or_a_trace_callback():
                     assert failure_of(db, "ROLLBACK") == 0 and len(cursor.fetchall()) in (0, 3), "the interruption has lasted"
 
 
+def a_serialized_image_lacks_no_page_beside_a_cursor_without_sqlites_private_memory():
+    program = f"""if True:
+        import cases, sqlite3, trial
+        trial.load({sys.argv[1]!r})
+        db = trial.connect({new_database(scenarios.in_memory(scenarios.ORDERS))!r}, cases.VICTIM, cache="0B")
+        db.executescript("BEGIN; {HALVES}")
+        cursor = db.execute("VALUES (1), (2), (3)")
+        input("ready\\n")
+        try:
+            db.serialize()
+        except sqlite3.OperationalError:
+            cursor.close(), db.rollback(), print("refused")"""
+    with without_private_memory(program, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as child:
+        assert child.stdout.readline() == "ready\n"
+        cases.proxy.arm(lambda: cases.DENIED, 0)
+        assert child.communicate("\n")[0] == "refused\n" and cases.proxy.has_struck
+
+
 def an_applications_trace_callback_is_told_just_what_it_would_be_on_a_local_file():
     Legacy = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_char_p)
     Callback = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_uint, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_void_p)
@@ -358,6 +396,14 @@ def a_conflict_is_only_busy_if_the_application_logs_its_statements():
         assert failure_of(db, "UPDATE halves SET first = 0", "COMMIT") & 0xFF == SQLITE_BUSY and db.in_transaction
 
 
+def a_conflict_with_no_journal_and_nothing_to_save_is_only_busy_on_an_unheard_connection():
+    for begin, commit in ("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s"):
+        with clients(LOG, Kind.TRACED) as (db, other):
+            assert failure_of(db, "PRAGMA journal_mode = OFF", begin, HALVES) == failure_of(other, FIRST_HALF) == 0
+            assert failure_of(db, "UPDATE halves SET first = 0", commit) == SQLITE_BUSY and db.in_transaction
+            assert failure_of(db, "ROLLBACK", begin, ADD, commit) == 0 and added(other) == 1
+
+
 def a_release_that_loses_costs_no_later_error_if_the_application_logs_and_refuses_pragmas():
     with clients(LOG, Kind.LOGGED) as (db, other):
         db.set_authorizer(authorize)
@@ -377,6 +423,24 @@ def a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict():
         with closing(db.execute(OPEN_QUERY)):
             other.execute("INSERT INTO search VALUES ('new')")
             assert db.execute("PRAGMA integrity_check(t)").fetchall() == [("ok",)] and codes == [0], codes
+
+
+def a_schema_is_never_called_corrupt_after_a_refusal_or_a_lost_commit_beside_a_cursor():
+    tables = "".join(f"CREATE TABLE t{n}(v /* {'x' * 200} */); INSERT INTO t{n} VALUES (1), (2), (3);" for n in range(6))
+    forget, query = ["PRAGMA writable_schema = RESET", "PRAGMA shrink_memory"], "SELECT * FROM t5"
+    for k in every_k():
+        with clients(scenarios.in_memory(tables)) as (db, _):
+            with closing(db.execute("SELECT * FROM t0")):
+                assert failure_of(db, *forget) == 0
+                cases.proxy.arm(cases.DENIED, k)
+                assert sqlite3.SQLITE_CORRUPT not in [failure_of(db, query) for _ in range(2)], k
+            cases.proxy.disarm()
+            assert cases.succeeds_soon(db, query), k
+    with clients(scenarios.in_memory(tables)) as (db, other), closing(db.execute("SELECT * FROM t0")):
+        assert failure_of(db, "BEGIN", "UPDATE t1 SET v = 4") == failure_of(other, "UPDATE t1 SET v = 5") == 0
+        assert failure_of(db, "COMMIT") == SQLITE_BUSY and failure_of(db, *forget) == 0
+        assert [failure_of(db, query) & 0xFF for _ in range(2)] == [SQLITE_BUSY] * 2
+        assert failure_of(db, "ROLLBACK") == 0
 
 
 def a_schema_is_never_called_corrupt_after_an_outage_beside_a_cursor():
@@ -521,6 +585,37 @@ def a_busy_commit_saves_nothing_in_a_local_file_in_wal_mode():
             assert other.execute(HALVES).fetchall() == [(2, 0)]
 
 
+def a_commit_behind_a_local_file_is_busy_only_for_a_conflict():
+    for has_other_writers, conflicts in itertools.product((False, True), repeat=2):
+        name = new_database(LOG)
+        with closing(local(name, "wal")) as db, closing(connect(name, "other")) as other:
+            db.execute("ATTACH ? AS shop", [uri(name)])
+            has_other_writers and overlap(db, other)
+            begin = "BEGIN IMMEDIATE" if has_other_writers else "BEGIN"
+            grow = "INSERT INTO log(n) VALUES (zeroblob(5000))"
+            assert failure_of(db, begin, ADD, grow, "INSERT INTO outbox VALUES (1)") == 0
+            assert failure_of(other, "UPDATE log SET n = n + 10 WHERE id = 1" if conflicts else FIRST_HALF) == 0
+            assert failure_of(db, "COMMIT") == (SQLITE_BUSY if conflicts else 0), (has_other_writers, conflicts)
+            db.rollback()
+            assert added(other) == (10 if conflicts else 1) and db.execute(HALVES).fetchall() == [(not conflicts, 0)]
+            assert len(db.execute("SELECT * FROM outbox").fetchall()) == (not conflicts)
+            assert other.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+def a_new_table_beside_other_writers_and_an_attached_database_leaves_no_free_pages():
+    creations = "CREATE TABLE {}.a(n)", "CREATE TABLE IF NOT EXISTS {}.b(n)", "CREATE INDEX {}.c ON log(n)"
+    # The first round of each kind teaches the process that these statements write.
+    for schema in ["main"] * 2 + ["shop"] * 2:
+        name, second = new_database(LOG), new_database(LOG)
+        main, attached = (name, second) if schema == "main" else (second, name)
+        with closing(connect(main, "other")) as db, closing(connect(name, "other")) as one, closing(connect(name, "other")) as two:
+            db.execute("ATTACH ? AS shop", [uri(attached)])
+            for sql in creations:
+                overlap(one, two)
+                db.execute(sql.format(schema))
+            assert one.execute("PRAGMA freelist_count").fetchall() == [(0,)], schema
+
+
 def a_local_file_that_is_only_reserved_costs_no_lock():
     name = new_database(LOG)
     with closing(local(name)) as db, closing(connect(name, "other")) as other:
@@ -611,8 +706,7 @@ def a_lost_commit_with_nothing_to_save_is_busy_without_sqlites_private_memory():
         db.executescript("PRAGMA busy_timeout = 50; BEGIN; {HALVES}")
         other.execute("{FIRST_HALF}")
         assert refusals.failure_of(db, "UPDATE halves SET first = 0", "COMMIT") == {SQLITE_BUSY} and db.in_transaction"""
-    environment = dict(os.environ, PYTHONPATH=os.path.dirname(__file__), PAGEFOLD_SQLITE_INTERNALS="off")
-    subprocess.run([sys.executable, "-Bc", program], env=environment, check=True)
+    assert without_private_memory(program).wait() == 0
 
 
 def a_commit_with_no_journal_and_nothing_to_save_is_refused_before_a_local_file_commits():

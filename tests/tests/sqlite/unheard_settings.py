@@ -47,6 +47,22 @@ def counts(is_traced):
         assert number(db, "PRAGMA integrity_check") == "ok"
 
 
+def kept_count(is_traced):
+    if is_traced and not HAS_INTERNALS:
+        return
+    db = connect(new_database(), is_traced)
+    db.executescript("PRAGMA auto_vacuum = INCREMENTAL; CREATE TABLE t AS SELECT zeroblob(100000)")
+    # The driver keeps this statement prepared.
+    free = lambda: number(db, "PRAGMA freelist_count")
+    assert free() == 0
+    db.execute("BEGIN")
+    assert free() == 0
+    db.execute("DELETE FROM t")
+    assert free() == (0 if HAS_INTERNALS else None)
+    db.execute("COMMIT")
+    assert free() == number(db, "SELECT count(*) FROM t") == 0
+
+
 def wal(is_traced):
     for main in ":memory:", f"local{is_traced}{HAS_INTERNALS}":
         name = new_database()

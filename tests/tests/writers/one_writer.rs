@@ -41,9 +41,14 @@ impl Frozen {
     }
 
     /// Wakes it, and has it commit.
-    fn commit(mut self) -> std::process::Output {
+    fn commit(self) -> std::process::Output {
+        self.finish("COMMIT;\n")
+    }
+
+    /// Wakes it, and gives it its last lines.
+    fn finish(mut self, sql: &str) -> std::process::Output {
         kill_process(Pid::from_child(&self.0), Signal::CONT).unwrap();
-        self.0.stdin.take().unwrap().write_all(b"COMMIT;\n").unwrap();
+        self.0.stdin.take().unwrap().write_all(sql.as_bytes()).unwrap();
         self.0.wait_with_output().unwrap()
     }
 
@@ -234,6 +239,20 @@ fn a_holder_with_attached_databases_is_told_of_a_lost_lock_before_any_of_them_is
         open_one(&pagefold).run(other);
         assert_eq!(holder.commit().status.success(), other != DEPOSIT, "{work}");
         assert_eq!(audit.number("SELECT count(*) FROM log"), 0);
+    }
+}
+
+#[test]
+fn an_unheard_holder_with_attached_databases_is_told_of_a_lost_lock_by_its_next_use() {
+    const HOLD: &str =
+        ".open file:db?vfs=pagefold\nATTACH 'file:audit?vfs=pagefold' AS audit; BEGIN EXCLUSIVE;\n.trace off";
+    let pagefold = bank("50ms");
+    pagefold.open("audit").run("CREATE TABLE log(line)");
+    for other in [DEPOSIT, "BEGIN EXCLUSIVE; END"] {
+        let holder = Frozen::after(&pagefold, HOLD);
+        open_one(&pagefold).run(other);
+        let output = holder.finish(&format!("COMMIT;\n{BALANCE};\n"));
+        assert_eq!(output.status.success(), other != DEPOSIT, "{output:?}");
     }
 }
 

@@ -22,6 +22,8 @@ pub struct TransactionAdvice {
     pub rows: RowAdvice,
     /// Whether a refused commit has been counted, as it is once however often SQLite tries it.
     pub has_counted_loss: bool,
+    /// Whether it was given the exact view that had been asked for before it began.
+    pub is_exact_by_request: bool,
 }
 
 impl TransactionAdvice {

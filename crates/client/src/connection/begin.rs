@@ -220,13 +220,15 @@ impl Connection {
         lock_hints: Option<LockHints>,
         validation_mode: Option<ValidationMode>,
     ) {
-        let wants_exact_view = writer_hints.is_some_and(|writer_hints| {
-            std::mem::take(&mut self.session.wants_exact_view) || writer_hints.alone
-        });
+        let is_exact_by_request =
+            writer_hints.is_some() && std::mem::take(&mut self.session.wants_exact_view);
+        let wants_exact_view =
+            is_exact_by_request || writer_hints.is_some_and(|writer_hints| writer_hints.alone);
         let lock_hints = lock_hints.filter(|_| snapshot.shape.page_count > 0 && !wants_exact_view);
         let headroom = lock_hints.as_ref().map(|lock_hints| lock_hints.headroom);
         let start = Start { snapshot, is_reader: purpose == Purpose::Read, headroom, validation_mode };
-        self.activate(start, TransactionAdvice::new(purpose, writer_hints, lock_hints));
+        let advice = TransactionAdvice::new(purpose, writer_hints, lock_hints);
+        self.activate(start, TransactionAdvice { is_exact_by_request, ..advice });
         self.session.remote.pin_snapshot(Some(snapshot.version));
     }
 

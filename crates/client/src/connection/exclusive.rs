@@ -137,8 +137,7 @@ impl Connection {
         if context.reservation.is_held || transaction.is_post_commit() {
             return Ok(());
         }
-        let is_alone = context.session.writers == Writers::One && transaction.file().view().is_exact();
-        let position = transaction.position_for_lock(context.advice.turn.can_move() || is_alone)?;
+        let position = transaction.position_for_lock(context.advice.turn.can_move())?;
         self.follow_fork()?;
         let result = self.take_lock(Purpose::Exclusive { is_asked_for }, Some(position), busy_handler);
         if let Err(error) = &result

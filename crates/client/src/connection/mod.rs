@@ -179,6 +179,10 @@ impl Connection {
                     context.session.process.write_predictor.learn_of_inspection(statement);
                 }
             }
+            // A query that runs as a write starts, as in a trace callback, takes a snapshot that was meant for that write.
+            if context.advice.purpose == Some(Purpose::Write) && !file.is_writing() {
+                context.session.wants_exact_view |= context.advice.is_exact_by_request;
+            }
             context.study(file);
             if let Some(rows) =
                 transaction.rows().filter(|_| !file.is_writing() && !file.status().has_failed())

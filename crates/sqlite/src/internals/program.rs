@@ -151,11 +151,7 @@ impl Layout {
         let statement = statement.cast::<Vdbe>();
         // SAFETY: a connection always has a main database, and that a schema. `Transaction` has a number in `p4`.
         unsafe {
-            let first = (*statement).instructions;
-            let prologue = (*first).operands[1] as usize..(*statement).count as usize;
-            let mut checks = prologue
-                .map(|address| self.instruction(first, address).read())
-                .filter(|raw| self.name(raw.opcode) == "Transaction");
+            let mut checks = self.transactions(statement);
             let (Some(VdbeOp { operands: [0, _, cookie], p4, p5: 1.., .. }), None) =
                 (checks.next(), checks.next())
             else {
@@ -163,6 +159,26 @@ impl Layout {
             };
             let schema = (*(*(*statement).connection).databases).schema;
             Some((cookie, p4.integer) == ((*schema).cookie, (*schema).generation))
+        }
+    }
+
+    /// Whether a statement begins by opening the database with this index for writing. The contract is that of
+    /// [`Layout::listing`].
+    pub unsafe fn writes_database(&self, statement: *mut ffi::Stmt, index: usize) -> bool {
+        // SAFETY: the caller's promise.
+        unsafe { self.transactions(statement.cast()) }
+            .any(|raw| raw.operands[0] as usize == index && raw.operands[1] != 0)
+    }
+
+    /// The instructions by which a statement opens its databases. It must outlive the result.
+    unsafe fn transactions(&self, statement: *mut Vdbe) -> impl Iterator<Item = VdbeOp> {
+        // SAFETY: the first instruction jumps to the prologue, which is the program's end.
+        unsafe {
+            let first = (*statement).instructions;
+            let prologue = (*first).operands[1] as usize..(*statement).count as usize;
+            prologue
+                .map(move |address| self.instruction(first, address).read())
+                .filter(|raw| self.name(raw.opcode) == "Transaction")
         }
     }
 
