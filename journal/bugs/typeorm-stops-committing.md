@@ -20,3 +20,6 @@ The first version of this let a stray `ROLLBACK` undo an open `INSERT … RETURN
 Still open: that `ROLLBACK` succeeds even if a write has committed by itself since the failure (`client/late_rollback_undoes_nothing`). The write may be
 another request's on the same connection, so failing the `ROLLBACK` would bring this worse bug back. TypeORM makes the very same calls. Nor can the write be refused:
 up to there they are also the calls of Knex, which never rolls back, and whose connection would then be dead for good.
+
+Ending the stand-in at the first saved write was tried. The script then passes, but with one `INSERT` between TypeORM's lost `COMMIT` and its `ROLLBACK`, its later transactions succeeded
+and were never saved. Ending it only after the application's own `ROLLBACK` is no safer, since our Node package sends one ahead of the driver's.
