@@ -8,7 +8,11 @@ A `run` within another, with other patterns in `PAGEFOLD_FILES`, kept the outer 
 **Cause.** `run` passed on the working directory with its links followed. A child without `PAGEFOLD_FILES_HOME` took its own.
 
 **Fix.** If `$PWD` names the working directory by a link, `run` passes that on too, and the pattern holds both where it led and where it leads, as a whole path's does.
-The preloaded library gives both back to a child that has the same patterns, and an inner `run` keeps them only for the patterns that the outer one had. Where nothing sets `$PWD` the link can't be known, so the pattern must be the whole path.
+A supervisor need not set `$PWD`, so a link called `current` in a folder above is tried next. Other links that lead there may be meant for anything, and are not followed.
+The preloaded library gives both back to a child that has the same patterns, and an inner `run` keeps them only for the patterns that the outer one had.
+
+**Still open:** where nothing sets `$PWD`, a link of another name can't be known, so the pattern must be the whole path. The next release's file then looks just like `backups/app.db`, which must stay local.
+That is shown by `programs/next_release_is_written_locally`, which is expected to fail.
 
 **Test.** `a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release`, `a_run_within_another_keeps_its_home_only_for_the_same_patterns` and
 `a_child_that_is_given_the_patterns_and_not_their_home_takes_no_copy_for_the_database`.

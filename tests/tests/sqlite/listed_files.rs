@@ -328,19 +328,23 @@ fn a_template_that_a_program_copies_to_a_new_listed_file_is_not_ignored() {
 #[test]
 fn a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release() {
     let pagefold = moved();
-    let layout = "mkdir 1 2 3 4; cp shop.db.imported 2/shop.db; ln -s ../shop.db 4; ln -s 1 current";
+    let layout =
+        "mkdir 1 2 3 4; cp shop.db.imported 2/shop.db; ln -s ../shop.db 4; ln -s 1 live; ln -s 1 current";
     output(pagefold.client("sh").args(["-ec", layout]));
-    let deployments = "top=${PWD%/*}; add() { sqlite3 $1/shop.db 'INSERT INTO t VALUES (2)'; }
-        for release in 2 3 4; do add .; ln -sfn $release $top/current; add $top/current; done
-        sqlite3 $top/current/shop.db \".backup $top/backups/shop.db\"; sqlite3 $top/backups/shop.db 'DELETE FROM t'";
-    let mut program = shell(&pagefold, "shop.db=shop,!*", deployments);
-    output(program.current_dir(pagefold.path("current")).env("PWD", pagefold.path("current")));
-    assert_eq!(rows(&pagefold, "shop"), 7);
+    let deployments = "top=${0%/*}; add() { sqlite3 $1/shop.db 'INSERT INTO t VALUES (2)'; }
+        for release in 2 3 4; do add .; ln -sfn $release $0; add $0; done
+        sqlite3 $0/shop.db \".backup $top/backups/shop.db\"; sqlite3 $top/backups/shop.db 'DELETE FROM t'";
+    // As from a shell, and as from a supervisor.
+    for (link, pwd, total) in [("live", pagefold.path("live"), 7), ("current", "".into(), 13)] {
+        let mut program = shell(&pagefold, "shop.db=shop,!*", deployments);
+        output(program.arg(pagefold.path(link)).current_dir(pagefold.path(link)).env("PWD", pwd));
+        assert_eq!(rows(&pagefold, "shop"), total);
+    }
 
     // That link goes wherever the program does.
     let drill = "cd backups; sqlite3 shop.db 'DELETE FROM t'";
     output(shell(&pagefold, "shop.db=shop,!*", drill).env("PWD", "/proc/self/cwd"));
-    assert_eq!(rows(&pagefold, "shop"), 7);
+    assert_eq!(rows(&pagefold, "shop"), 13);
 }
 
 #[test]

@@ -19,6 +19,9 @@ const PRELOAD: &str = "libpagefold_preload.so";
 /// The patterns that the home was chosen for. `PAGEFOLD_FILES` can't tell, since a `run` within this one may be given its own in that.
 const HOME_FOR: &str = "PAGEFOLD_FILES_HOME_FOR";
 
+/// What Capistrano and the tools that follow it call the link to the newest release.
+const RELEASE_LINK: &str = "current";
+
 /// Where the libraries may be, from the command's folder: in a build, and as a package installs them.
 const LIBRARY_FOLDERS: [&str; 2] = [".", "../lib/pagefold"];
 
@@ -71,12 +74,19 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
     Err(anyhow!(error).context(cannot_run()))
 }
 
-/// The path by which the shell came here, if that has a link in it. Those under `/proc` lead elsewhere for each process.
+/// The path by which the shell came here, if that has a link in it. A supervisor does not say, so the usual link is tried too.
 fn link_to_working_directory() -> Option<PathBuf> {
-    let given = PathBuf::from(env::var_os("PWD")?);
-    let Resolved { path, links } = Resolved::new(&given);
-    let is_link = !links.is_empty() && links.iter().all(|(link, _)| !link.starts_with("/proc"));
-    (given.is_absolute() && is_link && path == env::current_dir().ok()?).then_some(given)
+    let here = env::current_dir().ok()?;
+    let usual = here.ancestors().filter_map(|folder| {
+        let link = folder.join(RELEASE_LINK);
+        Some(link.join(here.strip_prefix(Resolved::new(&link).path).ok()?))
+    });
+    env::var_os("PWD").map(PathBuf::from).into_iter().chain(usual).find(|given| {
+        let Resolved { path, links } = Resolved::new(given);
+        // Those under `/proc` lead elsewhere for each process.
+        let is_link = !links.is_empty() && links.iter().all(|(link, _)| !link.starts_with("/proc"));
+        given.is_absolute() && is_link && path == here
+    })
 }
 
 fn preload_library() -> anyhow::Result<PathBuf> {
