@@ -6,7 +6,7 @@
 **Cause.** Each row was read by itself, and a key is kept until its other version is found.
 
 **Fix.** A table whose rows claim more overflow pages than its version has in use is malformed. So the work for a table is bounded by the
-size of the file. Many tables can still name one tree, which takes time, but no more memory.
+size of the file. Many tables that name one tree are [bounded too](crafted-file-stalls-diff-and-blame.md).
 
 **Test.** `hostile::rows_that_share_their_overflow_pages_cannot_make_diff_read_more_than_the_file_has`, in `tests/tests/security`.
 

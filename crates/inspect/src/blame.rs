@@ -241,6 +241,7 @@ impl Walk<'_> {
         }
         let root = if let Storage::Indexed(index) = table.storage { index } else { Some(table.root) };
         self.reader.move_to(version);
+        self.reader.begin_pass(0);
         let (mut cells, mut last) = (Cells::new(root, PageSet::new()), Vec::<Datum>::new());
         while let Some(cell) = cells.next(self.reader)? {
             let (key, encoding) = (cell.values(self.reader, order.len())?, self.reader.encoding());

@@ -11,6 +11,9 @@ pub enum Error {
     /// The database is not a sound SQLite file.
     #[error(transparent)]
     Malformed(#[from] Malformed),
+    /// It would take much longer than a sound file of its size does.
+    #[error("the database is malformed: many of its tables or rows share the same pages")]
+    Repetitive,
     /// A file could not be read, or the answer could not be written.
     #[error(transparent)]
     Io(#[from] std::io::Error),

@@ -1,5 +1,8 @@
 //! A table, index, view or trigger, as the schema has it.
 
+use std::collections::HashMap;
+use std::ops::Deref;
+
 use pagefold_format::PageNo;
 
 /// One row of the schema, or a field of the header.
@@ -29,5 +32,49 @@ impl Object {
 
     pub fn belongs_to(&self, table: &str) -> bool {
         self.table.eq_ignore_ascii_case(table)
+    }
+}
+
+/// Objects in their order. A schema can have hundreds of thousands, so none is found by going through them all.
+#[derive(Clone, Default)]
+pub struct Objects {
+    all: Vec<Object>,
+    /// The first of each kind with each name, in lower case.
+    by_name: HashMap<(String, String), usize>,
+    /// Those that belong to each name, in lower case.
+    by_table: HashMap<String, Vec<usize>>,
+}
+
+impl Objects {
+    pub fn find(&self, kind: &str, name: &str) -> Option<&Object> {
+        self.by_name.get(&(kind.into(), name.to_ascii_lowercase())).map(|at| &self.all[*at])
+    }
+
+    pub fn belonging_to(&self, table: &str) -> impl Iterator<Item = &Object> + use<'_> {
+        self.by_table.get(&table.to_ascii_lowercase()).into_iter().flatten().map(|at| &self.all[*at])
+    }
+
+    /// Whether two of one kind have the same name, as SQLite never makes them.
+    pub fn has_twins(&self) -> bool {
+        self.by_name.len() < self.all.len()
+    }
+}
+
+impl FromIterator<Object> for Objects {
+    fn from_iter<I: IntoIterator<Item = Object>>(objects: I) -> Self {
+        let mut indexed = Self { all: objects.into_iter().collect(), ..Self::default() };
+        for (at, Object { kind, name, table, .. }) in indexed.all.iter().enumerate() {
+            indexed.by_name.entry((kind.clone(), name.to_ascii_lowercase())).or_insert(at);
+            indexed.by_table.entry(table.to_ascii_lowercase()).or_default().push(at);
+        }
+        indexed
+    }
+}
+
+impl Deref for Objects {
+    type Target = [Object];
+
+    fn deref(&self) -> &[Object] {
+        &self.all
     }
 }

@@ -17,6 +17,17 @@ use crate::Error;
 const GENERATION_BYTES: usize = 16 << 20;
 /// As much as fits in one answer.
 const BATCH_BYTES: usize = 2 << 20;
+/// A pass over a sound file reads each byte a few times at most. The rest is for trees that have two names.
+const MOST_READS: u64 = 16;
+/// What any pass may read besides.
+const SPARE_BYTES: u64 = 64 << 20;
+
+/// Bounds the work of a pass by the pages that it has met. In a crafted file, thousands of tables can name one tree, and
+/// thousands of rows one chain.
+struct Budget {
+    met: PageSet,
+    bytes_left: u64,
+}
 
 /// Reads pages through a small cache. Unlike the process's own, that takes old versions, and never drops a page
 /// that was fetched a moment ago in order to be read.
@@ -32,13 +43,22 @@ pub struct Reader {
     read_ahead: u32,
     /// The last version that wrote any page which has been read since the reader was moved.
     unchanged_since: Version,
+    budget: Option<Budget>,
 }
 
 impl Reader {
     pub fn open(inspector: Inspector, version: Version) -> Result<Self, Error> {
-        let (header, encoding, generations, unchanged_since) = Default::default();
-        let mut reader =
-            Self { inspector, version, header, encoding, generations, read_ahead: 1, unchanged_since };
+        let (header, encoding, generations, unchanged_since, budget) = Default::default();
+        let mut reader = Self {
+            inspector,
+            version,
+            header,
+            encoding,
+            generations,
+            read_ahead: 1,
+            unchanged_since,
+            budget,
+        };
         reader.read_header()?;
         Ok(reader)
     }
@@ -55,7 +75,20 @@ impl Reader {
         for pages in &mut self.generations {
             pages.retain(|_, (written, _)| (*written..=from).contains(&version));
         }
-        self.unchanged_since = Version(0);
+        (self.unchanged_since, self.budget) = (Version(0), None);
+    }
+
+    /// Until it is moved, fails if it reads the same bytes over and over, beyond `extra_bytes`.
+    pub fn begin_pass(&mut self, extra_bytes: u64) {
+        self.budget = Some(Budget { met: PageSet::new(), bytes_left: SPARE_BYTES + extra_bytes });
+    }
+
+    /// Counts work as if it were reading so many bytes.
+    pub fn charge(&mut self, bytes: usize) -> Result<(), Error> {
+        if let Some(Budget { bytes_left, .. }) = &mut self.budget {
+            *bytes_left = bytes_left.checked_sub(bytes as u64).ok_or(Error::Repetitive)?;
+        }
+        Ok(())
     }
 
     fn read_header(&mut self) -> Result<(), Error> {
@@ -116,7 +149,12 @@ impl Reader {
             None => self.inspector.page(number, self.version)?.ok_or(Malformed(number))?,
         };
         self.unchanged_since = self.unchanged_since.max(written);
-        Ok(page)
+        if let Some(Budget { met, bytes_left }) = &mut self.budget
+            && met.insert(number.0)
+        {
+            *bytes_left += MOST_READS * page.len() as u64;
+        }
+        self.charge(page.len()).map(|()| page)
     }
 
     /// All of a cell's values, as they are stored.
@@ -196,6 +234,8 @@ impl Cells {
             visit(child, reader).map(Some)
         })?;
         let Some((number, page, index)) = next else { return Ok(None) };
-        Ok(Some(Cell::new(page, Node::guess(number, page).row(index).ok_or(Malformed(number))?)))
+        let cell = Cell::new(page, Node::guess(number, page).row(index).ok_or(Malformed(number))?);
+        // The cells of a crafted page overlap.
+        reader.charge(cell.local.len()).map(|()| Some(cell))
     }
 }

@@ -5,7 +5,7 @@ use pagefold_format::search::Datum;
 use pagefold_format::tree::Pages;
 use pagefold_format::{PageNo, PageSet};
 
-use crate::object::Object;
+use crate::object::{Object, Objects};
 use crate::reader::{Cells, Reader};
 use crate::{Error, Table};
 
@@ -21,7 +21,7 @@ const FORMAT: usize = 44;
 /// The objects, in the order in which they were made.
 #[derive(Default)]
 pub struct Schema {
-    pub objects: Vec<Object>,
+    pub objects: Objects,
     /// Whether all keys ascend, whatever their definitions say, as in a file from before SQLite 3.7.10.
     ignores_descending: bool,
 }
@@ -76,11 +76,11 @@ impl Schema {
             });
         }
         let format = header[FORMAT..].first_chunk().copied().map_or(0, u32::from_be_bytes);
-        Ok(Self { objects, ignores_descending: format < DESCENDING_FORMAT })
+        Ok(Self { objects: objects.into_iter().collect(), ignores_descending: format < DESCENDING_FORMAT })
     }
 
     pub fn find(&self, kind: &str, name: &str) -> Option<&Object> {
-        self.objects.iter().find(|object| object.kind == kind && object.name.eq_ignore_ascii_case(name))
+        self.objects.find(kind, name)
     }
 
     /// The table of this name, if there is one that has a tree.

@@ -179,13 +179,9 @@ fn a_lookup_in_a_tree_that_is_its_own_child_comes_to_an_end() {
     );
 }
 
-#[test]
-fn rows_that_share_their_overflow_pages_cannot_make_diff_read_more_than_the_file_has() {
-    let server = Guarded::start();
-    let token = server.keys.token("ours/*", "write");
-    server.open("ours/shop", &token).unwrap().run("UPDATE t SET a = zeroblob(100000)");
-    assert!(server.command(&token, "diff ours/shop --from 2").unwrap().contains("1 updated"));
-    let mut client = Raw::connect(&server.pagefold, Some(&token));
+/// Gives a leaf of `ours/shop` this many pointers to its one cell.
+fn repeat_cell(server: &Guarded, token: &str, root: PageNo, count: u8) {
+    let mut client = Raw::connect(&server.pagefold, Some(token));
     let database = client.id_of("ours/shop");
     let mut ask = |step| match client.ask(&Request::Transaction(database, Handle(0), step)) {
         Ok(Answer::Transaction(reply)) => reply,
@@ -193,19 +189,58 @@ fn rows_that_share_their_overflow_pages_cannot_make_diff_read_more_than_the_file
     };
     let begin = Step::Begin { at: At::Latest, seen: None, writer_hints: None, lookups: Vec::new() };
     let Reply::Begun { snapshot, epoch, .. } = ask(begin) else { panic!() };
-    let (root, page_count, snapshot) = (PageNo(2), snapshot.shape.page_count, snapshot.version);
+    let (page_count, snapshot) = (snapshot.shape.page_count, snapshot.version);
     let Reply::Page(Some(before)) = ask(Step::Fetch { snapshot, page: root }) else { panic!() };
-    // The leaf gets a second pointer to its one cell.
     let mut leaf = before.content.to_vec();
-    leaf[4] = 2;
-    leaf.copy_within(8..10, 10);
+    leaf[4] = count;
+    (1..count.into()).for_each(|at: usize| leaf.copy_within(8..10, 8 + 2 * at));
     let writes = vec![(root, Delta::between(&before.content, &leaf))];
     let footprint =
-        Footprint { snapshot, reads: [1, 2].into(), page_count, exact: true, ..Footprint::default() };
+        Footprint { snapshot, reads: [1, root.0].into(), page_count, exact: true, ..Footprint::default() };
     let commit = Commit { id: CommitId(1), epoch, seen: None, footprint, writes, batches: 0 };
     assert!(matches!(ask(Step::Commit(commit)), Reply::Saved { .. }));
+}
+
+#[test]
+fn rows_that_share_their_overflow_pages_cannot_make_diff_read_more_than_the_file_has() {
+    let server = Guarded::start();
+    let token = server.keys.token("ours/*", "write");
+    server.open("ours/shop", &token).unwrap().run("UPDATE t SET a = zeroblob(100000)");
+    assert!(server.command(&token, "diff ours/shop --from 2").unwrap().contains("1 updated"));
+    repeat_cell(&server, &token, PageNo(2), 2);
     let complaint = server.command(&token, "diff ours/shop --from 2").unwrap_err();
     assert!(complaint.contains("page 3"), "{complaint}");
+}
+
+#[test]
+fn nor_can_they_make_blame_read_the_file_once_for_each() {
+    let server = Guarded::start();
+    let token = server.keys.token("ours/*", "write");
+    let db = server.open("ours/shop", &token).unwrap();
+    db.run(
+        "CREATE TABLE words(word TEXT COLLATE NOCASE, rest, PRIMARY KEY (word, rest)) WITHOUT ROWID;
+         INSERT INTO words VALUES ('present', zeroblob(2000000))",
+    );
+    let blame = || server.command(&token, "blame ours/shop words absent 1").unwrap_err();
+    assert!(blame().contains("has no row"), "{}", blame());
+    let root = db.number("SELECT rootpage FROM sqlite_master WHERE name = 'words'");
+    repeat_cell(&server, &token, PageNo(root as u32), 200);
+    assert!(blame().contains("share the same pages"), "{}", blame());
+}
+
+#[test]
+fn tables_that_share_one_tree_cannot_make_diff_read_the_file_once_for_each() {
+    let server = Guarded::start();
+    let token = server.keys.token("ours/*", "write");
+    let db = server.open("ours/shop", &token).unwrap();
+    db.run("UPDATE t SET a = zeroblob(2000000)");
+    db.run(
+        "PRAGMA writable_schema = ON;
+         WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100)
+         INSERT INTO sqlite_master SELECT 'table', 't' || i, 't' || i, 2, 'CREATE TABLE t' || i || '(a)' FROM n",
+    );
+    let complaint = server.command(&token, "diff ours/shop --from 2").unwrap_err();
+    assert!(complaint.contains("share the same pages"), "{complaint}");
 }
 
 #[test]

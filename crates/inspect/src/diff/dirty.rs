@@ -10,6 +10,7 @@
 
 use std::collections::HashMap;
 
+use pagefold_client::Snapshot;
 use pagefold_format::btree::{DEEPEST, Kind, Node, Tree};
 use pagefold_format::collation::Column;
 use pagefold_format::search::{Cell, Datum, Search};
@@ -28,6 +29,8 @@ const NEIGHBOURHOOD: u32 = 64;
 /// How many of the commits that wrote an overflow page are looked at, and how large they may be.
 const MOST_WRITERS: usize = 256;
 const LARGEST_WRITER: u64 = 4096;
+/// How many pages a search goes through, from the cache, in the time that fetching and comparing one takes.
+const SEARCHES_PER_PAGE: u64 = 256;
 
 /// The pages under which something may differ.
 pub enum Dirty {
@@ -43,7 +46,19 @@ impl Dirty {
         }
     }
 
+    /// The searches multiply pages by tables, so they are given up once comparing everything would be quicker.
     pub(super) fn find(sides: &mut [Side; 2]) -> Result<Self, Error> {
+        for Side { snapshot: Snapshot { shape, .. }, reader, .. } in sides.iter_mut() {
+            let file_bytes = u64::from(shape.page_count) * shape.page_size.bytes() as u64;
+            reader.begin_pass(SEARCHES_PER_PAGE * file_bytes);
+        }
+        match Self::trace(sides) {
+            Err(Error::Repetitive) => Ok(Self::Everything),
+            traced => traced,
+        }
+    }
+
+    fn trace(sides: &mut [Side; 2]) -> Result<Self, Error> {
         let [first, second] = sides.each_ref().map(|side| side.snapshot);
         let (from, to) = (first.version.min(second.version), first.version.max(second.version));
         let mut changed = sides[0].reader.inspector.changed(from, to)?;
@@ -101,7 +116,7 @@ struct Finder<'a> {
 
 impl<'a> Finder<'a> {
     fn new(side: &'a mut Side) -> Result<Self, Error> {
-        let Side { snapshot, reader, schema, tables } = side;
+        let Side { snapshot, reader, schema, tables, .. } = side;
         let mut used =
             pages_above(0, snapshot.shape.page_count) - reader.inspector.free_pages(snapshot.version)?;
         used.remove(snapshot.shape.page_size.lock_page().0);
@@ -126,6 +141,7 @@ impl<'a> Finder<'a> {
     /// `None` for a root, and for a page that is in none of the tables, such as an index's.
     fn parent(&mut self, number: PageNo) -> Result<Option<PageNo>, Error> {
         if number != PageNo::FIRST && !self.parents.contains_key(&number) {
+            self.reader.charge(size_of::<Table>() * (self.tables.len() + self.roots.len() as usize))?;
             // A root is searched for too, since the schema can call any page one.
             let (page, is_root) = (self.page(number)?, self.roots.contains(number.0));
             let node = Node::new(number, &page, self.highest);

@@ -8,7 +8,7 @@ mod quoting;
 mod rows;
 mod script;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use pagefold_client::{At, Inspector, Snapshot};
@@ -35,6 +35,8 @@ struct Side {
     reader: Reader,
     schema: Schema,
     tables: Vec<Table>,
+    /// Their indexes, by their names in lower case.
+    places: HashMap<String, usize>,
 }
 
 /// An object of the schema that was made, dropped or altered.
@@ -83,6 +85,7 @@ impl Diff {
             return Err(Error::Unanswerable(explanation.unwrap_or_else(unknown)));
         }
         let dirty = Dirty::find(&mut sides)?;
+        sides.iter_mut().for_each(|side| side.reader.begin_pass(0));
         Ok(Self { sides, only: only.map(String::from), dirty })
     }
 
@@ -151,13 +154,21 @@ impl Side {
         let mut reader = Reader::open(inspector, snapshot.version)?;
         let schema = Schema::read(&mut reader)?;
         let wanted = schema.tables().filter(|object| only.is_none_or(|only| object.belongs_to(only)));
-        let tables =
-            wanted.filter_map(|object| schema.table(&object.name).transpose()).collect::<Result<_, _>>()?;
-        Ok(Self { snapshot, reader, schema, tables })
+        let (mut tables, mut places) = (Vec::new(), HashMap::new());
+        for name in wanted.map(|object| object.name.to_ascii_lowercase()) {
+            // Of several with one name, SQLite takes the first.
+            if !places.contains_key(&name)
+                && let Some(table) = schema.table(&name)?
+            {
+                places.insert(name, tables.len());
+                tables.push(table);
+            }
+        }
+        Ok(Self { snapshot, reader, schema, tables, places })
     }
 
     fn table(&self, name: &str) -> Option<&Table> {
-        self.tables.iter().find(|table| table.name.eq_ignore_ascii_case(name))
+        self.places.get(&name.to_ascii_lowercase()).map(|at| &self.tables[*at])
     }
 }
 

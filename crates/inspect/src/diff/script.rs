@@ -16,22 +16,36 @@ use pagefold_format::search::Datum;
 use super::quoting::{is_as_sqlite_writes, is_own_definition, run_first};
 use super::rows::{self, Matching};
 use super::{Diff, RowChange, TableDiff};
-use crate::object::Object;
+use crate::object::{Object, Objects};
 use crate::table::{Storage, scratch};
 use crate::value::{identifier, is_verbatim, literal};
 use crate::{Error, Row, Table};
 
+/// How much of tables' definitions is run, to try their indexes and triggers on. The rest of those are written as values.
+const MOST_TRIED_BYTES: usize = 64 << 20;
+/// The search for added columns is quadratic. Beyond these, the table is made anew.
+const LONGEST_ALTERED: usize = 64 << 10;
+const MOST_PLACES: usize = 8;
+const MOST_COMMAS: usize = 256;
+
 impl Diff {
     /// Writes that SQL, as one transaction. Rowids are kept too.
     pub fn write_script(&mut self, out: &mut dyn Write) -> Result<(), Error> {
-        let mut objects = self.sides.iter().flat_map(|side| &side.schema.objects);
+        let mut objects = self.sides.iter().flat_map(|side| side.schema.objects.iter());
         if let Some(Object { kind, name, .. }) = objects.find(|object| !is_as_sqlite_writes(object)) {
             return Err(Error::Unanswerable(format!(
                 "the schema's row for the {kind} {name:?} has been edited by hand, so no script would be safe to \
                  run; use --json instead"
             )));
         }
-        let [before, after] = [0, 1].map(|side| self.objects(side).cloned().collect::<Vec<_>>());
+        if self.sides.iter().any(|side| side.schema.objects.has_twins()) {
+            return Err(Error::Unanswerable(
+                "the schema has been edited by hand to have a name twice, so no script would be safe to run; use \
+                 --json instead"
+                    .into(),
+            ));
+        }
+        let [before, after] = [0, 1].map(|side| self.objects(side).cloned().collect());
         let encoding = self.sides[1].reader.encoding();
         let mut script = Script {
             out,
@@ -41,6 +55,7 @@ impl Diff {
             disturbed: BTreeSet::new(),
             rebuilt: BTreeSet::new(),
             has_dropped: false,
+            tried_bytes: 0,
         };
         script.say("PRAGMA foreign_keys = OFF;\nPRAGMA ignore_check_constraints = ON")?;
         if self.sides[0].reader.header().is_none() && encoding != Encoding::Utf8 {
@@ -82,14 +97,15 @@ impl Diff {
 
 struct Script<'a> {
     out: &'a mut dyn Write,
-    before: Vec<Object>,
-    after: Vec<Object>,
+    before: Objects,
+    after: Objects,
     encoding: Encoding,
     /// In lower case, the tables and views whose triggers have been dropped, to be made again at the end.
     disturbed: BTreeSet<String>,
     /// And those that are made anew, with all that belongs to them.
     rebuilt: BTreeSet<String>,
     has_dropped: bool,
+    tried_bytes: usize,
 }
 
 impl Script<'_> {
@@ -110,11 +126,14 @@ impl Script<'_> {
 
     /// Makes an object of the second version, by running its text if that is safe.
     fn create(&mut self, object: &Object) -> Result<(), Error> {
-        let is_parent = |it: &&Object| matches!(&*it.kind, "table" | "view") && object.belongs_to(&it.name);
-        let parent =
-            self.after.iter().find(is_parent).filter(|_| matches!(&*object.kind, "index" | "trigger"));
+        let parent = ["table", "view"].into_iter().find_map(|kind| self.after.find(kind, &object.table));
+        let parent = parent.filter(|_| matches!(&*object.kind, "index" | "trigger"));
+        self.tried_bytes += parent.and_then(|it| it.sql.as_ref()).map_or(0, String::len);
+        let may_try = parent.is_none() || self.tried_bytes <= MOST_TRIED_BYTES;
         match &object.sql {
-            Some(sql) if object.kind == "pragma" || is_own_definition(object, parent) => self.say(sql),
+            Some(sql) if object.kind == "pragma" || (may_try && is_own_definition(object, parent)) => {
+                self.say(sql)
+            }
             _ => self.insert_into_schema(object),
         }
     }
@@ -123,10 +142,9 @@ impl Script<'_> {
     /// Each tree that it needs is taken over from an empty table. A virtual table is made so too, since its module
     /// would make its shadow tables, which are there already.
     fn insert_into_schema(&mut self, object: &Object) -> Result<(), Error> {
-        let is_implied =
-            |it: &&Object| object.is_stored_table() && it.sql.is_none() && it.belongs_to(&object.name);
-        let rows: Vec<_> =
-            [object].into_iter().chain(self.after.iter().filter(is_implied)).cloned().collect();
+        let members = object.is_stored_table().then(|| self.after.belonging_to(&object.name));
+        let implied = members.into_iter().flatten().filter(|it| it.sql.is_none());
+        let rows: Vec<_> = [object].into_iter().chain(implied).cloned().collect();
         let mut edits = Vec::new();
         for (number, row) in rows.iter().enumerate() {
             let [kind, name, table] = [&row.kind, &row.name, &row.table].map(|text| self.quote(text));
@@ -176,8 +194,7 @@ impl Script<'_> {
     /// Drops a table's triggers, which must not fire, and whose order matters.
     fn disturb(&mut self, table: &str) -> Result<(), Error> {
         if self.disturbed.insert(table.to_ascii_lowercase()) {
-            let triggers =
-                self.before.iter().filter(|object| object.kind == "trigger" && object.belongs_to(table));
+            let triggers = self.before.belonging_to(table).filter(|object| object.kind == "trigger");
             for name in triggers.map(|trigger| identifier(&trigger.name)).collect::<Vec<_>>() {
                 self.say(&format!("DROP TRIGGER {name}"))?;
             }
@@ -188,7 +205,7 @@ impl Script<'_> {
     fn drop_what_is_gone(&mut self) -> Result<(), Error> {
         let gone = lacking(&self.before, &self.after);
         for trigger in
-            gone.iter().chain(&lacking(&self.after, &self.before)).filter(|it| it.kind == "trigger")
+            gone.iter().chain(lacking(&self.after, &self.before).iter()).filter(|it| it.kind == "trigger")
         {
             self.disturb(&trigger.table)?;
         }
@@ -333,12 +350,12 @@ fn rowid_name(table: &Table) -> Result<String, Error> {
     ["rowid", "_rowid_", "oid"].into_iter().find(is_free).map(String::from).ok_or_else(hidden)
 }
 
-fn counterpart<'a>(object: &Object, others: &'a [Object]) -> Option<&'a Object> {
-    others.iter().find(|other| other.kind == object.kind && other.name == object.name && other.sql.is_some())
+fn counterpart<'a>(object: &Object, others: &'a Objects) -> Option<&'a Object> {
+    others.find(&object.kind, &object.name).filter(|other| other.name == object.name && other.sql.is_some())
 }
 
 /// Those of `objects` that `others` do not have with the same SQL.
-fn lacking(objects: &[Object], others: &[Object]) -> Vec<Object> {
+fn lacking(objects: &[Object], others: &Objects) -> Objects {
     let is_lacking =
         |object: &&Object| counterpart(object, others).map(|other| &other.sql) != Some(&object.sql);
     objects.iter().filter(|object| object.sql.is_some()).filter(is_lacking).cloned().collect()
@@ -347,20 +364,21 @@ fn lacking(objects: &[Object], others: &[Object]) -> Vec<Object> {
 /// The definitions of the columns that `ALTER TABLE` must add to turn one table into the other, if it can.
 /// Each is tried on an empty copy, whose SQL must end up the same to the letter.
 fn added_columns(before: &Object, after: &Object) -> Option<Vec<String>> {
-    let (old, new) = (before.sql.as_deref()?, after.sql.as_deref()?);
+    let (old, new) = (before.sql.as_deref()?, after.sql.as_deref().filter(|it| it.len() <= LONGEST_ALTERED)?);
     let length =
         new.len().checked_sub(old.len()).filter(|_| before.is_stored_table() && after.is_stored_table())?;
     let mut places = new
         .rmatch_indices(", ")
         .map(|(at, _)| at)
-        .filter(|at| new.get(..*at) == old.get(..*at) && new.get(at + length..) == old.get(*at..));
+        .filter(|at| new.get(..*at) == old.get(..*at) && new.get(at + length..) == old.get(*at..))
+        .take(MOST_PLACES);
     places.find_map(|at| {
         let is_inert =
             |text: &&str| is_verbatim(text) && !["--", "/*", ";"].iter().any(|it| text.contains(it));
         let (added, db) = (new.get(at + 2..at + length).filter(is_inert)?, scratch(&before.name, old).ok()?);
         let (mut columns, mut column) = (Vec::new(), String::new());
         // A comma may also be inside a definition. Then SQLite refuses the part before it.
-        for part in added.split(", ") {
+        for part in added.splitn(MOST_COMMAS, ", ") {
             column += part;
             match run_first(&db, &format!("ALTER TABLE {} ADD COLUMN {column}", identifier(&before.name))) {
                 Ok(()) => columns.push(std::mem::take(&mut column)),
