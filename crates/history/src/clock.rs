@@ -32,6 +32,8 @@ impl Clock for SystemClock {
 
 /// A wall clock that is further than this from most machines' is overruled. Their word is up to half as old.
 const MOST_DISAGREEMENT: Duration = Duration::from_secs(60);
+/// The start of 2026. An earlier date is that of a clock which has been reset, as by a flat battery.
+const EARLIEST_DATE: Timestamp = Timestamp(1_767_225_600_000_000);
 
 /// A time that was heard of once, and is counted on by the steady clock.
 #[derive(Clone, Copy)]
@@ -81,7 +83,7 @@ impl TrustedClock {
 
     /// Takes a time that another machine's clock has shown.
     pub fn second(&self, time: Timestamp) {
-        self.set(time);
+        self.set(time.min(self.clock.wall()));
         self.is_seconded.store(true, Relaxed);
     }
 
@@ -139,12 +141,25 @@ impl TrustedClock {
 
     /// Goes back to a time, if it is past it.
     pub(crate) fn go_back_to(&self, time: Timestamp) {
-        self.set(self.now().map_or(time, |now| now.min(time)));
+        self.set(time.min(self.now().unwrap_or_else(|| self.clock.wall())));
     }
 
     /// Takes a time that an earlier trusted clock gave.
     pub fn set(&self, time: Timestamp) {
-        self.evidence.lock().certain = Some(Count::new(time.min(self.clock.wall()), &*self.clock));
+        self.evidence.lock().certain = Some(Count::new(self.unless_ahead(time), &*self.clock));
+    }
+
+    /// What the next trusted clock on this machine is to be [`set`](Self::set) to.
+    pub fn tally(&self) -> Option<Timestamp> {
+        let certain = self.evidence.lock().certain?;
+        Some(self.unless_ahead(certain.now(&*self.clock)))
+    }
+
+    /// A count may have begun on a clock that was ahead, so the date takes it back. That is for good, and a date that
+    /// cannot be true would keep every later wait from ending.
+    fn unless_ahead(&self, time: Timestamp) -> Timestamp {
+        let wall = self.clock.wall();
+        if wall < EARLIEST_DATE { time } else { time.min(wall) }
     }
 
     /// A time that has certainly come: that one, plus what has passed since.

@@ -78,7 +78,7 @@ impl Node {
             trusted_clock.recall(time);
         }
         if self.members.home.number == first.number {
-            tally.set(trusted_clock.now().as_ref()).await
+            tally.set(trusted_clock.tally().as_ref()).await
         } else {
             Ok(())
         }

@@ -47,6 +47,24 @@ fn a_drop_can_be_undone_whether_the_clock_was_behind_then_or_is_ahead_now() {
 }
 
 #[test]
+fn a_boot_with_a_clock_that_has_been_reset_ends_no_drop_and_keeps_none_from_ending() {
+    let mut machine = Machine::ahead_by(0);
+    Record::new(&machine.server, &["kept", "brief"]);
+    machine.server.stop();
+    // The second day of 1970.
+    machine.clock.set_ahead_by(86_400 - jiff::Timestamp::now().as_second());
+    machine.server.start();
+    machine.server.stop();
+    machine.server.start();
+    machine.server.command(&["drop", "kept"]);
+    machine.clock.set_ahead_by(0);
+    machine.server.command(&["retention", "brief", "1s"]);
+    machine.server.command(&["drop", "brief"]);
+    eventually("the drop ended", || names(&machine.server, &["--dropped"]) == ["kept"]);
+    machine.server.command(&["undrop", "kept"]);
+}
+
+#[test]
 fn a_clock_that_is_ahead_while_nothing_is_committed_dates_no_later_commit() {
     let machine = Machine::ahead_by(0);
     let (pagefold, record) = (&machine.server, Record::new(&machine.server, &["idle", "dropped"]));
