@@ -9,12 +9,8 @@ a checkpoint gives it the holds of those in the pack store, since an admin could
 
 The hold then survived, but on whichever checkpoint was handed in, so an older one came back without the later commits
 (`backups/older_checkpoint_replaces_held`). Under a hold, the server now compares it with the newest that the pack store has of that database, under any of
-its ids. It must have each of those layers, or packs of its own with the same last commit, and reach as far back. If it ends earlier, the server looks
+its ids. It must reach as far back, and [say the same](forged-packs-replace-held.md) of every version. If it ends earlier, the server looks
 for a page of each later version that can't be read, beginning in the later layers. A single machine does so even if its date is past the hold.
-
-**Still open.** It does not compare pages, so an admin who uploads forged packs has them adopted (`backups/forged_packs_replace_held`). The stored packs
-stay until the hold ends. To compare them would be to read a whole history within one request. To accept only the very layers would refuse a backup that
-has older, later or sounder history than the pack store, which is when a held database needs it most.
 
 **Test.** `no_admin_can_release_the_packs_of_a_held_database_that_is_lost`, and
 `a_hold_survives_the_adoption_of_a_checkpoint_from_before_it`, and

@@ -9,11 +9,9 @@ use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::{Answer, DatabaseSettings, Request, Setting};
 
-use crate::net::{Deadline, Network, Outcome, Remote};
+use crate::net::{Deadline, LONGEST_WORK, Network, Outcome, Remote};
 use crate::{Activity, At, Client, Error, Info, Inspector, Listing, LogEntry, LogPart, NodeStatus, Status};
 
-/// Work on a whole database takes as long as it takes, while its owner stays well, up to this.
-const LONGEST_WORK: Duration = Duration::from_secs(6 * 3600);
 /// How many servers are asked at a time.
 const PROBES_AT_ONCE: usize = 64;
 

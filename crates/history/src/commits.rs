@@ -222,7 +222,7 @@ async fn block_with_last(
 }
 
 /// Shows `visit` a layer's commits after `from`, up to `to`.
-async fn visit_layer(
+pub(crate) async fn visit_layer(
     packs: &Packs,
     layer: &Layer,
     from: Version,

@@ -128,7 +128,7 @@ impl CommitMetadata {
 }
 
 /// A set of pages as runs of first page and length. Unlike a bitmap, it is small when the set is.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Runs(Vec<(u32, u32)>);
 
 impl Runs {

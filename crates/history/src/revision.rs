@@ -10,7 +10,7 @@ const CHAIN_PAGES: usize = 4;
 const LINK_WEIGHT: usize = 32;
 
 /// One version of one page.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Revision {
     Image(Page),
     /// Against the revision before it.

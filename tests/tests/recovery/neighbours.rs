@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use pagefold_client::At;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Checkpoint, Dropped, Folder, LayerFolder};
+use pagefold_history::{Checkpoint, Dropped, Folder, LayerFolder, Supply};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::frame;
 use pagefold_protocol::recovery::{Answer, Request};
@@ -232,20 +232,145 @@ fn a_held_database_comes_back_with_all_of_it_that_is_not_damaged_whatever_an_adm
     }
 }
 
+/// Holds a database and loses it. Returns its checkpoint, and the id that is reserved for it.
+fn lose_held(pagefold: &mut Pagefold) -> (Checkpoint, DatabaseId) {
+    pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
+    let checkpoint = checkpoint_of(pagefold, "held");
+    lose_commit_store(pagefold);
+    let database = reserve(pagefold, &checkpoint);
+    (checkpoint, database)
+}
+
+/// Fences a lost database, and returns the id under which it is to come back.
+fn reserve(pagefold: &Pagefold, checkpoint: &Checkpoint) -> DatabaseId {
+    let (lost, step) = (checkpoint.id, |request| admin(pagefold).recovery_step(request));
+    step(Request::Fence(lost)).unwrap();
+    let reserve = Request::Reserve { name: "held".parse().unwrap(), created: checkpoint.label.created, lost };
+    let Ok(Answer::Reserved(database)) = step(reserve) else { panic!("no id was reserved") };
+    database
+}
+
+/// Why a checkpoint whose layers are in the folder of `database` is not adopted.
+#[track_caller]
+fn refusal_of_copy(pagefold: &Pagefold, copy: &Checkpoint, database: DatabaseId) -> String {
+    let adopt = Request::Adopt { database, checkpoint: copy.encode(), copied_to: Some(database) };
+    admin(pagefold).recovery_step(adopt).unwrap_err().to_string()
+}
+
+/// The same for a copy, from one pack store to another, that has a bit flipped in its largest pack.
+async fn refusal_of_damaged_copy(
+    pagefold: &Pagefold,
+    checkpoint: &Checkpoint,
+    folders: [&Path; 2],
+    database: DatabaseId,
+) -> String {
+    let ([from, to], copy) = (folders.map(|it| Objects::folder(it).unwrap()), checkpoint.moved_to(database));
+    let supply = Supply { store: &from, checkpoints: &[checkpoint], copied: &|_| () };
+    copy.fill(&to, Some(supply), &|_| false).await.unwrap();
+    let packs = packs_in(&folders[1].join(database.to_string()));
+    flip(packs.iter().max_by_key(|pack| fs::metadata(pack).unwrap().len()).unwrap());
+    refusal_of_copy(pagefold, &copy, database)
+}
+
 #[test]
 fn a_held_database_does_not_come_back_as_a_copy_that_has_no_packs() {
     let mut pagefold = Pagefold::serve();
     Record::new(&pagefold, &["held"]).add(&pagefold, "held");
+    let (checkpoint, database) = lose_held(&mut pagefold);
+    assert!(refusal_of_copy(&pagefold, &checkpoint.moved_to(database), database).contains("is held"));
+}
+
+#[tokio::test]
+async fn nor_as_a_copy_in_which_a_page_differs() {
+    let mut pagefold = Pagefold::serve();
+    pagefold.open("held").run("CREATE TABLE t AS SELECT randomblob(200000)");
+    let (checkpoint, database) = lose_held(&mut pagefold);
+    let packs = packs_of(&pagefold);
+    assert!(refusal_of_damaged_copy(&pagefold, &checkpoint, [&packs; 2], database).await.contains("is held"));
+    recover(&pagefold, &[]);
+    pagefold.command(&["verify", "held"]);
+}
+
+#[tokio::test]
+async fn nor_with_a_later_version_that_cannot_be_read() {
+    let mut pagefold = Pagefold::serve();
+    pagefold.open("held").run("CREATE TABLE early(x)");
     pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
-    let checkpoint = checkpoint_of(&pagefold, "held");
-    lose_commit_store(&mut pagefold);
-    let (lost, step) = (checkpoint.id, |request| admin(&pagefold).recovery_step(request));
-    step(Request::Fence(lost)).unwrap();
-    let reserve = Request::Reserve { name: "held".parse().unwrap(), created: checkpoint.label.created, lost };
-    let Ok(Answer::Reserved(database)) = step(reserve) else { panic!("no id was reserved") };
-    let checkpoint = checkpoint.moved_to(database).encode();
-    let refusal = step(Request::Adopt { database, checkpoint, copied_to: Some(database) }).unwrap_err();
-    assert!(refusal.to_string().contains("is held"), "{refusal}");
+    checkpoint_of(&pagefold, "held");
+    let earlier = copy_disk(&mut pagefold);
+    pagefold.open("held").run("CREATE TABLE t AS SELECT randomblob(200000)");
+    let later = checkpoint_of(&pagefold, "held");
+    let (new, packs) = (serve_on(&earlier.path().join("packs")), earlier.path().join("packs"));
+    let database = reserve(&new, &later);
+    assert!(
+        refusal_of_damaged_copy(&new, &later, [&packs_of(&pagefold), &packs], database)
+            .await
+            .contains("is held")
+    );
+}
+
+#[test]
+fn nor_empty_by_calling_a_newer_database_its_ancestor() {
+    let mut pagefold = Pagefold::serve();
+    Record::new(&pagefold, &["held"]).add(&pagefold, "held");
+    pagefold.open("empty").run("SELECT * FROM sqlite_master");
+    let empty = checkpoint_of(&pagefold, "empty");
+    assert!(adopt(&pagefold, empty.clone(), &[]));
+    let other = names(&pagefold, &[]).into_iter().find(|name| name.starts_with("forged")).unwrap();
+    let other = id(&pagefold, &other);
+    let (held, _) = lose_held(&mut pagefold);
+    assert!(!adopt(&pagefold, empty, &[held.id, other]));
+}
+
+#[test]
+fn nor_with_all_of_its_times_lost_or_its_hold_counted_out() {
+    let mut pagefold = Pagefold::serve();
+    let saved = Record::new(&pagefold, &["held"]).add(&pagefold, "held");
+    let (checkpoint, database) = lose_held(&mut pagefold);
+    let (mut bytes, believed) = (checkpoint.encode().to_vec(), checkpoint.believed().0);
+    let [believed, far_ahead] =
+        [believed, believed + 86_400_000_000].map(|it| postcard::to_stdvec(&it).unwrap());
+    let at = bytes.windows(believed.len()).rposition(|it| it == believed).unwrap();
+    bytes[at..][..believed.len()].copy_from_slice(&far_ahead);
+    let mut forged = Checkpoint::decode(&bytes).unwrap();
+    assert!(Some(forged.believed()) > forged.hold());
+    forged.through = Timestamp(u64::MAX);
+    let adopt = Request::Adopt { database, checkpoint: forged.encode(), copied_to: None };
+    admin(&pagefold).recovery_step(adopt).unwrap_err();
+    forged.through = Timestamp(0);
+    let step = |request| admin(&pagefold).recovery_step(request).unwrap();
+    step(Request::Adopt { database, checkpoint: forged.encode(), copied_to: None });
+    step(Request::Publish(database));
+    pagefold.command(&["verify", "held", "--at", &saved.time]);
+    assert!(Some(checkpoint_of(&pagefold, "held").believed()) < forged.hold());
+}
+
+#[test]
+fn a_held_database_comes_back_from_a_backup_that_has_older_and_later_history_in_other_layers() {
+    let mut pagefold = Pagefold::serve();
+    let (record, folder) = (Record::new(&pagefold, &["held"]), tempfile::tempdir().unwrap());
+    let back_up = ["backup", "--to", text(folder.path())];
+    pagefold.open("held").run("CREATE TABLE big AS SELECT randomblob(3000000); DROP TABLE big; VACUUM");
+    record.add(&pagefold, "held");
+    pagefold.command(&back_up);
+    collect_all(&pagefold, "held");
+    pagefold.command(&["retention", "held", "30d"]);
+    pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
+    let add_layers = |pagefold: &Pagefold, count| {
+        for _ in 0..count {
+            record.add(pagefold, "held");
+            pagefold.command(&["gc", "held"]);
+        }
+    };
+    pagefold.open("held").run("CREATE TABLE big AS SELECT randomblob(3000000)");
+    add_layers(&pagefold, 4);
+    let earlier = copy_disk(&mut pagefold);
+    add_layers(&pagefold, 12);
+    pagefold.command(&back_up);
+    let new = serve_on(&earlier.path().join("packs"));
+    let times = recover(&new, &["--from", text(folder.path())]);
+    assert_eq!(new.open("held").number("SELECT count(*) FROM ledger"), 17);
+    record.check(&new, "held", "", &times["held"]);
 }
 
 #[test]

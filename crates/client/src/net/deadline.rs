@@ -11,6 +11,9 @@ const LONGEST_STEP: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_micros(500);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
+/// Work on a whole database takes as long as it takes, while its server stays well, up to this.
+pub const LONGEST_WORK: Duration = Duration::from_secs(6 * 3600);
+
 /// How much longer an operation may go on.
 pub struct Deadline {
     left: Duration,

@@ -18,7 +18,7 @@ mod route;
 mod socket;
 mod wire;
 
-pub use deadline::Deadline;
+pub use deadline::{Deadline, LONGEST_WORK};
 pub use network::Network;
 pub use remote::{Outcome, Remote};
 pub use wire::Credentials;

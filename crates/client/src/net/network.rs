@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::quality::FixedState;
 use pagefold_protocol::admin::{self, Cluster};
-use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, Response};
+use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, Response, recovery};
 
 use super::call::{Call, Progress};
 use super::contact::Contact;
@@ -17,7 +17,7 @@ use super::heartbeat::Heartbeat;
 use super::link::Link;
 use super::pins::OpenSnapshots;
 use super::route::Route;
-use super::{Credentials, Deadline};
+use super::{Credentials, Deadline, LONGEST_WORK};
 use crate::{Error, lock};
 
 /// How many servers to remember, beyond those of the URL.
@@ -128,6 +128,7 @@ impl Network {
             return Ok(Err(link.too_old()));
         }
         let mut call = Call::send(link, None, request, &|| false).map_err(|error| error.to_string())?;
+        let mut work = Deadline::after(work_of(request));
         let reason = loop {
             match call.wait(self.timeout) {
                 Progress::Responded(frame) => {
@@ -147,7 +148,7 @@ impl Network {
                     self.hurry_if_unreached(deadline);
                     break reason;
                 }
-                Progress::Waiting if deadline.passed() => break call.overdue(),
+                Progress::Waiting if deadline.passed() && work.passed() => break call.overdue(),
                 Progress::Waiting => meanwhile(),
             }
         };
@@ -253,5 +254,14 @@ impl Network {
 
     fn trust(&self, address: &str) {
         lock(&self.servers).suspects.remove(address);
+    }
+}
+
+/// How long a server that is well may work on a request, if that is longer than the timeout.
+fn work_of(request: &Request) -> Duration {
+    match request {
+        // It may compare all of a held history.
+        Request::Cluster(Cluster::Recovery(recovery::Request::Adopt { .. })) => LONGEST_WORK,
+        _ => Duration::ZERO,
     }
 }

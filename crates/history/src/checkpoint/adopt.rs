@@ -3,7 +3,7 @@
 //! It gets a new id, and borrows the checkpoint's layers as a fork would. So nothing that it writes can overwrite the
 //! old database's packs, and no client's cache or snapshot of that one can be taken for this one's.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use pagefold_format::{CommitId, DatabaseId, Epoch, Timestamp, Version};
@@ -15,10 +15,13 @@ use crate::extras::Backdated;
 use crate::hold::held;
 use crate::keys::{self, Fence, Keys};
 use crate::manifest::Manifest;
+use crate::time::Believed;
 use crate::{Archive, Commit, Dropped, Error, Gap, log};
 
 /// More manifests than an owner publishes in the seconds that it takes to hear of a fence.
 const LATE_CHECKPOINTS: u64 = 1_000_000;
+/// No true time, version or sequence number comes near this. One that wrapped around would make a database unusable.
+const HIGHEST_NUMBER: u64 = 1 << 62;
 
 /// What the stores say of an id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -146,6 +149,9 @@ impl Archive {
         // that is the present time is therefore above all that were lost, however often this checkpoint is used.
         let taken =
             [through.0, manifest.closed_time.0, last.time.0, last.version.0].into_iter().fold(0, u64::max);
+        if taken.max(manifest.sequence) > HIGHEST_NUMBER {
+            return Err(Error::Invalid("the checkpoint leaves no numbers for what is to follow it".into()));
+        }
         let time = self.trusted_clock().date().max(Timestamp(taken.saturating_add(1)));
         let commit = Commit { version: Version(time.0), time, id: CommitId::default(), ..last };
         manifest.sequence = time.0.max(manifest.sequence.saturating_add(1));
@@ -179,23 +185,37 @@ impl Archive {
     /// Gives a checkpoint the hold that the pack store knows for any of its ids, since whoever hands it in may have left
     /// that out. It fails if it calls a database dropped that was held instead, or lacks some of a held history.
     async fn keep_hold(&self, checkpoint: &mut Checkpoint) -> Result<(), Error> {
-        let stored = self.stored_kin(checkpoint).await?;
+        let mut stored = self.stored_kin(checkpoint).await?;
         checkpoint.hold_until(stored.iter().filter_map(Checkpoint::hold).max());
-        let newest = stored.iter().max_by_key(|it| it.sequence()).filter(|it| it.dropped().is_none());
+        // It may call any lost or dropped database its ancestor, and one of those does not speak for another.
+        stored.sort_by_key(Checkpoint::sequence);
+        let newest: BTreeMap<_, _> = stored.iter().map(|it| (it.origin(), it)).collect();
         // A single machine counts on from the checkpoint, whatever its date says.
         let is_held = |until| self.trusted_clock().is_alone() || self.unless_held(Some(until)).is_err();
-        let Some(newest) = newest.filter(|it| it.running_hold().is_some_and(is_held)) else {
-            return Ok(());
-        };
-        if checkpoint.dropped().is_some() {
-            return self.unless_held(newest.running_hold());
+        for held in newest.into_values() {
+            if held.dropped().is_none() && held.running_hold().is_some_and(is_held) {
+                self.check_replacement(checkpoint, held).await?;
+            }
         }
-        if checkpoint.can_replace(newest, self.packs.store.clone()).await? {
+        Ok(())
+    }
+
+    /// Fails unless a checkpoint has all of a `held` one. It is not taken at its word on how much time has passed.
+    async fn check_replacement(&self, checkpoint: &mut Checkpoint, held: &Checkpoint) -> Result<(), Error> {
+        let certain = held.believed().max(self.trusted_clock().now().unwrap_or_default());
+        if checkpoint.believed() > certain {
+            checkpoint.manifest.believed = Believed::new(certain);
+        }
+        checkpoint.through = checkpoint.through.max(checkpoint.head().time);
+        if checkpoint.dropped().is_some() {
+            return self.unless_held(held.running_hold());
+        }
+        if checkpoint.can_replace(held, self.packs.store.clone()).await? {
             return Ok(());
         }
         Err(Error::Invalid(format!(
             "{} is held, and the pack store has history of it that this lacks; run `pagefold recover` without --from",
-            newest.label.name
+            held.label.name
         )))
     }
 

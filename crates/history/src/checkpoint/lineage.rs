@@ -10,8 +10,8 @@ use pagefold_store::PackStore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Checkpoint;
-use super::salvage::unless_damaged;
-use crate::layer::{Checker, Layer};
+use super::compare::agrees;
+use crate::layer::Checker;
 use crate::{Commit, Error};
 
 /// Whether a history has a commit.
@@ -68,28 +68,17 @@ impl Checkpoint {
         let Some(rest) = stored.clone().newest_whole(store.clone(), Some(self.head().version)).await? else {
             return Ok(true);
         };
-        for layer in rest.manifest.layers.iter().filter(|layer| layer.first <= rest.last_write()) {
-            if !self.has_layer(&*store, layer, layer.last.min(rest.last_write())).await? {
-                return Ok(false);
-            }
-        }
-        Ok(self.covers(&rest, stored.believed().into()) && self.includes(&*store, &rest).await?)
+        Ok(self.covers(&rest, stored.believed().into())
+            && self.includes(&*store, &rest).await?
+            && agrees(store.clone(), &self.manifest, &rest.manifest, rest.last_write()).await?
+            && self.has_whole_head(store, rest.head().version).await?)
     }
 
-    /// Whether this has that very layer up to `last`, or packs of its own with the same commit there.
-    async fn has_layer(&self, store: &dyn PackStore, theirs: &Layer, last: Version) -> Result<bool, Error> {
-        let outline = |it: &Layer| (it.fingerprint(), it.root, it.kind);
-        let mut layers = self.manifest.layers.iter().filter(|it| (it.first..=it.last).contains(&last));
-        let same = layers.clone().find(|it| outline(it) == outline(theirs));
-        let Some(ours) = same.or_else(|| layers.next_back()) else { return Ok(false) };
-        if same.is_some_and(|it| it.id == theirs.id) {
-            return Ok(true);
-        }
-        let commit = async |layer| unless_damaged(Checker::commit(store, layer, last).await);
-        Ok(match (commit(ours).await?, commit(theirs).await?) {
-            (ours, Some(theirs)) => ours == Some(theirs),
-            (ours, None) => ours.is_some() || same.is_some(),
-        })
+    /// Whether its head can be read, if that is later than `known`. No version can be opened otherwise.
+    async fn has_whole_head(&self, store: Arc<dyn PackStore>, known: Version) -> Result<bool, Error> {
+        let whole = self.clone().newest_whole(store, Some(known)).await?;
+        let last = self.manifest.layers.last().map_or(Version(0), |layer| layer.last);
+        Ok(last == self.head().version && whole.is_some_and(|it| it.head() == self.head()))
     }
 
     /// Whether this is a tombstone of `other`'s history, and not of another that the database has had.

@@ -11,6 +11,7 @@
 
 mod adopt;
 mod backup;
+mod compare;
 mod folder;
 mod lineage;
 mod owner;

@@ -119,6 +119,38 @@ impl<'a> Replica<'a> {
     }
 }
 
+/// Whether each of `copies` is the layer beside it in `originals`, or has the same bytes. A pack may differ only by being
+/// sound where the original is not.
+pub(super) async fn are_copies(
+    store: &dyn PackStore,
+    copies: &[Layer],
+    originals: &[Layer],
+) -> Result<bool, Error> {
+    let pairs: Vec<_> =
+        copies.iter().zip(originals).filter(|(copy, original)| copy.id != original.id).collect();
+    let layers: Vec<_> = pairs.iter().flat_map(|(copy, original)| [*copy, *original]).collect();
+    let sizes = &Sizes::list(store, layers.into_iter()).await?;
+    for (copy, original) in pairs {
+        let [copy, original] = [copy, original].map(|layer| Replica { store, layer, sizes });
+        let mut checker = None;
+        // The last has the root.
+        for pack in (0..original.layer.pack_count()).rev() {
+            let (theirs, made) = original.read(pack, checker.as_ref()).await?;
+            let (ours, also_made) = copy.read(pack, checker.as_ref()).await?;
+            checker = checker.or(made).or(also_made);
+            match (ours, theirs) {
+                (
+                    Pack::Sound(ours) | Pack::Damaged(ours, _),
+                    Pack::Sound(theirs) | Pack::Damaged(theirs, _),
+                ) if ours == theirs => {}
+                (Pack::Sound(_), Pack::Damaged(..)) | (_, Pack::Missing(_)) => {}
+                _ => return Ok(false),
+            }
+        }
+    }
+    Ok(true)
+}
+
 /// Makes one copy of a layer whole from another.
 struct Mender<'a> {
     copy: Replica<'a>,

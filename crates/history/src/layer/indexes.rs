@@ -46,7 +46,7 @@ impl Packs {
             Kind::Base => Version(0)..=layer.first,
             Kind::Staged => Version(0)..=Version(0),
         };
-        let mut last = None::<Key>;
+        let (mut last, mut replaced) = (None::<Key>, PageSet::new());
         for (first, extent) in &root.directories {
             let Directory(blocks) = self.fetch(layer.id, &[*extent]).await?.remove(0);
             let (keys, extents): (Vec<_>, Vec<_>) = blocks.into_iter().unzip();
@@ -60,14 +60,17 @@ impl Packs {
                         let is_new_page = last.is_none_or(|(page, _)| page < first.0);
                         *first == key && last <= Some(key) && (is_new_page || revision.stands_alone())
                     });
-                    let is_inside = entries.iter().all(|((_, version), _)| versions.contains(version));
+                    let is_inside = entries.iter().all(|((page, version), _)| {
+                        versions.contains(version) && *version <= root.newest && root.pages.contains(page.0)
+                    });
+                    replaced.extend(entries.iter().filter(|it| it.1.stands_alone()).map(|(key, _)| key.0.0));
                     require(follows && is_inside, layer, "index of pages")?;
                     last = entries.last().map(|(key, _)| *key);
                 }
                 tokio::task::yield_now().await;
             }
         }
-        Ok(())
+        require(root.replaced.is_subset(&replaced), layer, "index of pages")
     }
 }
 
@@ -101,6 +104,9 @@ mod tests {
     struct Parts {
         first_time: Timestamp,
         touched: PageSet,
+        pages: PageSet,
+        replaced: PageSet,
+        newest: Version,
         /// Each with the key or the time under which its index has it.
         revisions: [(Key, Entry); 2],
         commits: [(Timestamp, Commit); 2],
@@ -112,6 +118,9 @@ mod tests {
         let mut parts = Parts {
             first_time: Timestamp(50),
             touched: PageSet::from([2]),
+            pages: PageSet::from([2]),
+            replaced: PageSet::from([2]),
+            newest: Version(6),
             revisions: [5, 6].map(|it| (key(it), (key(it), Revision::Image(vec![it as u8; 512].into())))),
             commits: [5, 6].map(|it| (commit(it).time, commit(it))),
         };
@@ -135,7 +144,16 @@ mod tests {
             (commit.version, listed, add(CommitBlock { commits, ..CommitBlock::default() }.encode()))
         });
         let directories = vec![(blocks[0].0, add(encode(&Directory(blocks.into()))))];
-        let root = Root { touched: parts.touched, directories, commits: commits.into(), ..Root::default() };
+        let Parts { touched, pages, replaced, newest, .. } = parts;
+        let root = Root {
+            touched,
+            pages,
+            replaced,
+            newest,
+            directories,
+            commits: commits.into(),
+            ..Root::default()
+        };
         let layer = Layer {
             id: LayerId { home: DatabaseId(1), epoch: Epoch(1), serial: 1 },
             kind: Kind::Changes,
@@ -155,7 +173,10 @@ mod tests {
     #[tokio::test]
     async fn a_false_index_is_found_although_every_hash_is_right() {
         check(|_| {}).await.unwrap();
-        let forgeries: [fn(&mut Parts); 7] = [
+        let forgeries: [fn(&mut Parts); 10] = [
+            |it| it.pages.clear(),
+            |it| _ = it.replaced.insert(3),
+            |it| it.newest = Version(5),
             |it| it.first_time = Timestamp(55),
             |it| it.commits[1].0 = Timestamp(59),
             |it| it.touched.clear(),
