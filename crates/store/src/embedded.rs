@@ -7,13 +7,15 @@ use std::fs::{self, File};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use redb::{Database, ReadableDatabase, ReadableTable, Table, TableDefinition};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::task::unconstrained;
 
-use crate::commit::{CommitStore, Op, StoreError, Write, check_writes};
+use crate::commit::{CommitStore, MAX_WRITE_BYTES, Op, StoreError, Write, check_writes};
 use crate::{files, space};
 
 const ENTRIES: TableDefinition<&[u8], &[u8]> = TableDefinition::new("entries");
@@ -22,17 +24,27 @@ const CACHE_BYTES: usize = 32 << 20;
 /// Writes this small may use the reserve: they renew the leases without which reads would stop too.
 const SMALL_WRITE_BYTES: usize = 512;
 
+/// The most that is queued or being written. Further calls wait in order, and leave nothing behind if they give up.
+const MOST_QUEUED_BYTES: usize = 8 * MAX_WRITE_BYTES;
+/// What a call counts for, beyond its keys and values.
+const CALL_BYTES: usize = 1024;
+/// Callers try again many times a second.
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
 /// The embedded engine.
 pub struct Embedded {
     file: Arc<StoreFile>,
     /// The way into the next transaction. It closes as that begins.
     next_batch: Mutex<mpsc::UnboundedSender<Call>>,
+    /// A permit for each byte that may yet be queued.
+    room: Arc<Semaphore>,
 }
 
 /// A call of [`CommitStore::write`] that waits for its transaction.
 struct Call {
     writes: Vec<Write>,
     answer: oneshot::Sender<Result<Vec<bool>, StoreError>>,
+    _room: OwnedSemaphorePermit,
 }
 
 struct StoreFile {
@@ -41,6 +53,7 @@ struct StoreFile {
     database: RwLock<Option<Database>>,
     /// Held while a batch is written.
     writing: Mutex<()>,
+    last_warning: Mutex<Option<Instant>>,
     /// Keeps other processes out, even while the database is closed.
     _lock: File,
 }
@@ -60,12 +73,17 @@ impl Embedded {
                 folder,
                 database: RwLock::new(Some(database)),
                 writing: Mutex::default(),
+                last_warning: Mutex::default(),
                 _lock: lock,
             })
         };
         let file =
             open().map_err(|e| StoreError::Refused(format!("cannot open {}: {e}", folder.display())))?;
-        Ok(Self { file: Arc::new(file), next_batch: Mutex::new(mpsc::unbounded_channel().0) })
+        Ok(Self {
+            file: Arc::new(file),
+            next_batch: Mutex::new(mpsc::unbounded_channel().0),
+            room: Semaphore::new(MOST_QUEUED_BYTES).into(),
+        })
     }
 
     fn enqueue(&self, call: Call) {
@@ -89,8 +107,7 @@ impl Embedded {
 
 impl StoreFile {
     fn run<T>(&self, work: impl FnOnce(&Database) -> Result<T, redb::Error>) -> Result<T, StoreError> {
-        let explain =
-            |e: redb::Error| format!("{e}; check the disk and free space at {}", self.folder.display());
+        let explain = |error| self.report(error);
         let mut database = self.database.read().unwrap_or_else(PoisonError::into_inner);
         if database.is_none() {
             drop(database);
@@ -104,6 +121,17 @@ impl StoreFile {
             *self.database.write().unwrap_or_else(PoisonError::into_inner) = None;
             StoreError::Unknown(explain(e))
         })
+    }
+
+    /// Puts a failure in words, and logs it. A caller whose retry succeeds tells nobody, and the disk may be dying.
+    fn report(&self, error: redb::Error) -> String {
+        let why = format!("{error}; check the disk and free space at {}", self.folder.display());
+        let mut last_warning = self.last_warning.lock().unwrap_or_else(PoisonError::into_inner);
+        if last_warning.is_none_or(|then| then.elapsed() >= WARNING_INTERVAL) {
+            *last_warning = Some(Instant::now());
+            tracing::warn!(%why, "the commit store's file has failed");
+        }
+        why
     }
 
     fn write_batch(self: Arc<Self>, first: Call, mut others: mpsc::UnboundedReceiver<Call>) {
@@ -226,17 +254,18 @@ impl CommitStore for Embedded {
 
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
         check_writes(&writes)?;
+        let bytes = CALL_BYTES + writes.iter().map(Write::bytes).sum::<usize>();
+        // While there is room, a call takes its place at its first poll.
+        let room = unconstrained(self.room.clone().acquire_many_owned(bytes as u32)).await;
         self.file.check_space(&writes)?;
         let (answer, answered) = oneshot::channel();
-        self.enqueue(Call { writes, answer });
+        self.enqueue(Call { writes, answer, _room: room.expect("the semaphore is never closed") });
         answered.await.map_err(|_| StoreError::Unknown("the write was cut short".into()))?
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::future::{join_all, poll_immediate};
     use tokio::time::timeout;
 
@@ -266,5 +295,39 @@ mod tests {
             assert_eq!(held.unwrap(), [call % 2 == 0]);
         }
         assert_eq!(store.get(key).await.unwrap(), Some(value(499)));
+    }
+
+    #[tokio::test]
+    async fn writes_that_are_given_up_on_a_stalled_disk_do_not_pile_up() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Embedded::open(folder.path()).unwrap();
+        let slow_write = store.file.database.read().unwrap().as_ref().unwrap().begin_write().unwrap();
+        // Its size is in a guard, so that the disk has little to do.
+        let value = Bytes::from(vec![0; MAX_WRITE_BYTES / 2]);
+        let large =
+            Write { guards: vec![Guard { key: "absent".into(), value: Some(value) }], ops: Vec::new() };
+        let put = |key: String| Write { guards: Vec::new(), ops: vec![Op::Put(key.into(), Bytes::new())] };
+        for number in 0..100 {
+            let write = store.write(vec![large.clone(), put(format!("given up/{number}"))]);
+            assert!(poll_immediate(write).await.is_none());
+        }
+        let mut patient = store.write(vec![large, put("patient".into())]);
+        assert!(poll_immediate(&mut patient).await.is_none());
+        drop(slow_write);
+        assert_eq!(patient.await.unwrap(), [false, true]);
+        let made = store.scan("given up/".into().."given up0".into(), 100).await.unwrap().len();
+        assert!(made <= MOST_QUEUED_BYTES / (MAX_WRITE_BYTES / 2), "{made} were queued");
+    }
+
+    #[test]
+    fn a_failure_of_the_disk_is_logged_though_the_retry_succeeds() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, log) = (Embedded::open(folder.path()).unwrap(), folder.path().join("log"));
+        let subscriber = tracing_subscriber::fmt().with_writer(File::create(&log).unwrap()).finish();
+        tracing::subscriber::with_default(subscriber, || {
+            store.file.run::<()>(|_| Err(std::io::Error::other("the sync failed").into())).unwrap_err();
+            store.file.run(|database| commit(database, &[])).unwrap();
+        });
+        assert!(fs::read_to_string(log).unwrap().contains("the sync failed"));
     }
 }
