@@ -175,6 +175,14 @@ impl Members {
         Ok(key(home, position(address)).get().await?.is_some_and(|member| !self.is_silent(&member, STALE)))
     }
 
+    /// Whether a sample shows that a server has lately said so.
+    pub fn is_starved(&self, address: &str) -> bool {
+        let samples = self.samples.lock();
+        let mut members = samples.values().flat_map(|(_, sample)| sample);
+        members
+            .any(|member| member.address == address && member.is_starved() && !self.is_silent(member, STALE))
+    }
+
     /// Some of this server's own server pool.
     pub fn addresses(&self) -> Vec<String> {
         let samples = self.samples.lock();

@@ -73,6 +73,8 @@ pub struct Node {
     load: AtomicU64,
     /// At the last heartbeat.
     is_starved: AtomicBool,
+    /// Whether the last heartbeat found that it may be.
+    was_late: AtomicBool,
     client_sessions: AtomicU64,
 }
 
@@ -87,7 +89,7 @@ struct Table {
 struct OwnerEntry {
     owner: Arc<Owner>,
     share: Arc<DatabaseQuota>,
-    /// When it came, if its last owner handed it over.
+    /// When it came, if its last owner handed it over while this server was on time.
     received: Option<Instant>,
     /// Since the last tick.
     was_asked: AtomicBool,
@@ -166,6 +168,7 @@ impl Node {
             reporting: tokio::sync::Mutex::default(),
             load: AtomicU64::new(0),
             is_starved: AtomicBool::new(false),
+            was_late: AtomicBool::new(false),
             client_sessions: AtomicU64::new(0),
         })
     }
@@ -228,7 +231,7 @@ impl Node {
         if accepted {
             table.former.remove(&owner.ownership().listing.id);
             let (share, (was_asked, requests, load)) = (DatabaseQuota::of(&self.backlog), Default::default());
-            let received = was_handed_over.then(Instant::now);
+            let received = (was_handed_over && !self.was_late.load(Relaxed)).then(Instant::now);
             table.owners.insert(
                 owner.ownership().listing.id,
                 Arc::new(OwnerEntry { owner, share, received, was_asked, requests, load }),
@@ -238,7 +241,7 @@ impl Node {
         accepted
     }
 
-    /// Whether a database was handed over to this server less than `time` ago.
+    /// Whether a database was handed over to this server less than `time` ago, and found it on time.
     pub fn has_received_within(&self, database: DatabaseId, time: Duration) -> bool {
         self.owner_entry(database).and_then(|it| it.received).is_some_and(|at| at.elapsed() < time)
     }
@@ -379,6 +382,7 @@ impl Node {
             self.load.store(loads.iter().map(|(_, load)| load).sum(), Relaxed);
             strain.measure(period, &self.groups.conditions().lag);
             self.is_starved.store(strain.is_starved(), Relaxed);
+            self.was_late.store(strain.was_late, Relaxed);
             match self.report().await.and(self.members.refresh(&self.members.home).await) {
                 Ok(()) => self.balance(loads, &mut strain).await,
                 Err(refusal) => tracing::debug!(%refusal, "could not report to the cluster"),

@@ -15,7 +15,7 @@ use crate::authorization::Security;
 use crate::groups::{CommitStores, Host};
 use crate::log::Log;
 use crate::overload::AdmissionQueue;
-use crate::ownership::OwnershipState;
+use crate::ownership::{OwnershipRecord, OwnershipState, Standby};
 use crate::reply::Peer;
 
 /// What servers share. Its clock is the runtime's.
@@ -328,4 +328,43 @@ async fn a_starved_server_does_not_soon_pass_on_a_database_that_it_was_handed() 
     keep_house_late(&second, 200);
     assert!(stays_for(&owner, 540).await);
     assert!(!stays_for(&owner, 120).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_is_handed_a_database_before_it_knows_that_it_is_starved_does_not_keep_it() {
+    let (first, second, owner) = start_two().await;
+    let database = owner.ownership().listing.id;
+    keep_house_late(&first, 0);
+    keep_house_late(&second, 200);
+    assert!(stays_for(&owner, 5).await && !second.is_starved.load(Relaxed));
+    let vacant = OwnershipState::Vacant { successor: Some("second".into()) };
+    assert!(first.release(&owner, vacant).await.unwrap());
+    second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
+    assert!(!stays_for(&second.owner(database).unwrap(), 60).await);
+}
+
+/// Keeps a database busy for so many seconds, and returns its standby.
+async fn standby_after(node: &Node, owner: &Owner, seconds: u64) -> Option<String> {
+    let database = owner.ownership().listing.id;
+    for _ in 0..seconds {
+        node.owner_entry(database).unwrap().requests.fetch_add(1000, Relaxed);
+        assert!(stays_for(owner, 1).await);
+    }
+    Standby::of(&node.groups.first(), database, owner.ownership().nonce().unwrap()).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_server_stands_by_and_takes_over_from_one_that_leaves_only_if_no_other_can() {
+    let stores = Stores::new();
+    let first = start_on(&stores, "near:1").await;
+    let database = Client::connect(&first, Arc::default()).create("shop").await;
+    let (owner, group) = (first.owner(database).unwrap(), first.groups.first());
+    keep_house_late(&first, 0);
+    keep_house_late(&start_on(&stores, "far:1").await, 200);
+    assert_eq!(standby_after(&first, &owner, 30).await.unwrap(), "far:1");
+    keep_house_late(&start_on(&stores, "near:2").await, 0);
+    assert_eq!(standby_after(&first, &owner, 10).await.unwrap(), "near:2");
+    first.drain().await;
+    let record = OwnershipRecord::key(&group, database).get().await.unwrap().unwrap();
+    assert_eq!(record.state, OwnershipState::Vacant { successor: Some("near:2".into()) });
 }

@@ -39,7 +39,8 @@ const BEATS_UNTIL_STARVED: u32 = 3;
 /// By then any server that was starved along with it has said so.
 const BEATS_UNTIL_LEAVING: u32 = BEATS_UNTIL_STARVED + 4;
 /// A starved server keeps a database that it was handed less than this long ago. Under a small quota of processor
-/// time it is the database that starves its owner, and would starve the next one too.
+/// time it is the database that starves its owner, and would starve the next one too. That is no reason to keep one
+/// which came when the server was late already.
 const SHORTEST_STAY: Duration = Duration::from_secs(600);
 
 /// What is carried from one heartbeat to the next.
@@ -50,6 +51,8 @@ pub struct Strain {
     cores: f64,
     busy_beats: u32,
     starved_beats: u32,
+    /// Whether the last period was like those of a starved server.
+    pub was_late: bool,
 }
 
 impl Strain {
@@ -58,9 +61,9 @@ impl Strain {
         let before = self.cpu_time;
         self.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative");
         self.cores = self.cpu_time.saturating_sub(before).div_duration_f64(period);
-        let is_starved = lag.take_punctual_time() < period * 2 / 3 && self.cores < STARVED_CORES;
+        self.was_late = lag.take_punctual_time() < period * 2 / 3 && self.cores < STARVED_CORES;
         // Even a starved server has a good period now and then.
-        let beats = self.starved_beats.saturating_add_signed(if is_starved { 1 } else { -1 });
+        let beats = self.starved_beats.saturating_add_signed(if self.was_late { 1 } else { -1 });
         self.starved_beats = beats.min(BEATS_UNTIL_LEAVING);
     }
 

@@ -219,7 +219,12 @@ impl Node {
         let record = key.get().await?;
         let current = record.as_ref().filter(|it| Some(it.nonce) == owner.ownership().nonce());
         let is_alive = current.is_some_and(|current| beats.go_on(current));
-        if self.standbys.is_moving(database) || is_wanted && is_alive {
+        let is_outdone = async || match current.filter(|it| self.members.is_starved(&it.server)) {
+            Some(_) => self.choose_standby_among(&group, |member| !member.is_starved()).await.is_some(),
+            None => false,
+        };
+        let is_kept = is_wanted && is_alive && !is_outdone().await;
+        if is_kept || self.standbys.is_moving(database) {
             owner.history().set_followed(is_alive && current.is_some_and(|current| current.is_warm));
             return Ok(());
         }
@@ -235,13 +240,26 @@ impl Node {
         }
     }
 
-    /// A server on another machine if there is one, and of the database's server pool if that has one.
+    /// A server that is not starved, if there is one.
     async fn choose_standby(&self, group: &Arc<Group>, failed: Option<&str>) -> Option<Successor> {
+        let is_other = |member: &Member| Some(&*member.address) != failed;
+        match self.choose_standby_among(group, |member| is_other(member) && !member.is_starved()).await {
+            None => self.choose_standby_among(group, is_other).await,
+            successor => successor,
+        }
+    }
+
+    /// A server on another machine if there is one, and of the database's server pool if that has one.
+    async fn choose_standby_among(
+        &self,
+        group: &Arc<Group>,
+        is_fit: impl Fn(&Member) -> bool,
+    ) -> Option<Successor> {
         let any_group = fastrand::choice(self.groups.all()).expect("there is a first group");
         let mut neighbour = None;
         for home in [group, &self.members.home, &any_group] {
             let mut server_pool = self.members.server_pool(home).await;
-            server_pool.retain(|member| member.address != self.address && Some(&*member.address) != failed);
+            server_pool.retain(|member| member.address != self.address && is_fit(member));
             fastrand::shuffle(&mut server_pool);
             let (near, far) =
                 server_pool.into_iter().partition(|member| host(&member.address) == host(&self.address));
@@ -361,7 +379,8 @@ impl Node {
         let hand_over = async |owner: Arc<Owner>| {
             let (database, nonce) = (owner.ownership().listing.id, owner.ownership().nonce()?);
             let group = self.groups.of(database).await.ok()?;
-            let successor = match Standby::of(&group, database, nonce).await.ok()? {
+            let standby = Standby::of(&group, database, nonce).await.ok()?;
+            let successor = match standby.filter(|standby| !self.members.is_starved(standby)) {
                 Some(standby) => self.find_successor(&standby).await.ok().flatten(),
                 None => None,
             };
