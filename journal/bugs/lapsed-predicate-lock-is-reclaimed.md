@@ -18,11 +18,15 @@ The comparison with the last commit uses the time of day of two owners, so it wa
 close of a proxy that the server [does not know of](reset-connection-loses-lock.md), which ends a lock within the second that is counted on. So the new owner also looks for a row with one of the ids in
 the versions since the claim's snapshot, skipping those in which the pages on the way to them are the same. If there are no such versions, it does not ask the clock.
 
-**Still open.** The clock alone decides if the row was added and deleted in one transaction, if the snapshot has been collected, or if the search takes over a second. The script now shows the first, and is expected to fail.
-To refuse in the last two would cost true holders their rows. The whole cure is a durable record of each lapse, made before the next commit, and a name for each predicate lock. That takes a new message, and has not been tried.
+A row that is added and deleted in one transaction is in no version, but it leaves its id in `sqlite_sequence`. So the owner also bisects those versions for one in which the sequence stood at one of the ids.
+
+**Still open.** The clock alone decides if that transaction left the sequence higher still, if the snapshot has been collected, or if the search takes over a second. The script now shows the first, and is expected to fail.
+The history is then just what it would be had a true holder's neighbour taken a higher id. So to refuse would cost true holders their rows in any failover of over a second, which is worse.
+Nor does the claim say enough to do without the time of day: a holder that has gone unconfirmed for 10 s was either cut off, or has waited for a slow failover.
+The whole cure is a durable record of each lapse, made before the next commit, and a name for each predicate lock. That takes a new message, and has not been tried.
 
 **Test.** `a_predicate_lock_that_has_lapsed_in_a_freeze_is_not_reclaimed_from_the_next_owner`, the same `…_in_a_partition_…`, those of `net/confidence.rs`,
-`a_lapsed_predicate_lock_is_not_reclaimed_though_the_last_owners_clock_was_behind`, and
+`a_lapsed_predicate_lock_is_not_reclaimed_though_the_last_owners_clock_was_behind`, `…_after_a_slow_clock_if_only_the_sequence_has_shown_its_id`, and
 `a_holder_whose_lock_has_lapsed_does_not_keep_out_the_true_one_after_a_failover`.
 
 **Cost.** A holder that is frozen for over 3 s across a failover loses its predicate lock, as it would under one owner. One with loose `AUTOINCREMENT` ids also loses it in a failover if it had

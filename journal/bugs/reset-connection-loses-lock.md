@@ -13,10 +13,13 @@ neither as silence nor toward the grace period. Part of a request counts as a re
 The kernel reports a reset only once, so a write that hears of it closes the connection itself. At first it did not, and under load the next read now and then took the end for a death.
 
 A proxy that closed the server's side in good order still cost the holder its lock (`server/orderly_close_loses_lock`), since that is how a death looks too.
-Now any end of a connection counts as a reset if it came in at another port or IP address than the server advertises.
+Now any end of a connection counts as a reset if it came in at another port or IP address than the server advertises. The server resolves an advertised name for that, once a minute.
 
-**Still open.** A proxy that the address does not show, such as one behind a name with the same port, can't be told from a death without making every death cost time.
+**Still open** for a proxy that the address does not show: a transparent one, or one whose name the server resolves otherwise than its clients. No fix can keep both promises there.
+Until the holder connects again, the server gets the same bytes from a proxy that has dropped a live holder as from one whose client has died. If a writer is waiting, the server must either let it in
+at once, and wrong the first, or wait, and delay every death. A second connection as a witness would end with the first when the proxy restarts. And nothing that a client could say of its own address
+tells a proxy from a harmless translation of addresses.
 
-**Test.** `writers/reclaiming.rs`, `a_write_that_hears_of_a_reset_closes_the_outbox`, and `a_holder_whose_link_breaks_keeps_the_lock_only_if_it_comes_back_soon` in the sequencer.
+**Test.** `writers/reclaiming.rs`, those of `net/advertised.rs`, `a_write_that_hears_of_a_reset_closes_the_outbox`, and `a_holder_whose_link_breaks_keeps_the_lock_only_if_it_comes_back_soon` in the sequencer.
 
-**Cost.** A death that reaches the server as a reset, or through a proxy or a mapped port, frees the lock after 1.5 s instead of at once. Handles start at a random number, which adds up to four bytes to a request.
+**Cost.** A death that reaches the server as a reset, or through a proxy, a mapped port or a name for a translated address, frees the lock after 1.5 s instead of at once. Handles start at a random number, which adds up to four bytes to a request.

@@ -104,7 +104,9 @@ impl Server {
         let threads = reactors.threads();
         let (conditions, sampled) = (node.groups.conditions().clone(), threads.clone());
         tasks.spawn(async move { conditions.lag.keep_sampling(|| sampled.visit_all()).await });
-        tasks.spawn(net::accept(listener, reactors, node.clone(), config.security));
+        let advertised = net::Advertised::new(&node.address);
+        tasks.spawn(advertised.clone().keep_resolving());
+        tasks.spawn(net::accept(listener, reactors, node.clone(), advertised, config.security));
         Ok(Self { node, reactors: threads, tasks })
     }
 

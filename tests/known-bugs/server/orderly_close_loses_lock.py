@@ -4,15 +4,26 @@
 docs/clients.md says that the holder "may think for as long as it likes". The control resets the connection instead, which the lock outlasts.
 
 Cause: the owner keeps a reservation for 1.5 s after a reset, but takes an orderly close for the end of the process, since that is what a
-death looks like, and waiters should not wait for the dead. It makes an exception if its advertised address shows a proxy, but a name
-with its own port shows none.
+death looks like, and waiters should not wait for the dead. It makes an exception if its advertised address shows a proxy, but here
+the name stands for the proxy only among the clients, and for the server itself on its own machine.
 """
 from lib import *
-import select, struct
+import ctypes, select, struct
 
-# The resolver takes this name for 127.0.0.2.
-serve(7702, '--advertise', '127.2:7702')
-os.environ['PAGEFOLD_URL'] = 'pagefold://127.2:7702'
+
+def resolve_name_as(host):
+    """For this process, and those that it starts from now on."""
+    CLONE_NEWNS, hosts = 0x20000, TMP + '/' + host
+    open(hosts, 'w').write('%s db.test\n' % host)
+    need(ctypes.CDLL(None).unshare(CLONE_NEWNS) == 0, 'it has no right to mount')
+    for words in ['--make-rprivate', '/'], ['--bind', hosts, '/etc/hosts']:
+        subprocess.run(['mount', *words], check=True)
+
+
+resolve_name_as('127.0.0.1')
+serve(7702, '--advertise', 'db.test:7702')
+resolve_name_as('127.0.0.2')
+os.environ['PAGEFOLD_URL'] = 'pagefold://db.test:7702'
 listener, links = socket.create_server(('127.0.0.2', 7702)), []
 OTHER = """
 import sqlite3, sys

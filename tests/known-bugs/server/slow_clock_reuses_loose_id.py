@@ -1,10 +1,10 @@
 #!/usr/bin/python3
-"""A holder is cut off with a loose AUTOINCREMENT id, and its predicate lock lapses. Another writer adds that id and deletes it in one transaction. The owner,
+"""A holder is cut off with a loose AUTOINCREMENT id, and its predicate lock lapses. Another writer adds that id and a higher one, and deletes both, in one transaction. The owner,
 whose clock is behind, is lost, and the holder comes back in the next one's grace period. The id is saved a second time.
 
 In the control the clock is right. The cut is an owner on a port that the holder does not know.
 Cause: a new owner compares the time of the last commit with its own clock (`may_have_overtaken` in crates/server/src/owner/lock_recovery.rs),
-and its search of the history finds only a row that some version has had.
+and its search of the history finds only a row that some version has had, or an id at which the sequence has stood.
 """
 from lib import *
 
@@ -33,7 +33,7 @@ def is_reused(port, seconds_behind):
     given = int(holder.stdout.readline())
     server.kill(), server.wait()
     server = owner(port + 1, -seconds_behind)
-    connect('d', timeout=30).executescript("BEGIN; INSERT INTO orders VALUES (%d, 'rival'); DELETE FROM orders WHERE who = 'rival'; COMMIT" % given)
+    connect('d', timeout=30).executescript("BEGIN; INSERT INTO orders VALUES (%d, 'rival'), (1000, 'rival'); DELETE FROM orders WHERE who = 'rival'; COMMIT" % given)
     server.kill(), server.wait()
     serve(port, '--force-rows', data=data)
     time.sleep(4), holder.communicate(timeout=60)

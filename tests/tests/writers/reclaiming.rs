@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use pagefold_tests::{Pagefold, Sql, WrongClock, connect, extension, retry};
+use pagefold_tests::{Pagefold, Ports, Release, Sql, WrongClock, connect, extension, retry};
 use rusqlite::Connection;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -84,7 +84,10 @@ impl Shop {
     fn served_by(ids: &str, serve: impl FnOnce(&[&str]) -> Pagefold) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let pagefold = serve(&["--force-rows", "--advertise", &address]);
+        Self::behind(listener, serve(&["--force-rows", "--advertise", &address]), ids)
+    }
+
+    fn behind(listener: TcpListener, pagefold: Pagefold, ids: &str) -> Self {
         let (relay, port) = (Arc::<Relay>::default(), pagefold.port());
         let accepting = relay.clone();
         thread::spawn(move || accepting.accept(&listener, port));
@@ -186,6 +189,16 @@ fn a_holder_keeps_the_lock_when_a_proxy_closes_its_connection_in_good_order() {
 }
 
 #[test]
+fn a_holder_keeps_the_lock_when_a_proxy_behind_a_name_closes_its_connection_in_good_order() {
+    let ports = Ports::claim();
+    let listener = TcpListener::bind(("127.0.0.2", ports.first)).unwrap();
+    // It takes the resolver to tell that this is 127.0.0.2.
+    let name = format!("127.2:{}", ports.first);
+    let pagefold = Pagefold::serve_at(ports, &Release::current(), &["--force-rows", "--advertise", &name]);
+    Shop::behind(listener, pagefold, "exact").keeps_the_lock(|shop| shop.relay.close());
+}
+
+#[test]
 fn a_holder_keeps_the_lock_through_a_pause_of_its_server() {
     Shop::new("exact").keeps_the_lock(Shop::pause);
 }
@@ -272,20 +285,32 @@ fn a_predicate_lock_that_was_converted_before_a_failover_is_converted_again() {
 
 #[test]
 fn a_predicate_lock_that_has_lapsed_in_a_freeze_is_not_reclaimed_from_the_next_owner() {
-    lapsed_lock_is_not_reclaimed(Shop::new("loose"), true, || ());
+    lapsed_lock_is_not_reclaimed(Shop::new("loose"), true, IN_TWO_COMMITS, || ());
 }
 
 #[test]
 fn a_predicate_lock_that_has_lapsed_in_a_partition_is_not_reclaimed_from_the_next_owner() {
-    lapsed_lock_is_not_reclaimed(Shop::new("loose"), false, || ());
+    lapsed_lock_is_not_reclaimed(Shop::new("loose"), false, IN_TWO_COMMITS, || ());
 }
 
 #[test]
 fn a_lapsed_predicate_lock_is_not_reclaimed_though_the_last_owners_clock_was_behind() {
+    lapsed_lock_is_not_reclaimed_after_a_slow_clock(IN_TWO_COMMITS);
+}
+
+#[test]
+fn a_lapsed_predicate_lock_is_not_reclaimed_after_a_slow_clock_if_only_the_sequence_has_shown_its_id() {
+    lapsed_lock_is_not_reclaimed_after_a_slow_clock(
+        "BEGIN EXCLUSIVE; INSERT INTO orders VALUES ($id, 'rival'); DELETE FROM orders WHERE who = 'rival'; COMMIT;
+         INSERT INTO orders VALUES ($id + 1000, 'later'); INSERT INTO orders VALUES ($id + 2000, 'later')",
+    );
+}
+
+fn lapsed_lock_is_not_reclaimed_after_a_slow_clock(rivalry: &str) {
     let clock = WrongClock::right();
     clock.set_ahead_by(-3600);
     let shop = Shop::served_by("loose", |more| clock.serve(more));
-    lapsed_lock_is_not_reclaimed(shop, false, || clock.set_ahead_by(0));
+    lapsed_lock_is_not_reclaimed(shop, false, rivalry, || clock.set_ahead_by(0));
 }
 
 /// A process that has been given a row by `INSERT`, and resets the statement once its input ends.
@@ -369,7 +394,17 @@ fn a_holder_whose_lock_has_lapsed_does_not_keep_out_the_true_one_after_a_failove
     assert_eq!(shop.open().text("SELECT group_concat(who) FROM orders"), "true");
 }
 
-fn lapsed_lock_is_not_reclaimed(mut shop: Shop, is_frozen: bool, between_owners: impl FnOnce()) {
+/// A row that has the holder's id comes and goes.
+const IN_TWO_COMMITS: &str = "
+    BEGIN EXCLUSIVE; INSERT INTO orders VALUES ($id, 'rival'); COMMIT;
+    BEGIN EXCLUSIVE; DELETE FROM orders WHERE who = 'rival'; COMMIT";
+
+fn lapsed_lock_is_not_reclaimed(
+    mut shop: Shop,
+    is_frozen: bool,
+    rivalry: &str,
+    between_owners: impl FnOnce(),
+) {
     let rival = shop.open();
     let own_sockets = shop.relay.sockets.lock().unwrap().len();
     let mut sleeper = shop.python(HOLDER, &["", "sleeper"]);
@@ -383,8 +418,7 @@ fn lapsed_lock_is_not_reclaimed(mut shop: Shop, is_frozen: bool, between_owners:
     }
 
     // Nothing is left to show that its id has been used.
-    rival.run(&format!("BEGIN EXCLUSIVE; INSERT INTO orders VALUES ({id}, 'rival'); COMMIT"));
-    rival.run("BEGIN EXCLUSIVE; DELETE FROM orders WHERE who = 'rival'; COMMIT");
+    rival.run(&rivalry.replace("$id", &id));
     shop.pagefold.kill();
     between_owners();
     shop.relay.is_shut.store(false, SeqCst);

@@ -1,5 +1,6 @@
 //! Sockets. The task that reads a request also carries it out, unless that needs I/O.
 
+mod advertised;
 mod liveness;
 mod outbox;
 mod reactors;
@@ -20,6 +21,7 @@ use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 
+pub use self::advertised::Advertised;
 pub use self::liveness::answer_probes;
 use self::outbox::Outbox;
 pub use self::reactors::{ReactorThreads, Reactors};
@@ -58,10 +60,16 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Serves clients until it is cancelled, which closes their connections.
-pub async fn accept(listener: TcpListener, mut reactors: Reactors, node: Arc<Node>, security: Security) {
+pub async fn accept(
+    listener: TcpListener,
+    mut reactors: Reactors,
+    node: Arc<Node>,
+    advertised: Arc<Advertised>,
+    security: Security,
+) {
     let unauthenticated_peers = UnauthenticatedPeers::new();
     loop {
-        let (node, security) = (node.clone(), security.clone());
+        let (node, advertised, security) = (node.clone(), advertised.clone(), security.clone());
         let accepted = listener.accept().await.and_then(|(socket, client)| {
             let socket = socket.into_std()?;
             let is_guarded = security.identity.is_some() || security.keyring.is_some();
@@ -70,7 +78,15 @@ pub async fn accept(listener: TcpListener, mut reactors: Reactors, node: Arc<Nod
                 let socket = TcpStream::from_std(socket);
                 async move {
                     if let Err(error) = async {
-                        serve(socket?, unauthenticated_peer, node, (reactor, admission_queue), security).await
+                        serve(
+                            socket?,
+                            &advertised,
+                            unauthenticated_peer,
+                            node,
+                            (reactor, admission_queue),
+                            security,
+                        )
+                        .await
                     }
                     .await
                     {
@@ -88,6 +104,7 @@ pub async fn accept(listener: TcpListener, mut reactors: Reactors, node: Arc<Nod
 
 async fn serve(
     mut socket: TcpStream,
+    advertised: &Advertised,
     mut unauthenticated_peer: Option<UnauthenticatedPeer>,
     node: Arc<Node>,
     (reactor, admission_queue): (usize, Arc<AdmissionQueue>),
@@ -103,7 +120,6 @@ async fn serve(
     }
     // Or the greeting, which tells a client of another version what is wrong, could be lost with the connection.
     socket.writable().await?;
-    let is_relayed = is_relayed(&node.address, socket.local_addr()?);
     let (socket, writer) = socket.into_split();
     let ciphertext = session.is_some().then(|| vec![0; 16 << 10]);
     let outbox = Arc::new(Outbox::new(writer, session, Tenants::unauthenticated_budget()));
@@ -113,7 +129,7 @@ async fn serve(
     let tenant = client_session.authorization.tenant.clone();
     let inbox = Inbox {
         socket,
-        is_relayed,
+        advertised,
         ciphertext,
         unopened: 0,
         decoder: Decoder::default(),
@@ -132,16 +148,6 @@ async fn serve(
     };
     outbox.close();
     result
-}
-
-/// Whether a connection has come in at another address than clients are given. Of a name, only the port can be compared.
-fn is_relayed(advertised: &str, own: SocketAddr) -> bool {
-    match advertised.parse::<SocketAddr>() {
-        Ok(given) if !given.ip().is_unspecified() => {
-            (given.ip().to_canonical(), given.port()) != (own.ip().to_canonical(), own.port())
-        }
-        _ => !advertised.ends_with(&format!(":{}", own.port())),
-    }
 }
 
 /// Does `work`, unless that takes longer than an unauthenticated peer may stay, or its place is needed.
@@ -180,8 +186,7 @@ fn look_for_watcher(first: [u8; 1], node: &Node) {
 /// The receiving half of a connection.
 struct Inbox<'a> {
     socket: OwnedReadHalf,
-    /// Whether a proxy may stand in between. It can close a connection in good order though its client lives.
-    is_relayed: bool,
+    advertised: &'a Advertised,
     /// With TLS, where bytes arrive before they are opened.
     ciphertext: Option<Vec<u8>>,
     /// How many have. The end of a grant can cut the wait for a slice short, and TLS could not go on without them.
@@ -308,8 +313,10 @@ impl Inbox<'_> {
         let read = self.socket.read(self.ciphertext.as_deref_mut().unwrap_or(self.decoder.space()));
         let count = if is_amid_frame { timeout(LONGEST_GAP, read).await?? } else { read.await? };
         if count == 0 {
+            // A proxy can close a connection in good order though its client lives.
+            let is_relayed = self.advertised.is_relayed(self.socket.local_addr()?);
             // A reset is reported once, and a write may have been the one to hear of it.
-            self.client_session.has_closed = self.outbox.is_open() && !self.is_relayed;
+            self.client_session.has_closed = self.outbox.is_open() && !is_relayed;
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(count)
@@ -418,7 +425,10 @@ mod tests {
             security.identity = Some(watch::channel(identity.unwrap()).1);
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-            tokio::spawn(serve(listener.accept().await.unwrap().0, None, node, Default::default(), security));
+            let (accepted, advertised) = (listener.accept().await.unwrap().0, Advertised::new(&node.address));
+            tokio::spawn(async move {
+                serve(accepted, &advertised, None, node, Default::default(), security).await
+            });
             let session = tls::Trust::new(Some(file.path())).unwrap().connect("127.0.0.1").unwrap();
             let mut client = Self(socket, session, Decoder::default());
             client.write(&frame::GREETING).await;
@@ -467,14 +477,5 @@ mod tests {
         client.receive(frame::ONE_WAY).await.unwrap();
         trust.send(only(&next_key)).unwrap();
         assert!(matches!(client.receive(2).await, Err(Refusal::Denied(_))));
-    }
-
-    #[test]
-    fn a_connection_is_relayed_only_if_it_comes_in_at_another_address_than_is_advertised() {
-        for own in ["10.0.0.1:7433", "[::ffff:10.0.0.1]:7433"].map(|it| it.parse().unwrap()) {
-            assert!(!is_relayed("10.0.0.1:7433", own) && !is_relayed("db1.example.com:7433", own));
-            assert!(!is_relayed("0.0.0.0:7433", own) && !is_relayed("[::]:7433", own));
-            assert!(is_relayed("10.0.0.2:7433", own) && is_relayed("db1.example.com:17433", own));
-        }
     }
 }

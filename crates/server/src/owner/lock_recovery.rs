@@ -19,12 +19,12 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
 use pagefold_history::{Clock, SystemClock};
-use pagefold_protocol::rows::{MaxRowid, PredicateLock, RowidAllocation};
+use pagefold_protocol::rows::{MaxRowid, PredicateLock, RowidAllocation, Sequence};
 use pagefold_protocol::transaction::{AbortReason, Answer, LockName, SURELY_HELD};
 use pagefold_protocol::{Handle, ProtocolVersion, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
-use super::past_rows::finds_row;
+use super::past_rows::finds_use;
 use super::turns::{InMemory, MOST_LOADS, moving, now};
 use super::{Owner, Phase, State};
 use crate::reply::Caller;
@@ -359,7 +359,7 @@ impl Owner {
     /// not show every such row, so both are asked.
     async fn may_reuse_ids(&self, caller: Caller, wanted: &PredicateLock, claim: EarlierLock) -> bool {
         let must_be_unused = |it: &MaxRowid| match it {
-            MaxRowid::Loose(counter, ids) if counter.sequence.is_some() => Some(*ids),
+            MaxRowid::Loose(counter, ids) => Some((counter.sequence.clone()?, *ids)),
             _ => None,
         };
         let allocations: Vec<_> = wanted.rows.max_rowids.iter().filter_map(must_be_unused).collect();
@@ -369,11 +369,11 @@ impl Owner {
         claim.may_be_overtaken || self.search_history(caller, &allocations, wanted.snapshot).await
     }
 
-    /// Whether a row with one of those ids is found after `snapshot`. The search is made once for each caller.
+    /// Whether a use of one of those ids is found after `snapshot`. The search is made once for each caller.
     async fn search_history(
         &self,
         caller: Caller,
-        allocations: &[RowidAllocation],
+        allocations: &[(Sequence, RowidAllocation)],
         snapshot: Version,
     ) -> bool {
         let known =
@@ -382,7 +382,7 @@ impl Owner {
             return was_found;
         }
         let leave_time = || self.state.lock().lock_recovery.extend_grace_for_claim(now());
-        let is_found = finds_row(&self.history, allocations, snapshot, leave_time).await;
+        let is_found = finds_use(&self.history, allocations, snapshot, leave_time).await;
         if let Some(Grace { searched, .. }) = &mut self.state.lock().lock_recovery.grace
             && searched.len() < MOST_INVITED
         {
