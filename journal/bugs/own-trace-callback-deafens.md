@@ -9,7 +9,7 @@
 application's, and then ours. The statement that is running is given a start time, without which SQLite would not tell of its end.
 
 The relay keeps the application's context, which `sqlite3_trace` hands back for it to free. So there is one relay function for each callback function, 64 in
-all, and nothing to keep or free for a connection. Such a connection still goes by pages, and nothing is believed there that takes every statement to have been heard.
+all, and nothing to keep or free for a connection. It goes [by rows again](traced-returning-holds-up-writers.md) from its next transaction, but nothing is believed there that takes every statement to have been heard.
 
 **Still open** where there is no relay: with `PAGEFOLD_SQLITE_INTERNALS=off`, on a SQLite that is not certified, and until the next call to a file. SQLite has no function
 that gives the callback. The scripts that remain show that case.

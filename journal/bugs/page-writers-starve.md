@@ -20,10 +20,23 @@ This is what the server's metrics showed in one run of 20 s each, with 100 trace
 | 100,000 rows | none | 4 to 32 | 4,641 | 78, counted for half of them |
 | 100,000 rows | 100 | 7, rising until nobody waited | 16,439 | 212 |
 
-**Fix.** Still open, and not tried. The limit should open with time as well as with commits, and a burst of losses on one page should count once. The same steering keeps aborts
-under 5%, so a change needs all the workloads of [scheduling](../scheduling.md) measured again. Keeping a timed-out writer's place would spread the errors, and not end them.
+A log of each attempt showed the rest. The class does lock its trees, for most of the time that it spends at 1. And beside the writers of rows it keeps losing even one at a time,
+a few milliseconds after it is let in. We take that to be because they split leaves of the small table so often. So the losses are real, and not a fault of the steering.
 
-**Test.** `load/page_writers_starve`, which is expected to fail. Its 100 writers with a callback made 398 commits and were busy 159 times, while 100 others made 16,597.
-On 0f4ad6b that was 425, 144 and 17,708. On a less busy machine 10 to 17% of their attempts were busy, and in one run of eight only 4%.
+**Fix.** A trace callback [no longer keeps a connection from rows](traced-returning-holds-up-writers.md), so the writers with which it showed are not affected. For others that go by pages it is
+still open. Three changes to the steering were tried, in three runs each on a busy machine, and none was kept:
 
-**Cost.** None, since nothing has changed.
+| | waits that timed out | all busy attempts | commits |
+| --- | --- | --- | --- |
+| as it is | 54, 124, 192 | 139, 180, 252 | 636, 394, 302 |
+| the limit stops at 1.9, so that it soon opens again, and losses to the class's own members don't make it lock its trees | 18, 127, 196 | 98, 175, 261 | 681, 383, 293 |
+| at least two at a time | 0, 0, 46 | 117, 93, 126 | 2,050, 655, 478 |
+| at least four at a time | 0, 0, 0 | 148, 176, 194 | 2,350, 1,247, 715 |
+
+The first changes nothing. The others trade timeouts for conflicts, and still fail over 5% of attempts. They would also end the locking of trees, and let a class whose transactions
+all conflict lose half of its attempts or more. A cure would have to spare a writer of pages the loss when a page that it has only passed through is changed.
+
+**Test.** `load/page_writers_starve`, which is expected to fail. It now turns off the reading of SQLite's memory to get its writers of pages. With a callback, they made 398 commits
+and were busy 159 times, while 100 others made 16,597. On 0f4ad6b that was 425, 144 and 17,708. On a less busy machine it is often under 5%.
+
+**Cost.** None, since the scheduler has not changed.

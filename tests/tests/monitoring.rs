@@ -168,9 +168,11 @@ fn what_keeps_a_connection_from_rows_is_said_once_in_the_logs_and_in_hot_and_in_
 #[test]
 fn nothing_is_said_of_a_connection_that_loses_nothing() {
     let rows = &["--force-rows"][..];
-    for (case, options) in [("harmless", rows), ("newer_sqlite", rows), ("alone", &[])] {
+    for (case, options) in [("harmless", rows), ("logged", rows), ("newer_sqlite", rows), ("alone", &[])] {
         let told = told_of(case, &[("PAGEFOLD_SQLITE_CERTIFIED", "3.999.0")], options);
         assert_eq!((&*told.log, &*told.causes), ("", &[][..]), "{case}");
-        assert_eq!(told.hot.contains("Commits: 10 as rows"), options == rows, "{case}: {}", told.hot);
+        // A connection's first transaction after it has set a callback goes as pages.
+        let commits = format!("Commits: {} as rows", if case == "logged" { 8 } else { 10 });
+        assert_eq!(told.hot.contains(&commits), options == rows, "{case}: {}", told.hot);
     }
 }

@@ -71,7 +71,7 @@ impl Obstacle {
             Self::UnknownBuild => "Use an unmodified build of SQLite, or upgrade Pagefold.",
             Self::InternalsOff => "Unset it in the processes that write.",
             Self::TraceCallback => {
-                "Don't call sqlite3_trace or sqlite3_trace_v2 (set_trace_callback in Python) on connections that write."
+                "Call sqlite3_trace or sqlite3_trace_v2 (set_trace_callback in Python) at most once on a connection that writes."
             }
             Self::CacheSpillOff => {
                 "Leave it on. Turning it on again does not help a connection that is open."

@@ -88,6 +88,8 @@ pub struct Database {
     mailbox: Mailbox,
     /// Whether any statement has been heard to start since the last commit.
     has_heard_start: bool,
+    /// Whether the last commit's statements went unheard.
+    was_silent: bool,
     /// Whether a second statement has started since the snapshot was taken.
     is_shared: bool,
     /// Whether a write has started outside a transaction while another, which has no lock, had stopped halfway.
@@ -143,6 +145,7 @@ impl Database {
             stays_deaf: false,
             mailbox: Mailbox::default(),
             has_heard_start: false,
+            was_silent: false,
             is_shared: false,
             is_joined: false,
             wants_exclusive: false,
@@ -178,14 +181,16 @@ impl Database {
     }
 
     /// Sees to it that statements are heard from now on, though the application may have replaced our trace callback.
-    pub fn listen_again(&self) {
-        self.host.filter(|_| !self.stays_deaf).inspect(Host::listen_again);
+    pub fn listen_again(&mut self) {
+        if !self.stays_deaf && self.host.is_some_and(|host| host.listen_again()) {
+            self.dry_runs.follows_relayed = false;
+        }
     }
 
     /// Takes the news of a statement. What is returned comes back to the file, and so is for the caller to do.
     pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<Recovery> {
         let host = self.host?;
-        self.has_heard_start |= matches!(event, Event::Start | Event::NestedStart) && !host.has_own_trace();
+        self.has_heard_start |= matches!(event, Event::Start | Event::NestedStart);
         match event {
             Event::End => {
                 self.image = None;
@@ -868,7 +873,11 @@ impl Database {
     ///
     /// Silence is the only sign of another trace callback that is always there. A backup and a blob are silent too.
     fn look_for_obstacle(&mut self) {
-        let is_silent = !std::mem::take(&mut self.has_heard_start);
+        let is_relayed_late =
+            self.host.is_some_and(|host| host.has_own_trace()) && !self.dry_runs.follows_relayed;
+        let is_silent = !std::mem::take(&mut self.has_heard_start) || is_relayed_late;
+        // A callback that is set once costs one transaction, which is not worth a warning.
+        let is_silent = std::mem::replace(&mut self.was_silent, is_silent) && is_silent;
         let Some(host) = self.host.filter(|_| self.connection.expects_rows()) else { return };
         let is_committing = |it: Statement<'_>| it.sql().is_some() && (it.writes() || it.commits());
         if host.other_main_file().is_some() {

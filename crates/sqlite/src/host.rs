@@ -112,10 +112,10 @@ impl Host {
         unsafe { trace::hear_rows(self.api, self.db(), is_wanted) }
     }
 
-    /// Puts our trace callback in front of any that the application has set.
-    pub fn listen_again(&self) {
+    /// Puts our trace callback in front of any that the application has set. Says whether that was needed, and done.
+    pub fn listen_again(&self) -> bool {
         // SAFETY: SQLite holds the connection's mutex.
-        unsafe { trace::listen_again(self.api, self.db(), self) };
+        unsafe { trace::listen_again(self.api, self.db(), self) }.is_some()
     }
 
     /// Whether that can be done with this SQLite.

@@ -32,6 +32,8 @@ pub struct DryRuns {
     begun: Option<Arc<str>>,
     /// Whether the trace callback has been asked for each row.
     hears_rows: bool,
+    /// Whether a statement has started outside any transaction on the file since a relay was last put in place.
+    pub follows_relayed: bool,
 }
 
 /// A file that is not in use, so that SQLite can be asked to do things that come back to it.
@@ -47,8 +49,7 @@ impl<'a> IdleFile<'a> {
         if event == Event::End {
             self.reset_early(statement)?;
         }
-        // An application that has replaced our callback may do so again at any time, so its statements go as pages.
-        if self.host.has_own_trace() {
+        if self.host.has_own_trace() && !self.follows_relayed(event)? {
             return (event == Event::Start).then(|| self.stop_hearing_rows())?;
         }
         let events = self.enter()?.machine.tracker.hints.events(event);
@@ -74,6 +75,16 @@ impl<'a> IdleFile<'a> {
             }
         }
         Some(())
+    }
+
+    /// Whether to take an event that a relay has passed on.
+    ///
+    /// Statements may have gone unheard before the relay was put in place. So the transaction in which that happens goes
+    /// on as pages, and following starts again with the next.
+    fn follows_relayed(self, event: Event) -> Option<bool> {
+        let mut database = self.enter()?;
+        database.dry_runs.follows_relayed |= event == Event::Start && !database.machine.is_locked();
+        Some(database.dry_runs.follows_relayed)
     }
 
     /// Resets a statement here and now if that can't wait, and SQLite's own reset then finds nothing left to do.

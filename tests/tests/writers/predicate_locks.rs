@@ -1,11 +1,13 @@
 //! Statements with `RETURNING` outside a transaction, whose drivers take the first row and ignore all that follows.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::ffi::{CStr, c_int, c_uint, c_void};
 use std::sync::Barrier;
 use std::thread;
 
 use pagefold_tests::{Pagefold, Sql, is_busy};
-use rusqlite::{Connection, Params};
+use rusqlite::{Connection, Params, ffi};
 
 const WRITERS: usize = 6;
 const ROUNDS: usize = 60;
@@ -104,6 +106,59 @@ fn others_commit_beside_a_predicate_locked_statement() {
     pagefold.command(&["set", "db", "ids", "exact"]);
     drop(rows);
     assert!(orders(&other).is_superset(&[(id, 1), (others, 2)].into()));
+}
+
+thread_local! {
+    static LOG: RefCell<Vec<String>> = RefCell::default();
+}
+
+/// This can be done while a statement is open.
+#[allow(unsafe_code)]
+fn log_sql(db: &Connection) {
+    unsafe extern "C" fn log(_: c_uint, _: *mut c_void, _: *mut c_void, text: *mut c_void) -> c_int {
+        // SAFETY: this event comes with a text.
+        let text = unsafe { CStr::from_ptr(text.cast()) };
+        LOG.with_borrow_mut(|log| log.push(text.to_string_lossy().into()));
+        0
+    }
+    // SAFETY: the connection is open, and the callback needs no context.
+    unsafe { ffi::sqlite3_trace_v2(db.handle(), ffi::SQLITE_TRACE_STMT, Some(log), std::ptr::null_mut()) };
+}
+
+#[test]
+fn others_commit_beside_a_returned_row_though_the_application_logs_its_sql() {
+    let pagefold = shop("exact");
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    let count = "UPDATE counts SET n = n + 1 WHERE id = 1";
+    [&db, &other].into_iter().for_each(log_sql);
+    other.run(count);
+    (0..6).for_each(|_| _ = first_row(&db, INSERT, [0]));
+    LOG.take();
+    beside_an_open_insert(&pagefold, &db, 1, || other.run(count));
+    assert_eq!(LOG.take(), [INSERT, count]);
+}
+
+#[test]
+fn every_id_that_racing_inserts_return_is_saved_though_the_application_keeps_setting_its_trace_callback() {
+    for ids in ["exact", "loose"] {
+        let pagefold = shop(ids);
+        let (given, _) = race(&pagefold, |db, who| {
+            let take_row = |row: &rusqlite::Row<'_>| {
+                (who % 3 == 0).then(|| log_sql(db));
+                row.get::<_, i64>(0)
+            };
+            (who % 7 == 0).then(|| log_sql(db));
+            loop {
+                match db.prepare_cached(INSERT).and_then(|mut insert| insert.query_row([who], take_row)) {
+                    Err(error) if is_busy(&error) => {}
+                    id => return (id.unwrap(), who),
+                }
+            }
+        });
+        let db = pagefold.open("db");
+        assert_eq!(orders(&db), given.into_iter().collect(), "{ids}");
+        db.check();
+    }
 }
 
 #[test]
