@@ -11,10 +11,13 @@ A `run` within another, with other patterns in `PAGEFOLD_FILES`, kept the outer 
 A supervisor need not set `$PWD`, so a link called `current` in a folder above is tried next. Other links that lead there may be meant for anything, and are not followed.
 The preloaded library gives both back to a child that has the same patterns, and an inner `run` keeps them only for the patterns that the outer one had.
 
-**Still open:** where nothing sets `$PWD`, a link of another name can't be known, so the pattern must be the whole path. The next release's file then looks just like `backups/app.db`, which must stay local.
-That is shown by `programs/next_release_is_written_locally`, which is expected to fail.
+Where nothing sets `$PWD`, a link of another name can't be known. Nor is a release known once the link has moved past it, while its workers still run. Both wrote the release's file locally
+(`programs/next_release_is_written_locally`). So a file of the pattern's name outside the home is now refused, with the pattern to write, unless a whole path lists it. A `current` in a folder that
+anybody may write is not followed, since whoever planted it could lead it to a backup.
 
-**Test.** `a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release`, `a_run_within_another_keeps_its_home_only_for_the_same_patterns` and
+**Test.** `a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release`, `a_release_that_cannot_be_known_as_one_is_refused_its_file_and_never_writes_it_locally`,
+`a_run_within_another_keeps_its_home_only_for_the_same_patterns` and
 `a_child_that_is_given_the_patterns_and_not_their_home_takes_no_copy_for_the_database`.
 
 **Cost.** Two more variables, `PAGEFOLD_FILES_HOME_LINK` and `PAGEFOLD_FILES_HOME_FOR`, and twice the rules to match where there is a link. Speed was not measured.
+A backup of the same name outside the home needs a whole path, as `!/var/backups/*`; `!*` is not enough. On 0f4ad6b it overwrote the live database.

@@ -27,5 +27,4 @@ What is still open is shown by `programs/removal_outside_run_keeps_old_data`, wh
 
 **Cost.** A program that deletes its database must be changed, or the operator must use `pagefold drop`. `run` leaves two small files for each database that it opens.
 An operator who has deleted a note must put one back. So must a deployment that empties the program's folder, and keeps both that and its user's home. So must one who copies or renames a note after `pagefold fork`, or lists a file's former database under another file. A record is never removed: one small file stays for each path, and one link for each import without `--retire`.
-Under a pattern that ends in `*`, logs and other files can't be removed or renamed either until they are listed with `!`, since their names don't tell them from databases
-(`programs/log_among_databases_is_not_rotated`, expected to fail). Nor do their contents: a log can be empty, and a note can be any text. Each open reads one more small file; speed was not measured.
+Each open reads one more small file; speed was not measured.

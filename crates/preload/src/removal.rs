@@ -26,12 +26,6 @@ macro_rules! refuse_if {
 type Text = *const c_char;
 
 refuse_if! {
-    fn unlink(path: Text) => is_removal_refused(AT_FDCWD, path);
-    fn remove(path: Text) => is_removal_refused(AT_FDCWD, path);
-    fn unlinkat(folder: c_int, path: Text, flags: c_int) => is_removal_refused(folder, path);
-    fn rename(from: Text, to: Text) => is_move_refused(AT_FDCWD, from, AT_FDCWD, to);
-    fn renameat(old: c_int, from: Text, new: c_int, to: Text) => is_move_refused(old, from, new, to);
-    fn renameat2(old: c_int, from: Text, new: c_int, to: Text, flags: c_uint) => is_move_refused(old, from, new, to);
     fn link(from: Text, to: Text) => is_removal_refused(AT_FDCWD, to);
     fn linkat(old: c_int, from: Text, new: c_int, to: Text, flags: c_int) => is_removal_refused(new, to);
     fn truncate(path: Text, length: libc::off_t) => is_emptying_refused(AT_FDCWD, path);
@@ -40,6 +34,16 @@ refuse_if! {
     fn openat64(folder: c_int, path: Text, flags: c_int, mode: libc::mode_t) => is_open_refused(folder, path, flags);
     fn creat(path: Text, mode: libc::mode_t) => is_open_refused(AT_FDCWD, path, O_CREAT | O_TRUNC);
     fn creat64(path: Text, mode: libc::mode_t) => is_open_refused(AT_FDCWD, path, O_CREAT | O_TRUNC);
+}
+
+interpose! {
+    fn unlink(path: Text) -> c_int => |next| try_removal(AT_FDCWD, path, || next(path));
+    fn remove(path: Text) -> c_int => |next| try_removal(AT_FDCWD, path, || next(path));
+    fn unlinkat(folder: c_int, path: Text, flags: c_int) -> c_int => |next| try_removal(folder, path, || next(folder, path, flags));
+    fn rename(from: Text, to: Text) -> c_int => |next| try_move(AT_FDCWD, from, AT_FDCWD, to, || next(from, to));
+    fn renameat(old: c_int, from: Text, new: c_int, to: Text) -> c_int => |next| try_move(old, from, new, to, || next(old, from, new, to));
+    fn renameat2(old: c_int, from: Text, new: c_int, to: Text, flags: c_uint) -> c_int =>
+        |next| try_move(old, from, new, to, || next(old, from, new, to, flags));
 }
 
 // These do not come to our `open`.
@@ -87,6 +91,50 @@ impl Entry<'_> {
         (files.may_list(self.path.to_bytes()) && !self.is_folder())
             .then(|| files.database_at(&self.resolved()))?
     }
+
+    /// Its path, if a pattern that ends in `*` lists it.
+    fn among_any_kind(self, files: &Files) -> Option<PathBuf> {
+        let file = files.may_list(self.path.to_bytes()).then(|| Resolved::entry(&self.resolved()))?;
+        (files.lists_any_kind_at(&file) && !file.is_symlink()).then_some(file)
+    }
+}
+
+/// The path of a log or the like that is listed only for lying among databases. The program may treat that as it likes.
+unsafe fn log_at(folder: c_int, path: Text) -> Option<PathBuf> {
+    // SAFETY: the path is a C string, or null.
+    let entry = unsafe { Entry::new(folder, path) }?;
+    entry.among_any_kind(FILES.get()?).filter(|file| note::is_of_other_kind(file))
+}
+
+unsafe fn try_removal(folder: c_int, path: Text, remove: impl FnOnce() -> c_int) -> c_int {
+    // SAFETY: the path is a C string, or null.
+    let Some(log) = (unsafe { log_at(folder, path) }) else {
+        // SAFETY: the same.
+        return if unsafe { is_removal_refused(folder, path) } { -1 } else { remove() };
+    };
+    let result = remove();
+    if result == 0 {
+        note::release(&log);
+    }
+    result
+}
+
+unsafe fn try_move(old: c_int, from: Text, new: c_int, to: Text, rename: impl FnOnce() -> c_int) -> c_int {
+    // SAFETY: the paths are C strings, or null.
+    unsafe {
+        let Some(log) = log_at(old, from) else {
+            return if is_move_refused(old, from, new, to) { -1 } else { rename() };
+        };
+        // Nobody means a log to become a database, so it may take a name that is free, or another log's.
+        let listed = Entry::new(new, to).and_then(|to| to.among_any_kind(FILES.get()?));
+        let place = listed.filter(|file| note::is_unused(file) || note::is_of_other_kind(file));
+        let result = if place.is_none() && is_removal_refused(new, to) { -1 } else { rename() };
+        if result == 0 {
+            note::release(&log);
+            _ = place.map(|file| note::reserve_anyway(&file));
+        }
+        result
+    }
 }
 
 unsafe fn is_removal_refused(folder: c_int, path: Text) -> bool {
@@ -128,6 +176,11 @@ unsafe fn reserve_if_new(folder: c_int, path: Text) {
 
 /// Programs make a missing file by opening it to be emptied, and mean no harm by it.
 unsafe fn is_emptying_refused(folder: c_int, path: Text) -> bool {
+    // SAFETY: the path is a C string, or null.
+    if let Some(log) = unsafe { log_at(folder, path) } {
+        _ = note::reserve_anyway(&log);
+        return false;
+    }
     // SAFETY: the path is a C string, or null.
     let (Some(files), Some(entry)) = (FILES.get(), unsafe { Entry::new(folder, path) }) else { return false };
     let file = files.may_list(entry.path.to_bytes()).then(|| Resolved::new(&entry.resolved()).path);

@@ -328,15 +328,15 @@ fn a_template_that_a_program_copies_to_a_new_listed_file_is_not_ignored() {
 #[test]
 fn a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release() {
     let pagefold = moved();
-    let layout =
-        "mkdir 1 2 3 4; cp shop.db.imported 2/shop.db; ln -s ../shop.db 4; ln -s 1 live; ln -s 1 current";
+    let layout = "chmod o-w .; mkdir 1 2 3 4; cp shop.db.imported 2/shop.db; ln -s ../shop.db 4; ln -s 1 live; ln -s 1 current";
     output(pagefold.client("sh").args(["-ec", layout]));
     let deployments = "top=${0%/*}; add() { sqlite3 $1/shop.db 'INSERT INTO t VALUES (2)'; }
         for release in 2 3 4; do add .; ln -sfn $release $0; add $0; done
         sqlite3 $0/shop.db \".backup $top/backups/shop.db\"; sqlite3 $top/backups/shop.db 'DELETE FROM t'";
+    let files = format!("shop.db=shop,!{}/*", pagefold.path("backups").display());
     // As from a shell, and as from a supervisor.
     for (link, pwd, total) in [("live", pagefold.path("live"), 7), ("current", "".into(), 13)] {
-        let mut program = shell(&pagefold, "shop.db=shop,!*", deployments);
+        let mut program = shell(&pagefold, &files, deployments);
         output(program.arg(pagefold.path(link)).current_dir(pagefold.path(link)).env("PWD", pwd));
         assert_eq!(rows(&pagefold, "shop"), total);
     }
@@ -345,6 +345,58 @@ fn a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release() 
     let drill = "cd backups; sqlite3 shop.db 'DELETE FROM t'";
     output(shell(&pagefold, "shop.db=shop,!*", drill).env("PWD", "/proc/self/cwd"));
     assert_eq!(rows(&pagefold, "shop"), 13);
+}
+
+#[test]
+fn a_release_that_cannot_be_known_as_one_is_refused_its_file_and_never_writes_it_locally() {
+    let pagefold = moved();
+    let layout = "mkdir 1 2 3; cp shop.db 1; cp shop.db.imported 2/shop.db; chmod 1777 .";
+    output(pagefold.client("sh").args(["-ec", layout]));
+    let insert = "sqlite3 shop.db 'INSERT INTO t VALUES (2)'";
+    for (link, pwd, deployment) in [
+        ("live", "".into(), "ln -sfn 2 $0; cd -P $0"),
+        // A worker that outlives its release.
+        ("live", pagefold.path("live"), "ln -sfn 2 $0; cd -P $0; ln -sfn 3 $0"),
+        // Anybody could have made this one.
+        ("current", "".into(), "ln -sfn 2 $0; cd -P $0"),
+    ] {
+        output(pagefold.client("ln").args(["-sfn", "1", link]));
+        let mut program = shell(&pagefold, "shop.db=shop,!*", &format!("{deployment}; {insert}"));
+        program.arg(pagefold.path(link)).current_dir(pagefold.path(link)).env("PWD", pwd);
+        assert!(complaint(&mut program).contains("/2/shop.db=DATABASE"), "{link}: {deployment}");
+    }
+    assert_eq!(output(pagefold.client("sqlite3").args(["2/shop.db", "SELECT count(*) FROM t"])), "1\n");
+    assert_eq!(rows(&pagefold, "shop"), 1);
+}
+
+#[test]
+fn a_log_can_be_rotated_among_databases_that_still_cannot_be_removed() {
+    let pagefold = Pagefold::serve();
+    let layout =
+        "mkdir all; cd all; seq 9 >early.log; head -c 1024 /dev/zero >full.log; echo see the wiki >ann
+        sqlite3 bob 'CREATE TABLE t(n)'; seq 9 >shop.db";
+    output(pagefold.client("sh").args(["-ec", layout]));
+    let files = format!("{0}/shop.db=shop,{0}/*=tenants/*", pagefold.path("all").display());
+    let run = |script: &str| shell(&pagefold, &files, &format!("cd all; {script}"));
+    let rotate = "for n in 1 2 3; do echo $n >app.log; echo $n >app.log; mv app.log old.log; done
+        cat old.log; rm old.log; mv full.log early.log; mv early.log ..; ls -d *log* 2>/dev/null || true";
+    assert_eq!(output(&mut run(rotate)), "3\n");
+
+    output(&mut run(
+        "sqlite3 cy 'CREATE TABLE t(n)'; touch di; echo moved >ed; echo a >app.log; seq 9 >flo; sqlite3 flo 'CREATE TABLE t(n)'",
+    ));
+    for file in ["ann", "bob", "cy", "di", "ed", "flo", "shop.db"] {
+        for script in [
+            format!("rm {file}"),
+            format!("mv {file} new"),
+            format!("mv app.log {file}"),
+            format!(": >{file}"),
+        ] {
+            assert!(complaint(&mut run(&script)).contains("pagefold drop"), "{script}");
+        }
+    }
+    // It may stand for a database that has only been opened on other machines.
+    assert!(complaint(&mut run("unlink missing")).contains("pagefold drop"));
 }
 
 #[test]
@@ -393,7 +445,9 @@ fn what_is_written_locally_after_an_import_is_noticed_by_every_user_even_if_it_i
     pagefold.command(&["import", "app.db", "shop"]);
     output(&mut open("ann"));
     write_and_die("INSERT INTO t VALUES (1)");
-    for user in [".state", "ann", "bob"] {
+    // Bob has no record of his own, and some sandboxes have no such folder to write.
+    let bob = tempfile::tempfile_in("/var/tmp").map(|_| "bob");
+    for user in [".state", "ann"].into_iter().chain(bob) {
         assert!(complaint(&mut open(user)).contains("has been replaced or written"), "{user}");
     }
     fs::write(pagefold.path("app.db"), "moved\n").unwrap();

@@ -76,8 +76,12 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
 
 /// The path by which the shell came here, if that has a link in it. A supervisor does not say, so the usual link is tried too.
 fn link_to_working_directory() -> Option<PathBuf> {
+    const ANYBODY_WRITES: u32 = 0o002;
+
     let here = env::current_dir().ok()?;
-    let usual = here.ancestors().filter_map(|folder| {
+    // Whoever had planted one in `/tmp` could lead it to a backup, which would then be the live database.
+    let is_private = |folder: &&Path| folder.metadata().is_ok_and(|it| it.mode() & ANYBODY_WRITES == 0);
+    let usual = here.ancestors().filter(is_private).filter_map(|folder| {
         let link = folder.join(RELEASE_LINK);
         Some(link.join(here.strip_prefix(Resolved::new(&link).path).ok()?))
     });

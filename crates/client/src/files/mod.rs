@@ -125,8 +125,11 @@ impl Files {
     ///
     /// A home that is made anew is a new deployment. As on a new machine, what used to lie there says nothing of the databases.
     pub fn deployed_at(&self, file: &Path) -> SystemTime {
-        let home = self.homes.iter().find(|home| file.starts_with(Resolved::new(home).path));
-        home.and_then(|it| it.metadata().ok()?.created().ok()).unwrap_or(SystemTime::UNIX_EPOCH)
+        self.home_of(file).and_then(|it| it.metadata().ok()?.created().ok()).unwrap_or(SystemTime::UNIX_EPOCH)
+    }
+
+    fn home_of(&self, file: &Path) -> Option<&PathBuf> {
+        self.homes.iter().find(|home| file.starts_with(Resolved::new(home).path))
     }
 
     /// The database that a program would mean to remove or replace, if it did so to this entry of a folder.
@@ -135,6 +138,12 @@ impl Files {
         // A link that is only another spelling, such as current.db for ann.db, may come and go.
         let is_named = || self.first_match(&Resolved::entry(entry)) == Place::Pagefold(name.clone());
         (!entry.is_symlink() || is_named()).then_some(name)
+    }
+
+    /// Whether this resolved path is listed by a pattern that ends in `*`. Its name then does not tell it from a log.
+    pub fn lists_any_kind_at(&self, file: &Path) -> bool {
+        let deciding = self.rules.iter().find(|rule| rule.matched(file).is_some());
+        deciding.is_some_and(|rule| rule.database.is_some() && rule.ends_in_star())
     }
 
     /// Whether the path ends as a listed file's does. It allocates nothing, so a signal handler may ask.
@@ -193,7 +202,8 @@ impl Files {
 
     /// For a file that has a pattern's name, in another folder than the home.
     ///
-    /// It is just another file if the home has the note. Otherwise the pattern may well be meant for it.
+    /// It is just another file if it lies below the home, and that has the note. Otherwise the pattern may well be meant
+    /// for it: a folder outside may be another release of the program, to which a deployment has led it.
     fn as_namesake(&self, path: &Path) -> Option<Place> {
         let deciding = self.rules.iter().position(|rule| rule.matched(path).is_some());
         if deciding.is_some_and(|index| self.rules[index].is_absolute()) {
@@ -203,7 +213,8 @@ impl Files {
         let mut namesakes = earlier.iter().filter_map(|rule| Some(rule.file(&rule.matched_by_name(path)?)));
         let listed = namesakes.clone().next()?;
         let is_text = |file: &Path| Contents::at(file) == Contents::Text;
-        let is_another = namesakes.any(|file| is_text(&file)) && !is_text(path);
+        let is_another =
+            self.home_of(path).is_some() && namesakes.any(|file| is_text(&file)) && !is_text(path);
         (!is_another).then(|| {
             Place::Refused(format!(
                 "PAGEFOLD_FILES lists {0}, and not {1}; if that is the database, list it as {1}=DATABASE, \

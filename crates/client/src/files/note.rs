@@ -50,10 +50,29 @@ pub fn text(name: &str, more: &str) -> String {
 /// The database that the note in `file` names, if there is one.
 pub fn database_in(file: &Path) -> Option<String> {
     (Contents::at(file) == Contents::Text).then_some(())?;
+    Some(start_of(file)?.strip_prefix(START)?.strip_prefix(", as ")?.split_once(". ")?.0.into())
+}
+
+/// Whether the file is surely neither a database nor a note, as a log is.
+///
+/// A note that was written by hand can be any one line. So a line counts only if a program under `run` has made the file.
+pub fn is_of_other_kind(file: &Path) -> bool {
+    let start = (Contents::at(file) != Contents::Nothing && !has_sign(file)).then(|| start_of(file));
+    let Some(start) = start.flatten() else { return false };
+    let is_one_line = start.trim_end().lines().count() < 2 && (start.len() as u64) < SMALLEST_PAGE;
+    let is_ours = [START, "moved", "SQLite format 3"].iter().any(|it| start.starts_with(it));
+    !is_ours && (!is_one_line || with_suffix(file, LOG).is_dir())
+}
+
+/// Whether no file is there, and nothing shows that it has had a note.
+pub fn is_unused(file: &Path) -> bool {
+    !file.exists() && !has_sign(file)
+}
+
+fn start_of(file: &Path) -> Option<String> {
     let mut start = Vec::new();
     File::open(file).ok()?.take(SMALLEST_PAGE).read_to_end(&mut start).ok()?;
-    let start = String::from_utf8_lossy(&start);
-    Some(start.strip_prefix(START)?.strip_prefix(", as ")?.split_once(". ")?.0.into())
+    Some(String::from_utf8_lossy(&start).into())
 }
 
 /// Whether this is what [`leave`] puts beside a note. A program that opens every file in a folder finds it too.
@@ -74,10 +93,17 @@ pub fn leave(file: &Path, name: &str) -> io::Result<()> {
         note.write_all_at(text(name, "Open it under `pagefold run`.").as_bytes(), 0)?;
         note.sync_all()?;
         _ = File::create_new(with_suffix(file, NOTED));
+    } else if is_of_other_kind(file) {
+        // Whatever it looks like, it now serves as a note.
+        _ = File::create_new(with_suffix(file, NOTED));
     }
-    // This removes nothing but an empty folder, and there is usually none.
-    _ = fs::remove_dir(with_suffix(file, LOG));
+    release(file);
     Ok(())
+}
+
+/// Undoes [`reserve`]. It removes nothing but an empty folder, and there is usually none.
+pub fn release(file: &Path) {
+    _ = fs::remove_dir(with_suffix(file, LOG));
 }
 
 /// Makes a missing or empty file unusable to a SQLite without Pagefold, until it has its note.
@@ -85,7 +111,12 @@ pub fn leave(file: &Path, name: &str) -> io::Result<()> {
 /// A note would tell a program that its database exists, and it would never make its tables. So a folder is put in the place of
 /// the write-ahead log. SQLite deletes the log of an empty file before any read or write, and fails if it can't.
 pub fn reserve(file: &Path) -> io::Result<()> {
-    if Contents::at(file) == Contents::Nothing { fs::create_dir(with_suffix(file, LOG)) } else { Ok(()) }
+    if Contents::at(file) == Contents::Nothing { reserve_anyway(file) } else { Ok(()) }
+}
+
+/// The same for a file that a program has just put there or is about to empty.
+pub fn reserve_anyway(file: &Path) -> io::Result<()> {
+    fs::create_dir(with_suffix(file, LOG))
 }
 
 /// Fails if the file shows that somebody has tried to remove or replace the database, or has written it locally.

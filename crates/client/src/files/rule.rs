@@ -64,6 +64,10 @@ impl Rule {
         self.pattern.starts_with('/')
     }
 
+    pub fn ends_in_star(&self) -> bool {
+        self.pattern.ends_with('*')
+    }
+
     /// What the pattern's `*` stands for, if the pattern matches this resolved path.
     pub fn matched(&self, path: &Path) -> Option<String> {
         let under = |followed: &Followed| {

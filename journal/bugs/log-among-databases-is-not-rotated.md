@@ -1,0 +1,16 @@
+# A log among databases could not be rotated
+
+**How it showed.** Under `/var/tenants/*=tenants/*`, a program could not remove, rename or empty a log in that folder (`programs/log_among_databases_is_not_rotated`). That had worked on 0f4ad6b.
+
+**Cause.** The pattern lists every name, and [a listed file can't be removed](replaced-file-keeps-old-data.md).
+
+**Fix.** Under a pattern that ends in `*`, a file is left to the program if its first bytes show that it is neither a database nor a note. A note that is written by hand can be any
+one line, so one line counts only in a file that a program under `run` has made, which its `FILE-wal` folder shows. Such a file may be moved to a free name, or over another of its kind.
+
+**Still open:** a file that is empty or missing may stand for a database that has only been opened on other machines, and so may one line that was written outside `run`. Only the server knows,
+and `unlink` can't ask it, since it is called in signal handlers and after `fork`. So those are still refused, with the pattern to write.
+That is shown by `programs/empty_file_among_databases_is_not_removed`, which is expected to fail.
+
+**Test.** `a_log_can_be_rotated_among_databases_that_still_cannot_be_removed`.
+
+**Cost.** Such a file is opened to be read as it is removed, renamed or emptied, which ends any `fcntl` lock that the process has on it. Speed was not measured.
