@@ -47,6 +47,12 @@ fn adopt_as(
     admin.recovery_step(adopt).and_then(|_| admin.recovery_step(Request::Publish(database))).is_ok()
 }
 
+/// Until it has read that, a server is sure of no time.
+fn wait_for_tally(pagefold: &Pagefold) {
+    let time = || admin(pagefold).recovery_step(Request::Time);
+    eventually("it read its tally", || matches!(time(), Ok(Answer::Time { certain, .. }) if certain.0 > 0));
+}
+
 #[test]
 fn a_client_cannot_steer_the_id_of_its_fork() {
     let pagefold = Pagefold::serve();
@@ -170,6 +176,23 @@ fn no_admin_can_release_the_packs_of_a_held_database_that_is_lost() {
     }
     recover(&pagefold, &[]);
     record.check(&pagefold, "held", "", &last.time);
+}
+
+#[test]
+fn nor_on_a_new_machine_whose_date_is_past_the_hold() {
+    let old = Pagefold::serve();
+    Record::new(&old, &["held"]).add(&old, "held");
+    old.command(&["hold", "held", "--until", &in_seconds(3600)]);
+    let held = checkpoint_of(&old, "held").id;
+    let clock = WrongClock::right();
+    clock.set_ahead_by(TWO_YEARS);
+    let new = clock.serve(&["--packs", text(&packs_of(&old))]);
+    wait_for_tally(&new);
+    for request in [Request::Fence(held), Request::Release(held)] {
+        admin(&new).recovery_step(request).unwrap();
+    }
+    assert!(recover(&new, &[]).contains_key("held"));
+    assert_eq!(new.open("held").number("SELECT count(filling) FROM ledger"), 1);
 }
 
 #[test]
@@ -384,8 +407,11 @@ fn nor_as_it_was_earlier_on_a_new_machine_whose_date_is_past_the_hold() {
     let clock = WrongClock::right();
     clock.set_ahead_by(TWO_YEARS);
     let new = clock.serve(&["--packs", text(&packs_of(&old))]);
+    wait_for_tally(&new);
     admin(&new).recovery_step(Request::Fence(early.id)).unwrap();
     assert!(!adopt(&new, early.clone(), &[early.id]));
+    let dropped = Some(Dropped::for_window(Timestamp(1), Duration::ZERO));
+    assert!(!adopt_as(&new, early.clone(), &[early.id], dropped));
 }
 
 #[test]

@@ -207,8 +207,8 @@ impl Archive {
             checkpoint.manifest.believed = Believed::new(certain);
         }
         checkpoint.through = checkpoint.through.max(checkpoint.head().time);
-        if checkpoint.dropped().is_some() {
-            return self.unless_held(held.running_hold());
+        if let Some(until) = held.running_hold().filter(|_| checkpoint.dropped().is_some()) {
+            return Err(crate::hold::held(until));
         }
         if checkpoint.can_replace(held, self.packs.store.clone()).await? {
             return Ok(());

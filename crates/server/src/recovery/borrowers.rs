@@ -1,4 +1,4 @@
-//! Whether a database that has not been recovered still needs another's packs.
+//! Whether a database that has not been recovered still needs some packs, its own or another's.
 //!
 //! A fork's references were in the commit store that was lost, so only its checkpoint tells.
 
@@ -30,8 +30,8 @@ struct Database {
     name: String,
     /// The id of its newest checkpoint.
     id: DatabaseId,
-    /// The other ids in whose folders that has layers.
-    lenders: BTreeSet<DatabaseId>,
+    /// The ids in whose folders that has something to bring back, its own among them.
+    homes: BTreeSet<DatabaseId>,
 }
 
 impl Borrowers {
@@ -42,28 +42,30 @@ impl Borrowers {
 }
 
 impl Node {
-    /// Fails if a database that this cluster lacks has layers in the folder of `home`.
-    pub(super) async fn unless_borrowed(&self, home: DatabaseId) -> Result<(), Refusal> {
-        if self.lost_borrower(home).await?.is_none() {
-            return Ok(());
+    /// Whether the packs of `home` may go. They stay while its own database is lost, as after a recovery that fenced it
+    /// and got no further. It fails if another that this cluster lacks has layers there.
+    pub(super) async fn may_release(&self, home: DatabaseId) -> Result<bool, Refusal> {
+        if self.lost_users(home).await?.is_empty() {
+            return Ok(true);
         }
-        // It may have been recovered since the reading.
+        // They may have been recovered since the reading.
         self.borrowers.forget().await;
-        self.lost_borrower(home).await?.map_or(Ok(()), |name| {
+        let users = self.lost_users(home).await?;
+        users.iter().find(|(id, _)| *id != home).map_or(Ok(users.is_empty()), |(_, name)| {
             Err(Refusal::Invalid(format!(
                 "{name} needs packs of {home}, so recover it before any is released"
             )))
         })
     }
 
-    async fn lost_borrower(&self, home: DatabaseId) -> Result<Option<String>, Refusal> {
-        let reading = self.recent_reading().await?;
-        for database in reading.0.values().filter(|it| it.lenders.contains(&home)) {
+    async fn lost_users(&self, home: DatabaseId) -> Result<Vec<(DatabaseId, String)>, Refusal> {
+        let (reading, mut lost) = (self.recent_reading().await?, Vec::new());
+        for database in reading.0.values().filter(|it| it.homes.contains(&home)) {
             if self.examine(database.id).await? == Condition::Lost {
-                return Ok(Some(database.name.clone()));
+                lost.push((database.id, database.name.clone()));
             }
         }
-        Ok(None)
+        Ok(lost)
     }
 
     async fn recent_reading(&self) -> Result<Arc<Reading>, Refusal> {
@@ -88,8 +90,8 @@ impl Node {
         // A recovery passes over a database whose drop can no longer be undone.
         let now = self.archive.trusted_clock().now();
         let is_gone = checkpoint.dropped().is_some_and(|dropped| dropped.until <= now);
-        let homes = checkpoint.layers().map(|layer| layer.home());
-        let lenders = homes.filter(|home| !is_gone && *home != checkpoint.id).collect();
-        Database { name: checkpoint.label.name.clone(), id: checkpoint.id, lenders }
+        let homes = checkpoint.layers().map(|layer| layer.home()).chain([checkpoint.id]);
+        let homes = homes.filter(|_| !is_gone).collect();
+        Database { name: checkpoint.label.name.clone(), id: checkpoint.id, homes }
     }
 }

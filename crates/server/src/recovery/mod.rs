@@ -340,7 +340,9 @@ impl Node {
         if self.examine(database).await? == Condition::Present || self.ownership(database).await?.is_some() {
             return Ok(());
         }
-        self.unless_borrowed(database).await?;
+        if !self.may_release(database).await? {
+            return Ok(());
+        }
         let stores = self.groups.every_store().await?;
         self.archive.release(database, &stores).await.map_err(refusal::of)
     }
