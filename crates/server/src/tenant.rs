@@ -20,7 +20,7 @@ const TENANT_BYTES: usize = SERVER_BYTES / 4;
 /// For each connection that has yet to show a good token.
 const UNAUTHENTICATED_BYTES: usize = 128 << 10;
 /// After a tenant has kept a reactor busy for this long, over all its connections, the reactor's other work goes first.
-const TIME_SLICE: Duration = Duration::from_millis(1);
+pub const TIME_SLICE: Duration = Duration::from_millis(1);
 /// How many of a tenant's requests to find, list or look after databases are carried out at once.
 const CHORES_AT_ONCE: usize = 64;
 
@@ -36,6 +36,8 @@ pub struct Tenant {
     pub throttle: Option<Arc<Throttle>>,
     /// Held while one of its requests to look after a database runs on a shared thread.
     thread: Option<Mutex<()>>,
+    /// The longest that one of its requests has lately waited for a slice.
+    longest_wait: parking_lot::Mutex<Duration>,
     /// Those of its connections that can only read. They have time of their own, and half of its memory at most.
     pub readers: Option<Arc<Tenant>>,
 }
@@ -52,6 +54,7 @@ impl Tenant {
             slices: Some(Default::default()),
             throttle: None,
             thread: None,
+            longest_wait: Default::default(),
             readers: None,
         }
     }
@@ -81,6 +84,17 @@ impl Tenant {
         Slice(Some((used, Stopwatch::start(), throttle)))
     }
 
+    /// One of its requests has waited so long for its others.
+    pub fn note_wait(&self, wait: Duration) {
+        let mut longest = self.longest_wait.lock();
+        *longest = wait.max(*longest);
+    }
+
+    /// The longest such wait since the last call.
+    pub fn take_longest_wait(&self) -> Duration {
+        std::mem::take(&mut self.longest_wait.lock())
+    }
+
     /// Does some work such that all of the tenant's that is done in this way takes one thread at a time. So even work
     /// that never gives way leaves the other threads to the neighbours.
     pub async fn on_one_thread<T>(&self, work: impl Future<Output = T>) -> T {
@@ -98,6 +112,11 @@ impl Tenant {
 }
 
 impl Slice<'_> {
+    /// Whether there is time for another request.
+    pub fn has_time(&self) -> bool {
+        self.0.as_ref().is_some_and(|(_, watch, _)| watch.elapsed() < TIME_SLICE)
+    }
+
     /// Counts the time. If nobody else needs the reactor, giving way takes none.
     pub async fn end(self) {
         let Some((mut used, watch, throttle)) = self.0 else { return };
@@ -150,6 +169,13 @@ impl Tenants {
             scoped.insert(scope.clone(), tenant.clone());
             tenant
         })
+    }
+
+    /// The scopes whose writers' requests have had to wait since the last call, and for how long at most.
+    pub fn take_waits(&self) -> Vec<(Scope, Duration)> {
+        let scoped = self.scoped.lock();
+        let waits = scoped.iter().map(|(scope, tenant)| (scope, tenant.take_longest_wait()));
+        waits.filter(|(_, wait)| !wait.is_zero()).map(|(scope, wait)| (scope.clone(), wait)).collect()
     }
 
     /// A budget of its own for a new connection. Whatever unauthenticated peers shared, some could use up.

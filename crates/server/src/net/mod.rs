@@ -13,13 +13,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_access::tls;
-use pagefold_protocol::frame::{self, Decoder};
+use pagefold_protocol::frame::{self, Decoder, FrameError};
 use pagefold_protocol::{Answer, ProtocolVersion, Response};
 use rustix::net::{RecvFlags, recv, sockopt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 pub use self::advertised::Advertised;
 pub use self::liveness::answer_probes;
@@ -32,7 +32,7 @@ use crate::groups::WATCHING;
 use crate::node::{ClientSession, Node};
 use crate::overload::AdmissionQueue;
 use crate::reply::Peer;
-use crate::tenant::{Slice, Tenant, Tenants};
+use crate::tenant::{Slice, TIME_SLICE, Tenant, Tenants};
 use crate::throttle::measure;
 
 /// Every client of a failed server arrives at once.
@@ -245,7 +245,7 @@ impl Inbox<'_> {
             {
                 send_unasked(self.outbox, self.decoder.version(), &Err(denial));
             }
-            if !self.handle_one().await? {
+            if !self.take_turn().await? {
                 self.receive().await?;
             }
         }
@@ -273,7 +273,7 @@ impl Inbox<'_> {
     async fn serve_requests(&mut self) -> io::Result<()> {
         loop {
             for count in 1.. {
-                if !self.handle_one().await? {
+                if !self.take_turn().await? {
                     if count == 1 {
                         self.client_session.note_progress();
                     }
@@ -354,8 +354,25 @@ impl Inbox<'_> {
     }
 
     /// Carries out the next request in its tenant's time, and says whether there was one.
-    async fn handle_one(&mut self) -> io::Result<bool> {
-        let slice = await_slice(&self.tenant, self.reactor, self.outbox, self.decoder.version()).await;
+    ///
+    /// A connection that has had to wait for its turn goes on with the requests behind that. Its holders each send several
+    /// in a second, and with one in each turn it would fall ever further behind.
+    async fn take_turn(&mut self) -> io::Result<bool> {
+        let (tenant, asked) = (self.tenant.clone(), Instant::now());
+        let was_stranger = self.client_session.authorization.is_unauthenticated();
+        let slice = await_slice(&tenant, self.reactor, self.outbox, self.decoder.version()).await;
+        let (has_waited, mut handled) = (asked.elapsed() > TIME_SLICE, self.handle_one());
+        let was_any = handled == Ok(true);
+        // A stranger's token makes the requests behind it another tenant's.
+        let may_go_on = has_waited && !was_stranger;
+        while may_go_on && handled == Ok(true) && slice.has_time() {
+            handled = self.handle_one();
+        }
+        slice.end().await;
+        handled.map(|_| was_any).map_err(io::Error::other)
+    }
+
+    fn handle_one(&mut self) -> Result<bool, FrameError> {
         let known = self.decoder.version();
         // This is counted before the request is passed on, since another thread may answer that at once.
         let frame = measure(self.tenant.throttle.as_deref(), || self.decoder.frame());
@@ -364,11 +381,9 @@ impl Inbox<'_> {
         if known.is_none() && version > Some(ProtocolVersion::V2) {
             self.outbox.send(frame::GREETING[frame::MAGIC.len()..].into());
         }
-        let handled = frame.map(|frame| {
-            frame.map(|frame| self.client_session.handle(frame, version.expect("a frame has come")))
-        });
-        slice.end().await;
-        Ok(handled.map_err(io::Error::other)?.is_some())
+        let handled =
+            frame?.map(|frame| self.client_session.handle(frame, version.expect("a frame has come")));
+        Ok(handled.is_some())
     }
 }
 
@@ -380,11 +395,12 @@ async fn await_slice<'a>(
     outbox: &Outbox,
     version: Option<ProtocolVersion>,
 ) -> Slice<'a> {
-    let mut slice = pin!(tenant.slice(reactor));
+    let (mut slice, asked) = (pin!(tenant.slice(reactor)), Instant::now());
     loop {
         if let Ok(slice) = timeout(SIGN_OF_LIFE_EVERY, &mut slice).await {
             return slice;
         }
+        tenant.note_wait(asked.elapsed());
         send_unasked(outbox, version, &Ok(Answer::Done));
     }
 }
@@ -406,7 +422,7 @@ fn no_room() -> io::Error {
 
 #[cfg(test)]
 mod tests {
-    use pagefold_access::{Access, Grant, Scope, SigningKey};
+    use pagefold_access::{Access, Grant, Keyring, Scope, SigningKey};
     use pagefold_protocol::{Refusal, Request, Token};
     use tokio::sync::watch;
 
@@ -457,12 +473,11 @@ mod tests {
         }
     }
 
-    #[tokio::test]
-    async fn a_request_that_waits_to_be_decrypted_when_its_grant_ends_is_answered() {
+    /// A client that has joined its tenant, and the keys that its server trusts.
+    async fn connect_as_tenant() -> (TlsClient, Arc<Tenant>, watch::Sender<Keyring>) {
         let (node, scope) = (crate::node::tests::start().await, Scope("shop".into()));
-        let [key, next_key] = [(); 2].map(|()| SigningKey::generate().unwrap());
-        let only = |key: &SigningKey| key.public().to_string().parse().unwrap();
-        let (trust, keyring) = watch::channel(only(&key));
+        let key = SigningKey::generate().unwrap();
+        let (trust, keyring) = watch::channel(key.public().to_string().parse().unwrap());
         let security = Security { keyring: Some(keyring), ..Security::default() };
         let mut client = TlsClient::connect(node.clone(), security).await;
         let (subject, quota) = Default::default();
@@ -471,11 +486,37 @@ mod tests {
         client.send(frame::ONE_WAY, Request::Authenticate(Token(key.sign(&grant)))).await;
         client.send(1, Request::Probe(None)).await;
         client.receive(1).await.unwrap();
-        node.tenants.of(&scope).throttle.as_ref().unwrap().charge(Duration::from_secs(1000));
+        (client, node.tenants.of(&scope), trust)
+    }
+
+    #[tokio::test]
+    async fn short_requests_do_not_each_wait_behind_their_tenants_long_ones() {
+        let (mut client, tenant, _trust) = connect_as_tenant().await;
+        let probes = frame::encode(frame::ONE_WAY, &<Request>::Probe(None)).unwrap().repeat(1000);
+        client.write(&probes).await;
+        client.send(2, Request::Probe(None)).await;
+        let long_requests = async {
+            for _ in 0..500 {
+                let _slice = tenant.slice(0).await;
+                tokio::time::sleep(2 * TIME_SLICE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = long_requests => panic!("each has had a turn of its own"),
+            answer = client.receive(2) => drop(answer.unwrap()),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_request_that_waits_to_be_decrypted_when_its_grant_ends_is_answered() {
+        let (mut client, tenant, trust) = connect_as_tenant().await;
+        tenant.throttle.as_ref().unwrap().charge(Duration::from_secs(1000));
         client.send(2, Request::Probe(None)).await;
         // A sign of life shows that the connection waits for its tenant's time.
         client.receive(frame::ONE_WAY).await.unwrap();
-        trust.send(only(&next_key)).unwrap();
+        assert!(tenant.take_longest_wait() >= SIGN_OF_LIFE_EVERY);
+        trust.send(Keyring::default()).unwrap();
         assert!(matches!(client.receive(2).await, Err(Refusal::Denied(_))));
     }
 }
