@@ -50,6 +50,20 @@ The run in the new clone used 170 minutes of processor time, so it got ten of th
 The second failed once in 24 runs when twelve shared one core, which is a cheap way to starve a test without a busy machine: `taskset -c 0`. With a pause of 1.5 s between the
 two beginnings it failed at the same page. Eight other tests begin in the same way.
 
+### Why etcd's conformance test may start over
+
+Its three members have the product's election timeout of 300 ms. If the leader or both followers stand still for that long, there is an election, and a write that was under way rightly has no known outcome.
+We ran the five checks in a loop for a minute, with etcd's log at `info`:
+
+| beside other work, and | groups | later elections | checks that started over |
+| --- | --- | --- | --- |
+| two loops on one core | 80 | 2 | 1, with "the leader changed", in the check that writes 8 MiB |
+| with 1.5 GB being written and synced on the same disk, again and again | 110 | 1, after a heartbeat came 215 ms late and the followers fell silent | 0 |
+| the same, with the members' folders in memory | 240 | 0 | 0 |
+
+So a starved processor or a stalled disk is enough, and no timeout was false. Only a longer election timeout would prevent it, and every failover would pay for that. The test therefore stays as it is: it starts
+over up to three times on the four messages that an election gives, and fails at once on a wrong answer.
+
 ## Not explained
 
 In the slowest quick run, `rows_under_locks_and_rowid_allocations_match_a_serial_run` failed in the round of seed 100, and its message was not kept. That is why failures are

@@ -75,10 +75,12 @@ impl Service for Member {
             node.admission(|| async { Ok(others.write(vec![Write::default()]).await.map(drop)?) }).await?;
         let mut command = command(node);
         let mut group: Vec<&NodePlan> = node.plan.with_role(node.me.role).collect();
+        let mut way = WayBack::AsItIs;
         match admission {
             Admission::Covered => {
                 // To wait for the others is no failure of its own.
-                if needs_new_identity(node, failures).await.inspect_err(|_| node.went_down())? {
+                way = way_back(node, failures).await.inspect_err(|_| node.went_down())?;
+                if way == WayBack::NewIdentity {
                     group = replace_identity(node).await?
                 }
             }
@@ -90,6 +92,11 @@ impl Service for Member {
             Admission::Needed { term } => read_tail(node).await?.forgo_vote(term)?,
         }
         write_files_again(node).await?;
+        match way {
+            WayBack::CopiedLog => refill::prepare_to_follow(node).await.inspect_err(|_| node.went_down())?,
+            WayBack::CheckedStore => origin::accept_next(&node.folder())?,
+            WayBack::AsItIs | WayBack::NewIdentity => {}
+        }
         generation::stamp(node)?;
         // etcd reads these only when its folder is empty.
         let group: Vec<_> =
@@ -212,19 +219,37 @@ fn read_disk(folder: &Path) -> io::Result<Disk> {
     Ok(disk)
 }
 
+/// How a stopped member catches up with its group.
+#[derive(Clone, Copy, PartialEq)]
+enum WayBack {
+    AsItIs,
+    /// It is far behind, but keeps its store, since that is the only one that can show what the other two have lost.
+    CopiedLog,
+    /// It is far behind, and may be sent the leader's store.
+    CheckedStore,
+    NewIdentity,
+}
+
 /// For a member whose group works without it. Fails while it can neither catch up nor be filled.
-async fn needs_new_identity(node: &Node, failures: u32) -> Result<bool> {
+async fn way_back(node: &Node, failures: u32) -> Result<WayBack> {
     // Or its group knows it by an address that it no longer has.
     let url = node.plan.peer_url(&node.me);
     let is_listed = group(node).await?.1.iter().any(|member| member.peer_urls.contains(&url));
     let is_useless = !is_listed || is_unusable(node).await?;
     let needs_copy = is_useless || !refill::can_follow_log(node).await?;
-    if !needs_copy && failures == 0 {
-        return Ok(false);
+    let is_sound = !is_useless && failures == 0;
+    if is_sound && !needs_copy {
+        return Ok(WayBack::AsItIs);
     }
-    let has_source = refill::has_sound_source(node).await?;
-    ensure!(has_source || !needs_copy, refill::DISPUTED);
-    Ok(has_source && (is_useless || failures > 0))
+    if is_sound && refill::is_last_witness(node).await? {
+        return refill::copy_log(node).await.map(|()| WayBack::CopiedLog);
+    }
+    match refill::has_sound_source(node).await? {
+        true if is_sound => Ok(WayBack::CheckedStore),
+        true => Ok(WayBack::NewIdentity),
+        false if needs_copy => bail!(refill::DISPUTED),
+        false => Ok(WayBack::AsItIs),
+    }
 }
 
 /// The member may have stopped on a failed `fsync`. A file that can't be read is left for it to fail on.

@@ -36,6 +36,12 @@ pub fn accept(folder: &Path, identity: Option<String>) -> Result<()> {
     }
 }
 
+/// For a member whose source has been checked. Whichever store it has once it has caught up is then its own, unless
+/// it has an unchecked copy now, which it may turn out to keep.
+pub fn accept_next(folder: &Path) -> Result<()> {
+    if unchecked_copy(folder).is_none() { accept(folder, None) } else { Ok(()) }
+}
+
 /// For a member that has caught up. One that began without a store has made its own, or had its source checked.
 pub fn accept_first(folder: &Path) -> Result<()> {
     if note(folder).exists() { Ok(()) } else { accept(folder, identity(folder)) }

@@ -2,11 +2,16 @@
 //!
 //! A leader sends its whole store to a member that is new or far behind, with whatever damage is in it. Two equal
 //! stores would then outvote the sound one. So the two are compared first, and if they differ the sound one must lead.
+//!
+//! That shows nothing if one of the two is an unchecked copy of the other. The third then keeps its store, and is
+//! brought up to date from their logs, so that all three can be compared.
 
 use anyhow::{Context, Result, bail};
-use futures::future::{join_all, select_ok};
+use futures::future::{join_all, select_ok, try_join_all};
+use tokio::task::spawn_blocking;
 
 use super::comparison::{self, Comparison};
+use super::salvage::Receiver;
 use super::{client, group, hand_over, read_tail};
 use crate::node::Node;
 use crate::plan::NodePlan;
@@ -14,12 +19,53 @@ use crate::report;
 
 pub const DISPUTED: &str = "the stores of the other two differ, and nothing shows which is right; \
     see \"Damaged disks\" in docs/operations.md";
+const UNCHECKED: &str = "only its store could show whether the other two have lost a record, \
+    and their logs no longer reach back to it; see \"Damaged disks\" in docs/operations.md";
 
 /// Whether a stopped member can catch up from the log of either of the others, and so keep its own store.
 pub async fn can_follow_log(node: &Node) -> Result<bool> {
     let commit = read_tail(node).await?.commit();
     let asked = node.plan.peers(&node.me).map(|peer| report::snapshot_index(&node.links, peer));
     Ok(join_all(asked).await.into_iter().all(|index| index.is_ok_and(|index| index <= commit)))
+}
+
+/// Whether one of the other two has a store that is an unchecked copy.
+pub async fn is_last_witness(node: &Node) -> Result<bool> {
+    let has_copy = async |peer| match report::unchecked_copy(&node.links, peer).await {
+        // A supervisor of an earlier release hangs up on the question.
+        Err(why) if why.is::<serde_json::Error>() => Ok(false),
+        answer => answer.map(|copy| copy.is_some()),
+    };
+    Ok(try_join_all(node.plan.peers(&node.me).map(has_copy)).await?.contains(&true))
+}
+
+/// Extends a stopped member's log until either of the others can send it the rest. Their files reach further back than
+/// what they would send.
+pub async fn copy_log(node: &Node) -> Result<()> {
+    let folder = node.folder();
+    let mut receiver = spawn_blocking(move || Receiver::open(&folder)).await??;
+    let snapshots = || node.plan.peers(&node.me).map(|peer| report::snapshot_index(&node.links, peer));
+    for source in node.plan.peers(&node.me) {
+        let mut has_more = true;
+        while has_more {
+            has_more =
+                receiver.receive(report::excerpt(&node.links, source, receiver.next_index()).await?)?;
+            if try_join_all(snapshots()).await?.into_iter().all(|index| index <= receiver.next_index()) {
+                return Ok(());
+            }
+        }
+    }
+    bail!(UNCHECKED)
+}
+
+/// The last step before a member starts with a copied log, since the group goes on meanwhile.
+pub async fn prepare_to_follow(node: &Node) -> Result<()> {
+    copy_log(node).await?;
+    tracing::warn!("{} has copied the log that it missed, so that its store can be compared", node.me.name);
+    // A leader remembers how far behind it was, and would send its store without asking. A new one asks first.
+    let peers: Vec<_> = node.plan.peers(&node.me).collect();
+    let leader = usize::from(!client(node, peers[0])?.leads().await?);
+    hand_over(node, &client(node, peers[leader])?, peers[1 - leader]).await
 }
 
 /// Whether the leader's store is fit to be copied to a stopped member. Fails if that cannot be told just now.

@@ -503,15 +503,18 @@ async fn a_new_disk_keeps_what_its_file_system_put_there() {
     assert!(rig.path("etcd0/lost+found").exists());
 }
 
+/// Each has 4 MB. Its guard fails, so it takes room only in the log.
+async fn log_large_entries(rig: &Rig, count: usize) {
+    let guards = vec![Guard { key: "absent".into(), value: Some(vec![7; 4 << 20].into()) }];
+    for _ in 0..count {
+        until(async || store(rig).write(vec![Write { guards: guards.clone(), ops: Vec::new() }]).await).await;
+    }
+}
+
 #[tokio::test]
 async fn a_log_of_few_large_entries_does_not_grow_for_ever() {
     let rig = Rig::start(true).await;
-    // Its guard fails, so it takes room only in the log.
-    let guards = vec![Guard { key: "absent".into(), value: Some(vec![7; 4 << 20].into()) }];
-    for _ in 0..70 {
-        until(async || store(&rig).write(vec![Write { guards: guards.clone(), ops: Vec::new() }]).await)
-            .await;
-    }
+    log_large_entries(&rig, 70).await;
     // etcd removes the files before a snapshot by itself.
     until(async || has_snapshot(&rig).then_some(()).ok_or("there is no snapshot")).await;
 }
@@ -523,6 +526,12 @@ fn has_snapshot(rig: &Rig) -> bool {
 
 /// Leaves `etcd2` far behind while `log/last` is written, damages the store of `etcd0`, and has that sent to `etcd2`.
 async fn spread(has_checksum: bool, to_store: Damage) -> Rig {
+    let rig = spread_while_etcd1_is_paused(has_checksum, to_store).await;
+    rig.signal("etcd1", Signal::CONT);
+    rig
+}
+
+async fn spread_while_etcd1_is_paused(has_checksum: bool, to_store: Damage) -> Rig {
     let rig = Rig::start(true).await;
     rig.signal("etcd2", Signal::STOP);
     let store = store(&rig);
@@ -541,7 +550,6 @@ async fn spread(has_checksum: bool, to_store: Damage) -> Rig {
     rig.signal("etcd1", Signal::STOP);
     rig.signal("etcd2", Signal::CONT);
     until(async || member(&rig, 2).confirm_current().await).await;
-    rig.signal("etcd1", Signal::CONT);
     rig
 }
 
@@ -562,4 +570,43 @@ async fn a_copy_does_not_outvote_the_third_where_nothing_shows_which_is_right() 
     let rig = spread(false, FlipIn("log/last")).await;
     rig.until_told("etcd1", "the store of etcd1 differs from the other two").await;
     assert!(has_key(&rig, 1, "log/last").await);
+}
+
+/// Writes until `etcd1`, which is paused, is too far behind to be sent entries.
+async fn leave_etcd1_behind(rig: &Rig) {
+    let store = store(rig);
+    for _ in 0..110 {
+        join_all((0..100).map(|_| put(&store, "filler"))).await;
+    }
+    // A member that has just sent its store keeps its entries for a while.
+    make_leader(rig, 2).await;
+}
+
+#[tokio::test]
+async fn a_record_that_vanishes_from_one_store_and_its_copy_comes_back_though_the_third_is_far_behind() {
+    let rig = spread_while_etcd1_is_paused(true, Vanish("log/last")).await;
+    leave_etcd1_behind(&rig).await;
+    rig.crash(&["etcd1"]).await;
+    assert!(has_key(&rig, 1, "log/last").await, "the only sound store was replaced");
+    for number in 0..MEMBERS.len() {
+        until(async || has_key(&rig, number, "log/last").await.then_some(()).ok_or(number)).await;
+    }
+}
+
+#[tokio::test]
+async fn the_only_store_that_could_show_a_lost_record_is_kept_if_no_log_reaches_back_to_it() {
+    let rig = spread_while_etcd1_is_paused(true, Vanish("log/last")).await;
+    // More than the 64 MB that one file holds.
+    log_large_entries(&rig, 20).await;
+    leave_etcd1_behind(&rig).await;
+    // As etcd does in time.
+    for member in ["etcd0", "etcd2"] {
+        fs::remove_file(rig.path(member).join("member/wal/0000000000000000-0000000000000000.wal")).ok();
+    }
+    rig.crash(&["etcd1"]).await;
+    rig.until_told("etcd1", "only its store could show").await;
+    put(&store(&rig), "meanwhile").await;
+    // An operator may accept theirs.
+    rig.lift_rule("etcd1");
+    assert!(has_key(&rig, 1, "meanwhile").await);
 }

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""A record that vanishes from ONE etcd member is lost if that member fills first one and then the other, with no moment at which all three could be compared.
+"""A record that vanishes from ONE etcd member is lost if the other two are cut off in turn, go on running, and are each filled from it.
 
-Three etcd machines and a server, packs in a folder. The third is cut off for 6,000 writes, and the other two lose power. The record of a name vanishes
-whole from the leader's store, which is then sent to the third. At that moment the sound member goes away for 12,000 writes, and so is filled from those two.
+Three etcd machines and a server, packs in a folder. The third is cut off for 6,000 writes. The first restarts, and the record of a name has vanished whole
+from its store. The second is cut off, and only then does the third come back and get that store. After 12,000 more writes the second comes back and gets it too.
 Whoever opens the name is then given an empty database. Breaks promise 7 ("A damaged disk counts as an old or empty one").
 
-Cause: only running members can be compared, and one that is far behind is sent a whole store as soon as it runs (cluster/src/etcd/refill.rs).
+Cause: etcd fills a running member that is far behind as soon as it can reach it. The supervisor has a say only before a start (cluster/src/etcd/refill.rs).
 """
 from lib import *
 import struct
@@ -37,26 +37,22 @@ site.until_well()
 sh('ip link set m2 nomaster')
 need(120, lambda: app(FILLER % 6000, 100).returncode == 0, 'the filler')
 need(30, lambda: sql('shop', 'CREATE TABLE IF NOT EXISTS t(x)', "INSERT INTO t VALUES ('first')", "INSERT INTO t VALUES ('second')"), 'the commits')
-# A write is under way as the power fails, so the leader's log is the longest, and it leads again.
-writer = spawn([sys.executable, '-c', PRELUDE + FILLER % 100000], os.devnull)
-time.sleep(1)
-damaged = 0 if site.leads(0) else 1
-site.power_off(1 - damaged)
-site.power_off(damaged, 3)
-writer.kill()
-if not remove_record(site.path(damaged, 'm%d-etcd0' % damaged, 'member/snap/db'), b'name/shop'):
+site.stop(3)
+site.stop(0)
+if not remove_record(site.path(0, 'm0-etcd0', 'member/snap/db'), b'name/shop'):
     raise Exception('the record is not in the store')
+site.power_on(0)
+need(60, lambda: site.only_troubled([2, 3]), 'the first two')
 
-sh('ip link set m2 master site')
 store = site.path(2, 'm2-etcd0', 'member/snap/db')
 own = os.stat(store).st_ino
-site.power_on(0, 1)
-if not within(60, lambda: os.stat(store).st_ino != own, 0.005):
-    raise Exception('the third was sent no store')
-site.power_off(1 - damaged)
+sh('ip link set m1 nomaster; ip link set m2 master site')
+need(60, lambda: os.stat(store).st_ino != own, 'the third to be sent a store')
 site.power_on(3)
+# A leader that has just sent its store keeps its entries for 30 s.
+time.sleep(31)
 need(240, lambda: app(FILLER % 12000, 200).returncode == 0, 'the filler')
-site.power_on(1 - damaged)
+sh('ip link set m1 master site')
 site.until_well()
 answer = lambda: sql('shop', 'SELECT group_concat(x) FROM t', limit=5) or ('no such table' in str(sql.error) and 'no table')
 rows = within(120, answer, 0.1)
