@@ -659,6 +659,10 @@ impl<H: HostView> Machine<H> {
 
     /// A commit has failed in any way. If the application may not hear of that, its next use of the database fails.
     pub fn note_unsaved(&mut self, host: &H, failure: &Failure, is_predicate_locked: bool) {
+        // The cache was only spilling. The transaction stays open, and its commit will fail.
+        if failure.code & 0xff == codes::BUSY && !host.autocommit() && self.abort.reason().is_some() {
+            return;
+        }
         if failure.code != codes::BUSY {
             self.refusal.get_or_insert_with(|| failure.clone());
         }

@@ -77,3 +77,34 @@ fn a_local_file_commits_and_rolls_back_with_a_pagefold_database() {
         assert_eq!(names.find(|name| name.to_string_lossy().contains(super_journal)), None);
     }
 }
+
+#[test]
+fn a_blob_that_outgrows_the_cache_and_loses_behind_a_local_file_is_only_busy() {
+    let (pagefold, other, _) = counter();
+    other.run("CREATE TABLE files(body); INSERT INTO files VALUES (zeroblob(200000))");
+    let db = connect(&pagefold.path("local.db").display().to_string()).unwrap();
+    db.run(&format!("ATTACH '{}' AS p; PRAGMA p.cache_size = 10", pagefold.uri("db")));
+    db.run("BEGIN; SELECT n FROM counter");
+    add(&other, 1);
+    let overwrite = || db.blob_open("p", "files", "body", 1, false)?.write_at(&[1; 200_000], 0);
+    assert_eq!(code(overwrite().and_then(|()| db.execute_batch("COMMIT"))) & 0xff, SQLITE_BUSY);
+    assert!(!db.is_autocommit());
+    assert_eq!(code(db.execute_batch("COMMIT")) & 0xff, SQLITE_BUSY);
+    db.run("ROLLBACK");
+    assert_eq!(db.number("SELECT body = zeroblob(200000) FROM files"), 1);
+    overwrite().unwrap();
+}
+
+#[test]
+fn a_busy_commit_stays_open_after_a_cache_flush_that_lost_behind_a_local_file() {
+    let (pagefold, other, _) = counter();
+    let db = connect(&pagefold.path("local.db").display().to_string()).unwrap();
+    db.run(&format!("ATTACH '{}' AS p", pagefold.uri("db")));
+    db.run("BEGIN; UPDATE counter SET n = n + 10");
+    add(&other, 1);
+    assert_eq!(code(db.cache_flush()) & 0xff, SQLITE_BUSY);
+    assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY);
+    assert!(!db.is_autocommit());
+    db.run("ROLLBACK");
+    assert_eq!(count(&db), 1);
+}
