@@ -15,6 +15,7 @@ use pagefold_format::header::{self, Header};
 
 use crate::attached::{Mailbox, PADDED};
 use crate::auto_vacuum::{self, AutoVacuum, COUNT_IS_OPEN};
+use crate::backoff::Backoff;
 use crate::busy_handler::Waiter;
 use crate::file::Contents;
 use crate::guards::Guards;
@@ -39,6 +40,8 @@ const NOT_KEPT_OPEN: &str = "the transaction has been rolled back, since it coul
 const NEW_PAGE_SIZE: &str = "sqlite3_serialize began before SQLite knew the page size; call it again";
 pub const RESERVED: &str =
     "a statement with RETURNING is open outside a transaction, and must be reset first";
+const SCHEMA_KEEPS_CHANGING: &str = "another writer went on changing the schema for longer than the busy timeout allows; \
+    nothing was saved, so try again";
 const WAITING_FOR_REPAIR: &str =
     "a statement with RETURNING is being reset, and waits until a page can be read";
 
@@ -121,6 +124,7 @@ pub struct Database {
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     rerun: Rerun,
+    backoff: Backoff,
     /// The statement that has taken a reservation and has yet to give a row, with its count of opcodes by then.
     unanswered: Option<(usize, u32)>,
 }
@@ -162,6 +166,7 @@ impl Database {
             interrupted: None,
             reads: None,
             rerun: Rerun::default(),
+            backoff: Backoff::default(),
             unanswered: None,
         }
     }
@@ -191,6 +196,7 @@ impl Database {
     pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<Recovery> {
         let host = self.host?;
         self.has_heard_start |= matches!(event, Event::Start | Event::NestedStart);
+        self.backoff.hear(event, statement);
         match event {
             Event::End => {
                 self.image = None;
@@ -411,6 +417,7 @@ impl Database {
         }
 
         self.waiter.renew();
+        self.back_off()?;
         let asked = Instant::now();
         let begun = self.take_snapshot(purpose);
         if begun.is_err() {
@@ -429,8 +436,20 @@ impl Database {
             self.machine.stepping(),
             asked,
         );
-        self.needs_every_read |= self.connection.tracks_rows() && !self.hears_every_read;
+        // Not before there is a snapshot. A pragma starts the busy handler's count afresh, so SQLite would ask for ever.
+        self.needs_every_read |= self.is_unguarded || self.connection.tracks_rows() && !self.hears_every_read;
         self.is_shared = false;
+        Ok(())
+    }
+
+    /// Holds back a write that keeps finding a new schema, for as long as the busy handler allows.
+    fn back_off(&mut self) -> Result<(), Failure> {
+        let writer = self.host.as_ref().and_then(Host::only_writer);
+        let Some(pause) = writer.and_then(|it| self.backoff.take_pause(it)) else { return Ok(()) };
+        if !self.waiter.allows(pause) {
+            return Err(Failure::new(ffi::BUSY, SCHEMA_KEEPS_CHANGING));
+        }
+        std::thread::sleep(pause);
         Ok(())
     }
 
@@ -490,7 +509,6 @@ impl Database {
     fn listen_for_pragmas(&mut self, host: &Host) {
         let Some(main_file) = host.other_main_file() else { return };
         self.is_unguarded = !host.forbid_exclusive_mode();
-        self.needs_every_read = self.is_unguarded;
         self.mailbox.follow(main_file);
         // One that can't hear of an integrity check must always be ready for it.
         if self.mailbox.take_check() || self.is_unguarded {

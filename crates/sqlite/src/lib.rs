@@ -12,6 +12,7 @@ mod alias;
 mod api;
 mod attached;
 mod auto_vacuum;
+mod backoff;
 mod busy_handler;
 mod database;
 #[cfg(test)]

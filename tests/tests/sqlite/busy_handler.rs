@@ -1,12 +1,15 @@
 //! A writer waits for its turn for as long as its busy handler says, and never without end.
 
-use std::sync::atomic::{AtomicI32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use pagefold_tests::{Pagefold, Sql, code, extension};
 use rusqlite::Connection;
 use rusqlite::ffi::SQLITE_BUSY;
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
+
+use crate::{count, counter};
 
 /// A connection in the middle of a schema change, whose turn does not lapse, and another.
 fn held_up() -> (Pagefold, Connection, Connection) {
@@ -39,6 +42,17 @@ fn a_handler_of_the_applications_own_ends_the_wait() {
 }
 
 #[test]
+fn a_handler_that_has_given_up_is_not_asked_again_for_a_database_that_is_attached_to_memory() {
+    static CALLS: AtomicI32 = AtomicI32::new(0);
+    let (pagefold, _holder, _) = held_up();
+    let mut db = Connection::open_in_memory().unwrap();
+    db.run(&format!("ATTACH '{}' AS p", pagefold.uri("db")));
+    db.busy_handler(Some(|call| CALLS.fetch_add(1, Ordering::Relaxed) < 100 && call < 4)).unwrap();
+    assert_eq!(code(db.execute_batch("BEGIN IMMEDIATE")), SQLITE_BUSY);
+    assert_eq!(CALLS.load(Ordering::Relaxed), 5);
+}
+
+#[test]
 fn a_turn_that_comes_during_the_wait_is_taken() {
     let (_pagefold, holder, db) = held_up();
     db.busy_timeout(Duration::from_secs(600)).unwrap();
@@ -57,4 +71,29 @@ fn a_wait_that_outlasts_the_timeout_for_outages_is_still_busy() {
     shell.env("PAGEFOLD_TIMEOUT", "2s").args([":memory:", &load, &open, ".timeout 3000", "BEGIN IMMEDIATE"]);
     let result = shell.output().unwrap();
     assert_eq!(result.status.code(), Some(SQLITE_BUSY), "{}", String::from_utf8_lossy(&result.stderr));
+}
+
+#[test]
+fn a_write_that_finds_a_new_schema_at_every_try_waits_and_is_at_worst_busy() {
+    static IS_MIGRATING: AtomicBool = AtomicBool::new(true);
+    let (_pagefold, mut db, other) = counter();
+    let mut steps = 0;
+    let migrate = move |context: AuthContext<'_>| {
+        if matches!(context.action, AuthAction::Update { .. }) && IS_MIGRATING.load(Ordering::Relaxed) {
+            steps += 1;
+            other.run(&format!("CREATE TABLE t{steps}(a)"));
+        }
+        Authorization::Allow
+    };
+    db.authorizer(Some(migrate)).unwrap();
+    db.busy_timeout(Duration::from_millis(50)).unwrap();
+    assert_eq!(code(db.execute_batch("UPDATE counter SET n = n + 1")), SQLITE_BUSY);
+
+    let end_migration = |_| {
+        IS_MIGRATING.store(false, Ordering::Relaxed);
+        true
+    };
+    db.busy_handler(Some(end_migration)).unwrap();
+    db.run("UPDATE counter SET n = n + 1");
+    assert_eq!(count(&db), 1);
 }

@@ -1,0 +1,45 @@
+//! Letting a run of schema changes pass.
+//!
+//! A write outside a transaction that finds a new schema gives up its turn, is prepared again, and waits behind the next
+//! change. SQLite allows 50 such tries, and Debian's build 25, and then fails with `SQLITE_SCHEMA`, which no application
+//! retries. A migration can have more steps than that. So the later tries wait longer and longer, as they do in the
+//! busy handler on a local file.
+
+use std::time::Duration;
+
+use pagefold_callbacks::{Event, StatementView};
+
+use crate::host::Statement;
+
+const TRIES_WITHOUT_PAUSE: u32 = 6;
+const FIRST_PAUSE: Duration = Duration::from_millis(4);
+const MOST_DOUBLINGS: u32 = 14;
+
+/// The last write that has found a new schema.
+#[derive(Default)]
+pub struct Backoff {
+    statement: usize,
+    /// How often it has since the application started it.
+    tries: u32,
+    is_due: bool,
+}
+
+impl Backoff {
+    /// Takes the news of a statement. SQLite tells of the end of each try, and of the start of the first alone.
+    pub fn hear(&mut self, event: Event, statement: Statement<'_>) {
+        let is_same = self.statement == statement.id();
+        if event == Event::End && statement.is_expired() && statement.writes() {
+            let tries = if is_same { self.tries.saturating_add(1) } else { 1 };
+            *self = Self { statement: statement.id(), tries, is_due: true };
+        } else if is_same {
+            *self = Self { is_due: false, tries: if event == Event::End { self.tries } else { 0 }, ..*self };
+        }
+    }
+
+    /// How long this write is to wait before its next snapshot.
+    pub fn take_pause(&mut self, writer: Statement<'_>) -> Option<Duration> {
+        let is_due = self.statement == writer.id() && std::mem::take(&mut self.is_due);
+        let doublings = self.tries.checked_sub(TRIES_WITHOUT_PAUSE).filter(|_| is_due)?;
+        Some(FIRST_PAUSE * (1 << doublings.min(MOST_DOUBLINGS)))
+    }
+}

@@ -1,0 +1,14 @@
+# A write beside a long migration failed with `SQLITE_SCHEMA`
+
+**How it showed.** One connection made 200 tables, each in a transaction of its own. Each of three processes that ran a plain `INSERT` meanwhile got "database
+schema has changed" three times, which no application retries. Nothing was saved. 0f4ad6b does the same, and a local file gave no error.
+
+**Cause.** Turns are fair. The write got its own after each step, found a new schema, gave the turn up to be prepared again, and waited behind the next
+step. SQLite allows 50 such tries, and Debian's build 25. On a local file the busy handler sleeps through most of the steps.
+
+**Fix.** After six such tries the write pauses before each, for 4 ms and then twice as long every time. It is busy if the busy handler does not allow a pause.
+The tries are counted by the trace callback, so a connection that stays unheard does as before.
+
+**Test.** `a_write_that_finds_a_new_schema_at_every_try_waits_and_is_at_worst_busy`.
+
+**Cost.** Such a write can wait a few times as long as the migration takes, and in all for about twice its busy timeout. Not measured otherwise.
