@@ -14,6 +14,8 @@ The preloaded library gives both back to a child that has the same patterns, and
 Where nothing sets `$PWD`, a link of another name can't be known. Nor is a release known once the link has moved past it, while its workers still run. Both wrote the release's file locally
 (`programs/next_release_is_written_locally`). So a file of the pattern's name outside the home is now refused, with the pattern to write, unless a whole path lists it. A `current` in a folder that
 anybody may write is not followed, since whoever planted it could lead it to a backup.
+A whole path with the link in it missed such a worker too, as on 0f4ad6b. So the file is refused in a folder beside the link's target, if the program's working directory is in that folder
+and the pattern has no `*`. Any other file there is not the one that the path lists.
 
 **Test.** `a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release`, `a_release_that_cannot_be_known_as_one_is_refused_its_file_and_never_writes_it_locally`,
 `a_run_within_another_keeps_its_home_only_for_the_same_patterns` and

@@ -365,6 +365,12 @@ fn a_release_that_cannot_be_known_as_one_is_refused_its_file_and_never_writes_it
         program.arg(pagefold.path(link)).current_dir(pagefold.path(link)).env("PWD", pwd);
         assert!(complaint(&mut program).contains("/2/shop.db=DATABASE"), "{link}: {deployment}");
     }
+    // A whole path has left this release too, but a backup beside the releases is just another file.
+    let files = format!("{}/shop.db=shop,!*", pagefold.path("live").display());
+    assert!(
+        complaint(&mut shell(&pagefold, &files, &format!("cd 2; {insert}"))).contains("/2/shop.db=DATABASE")
+    );
+    output(&mut shell(&pagefold, &files, "cd live; sqlite3 shop.db '.backup ../backups/shop.db'"));
     assert_eq!(output(pagefold.client("sqlite3").args(["2/shop.db", "SELECT count(*) FROM t"])), "1\n");
     assert_eq!(rows(&pagefold, "shop"), 1);
 }

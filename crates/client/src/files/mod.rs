@@ -211,11 +211,12 @@ impl Files {
         }
         let earlier = &self.rules[..deciding.unwrap_or(self.rules.len())];
         let mut namesakes = earlier.iter().filter_map(|rule| Some(rule.file(&rule.matched_by_name(path)?)));
-        let listed = namesakes.clone().next()?;
+        let passed = earlier.iter().find_map(|rule| rule.file_in_newest_release(path));
+        let listed = passed.clone().or_else(|| namesakes.clone().next())?;
         let is_text = |file: &Path| Contents::at(file) == Contents::Text;
         let is_another =
             self.home_of(path).is_some() && namesakes.any(|file| is_text(&file)) && !is_text(path);
-        (!is_another).then(|| {
+        (passed.is_some() || !is_another).then(|| {
             Place::Refused(format!(
                 "PAGEFOLD_FILES lists {0}, and not {1}; if that is the database, list it as {1}=DATABASE, \
                  and otherwise as !{1}",

@@ -1,5 +1,6 @@
 //! One `FILE=DATABASE` or `!FILE`.
 
+use std::env;
 use std::path::{Path, PathBuf};
 
 use pagefold_protocol::Name;
@@ -85,6 +86,22 @@ impl Rule {
     /// The same for a pattern that is only a name, whichever folder the file is in.
     pub fn matched_by_name(&self, path: &Path) -> Option<String> {
         star(&self.pattern, &path.file_name()?.to_string_lossy()).filter(|_| !self.is_absolute())
+    }
+
+    /// The listed file, if this one has its place in a release where the program works, and that the pattern's link has left.
+    ///
+    /// Such a release is a folder beside the one to which the link now leads.
+    pub fn file_in_newest_release(&self, path: &Path) -> Option<PathBuf> {
+        // A `*` would take in every file of a program that merely lies beside the databases.
+        let is_named = self.is_absolute() && path.file_name() == Some(self.rest.as_ref());
+        self.database.as_ref().filter(|_| is_named)?;
+        Resolved::new(&self.folder).links.into_iter().find_map(|(link, _)| {
+            let newest = Resolved::new(&link).path;
+            let release = path.ancestors().skip(1).find(|it| it.parent() == newest.parent())?;
+            env::current_dir().ok().filter(|here| here.starts_with(release) && release != newest)?;
+            let twin = Resolved::new(&newest.join(path.strip_prefix(release).ok()?)).path;
+            Some(self.file(&self.matched(&twin)?))
+        })
     }
 
     /// The file in the pattern's own folder for which its `*` stands for `part`.
