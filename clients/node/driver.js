@@ -69,7 +69,7 @@ class Connection {
   transaction = null;
   // The attempts whose transaction has failed, and whose driver has yet to roll it back.
   owedRollbacks = new WeakSet();
-  // The attempts that have been refused a part in another's transaction.
+  // The attempts that have been refused a part in another's transaction, and have had none since.
   turnedAway = new WeakSet();
   // When code that is part of no attempt last saved something.
   lastStrayCommit = -Infinity;
@@ -266,9 +266,11 @@ class Connection {
     if (isAnothers && this.transaction.attempts.some((it) => it.isAbandoned)) throw this.turnAway();
     // TypeORM follows a refused SAVEPOINT with a ROLLBACK, which would end the other's transaction.
     if (isAnothers && kind.startsWith("rollback") && this.turnedAway.has(underWay()[0])) throw this.turnAway();
-    if (this.mayLoseStrangersWrite()) this.protect(kind);
+    if (this.isStranger() && this.hasManyWriters()) this.protect(kind);
+    if (!isAnothers) return;
     // Their work is now saved or lost together. To repeat one would double it, or hide that the other's is gone.
-    if (isAnothers) markEffects([...this.transaction.attempts, ...lineage()]);
+    markEffects([...this.transaction.attempts, ...lineage()]);
+    this.turnedAway.delete(underWay()[0]);
   }
 
   turnAway() {
@@ -277,11 +279,11 @@ class Connection {
   }
 
   // Whether the running code may be answered, and its write then be lost with a transaction that is not its own.
-  mayLoseStrangersWrite() {
+  isStranger() {
     const { asyncId, attempts, isPrivate, place } = this.transaction;
     // If it was only expected not to await, other code may run before `watchForAwait` notices that it has.
     const isAlone = isPrivate && (!place || asyncId === executionAsyncId());
-    return !isAlone && !attempts.some((it) => lineage().includes(it)) && this.canLose();
+    return !isAlone && !attempts.some((it) => lineage().includes(it));
   }
 
   // Such code comes back later if it can, or else joins under the lock. If another writer has got ahead, it is too late for
@@ -290,34 +292,34 @@ class Connection {
     const owner = this.transaction.attempts.find((it) => !it.isOver);
     if (owner && underWay()[0]?.canRepeat()) throw this.turnAway();
     // The transaction's own end may come from a queue or an event.
-    if (["begin", "commit", "rollback", "rollbackTo"].includes(kind)) return;
+    if (!this.canLose() || ["begin", "commit", "rollback", "rollbackTo"].includes(kind)) return;
     if (owner) this.isShared = true;
-    if (!this.transaction.isEvicted && this.takeLock()) return;
+    if (this.takeLock()) return;
     // Outside `retry` its own statements can't be told from others'. A local file in WAL mode is busy here too.
-    if (!owner) throw busy(OVERTAKEN);
-    this.evict();
+    if (owner && !this.transaction.isEvicted) this.evict();
+    // But not at a SAVEPOINT. TypeORM would roll back the whole transaction, whose other statements would then commit one by one.
+    if (!this.transaction.isLocked && kind !== "savepoint") throw busy(OVERTAKEN);
   }
 
-  // Puts an empty transaction that has the lock in place of the open one. An ORM counts on there being one until it ends it.
+  // Puts an empty transaction in place of the open one, with the lock if it can. An ORM counts on there being one until it ends it.
   evict() {
     this.transaction.isEvicted = true;
     exec.call(this.db, "ROLLBACK");
     try {
       exec.call(this.db, "BEGIN EXCLUSIVE");
-    } catch (error) {
+      this.transaction.isLocked = true;
+    } catch {
       exec.call(this.db, "BEGIN");
-      throw error;
-    } finally {
-      // TypeORM has whoever ends first release the last one, and commits nothing more if that fails.
-      for (const sql of this.transaction.savepoints) exec.call(this.db, sql);
     }
-    this.transaction.isLocked = true;
+    // TypeORM has whoever ends first release the last one, and commits nothing more if that fails.
+    for (const sql of this.transaction.savepoints) exec.call(this.db, sql);
   }
 
   // Whether a statement is part of the evicted transaction. TypeORM counts levels for all its callers together, so that may
   // end with another's savepoint, and leave its COMMIT to the other.
   concernsEvicted(kind) {
     const { attempts, hasEnded } = this.transaction;
+    if (kind === "savepoint") return false;
     return lineage().includes(attempts[0]) || (!hasEnded && (kind === "rollback" || kind === "commit"));
   }
 

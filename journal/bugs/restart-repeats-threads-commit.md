@@ -5,7 +5,7 @@
 
 **Cause.** Only the middlewares followed threads, and beginning again did not ask what a repeat asks.
 
-**Fix.** Every attempt follows its threads and jobs, and counts their commits on bare connections. One that has a helper at work does not begin again, and goes on without the lock.
+**Fix.** Every attempt follows its threads and jobs, and theirs in turn, and counts their commits on bare connections. One that has a helper at work does not begin again, and goes on without the lock.
 If it has saved something by the time it has unwound, it gets a busy error.
 
 **Test.** In `tests/tests/clients/package.py`: `test_nor_is_one_whose_thread_or_job_has_committed`. In `middleware.py`:

@@ -8,7 +8,8 @@ Its pragma cleared SQLite's error before Python asked for that, and Python takes
 
 **Fix.** Our cursors hold a mutex of the connection's through each call, and the timer takes that first. It leaves a connection alone that has had another kind of cursor.
 A query's function can take the mutex again, so a write no longer needs a time limit on its wait for the timer.
+Nobody takes it to release a lock that is not there, or a response would wait for a query in another thread.
 
-**Test.** In `tests/tests/clients/middleware.py`: `test_the_timer_does_not_hide_the_error_of_a_query_and_so_cut_its_rows_short`.
+**Test.** In `tests/tests/clients/middleware.py`: `test_the_timer_does_not_hide_the_error_of_a_query_and_so_cut_its_rows_short` and `test_a_response_does_not_wait_for_a_query_in_the_background`.
 
 **Cost.** A Python call for each fetch under Django and SQLAlchemy; not measured. A cursor made with `sqlite3.Cursor(db)` itself is not seen.

@@ -221,8 +221,8 @@ class Transaction:
         return self._database or database_of(self.db)
 
     def may_wait_for_us(self):
-        """One in a helper's thread goes on by itself, so others can wait for its lock as for a stranger's."""
-        return self._thread in (threading.get_ident(), self.attempt._thread)
+        """One in a helper's real thread goes on by itself, so others can wait for its lock as for a stranger's."""
+        return self._thread in (threading.get_ident(), self.attempt._thread) or not _threads.are_real()
 
     def is_worth_locking(self, is_asked=False):
         return True
@@ -262,6 +262,9 @@ class Transaction:
 
     def make_way(self):
         """Releases a lock that we took, if it has only read. It goes on, and is validated as any other is."""
+        # Another thread may have the mutex for a long query, or as it waits for the lock.
+        if not self._may_release or self._has_written:
+            return
         with self._mutex, suppress(sqlite3.ProgrammingError):
             if self._may_release and not self._has_written and is_current():
                 # It acts as it is prepared. To run it would call a trace callback, and so deadlock as `can_be_shared` says.

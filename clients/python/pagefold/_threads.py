@@ -6,7 +6,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextvars import Context
+from contextvars import Context, ContextVar
 from types import MethodType
 
 from ._load import unreported_commits
@@ -15,6 +15,9 @@ from ._load import unreported_commits
 _SETTLING = 0.2
 
 _HELPED = "_pagefold_attempts"
+
+# The attempts that a helper passes on to helpers of its own.
+_inherited = ContextVar("pagefold_inherited_attempts", default=())
 
 
 def are_real():
@@ -28,9 +31,9 @@ def helped():
 
 
 def have_ended(helpers):
-    """Each helper is a function that says whether it is still at work."""
+    """Each helper is a function that says whether it is still at work. One may add another before it ends."""
     deadline = time.monotonic() + _SETTLING
-    while any(is_working() for is_working in list(helpers)):
+    while any(is_working() for is_working in helpers):
         if time.monotonic() > deadline:
             return False
         time.sleep(0.001)
@@ -42,9 +45,12 @@ def follow(under_way):
     """Python has no hook for this, so it wraps two methods. `under_way` gives the attempts of the running code."""
     plain_start, plain_submit = threading.Thread.start, ThreadPoolExecutor.submit
 
+    def concerned():
+        return {*under_way(), *(attempt for attempt in _inherited.get() if not attempt.is_over)}
+
     @functools.wraps(plain_start)
     def start(thread):
-        if attempts := under_way():
+        if attempts := concerned():
             # Others wrap it too, as Sentry does, and expect a method.
             thread.run = MethodType(lambda _, run=thread.run: _help(attempts, run), thread)
         for attempt in attempts:
@@ -53,7 +59,7 @@ def follow(under_way):
 
     @functools.wraps(plain_submit)
     def submit(pool, job, /, *arguments, **options):
-        if not (attempts := under_way()):
+        if not (attempts := concerned()):
             return plain_submit(pool, job, *arguments, **options)
         # A thread that the pool starts for this outlives the job.
         future = Context().run(plain_submit, pool, functools.partial(_help, attempts, job), *arguments, **options)
@@ -68,7 +74,7 @@ def follow(under_way):
 
 def _help(attempts, job, /, *arguments, **options):
     setattr(threading.current_thread(), _HELPED, attempts)
-    commits = unreported_commits(False)
+    commits, token = unreported_commits(False), _inherited.set(attempts)
     try:
         return job(*arguments, **options)
     finally:
@@ -76,3 +82,4 @@ def _help(attempts, job, /, *arguments, **options):
             for attempt in attempts:
                 attempt.has_saved = True
         setattr(threading.current_thread(), _HELPED, ())
+        _inherited.reset(token)

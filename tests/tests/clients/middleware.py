@@ -891,6 +891,31 @@ class SQLAlchemy(Case):
             self.assertEqual(self.serve(self.log_in_block, work=lambda: asyncio.run(add_four()))[0], "200 OK")
             self.assert_ended(4, attempts=0, lines=1)
 
+    def test_under_gevent_they_make_way_since_none_runs_while_another_waits(self):
+        def hold():
+            with self.engine.begin() as db:
+                db.exec_driver_sql("SELECT n FROM counter").all()
+                second = pool.submit(contextvars.copy_context().run, self.log_in_block)
+                second.result()
+
+        get_ident = threading.get_ident
+        with ThreadPoolExecutor(2) as pool, unittest.mock.patch("threading.get_ident", lambda: get_ident()):
+            work = lambda: pool.submit(contextvars.copy_context().run, hold).result()
+            self.assertEqual(self.serve(self.log_in_block, work=work)[0], "200 OK")
+        self.assert_ended(0, attempts=0, lines=2)
+
+    def test_a_response_does_not_wait_for_a_query_in_the_background(self):
+        def report():
+            with self.engine.connect() as db:
+                db.connection.create_function("slow", 0, lambda: running.set() or answered.wait(60))
+                return db.exec_driver_sql("SELECT slow()").scalar()
+
+        running, answered, jobs = threading.Event(), threading.Event(), []
+        with ThreadPoolExecutor(1) as pool:
+            self.serve(work=lambda: (jobs.append(pool.submit(contextvars.copy_context().run, report)), running.wait(60)))
+            answered.set()
+        self.assertTrue(jobs[0].result())
+
     def test_a_request_is_not_served_again_if_its_thread_has_served_another_that_saved_something(self):
         def work():
             with self.engine.connect() as db:

@@ -187,6 +187,7 @@ test("a write that can't wait is neither refused nor lost when it meets a reques
 
 const openTypeORM = (options) =>
   new (require("typeorm").DataSource)({ type: "better-sqlite3", database: "counter.db", ...options }).initialize();
+const log = (it, line = 1) => it.query(`INSERT INTO log VALUES (${line})`);
 
 test("TypeORM goes on saving after that", async () => {
   const source = await openTypeORM();
@@ -197,7 +198,6 @@ test("TypeORM goes on saving after that", async () => {
     await written;
     await it.query("UPDATE counter SET n = ?", [n + 1]);
   };
-  const log = (it) => it.query("INSERT INTO log VALUES (1)");
   const first = pagefold.retry(() => source.transaction(addOne))();
   await read;
   interfere();
@@ -213,7 +213,6 @@ test("TypeORM goes on saving after that", async () => {
 test("it does so too if the transaction that gave way had a nested one", async () => {
   const source = await openTypeORM({ timeout: 60_000 });
   const [nested, joined, failed, ended] = [gate(), gate(), gate(), gate()];
-  const log = (it) => it.query("INSERT INTO log VALUES (1)");
   const inner = async (it) => (await it.query("UPDATE counter SET n = n + 1"), nested.open(), await joined, log(it));
   const first = pagefold.retry(() => source.transaction((it) => it.transaction(inner).finally(() => (failed.open(), ended))))();
   await nested;
@@ -241,7 +240,6 @@ test("TypeORM's saves stay atomic after one has waited in vain for the lock", as
 test("a request that is turned away from TypeORM's transaction does not roll that back", async () => {
   const source = await openTypeORM({ timeout: 60_000 });
   const [begun, ended, response] = [gate(), gate(), {}];
-  const log = (it) => it.query("INSERT INTO log VALUES (1)");
   const first = pagefold.retry(() => source.transaction(async (it) => (await log(it), begun.open(), await ended, log(it))))();
   await begun;
   // As when its time runs out just then.
@@ -250,6 +248,63 @@ test("a request that is turned away from TypeORM's transaction does not roll tha
   ended.open();
   await first;
   assert.equal(lines(), 2);
+  await source.destroy();
+});
+
+const linesOf = () => rival.prepare("SELECT line FROM log ORDER BY 1").pluck().all();
+const refuse = () => Promise.reject(new RangeError());
+
+test("a request waits for a transaction that has the lock too, so it is not rolled back with that", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const [begun, tried] = [gate(), gate()];
+  const first = afterAnEffect(() => source.transaction(async (it) => (await log(it), begun.open(), await tried, refuse())));
+  await begun;
+  const second = pagefold.retry(() => log(source, 2).finally(tried.open), { timeout: 60_000 })();
+  await Promise.all([assert.rejects(first, RangeError), second]);
+  assert.deepEqual(linesOf(), [2]);
+  await source.destroy();
+});
+
+test("one that was turned away, and has joined since, can roll its own part back", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const [begun, ended] = [gate(), gate()];
+  const first = pagefold.retry(() => source.transaction(async (it) => (await log(it), begun.open(), ended)))();
+  await begun;
+  await pagefold.retry(async () => {
+    await assert.rejects(log(source, 2), pagefold.isBusy);
+    pagefold.noteEffects();
+    await assert.rejects(source.transaction((it) => log(it, 3).then(refuse)), RangeError);
+  })();
+  ended.open();
+  await first;
+  assert.deepEqual(linesOf(), [1]);
+  await source.destroy();
+});
+
+test("a transaction is not cut in two when another can't get the lock to join it", async () => {
+  for (const run of [(work) => pagefold.retry(work, { timeout: 0 })(), inTimer]) {
+    const source = await openTypeORM({ timeout: 100 });
+    const [begun, refused] = [gate(), gate()];
+    const first = run(() => source.transaction(async (it) => (await it.query("SELECT n FROM counter"), begun.open(), await refused, log(it))));
+    await begun;
+    interfere();
+    rival.exec("BEGIN EXCLUSIVE");
+    await assert.rejects(source.transaction(log), pagefold.isBusy).finally(() => rival.exec("ROLLBACK"));
+    refused.open();
+    await assert.rejects(first, pagefold.isBusy);
+    assert.equal(lines(), 0);
+    await source.destroy();
+  }
+});
+
+test("nor is one that has joined, when the other has given way and begins a nested one", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const [begun, joined] = [gate(), gate()];
+  const first = pagefold.retry(() => source.transaction(async (it) => (await log(it), begun.open(), await joined, it.transaction(log))))();
+  await begun;
+  interfere();
+  await source.transaction(async (it) => (await log(it, 2), joined.open(), await assert.rejects(first, pagefold.isBusy), log(it, 3)));
+  assert.deepEqual(linesOf(), [2, 3]);
   await source.destroy();
 });
 

@@ -96,7 +96,8 @@ class Package(unittest.TestCase):
         aside.execute("CREATE TABLE payment(a)")
         pay = lambda: aside.execute("INSERT INTO payment VALUES (1)")
         with ThreadPoolExecutor(1) as pool:
-            for run in in_thread, lambda job: pool.submit(job).result():
+            in_pool = lambda job: pool.submit(job).result()
+            for run in in_thread, in_pool, lambda job: in_thread(lambda: in_pool(job)), lambda job: in_pool(lambda: in_thread(job)):
                 self.setUp()
                 work = lambda job: (run(job), self.add_one_and_lose_twice(mine.execute))
                 self.assertRaises(sqlite3.OperationalError, pagefold.transaction, mine, lambda: work(pay))
