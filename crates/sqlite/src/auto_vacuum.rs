@@ -11,6 +11,7 @@
 use std::sync::Mutex;
 
 use pagefold_callbacks::{Event, Failure, HostView, StatementView, sql};
+use pagefold_client::Error;
 use pagefold_format::Shape;
 use pagefold_format::header::{self, Header};
 
@@ -178,7 +179,12 @@ fn stop_if_wrong(cell: &Mutex<Database>, host: &Host) -> Option<()> {
     // The interruption would undo a write that has given its rows.
     (!host.running().any(Statement::writes)).then_some(())?;
     let failure = check_count(cell).err()?;
-    cell.try_lock().ok()?.last_error = failure.message;
+    let mut database = cell.try_lock().ok()?;
+    // Beside a cursor the interruption lasts, and stops `ROLLBACK`. The next `COMMIT` would save half of a transaction.
+    if !host.autocommit() && host.only_running().is_none() {
+        database.machine.fail(Error::Invalid(failure.message.clone()));
+    }
+    database.last_error = failure.message;
     host.interrupt();
     Some(())
 }

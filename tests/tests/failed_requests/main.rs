@@ -158,6 +158,7 @@ cases! {
     a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict,
     a_serialized_image_lacks_no_page_beside_a_cursor_or_a_trace_callback,
     a_serialized_image_lacks_no_page_beside_a_cursor_without_sqlites_private_memory,
+    a_transaction_whose_rollback_we_have_interrupted_is_never_saved,
     an_applications_trace_callback_is_told_just_what_it_would_be_on_a_local_file,
     a_trace_callback_that_is_set_just_before_a_table_is_made_is_told_of_what_follows,
     a_profile_callback_that_a_trace_callback_has_cancelled_is_never_called,

@@ -24,6 +24,8 @@ from trial import authorize, connect, load
 
 LOG = scenarios.in_memory("CREATE TABLE log(id INTEGER PRIMARY KEY, n); INSERT INTO log(n) VALUES (0), (0), (0)")
 ADD, OPEN_QUERY = "INSERT INTO log(n) VALUES (1)", "SELECT * FROM log"
+LONG_SCHEMA = "".join(f"CREATE TABLE t{n}(v /* {'x' * 200} */); INSERT INTO t{n} VALUES (1), (2), (3);" for n in range(6))
+FORGET_SCHEMA = "PRAGMA writable_schema = RESET", "PRAGMA shrink_memory"
 
 
 SQLITE = ctypes.CDLL("libsqlite3.so.0")
@@ -285,6 +287,43 @@ def a_serialized_image_lacks_no_page_beside_a_cursor_without_sqlites_private_mem
         assert child.communicate("\n")[0] == "refused\n" and cases.proxy.has_struck
 
 
+def a_transaction_whose_rollback_we_have_interrupted_is_never_saved():
+    """A driver that could not roll back leaves the transaction to the next `COMMIT` on its connection."""
+    for action, table in itertools.product(["count", "serialize", "load_schema"], ["t1", "outbox"]):
+        name = new_database(scenarios.in_memory(LONG_SCHEMA + "CREATE TABLE gone AS SELECT zeroblob(9999); DROP TABLE gone"))
+        program = f"import refusals; refusals.load({sys.argv[1]!r}); refusals.fail_beside_a_cursor({name!r}, {action!r}, {table!r})"
+        with without_private_memory(program, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as child:
+            assert child.stdout.readline() == "ready\n"
+            action == "count" or cases.proxy.arm(lambda: cases.DENIED, 0)
+            print(file=child.stdin, flush=True)
+            assert child.stdout.readline() == "failed\n"
+            cases.proxy.disarm()
+            assert child.communicate("\n")[0] == "0\n", (action, table)
+
+
+def fail_beside_a_cursor(name, action, table):
+    """The other process of that case. It ends by printing how many rows it has added."""
+    os.environ["PAGEFOLD_CACHE"] = "0B"
+    db = local(name)
+    db.execute("ATTACH ? AS shop", [f"file:{name}?vfs=pagefold&token={cases.VICTIM}"])
+    actions = {
+        "count": lambda: failure_of(db, "PRAGMA shop.freelist_count"),
+        "serialize": lambda: db.serialize(name="shop"),
+        "load_schema": lambda: failure_of(db, *FORGET_SCHEMA, "SELECT * FROM t5"),
+    }
+    # The driver keeps the count prepared.
+    assert failure_of(db, "PRAGMA shop.incremental_vacuum") == actions["count"]() == 0
+    assert failure_of(db, "BEGIN", f"INSERT INTO {table}(rowid) VALUES (7)") == 0
+    with closing(db.execute("SELECT * FROM t0")):
+        input("ready\n")
+        with suppress(sqlite3.OperationalError):
+            actions[action]()
+        failure_of(db, "ROLLBACK")
+    input("failed\n")
+    failure_of(db, "COMMIT"), failure_of(db, "ROLLBACK")
+    print(len(db.execute(f"SELECT * FROM {table} WHERE rowid = 7").fetchall()))
+
+
 def an_applications_trace_callback_is_told_just_what_it_would_be_on_a_local_file():
     Legacy = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_char_p)
     Callback = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_uint, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_void_p)
@@ -426,27 +465,25 @@ def a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict():
 
 
 def a_schema_is_never_called_corrupt_after_a_refusal_or_a_lost_commit_beside_a_cursor():
-    tables = "".join(f"CREATE TABLE t{n}(v /* {'x' * 200} */); INSERT INTO t{n} VALUES (1), (2), (3);" for n in range(6))
-    forget, query = ["PRAGMA writable_schema = RESET", "PRAGMA shrink_memory"], "SELECT * FROM t5"
+    query = "SELECT * FROM t5"
     for k in every_k():
-        with clients(scenarios.in_memory(tables)) as (db, _):
+        with clients(scenarios.in_memory(LONG_SCHEMA)) as (db, _):
             with closing(db.execute("SELECT * FROM t0")):
-                assert failure_of(db, *forget) == 0
+                assert failure_of(db, *FORGET_SCHEMA) == 0
                 cases.proxy.arm(cases.DENIED, k)
                 assert sqlite3.SQLITE_CORRUPT not in [failure_of(db, query) for _ in range(2)], k
             cases.proxy.disarm()
             assert cases.succeeds_soon(db, query), k
-    with clients(scenarios.in_memory(tables)) as (db, other), closing(db.execute("SELECT * FROM t0")):
+    with clients(scenarios.in_memory(LONG_SCHEMA)) as (db, other), closing(db.execute("SELECT * FROM t0")):
         assert failure_of(db, "BEGIN", "UPDATE t1 SET v = 4") == failure_of(other, "UPDATE t1 SET v = 5") == 0
-        assert failure_of(db, "COMMIT") == SQLITE_BUSY and failure_of(db, *forget) == 0
+        assert failure_of(db, "COMMIT") == SQLITE_BUSY and failure_of(db, *FORGET_SCHEMA) == 0
         assert [failure_of(db, query) & 0xFF for _ in range(2)] == [SQLITE_BUSY] * 2
         assert failure_of(db, "ROLLBACK") == 0
 
 
 def a_schema_is_never_called_corrupt_after_an_outage_beside_a_cursor():
-    tables = "".join(f"CREATE TABLE t{n}(v /* {'x' * 200} */); INSERT INTO t{n} VALUES (1), (2), (3);" for n in range(6))
     for k in every_k():
-        with clients(scenarios.in_memory(tables)) as (db, _), closing(db.execute("SELECT * FROM t0")):
+        with clients(scenarios.in_memory(LONG_SCHEMA)) as (db, _), closing(db.execute("SELECT * FROM t0")):
             assert failure_of(db, "BEGIN", "CREATE TABLE late(a)", "ROLLBACK", "PRAGMA shrink_memory") == 0
             cases.proxy.arm(Fault.OUTAGE, k)
             codes = {failure_of(db, "SELECT * FROM t5") & 0xFF for _ in range(2)}
