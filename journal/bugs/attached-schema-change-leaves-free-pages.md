@@ -15,4 +15,5 @@ The growth is bounded: once the free pages are 1 GiB more than the rest, such a 
 
 **Test.** `a_new_table_beside_other_writers_and_an_attached_database_leaves_no_free_pages`. What is left is shown by `client/attached_schema_change_leaves_free_pages`, which is expected to fail.
 
-**Cost.** `CREATE … IF NOT EXISTS` waits for its turn as a plain `CREATE` does, if there is something to make. Not measured.
+**Cost.** `CREATE … IF NOT EXISTS` waits for its turn as a plain `CREATE` does, if there is something to make. 600 connections that started at once, each with ten such
+statements for the same new tables, all succeeded within 4 s, where it had taken 0.5 s. That was a debug build against a release build, on a busy machine.
