@@ -4,10 +4,12 @@
 //! stored ones themselves. Copies are compared byte by byte, and layers that were merged in another way revision by
 //! revision. What the stored checkpoint has lost to damage cannot be compared.
 
+use std::collections::hash_map::Entry::{Occupied, Vacant};
 use std::collections::{BTreeSet, HashMap};
+use std::slice;
 use std::sync::Arc;
 
-use pagefold_format::{PageNo, Timestamp, Version};
+use pagefold_format::{PageNo, PageSet, Timestamp, Version};
 use pagefold_store::PackStore;
 
 use super::salvage::unless_damaged;
@@ -175,35 +177,52 @@ impl<'a> Run<'a> {
             ahead: None,
         };
         let mut stored = Scan::around_damage(self.packs, &self.stored.layers).await?;
-        let (mut expected, mut damaged) = (stored.next().await?, HashMap::new());
+        let (mut expected, mut lost) = (stored.next().await?, HashMap::new());
         while let Some(entry) = offered.next().await? {
             if expected.as_ref() == Some(&entry) {
                 expected = stored.next().await?;
-            } else if !self.may_have_lost(entry.0.1.max(self.first), &mut damaged).await? {
+            } else if !self.may_have_lost(entry.0, &mut lost).await? {
                 return Ok(false);
             }
         }
         Ok(expected.is_none())
     }
 
-    /// Whether a stored layer with this version is damaged. `damaged` says so of those that have been read, by index.
+    /// Whether a stored layer with this version cannot be read at this page. `lost` has such pages, by layer's index.
     async fn may_have_lost(
         &self,
-        version: Version,
-        damaged: &mut HashMap<usize, bool>,
+        (page, version): (PageNo, Version),
+        lost: &mut HashMap<usize, Option<PageSet>>,
     ) -> Result<bool, Error> {
+        let version = version.max(self.first);
         let has_it = |(_, layer): &(usize, &Layer)| (layer.first..=layer.last).contains(&version);
         for (at, layer) in self.stored.layers.iter().enumerate().filter(has_it) {
-            let is_damaged = match damaged.get(&at) {
-                Some(known) => *known,
-                None => unless_damaged(self.packs.check_indexes(layer).await)?.is_none(),
+            let pages = match lost.entry(at) {
+                Occupied(known) => known.into_mut(),
+                Vacant(place) => place.insert(self.pages_lost_whole(layer).await?),
             };
-            damaged.insert(at, is_damaged);
-            if is_damaged {
+            let Some(pages) = pages else { return Ok(true) };
+            let mut chain = [(page, Chain::default())];
+            let read = self.packs.complete(slice::from_ref(layer), version, &mut chain);
+            if pages.contains(page.0) || unless_damaged(read.await)?.is_none() {
+                pages.insert(page.0);
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Those of a layer's pages of which no revision can be read, unless it is not even known which it has. To look up
+    /// each would take a request.
+    async fn pages_lost_whole(&self, layer: &Layer) -> Result<Option<PageSet>, Error> {
+        let Some(root) = unless_damaged(self.packs.root(layer).await)? else { return Ok(None) };
+        // What has been clipped is not lost.
+        let (mut pages, whole) = (root.pages.clone(), [Layer { last: Version(u64::MAX), ..layer.clone() }]);
+        let mut scan = Scan::around_damage(self.packs, &whole).await?;
+        while let Some(((page, _), _)) = scan.next().await? {
+            pages.remove(page.0);
+        }
+        Ok(Some(pages))
     }
 }
 
@@ -260,7 +279,7 @@ impl Flattened<'_> {
 mod tests {
     use std::ops::RangeInclusive;
 
-    use pagefold_format::{DatabaseId, Epoch, PageSet, Shape};
+    use pagefold_format::{DatabaseId, Epoch, Shape};
     use pagefold_store::Objects;
 
     use super::*;
@@ -370,5 +389,28 @@ mod tests {
         assert!(is_taken(&packs, &manifest(vec![layer(&packs, &parts, 1..=4).await]), &stored).await);
         parts.revisions.push(image(3, 3, 9));
         assert!(!is_taken(&packs, &manifest(vec![layer(&packs, &parts, 1..=4).await]), &stored).await);
+    }
+
+    #[tokio::test]
+    async fn nor_does_a_damaged_block_excuse_one_in_a_page_that_can_be_read() {
+        let packs = Arc::new(Packs::new(Arc::new(Objects::memory()), None, 1 << 20));
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut noise = || Revision::Image((0..4096).map(|_| rng.u8(..)).collect());
+        let mut parts = parts();
+        parts.revisions.extend((4..200).map(|page| ((PageNo(page), Version(1)), noise())));
+        let stored = manifest(vec![layer(&packs, &parts, 1..=2).await, layer(&packs, &parts, 3..=4).await]);
+        let name = stored.layers[0].id.pack_name(0);
+        let mut pack = packs.store.get(&name).await.unwrap().to_vec();
+        pack[400_000] ^= 1;
+        packs.store.delete(&name).await.unwrap();
+        packs.store.put(&name, pack.into()).await.unwrap();
+
+        let honest = parts.revisions.clone();
+        assert!(is_taken(&packs, &manifest(vec![layer(&packs, &parts, 1..=4).await]), &stored).await);
+        for (at, forged) in [(4, image(3, 2, 9)), (5, image(4, 2, 9))] {
+            parts.revisions.clone_from(&honest);
+            parts.revisions.insert(at, forged);
+            assert!(!is_taken(&packs, &manifest(vec![layer(&packs, &parts, 1..=4).await]), &stored).await);
+        }
     }
 }
