@@ -12,6 +12,7 @@ instead of adding columns, if its definition has over 64 kB. Once it has tried i
 `blame` still reads the schema, and under `NOCASE` or `RTRIM` the key, once for each change of schema and each time that the row is absent.
 
 **Test.** `hostile::tables_that_share_one_tree_cannot_make_diff_read_the_file_once_for_each` and `hostile::nor_can_they_make_blame_read_the_file_once_for_each`, in
-`tests/tests/security`.
+`tests/tests/security`. That honest files still get true answers past these limits is tested in `tests/tests/auditors`, by
+`a_search_that_is_given_up_among_many_tables_hides_no_change` and `a_table_too_large_to_alter_or_to_try_indexes_on_still_gets_a_true_script`.
 
 **Cost.** With hundreds of tables and changes to a large share of the pages, `diff` may compare everything where it searched before. Not measured. `diff` of those views takes 1 s.

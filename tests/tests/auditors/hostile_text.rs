@@ -177,3 +177,27 @@ fn no_output_has_anything_that_a_terminal_would_obey() {
     }
     assert_eq!(json(&pagefold, "log shop")[0]["note"], HOSTILE);
 }
+
+#[test]
+fn a_table_too_large_to_alter_or_to_try_indexes_on_still_gets_a_true_script() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run(&format!(
+        "CREATE TABLE t(v /* {} */); INSERT INTO t VALUES (1.0), (2.0)",
+        "long ".repeat(600_000)
+    ));
+    db.run("CREATE TABLE narrow(v); INSERT INTO narrow VALUES (1)");
+    let from = db.version();
+    run(&pagefold, "export shop a");
+    let indexes = (0..24).map(|it| format!("CREATE UNIQUE INDEX i{it} ON t(v + {it}) WHERE w;"));
+    let columns = (0..260).map(|it| format!("ALTER TABLE narrow ADD c{it};"));
+    db.run(&format!(
+        "BEGIN; ALTER TABLE t ADD w DEFAULT 1; {} CREATE TRIGGER last AFTER INSERT ON t BEGIN SELECT 1; END; COMMIT",
+        indexes.chain(columns).collect::<String>()
+    ));
+    run(&pagefold, "export shop b");
+    let sql = run(&pagefold, &format!("diff shop --from {from} --sql"));
+    assert!(!sql.contains("ALTER TABLE") && sql.contains("REINDEX main."));
+    rusqlite::Connection::open(pagefold.path("a")).unwrap().run(&sql);
+    assert!(dump(&pagefold.path("a")) == dump(&pagefold.path("b")));
+}

@@ -102,3 +102,16 @@ fn a_schema_is_read_only_up_to_a_limit() {
     );
     assert_refused(&pagefold, "blame shop t 1", "the schema has over");
 }
+
+#[test]
+fn a_search_that_is_given_up_among_many_tables_hides_no_change() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    let tables: String = (0..2000).map(|it| format!("CREATE TABLE t{it}(v);")).collect();
+    db.run(&format!("PRAGMA page_size = 512; BEGIN; {tables} COMMIT"));
+    let from = db.version();
+    // Each of these roots is looked for in every table, which is twice what the file's size allows.
+    let rows: String = (0..800).map(|it| format!("INSERT INTO t{it} VALUES (1);")).collect();
+    db.run(&format!("BEGIN; {rows} COMMIT"));
+    assert_eq!(each(&json(&pagefold, &format!("diff shop --from {from}"))["rows"], "key").len(), 800);
+}
