@@ -15,13 +15,14 @@ revision and commit by commit, and their indexes are checked. So are the manifes
 that the checkpoint names is compared by its own newest checkpoint, and the count of time is the cluster's own. The command waits for all that as it does for `verify`.
 `verify --digest` now also checks a layer's lists of pages.
 
-Two things still rest on the admin's word, since the pack store has nothing to compare them with: the versions in a layer of its own that is damaged, and
-what came after its last commit. A [digest](../../docs/auditing.md) shows a forgery there.
+Two things still rest on the admin's word, since the pack store has nothing to compare them with: the pages and commits that it can't read in a damaged layer, and
+what came after its last commit. docs/recovery.md says so, and a [digest](../../docs/auditing.md) shows a forgery there. At first one damaged block excused a new
+revision of any page at that layer's versions, which every later version would have read.
 
 **Test.** In `recovery/neighbours.rs`: `nor_as_a_copy_in_which_a_page_differs`, `nor_with_a_later_version_that_cannot_be_read`,
 `nor_empty_by_calling_a_newer_database_its_ancestor`, `nor_with_all_of_its_times_lost_or_its_hold_counted_out`, and for an honest recovery
 `a_held_database_comes_back_from_a_backup_that_has_older_and_later_history_in_other_layers`. Forgeries with right hashes are in the tests of `compare.rs`.
 
 **Cost.** When a held database is copied into a pack store that still has it, a server reads both histories once or twice. Not measured. An older `pagefold recover` gives
-up on that after `PAGEFOLD_TIMEOUT`. A copy is refused if it is damaged where it is not the same as the pack store's, or has the same commits as other deltas. The
+up on that after `PAGEFOLD_TIMEOUT`. A copy is refused if it has [damage that the pack store can't make good](damaged-backup-of-held-refused.md), or the same commits as other deltas. The
 database then comes back without `--from`, and the copy beside it.

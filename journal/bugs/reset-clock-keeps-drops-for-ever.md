@@ -7,7 +7,7 @@ Its backups, which go by the same count, let go of nothing either. For drops thi
 
 **Fix.** A date before 2026 cannot be true, and takes the tally nowhere. Any later one still does. It may be that of a clock which has been put right, and to keep a tally that is ahead
 would let the next wrong date delete something. So a lone server keeps drops longer by as much as such a date was behind, as it does for its downtime, and so does
-one whose very first start was before 2026. `drop --forever` ends them.
+one whose very first start was before 2026. `drop --forever` ends them. That is still open, as `backups/date_behind_keeps_drops`.
 
 **Test.** `a_boot_with_a_clock_that_has_been_reset_ends_no_drop_and_keeps_none_from_ending`.
 

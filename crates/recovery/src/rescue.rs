@@ -103,6 +103,12 @@ impl<'a> Rescue<'a> {
         self.sources.iter().map(|(_, id, _)| *id).chain([self.latest.id])
     }
 
+    /// The newest checkpoint of each of its ids in the cluster's own pack store.
+    pub fn own_tips(&self) -> Vec<Tip<'_>> {
+        let own = self.sources.iter().filter(|(source, ..)| source.is_own);
+        own.filter_map(|(source, _, found)| Some((*source, found.checkpoints.first()?))).collect()
+    }
+
     /// Reads the cluster's own checkpoints again. Only those that are read after the fence are sure to stay whole.
     /// Says whether the database is still there to be rescued.
     pub async fn look_again(&mut self) -> Result<bool, Error> {

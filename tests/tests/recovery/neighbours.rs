@@ -397,6 +397,33 @@ fn a_held_database_comes_back_from_a_backup_that_has_older_and_later_history_in_
 }
 
 #[test]
+fn and_from_one_that_is_damaged_where_the_pack_store_is_sound() {
+    // With so many, the backup has the pack store's layer only as a part of a merged one.
+    for later_layers in [1, 12] {
+        let mut pagefold = Pagefold::serve();
+        let (record, folder) = (Record::new(&pagefold, &["held"]), tempfile::tempdir().unwrap());
+        pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
+        let db = pagefold.open("held");
+        db.run("CREATE TABLE big AS SELECT randomblob(150000)");
+        let with_big = json(&pagefold, &["log", "held"])[0]["version"].to_string();
+        db.run("DROP TABLE big");
+        pagefold.command(&["gc", "held"]);
+        let earlier = copy_disk(&mut pagefold);
+        for _ in 0..later_layers {
+            record.add(&pagefold, "held");
+            pagefold.command(&["gc", "held"]);
+        }
+        pagefold.command(&["backup", "--to", text(folder.path())]);
+        flip(packs_in(folder.path()).iter().max_by_key(|pack| fs::metadata(pack).unwrap().len()).unwrap());
+        let new = serve_on(&earlier.path().join("packs"));
+        let times = recover(&new, &["--from", text(folder.path())]);
+        assert_eq!(new.open("held").number("SELECT count(*) FROM ledger"), later_layers);
+        record.check(&new, "held", "", &times["held"]);
+        new.command(&["verify", "held", "--version", &with_big]);
+    }
+}
+
+#[test]
 fn nor_as_it_was_earlier_on_a_new_machine_whose_date_is_past_the_hold() {
     let old = Pagefold::serve();
     let record = Record::new(&old, &["held"]);

@@ -57,14 +57,15 @@ impl Layers<'_> {
 }
 
 impl Checkpoint {
-    /// Puts back a damaged layer's packs in `store`, from the versions that `other` has in `other_store`, and says
-    /// whether it could. The whole layer is written to `scratch` on the way.
+    /// Makes a layer that is damaged in `store` again, from the versions that `other` has in `other_store`, and says
+    /// whether it could. It is written whole to `scratch`, and then to `target_store` under its name in `target`.
     pub async fn rebuild(
         &self,
         store: Arc<dyn PackStore>,
         damage: &Damage,
         (other, other_store): (&Self, Arc<dyn PackStore>),
         scratch: Arc<dyn PackStore>,
+        (target, target_store): (&Self, &dyn PackStore),
     ) -> Result<bool, Error> {
         let is_it = |layer: &Layer| layer.fingerprint() == damage.fingerprint;
         let Some(layer) = self.manifest.layers.iter().find(|it| is_it(it)) else { return Ok(false) };
@@ -81,13 +82,30 @@ impl Checkpoint {
             let is_written = unless_damaged(write)?.is_some();
             let (rebuilt, _) = writer.finish(layer.kind).await?;
             if is_written && (rebuilt.root, rebuilt.bytes) == (layer.root, layer.bytes) {
-                let mut only = self.clone();
-                only.manifest.layers.retain(is_it);
-                let supply = Supply { store: &*scratch, checkpoints: &[&only], copied: &|_| () };
-                return Ok(only.fill(&*store, Some(supply), &|_| true).await?.damage.is_empty());
+                let supply = Supply { store: &*scratch, checkpoints: &[self], copied: &|_| () };
+                return target.put_back(target_store, damage, supply).await;
             }
         }
         Ok(false)
+    }
+
+    /// Makes one damaged layer whole in `store`, and says whether `supply` had the packs for that.
+    pub async fn put_back(
+        &self,
+        store: &dyn PackStore,
+        damage: &Damage,
+        supply: Supply<'_>,
+    ) -> Result<bool, Error> {
+        let mut only = self.clone();
+        only.manifest.layers.retain(|layer| layer.fingerprint() == damage.fingerprint);
+        Ok(only.fill(store, Some(supply), &|_| true).await?.damage.is_empty())
+    }
+
+    /// This checkpoint as it is once a layer has been made whole.
+    pub fn without(&self, damage: &Damage) -> Self {
+        let mut whole = self.clone();
+        whole.manifest.extras.damaged.remove(&damage.fingerprint);
+        whole
     }
 
     /// The runs of its layers that `layer` may have been made of. There are several if it begins or ends at a staged

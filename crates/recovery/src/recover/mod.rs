@@ -15,14 +15,14 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_client::{Listing, Name, Partial};
 use pagefold_format::{DatabaseId, Timestamp, Version};
-use pagefold_history::{Checkpoint, Now, Supply};
+use pagefold_history::{Checkpoint, Damage, Now, Supply};
 use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, Request, State};
 use pagefold_store::PackStore;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::outage::Down;
-use self::plan::Plan;
+use self::plan::{Plan, rebuild};
 use crate::histories::{Source, Tip};
 use crate::rescue::{Choice, Rescue, salvage};
 use crate::survey::Survey;
@@ -402,7 +402,17 @@ impl Recovery<'_> {
         loop {
             let (moved, copied) = (checkpoint.moved_to(home), |bytes| self.progress.add_copied(bytes));
             let supply = Supply { store: &**source.store, checkpoints: &[checkpoint], copied: &copied };
-            let damage = moved.fill(self.cluster, Some(supply), &|_| false).await?.damage;
+            let mut damage = Vec::new();
+            for each in moved.fill(self.cluster, Some(supply), &|_| false).await?.damage {
+                let (name, whole) = (&checkpoint.label.name, checkpoint.without(&each));
+                // If that fails, the rest is still to be had.
+                if let Ok(true) = self.make_whole(&rescue, (*source, &whole), &each, home).await {
+                    self.warn(format!("{name} is repaired from the cluster's pack store: {}", each.reason));
+                    *checkpoint = whole;
+                } else {
+                    damage.push(each);
+                }
+            }
             if !damage.iter().any(|it| checkpoint.is_unaware_of(it)) {
                 break;
             }
@@ -411,6 +421,23 @@ impl Recovery<'_> {
         }
         *checkpoint = checkpoint.moved_to(home);
         self.adopt(id, &rescue, choice, Some(home)).await
+    }
+
+    /// Copies in a layer that is damaged in its source, if the cluster's own pack store has what it lacks. A server
+    /// would not take a held database with less than that.
+    async fn make_whole(
+        &self,
+        rescue: &Rescue<'_>,
+        (source, checkpoint): Tip<'_>,
+        damage: &Damage,
+        home: DatabaseId,
+    ) -> Result<bool, Error> {
+        let (own, moved) = (rescue.own_tips(), checkpoint.moved_to(home));
+        let checkpoints: Vec<_> = own.iter().map(|(_, tip)| *tip).collect();
+        let supply = Supply { store: self.cluster, checkpoints: &checkpoints, copied: &|_| () };
+        Ok(!own.is_empty()
+            && (moved.put_back(self.cluster, damage, supply).await?
+                || rebuild((source.store.clone(), checkpoint), damage, &own, (&moved, self.cluster)).await?))
     }
 
     async fn reserve(&self, rescue: &Rescue<'_>) -> Result<DatabaseId, Error> {

@@ -9,7 +9,7 @@ use pagefold_client::Listing;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Checkpoint, Damage, Folder, Supply};
 use pagefold_protocol::recovery::{Condition, Request, State};
-use pagefold_store::Objects;
+use pagefold_store::{Objects, PackStore};
 use tokio::time::Instant;
 
 use super::{Choose, Recovery, TO_HEAR_OF_A_FENCE, Tips, ids};
@@ -247,9 +247,10 @@ impl Recovery<'_> {
         let copied = |bytes| self.progress.add_copied(bytes);
         let store = others.first().filter(|_| !self.options.dry_run).map(|(source, _)| &**source.store);
         let supply = store.map(|store| Supply { store, checkpoints: &checkpoints, copied: &copied });
+        let mending = Arc::new(self.cluster.mending());
         for attempt in 1..=REPAIR_ATTEMPTS {
             let Some(ours) = self.stored(*id).await? else { break };
-            let filled = ours.inspect(&self.cluster.mending(), u64::MAX, supply).await;
+            let filled = ours.inspect(&*mending, u64::MAX, supply).await;
             let is_clean = filled.as_ref().is_ok_and(|it| it.damage.is_empty());
             if !is_clean
                 && attempt < REPAIR_ATTEMPTS
@@ -265,7 +266,9 @@ impl Recovery<'_> {
             let copies: Vec<_> = checkpoints.iter().map(|it| describe(it)).collect();
             for damage in &filled.damage {
                 let (reason, copies) = (&damage.reason, copies.join("; or "));
-                if !self.options.dry_run && self.rebuild(&ours, damage, others).await? {
+                if !self.options.dry_run
+                    && rebuild((mending.clone(), &ours), damage, others, (&ours, &*mending)).await?
+                {
                     self.warn(format!("{name} is repaired: {reason}, and was rebuilt"));
                     continue;
                 }
@@ -282,21 +285,6 @@ impl Recovery<'_> {
             break;
         }
         Ok(())
-    }
-
-    /// Puts back a layer whose versions one of `others` has in other layers, and says whether one has.
-    async fn rebuild(&self, ours: &Checkpoint, damage: &Damage, others: &Tips<'_>) -> Result<bool, Error> {
-        let no_room =
-            |error| Error::Refused(format!("there is no temporary folder to rebuild a layer in: {error}"));
-        for (source, tip) in others {
-            let folder = tempfile::tempdir().map_err(no_room)?;
-            let (store, scratch) =
-                (Arc::new(self.cluster.mending()), Arc::new(Objects::folder(folder.path())?));
-            if ours.rebuild(store, damage, (tip, source.store.clone()), scratch).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// When another cluster last used an id in this pack store, by its own clock.
@@ -357,4 +345,23 @@ impl Recovery<'_> {
 
 fn last_seen(history: &History) -> Option<Timestamp> {
     history.iter().map(|(_, tip)| tip.through).max()
+}
+
+/// Puts in `target` a damaged layer whose versions one of `others` has in other layers, and says whether one has.
+pub(super) async fn rebuild(
+    (store, damaged): (Arc<dyn PackStore>, &Checkpoint),
+    damage: &Damage,
+    others: &Tips<'_>,
+    target: (&Checkpoint, &dyn PackStore),
+) -> Result<bool, Error> {
+    let no_room =
+        |error| Error::Refused(format!("there is no temporary folder to rebuild a layer in: {error}"));
+    for (source, tip) in others {
+        let folder = tempfile::tempdir().map_err(no_room)?;
+        let scratch = Arc::new(Objects::folder(folder.path())?);
+        if damaged.rebuild(store.clone(), damage, (tip, source.store.clone()), scratch, target).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
