@@ -12,14 +12,15 @@ A supervisor need not set `$PWD`, so a link called `current` in a folder above i
 The preloaded library gives both back to a child that has the same patterns, and an inner `run` keeps them only for the patterns that the outer one had.
 
 Where nothing sets `$PWD`, a link of another name can't be known. Nor is a release known once the link has moved past it, while its workers still run. Both wrote the release's file locally
-(`programs/next_release_is_written_locally`). So a file of the pattern's name outside the home is now refused, with the pattern to write, unless a whole path lists it. A `current` in a folder that
-anybody may write is not followed, since whoever planted it could lead it to a backup.
-A whole path with the link in it missed such a worker too, as on 0f4ad6b. So the file is refused in a folder beside the link's target, if the program's working directory is in that folder
-and the pattern has no `*`. Any other file there is not the one that the path lists.
+(`programs/next_release_is_written_locally`). A whole path with the link in it missed such a worker too, as on 0f4ad6b. So the file is refused, with the pattern to write, in a folder that looks like
+another release: by its name, by the files in it, or by a link that has moved to it. [The docs](../../docs/clients.md) have the rule. To refuse the name everywhere outside the home was tried first,
+and broke backups and tests' folders. A folder with none of those signs can't be told from a backup's, and its file stays local. A `current` in a folder that anybody may write is not followed, since whoever planted it could lead it to a backup.
 
 **Test.** `a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release`, `a_release_that_cannot_be_known_as_one_is_refused_its_file_and_never_writes_it_locally`,
+`another_release_is_known_by_its_name_its_files_or_a_link_and_is_never_written_locally`, `a_file_of_the_same_name_outside_the_programs_folder_stays_local`,
 `a_run_within_another_keeps_its_home_only_for_the_same_patterns` and
 `a_child_that_is_given_the_patterns_and_not_their_home_takes_no_copy_for_the_database`.
 
 **Cost.** Two more variables, `PAGEFOLD_FILES_HOME_LINK` and `PAGEFOLD_FILES_HOME_FOR`, and twice the rules to match where there is a link. Speed was not measured.
-A backup of the same name outside the home needs a whole path, as `!/var/backups/*`; `!*` is not enough. On 0f4ad6b it overwrote the live database.
+A neighbour that only looks like a release, as `/srv/site2` does to `/srv/site1`, needs a whole path for a file that the pattern would match: `!/srv/site2/*`.
+The folders are read to tell, but only for such a file.

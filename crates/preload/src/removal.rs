@@ -4,8 +4,11 @@
 //! Signal handlers call them too, so nothing is allocated for a file whose name ends as no pattern does.
 
 use std::ffi::{CStr, OsStr, c_char, c_int, c_uint};
-use std::mem::MaybeUninit;
+use std::fs::{self, File};
+use std::mem::{self, ManuallyDrop, MaybeUninit};
+use std::os::fd::FromRawFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::ptr::null_mut;
 
@@ -103,7 +106,37 @@ impl Entry<'_> {
 unsafe fn log_at(folder: c_int, path: Text) -> Option<PathBuf> {
     // SAFETY: the path is a C string, or null.
     let entry = unsafe { Entry::new(folder, path) }?;
-    entry.among_any_kind(FILES.get()?).filter(|file| note::is_of_other_kind(file))
+    entry.among_any_kind(FILES.get()?).filter(|file| is_log(file))
+}
+
+/// To close any descriptor of a file ends the process's `fcntl` locks on it, so a locked file is not opened again.
+fn is_log(file: &Path) -> bool {
+    match locked_descriptor(file) {
+        Some(open) => note::is_open_as_other_kind(file, &open),
+        None => note::is_of_other_kind(file),
+    }
+}
+
+/// A descriptor that the program has of this file, if the file has a lock.
+fn locked_descriptor(file: &Path) -> Option<ManuallyDrop<File>> {
+    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let wanted = identity(file)?;
+    let all = fs::read_dir("/proc/self/fd").ok()?.map_while(Result::ok);
+    let own = all.filter(|entry| identity(&entry.path()) == Some(wanted));
+    let descriptor =
+        own.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).find(|it| is_locked(*it))?;
+    // SAFETY: it is open, and we never close it.
+    Some(ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) }))
+}
+
+fn is_locked(descriptor: c_int) -> bool {
+    // SAFETY: zeros are a valid `flock`, for the whole file, and the call only fills it in.
+    unsafe {
+        let mut lock = libc::flock { l_type: libc::F_WRLCK as _, ..mem::zeroed() };
+        // Unlike `F_GETLK`, this tells of the process's own locks too.
+        libc::fcntl(descriptor, libc::F_OFD_GETLK, &raw mut lock) == 0
+            && c_int::from(lock.l_type) != libc::F_UNLCK
+    }
 }
 
 unsafe fn try_removal(folder: c_int, path: Text, remove: impl FnOnce() -> c_int) -> c_int {
@@ -127,7 +160,7 @@ unsafe fn try_move(old: c_int, from: Text, new: c_int, to: Text, rename: impl Fn
         };
         // Nobody means a log to become a database, so it may take a name that is free, or another log's.
         let listed = Entry::new(new, to).and_then(|to| to.among_any_kind(FILES.get()?));
-        let place = listed.filter(|file| note::is_unused(file) || note::is_of_other_kind(file));
+        let place = listed.filter(|file| note::is_unused(file) || is_log(file));
         let result = if place.is_none() && is_removal_refused(new, to) { -1 } else { rename() };
         if result == 0 {
             note::release(&log);

@@ -333,10 +333,9 @@ fn a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release() 
     let deployments = "top=${0%/*}; add() { sqlite3 $1/shop.db 'INSERT INTO t VALUES (2)'; }
         for release in 2 3 4; do add .; ln -sfn $release $0; add $0; done
         sqlite3 $0/shop.db \".backup $top/backups/shop.db\"; sqlite3 $top/backups/shop.db 'DELETE FROM t'";
-    let files = format!("shop.db=shop,!{}/*", pagefold.path("backups").display());
     // As from a shell, and as from a supervisor.
     for (link, pwd, total) in [("live", pagefold.path("live"), 7), ("current", "".into(), 13)] {
-        let mut program = shell(&pagefold, &files, deployments);
+        let mut program = shell(&pagefold, "shop.db=shop,!*", deployments);
         output(program.arg(pagefold.path(link)).current_dir(pagefold.path(link)).env("PWD", pwd));
         assert_eq!(rows(&pagefold, "shop"), total);
     }
@@ -373,6 +372,87 @@ fn a_release_that_cannot_be_known_as_one_is_refused_its_file_and_never_writes_it
     output(&mut shell(&pagefold, &files, "cd live; sqlite3 shop.db '.backup ../backups/shop.db'"));
     assert_eq!(output(pagefold.client("sqlite3").args(["2/shop.db", "SELECT count(*) FROM t"])), "1\n");
     assert_eq!(rows(&pagefold, "shop"), 1);
+}
+
+#[test]
+fn a_file_of_the_same_name_outside_the_programs_folder_stays_local() {
+    let pagefold = moved();
+    let layout =
+        "mkdir -p srv/app srv/copies srv/2027 var/backups tmp/app; cp shop.db srv/app; touch srv/app/main.py
+        cp shop.db.imported tmp/app/shop.db; ln -s srv/app app; ln -s srv/copies copies";
+    output(pagefold.client("sh").args(["-ec", layout]));
+    let run = |files: &str, script: &str| {
+        output(shell(&pagefold, files, script).current_dir(pagefold.path("srv/app")))
+    };
+    let drills = "for to in ../copies ../2027 ../../var/backups; do
+            sqlite3 shop.db \".backup $to/shop.db\"; rm $to/shop.db; sqlite3 shop.db \"VACUUM INTO '$to/shop.db'\"
+            (cd $to; sqlite3 shop.db 'DELETE FROM t RETURNING n'; rm shop.db)
+        done";
+    for files in ["shop.db=shop,!*".into(), format!("{}/*.db=*,!*", pagefold.path("app").display())] {
+        assert_eq!(run(&files, drills), "1\n1\n1\n", "{files}");
+    }
+    assert_eq!(run("shop.db=shop", "sqlite3 ../../tmp/app/shop.db 'DELETE FROM t RETURNING n'"), "1\n");
+    assert_eq!(rows(&pagefold, "shop"), 1);
+}
+
+#[test]
+fn another_release_is_known_by_its_name_its_files_or_a_link_and_is_never_written_locally() {
+    let pagefold = moved();
+    let insert = "sqlite3 $0/shop.db 'INSERT INTO t VALUES (2)'";
+    let program = "touch $1/main.py $2/main.py";
+    for (case, (ours, theirs, likeness, pattern, place)) in [
+        ("app-1.9/web", "app-1.10.1/web", "", "shop.db=shop", "."),
+        ("3cf230c", "e6d37d4", "", "shop.db=shop", "."),
+        ("blue", "green", program, "shop.db=shop", "."),
+        ("all/blue", "all/green", "ln -s $2 live", "shop.db=shop", "."),
+        ("first", "all/second", program, "shop.db=shop", "$0"),
+        ("2027/12", "2028/01", "ln -s $2 live; touch $1/main.py $2/main.py", "shop.db=shop", "."),
+        // The link has left the release, and the program works elsewhere or the pattern has a `*`.
+        ("2", "1", "ln -s $1 live", "TOP/live/shop.db=shop", "/"),
+        ("2", "1", "ln -s $1 live", "TOP/live/*.db=*", "$0"),
+        ("blue", "green", "ln -s $1 live; touch $1/main.py $2/main.py", "TOP/live/*.db=*", "/"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let top = pagefold.path(&format!("case{case}"));
+        fs::create_dir(&top).unwrap();
+        let layout =
+            format!("mkdir -p $1 $2; cp ../shop.db $1; cp ../shop.db.imported $2/shop.db; {likeness}");
+        output(pagefold.client("sh").args(["-ec", &layout, "sh", ours, theirs]).current_dir(&top));
+        let files = pattern.replace("TOP", top.to_str().unwrap());
+        let mut program = shell(&pagefold, &files, &format!("cd {place}; {insert}"));
+        program.arg(top.join(theirs)).current_dir(top.join(ours));
+        assert!(complaint(&mut program).contains(&format!("/{theirs}/shop.db=DATABASE")), "{case}");
+    }
+}
+
+#[test]
+fn a_program_keeps_its_lock_on_a_log_that_it_empties_renames_or_removes() {
+    let pagefold = Pagefold::serve();
+    let program = "
+import fcntl, os
+def is_locked(log):
+    if os.fork() == 0:
+        try: fcntl.lockf(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError: os._exit(1)
+        os._exit(0)
+    return os.wait()[1] != 0
+for mode in 'a', 'a+':
+    for change in lambda: os.truncate('all/log', 2), lambda: os.rename('all/log', 'all/old'), lambda: os.remove('all/log'):
+        with open('all/log', mode) as log:
+            print('one', 'two', sep='\\n', file=log, flush=True)
+            fcntl.lockf(log, fcntl.LOCK_EX)
+            change()
+            assert is_locked(log), mode
+with open('all/ann', 'r+') as note:
+    fcntl.lockf(note, fcntl.LOCK_EX)
+    try: os.remove('all/ann')
+    except PermissionError: print('refused')
+";
+    let files = format!("{}/*=tenants/*", pagefold.path("all").display());
+    let script = "mkdir all; echo moved >all/ann; /usr/bin/python3 -c \"$0\" 2>&1 | tail -n 1";
+    assert_eq!(output(shell(&pagefold, &files, script).arg(program)), "refused\n");
 }
 
 #[test]

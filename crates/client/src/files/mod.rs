@@ -8,6 +8,7 @@
 
 pub mod note;
 pub mod record;
+mod release;
 mod resolved;
 mod rule;
 
@@ -125,11 +126,8 @@ impl Files {
     ///
     /// A home that is made anew is a new deployment. As on a new machine, what used to lie there says nothing of the databases.
     pub fn deployed_at(&self, file: &Path) -> SystemTime {
-        self.home_of(file).and_then(|it| it.metadata().ok()?.created().ok()).unwrap_or(SystemTime::UNIX_EPOCH)
-    }
-
-    fn home_of(&self, file: &Path) -> Option<&PathBuf> {
-        self.homes.iter().find(|home| file.starts_with(Resolved::new(home).path))
+        let home = self.homes.iter().find(|home| file.starts_with(Resolved::new(home).path));
+        home.and_then(|it| it.metadata().ok()?.created().ok()).unwrap_or(SystemTime::UNIX_EPOCH)
     }
 
     /// The database that a program would mean to remove or replace, if it did so to this entry of a folder.
@@ -202,8 +200,8 @@ impl Files {
 
     /// For a file that has a pattern's name, in another folder than the home.
     ///
-    /// It is just another file if it lies below the home, and that has the note. Otherwise the pattern may well be meant
-    /// for it: a folder outside may be another release of the program, to which a deployment has led it.
+    /// It is just another file if the home has the note, unless a deployment may have led the program to it.
+    /// Otherwise the pattern may well be meant for it.
     fn as_namesake(&self, path: &Path) -> Option<Place> {
         let deciding = self.rules.iter().position(|rule| rule.matched(path).is_some());
         if deciding.is_some_and(|index| self.rules[index].is_absolute()) {
@@ -211,12 +209,12 @@ impl Files {
         }
         let earlier = &self.rules[..deciding.unwrap_or(self.rules.len())];
         let mut namesakes = earlier.iter().filter_map(|rule| Some(rule.file(&rule.matched_by_name(path)?)));
-        let passed = earlier.iter().find_map(|rule| rule.file_in_newest_release(path));
-        let listed = passed.clone().or_else(|| namesakes.clone().next())?;
+        let is_listed = |file: &Path| matches!(self.first_match(file), Place::Pagefold(_));
+        let released = earlier.iter().find_map(|rule| rule.file_in_own_release(path, &is_listed));
+        let listed = released.clone().or_else(|| namesakes.clone().next())?;
         let is_text = |file: &Path| Contents::at(file) == Contents::Text;
-        let is_another =
-            self.home_of(path).is_some() && namesakes.any(|file| is_text(&file)) && !is_text(path);
-        (passed.is_some() || !is_another).then(|| {
+        let is_another = released.is_none() && namesakes.any(|file| is_text(&file)) && !is_text(path);
+        (!is_another).then(|| {
             Place::Refused(format!(
                 "PAGEFOLD_FILES lists {0}, and not {1}; if that is the database, list it as {1}=DATABASE, \
                  and otherwise as !{1}",

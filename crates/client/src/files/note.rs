@@ -1,7 +1,7 @@
 //! The line of text that lies in a listed file's place, so that a SQLite without Pagefold refuses the file.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -50,15 +50,34 @@ pub fn text(name: &str, more: &str) -> String {
 /// The database that the note in `file` names, if there is one.
 pub fn database_in(file: &Path) -> Option<String> {
     (Contents::at(file) == Contents::Text).then_some(())?;
-    Some(start_of(file)?.strip_prefix(START)?.strip_prefix(", as ")?.split_once(". ")?.0.into())
+    Some(
+        start_of(&File::open(file).ok()?)?
+            .strip_prefix(START)?
+            .strip_prefix(", as ")?
+            .split_once(". ")?
+            .0
+            .into(),
+    )
 }
 
 /// Whether the file is surely neither a database nor a note, as a log is.
 ///
 /// A note that was written by hand can be any one line. So a line counts only if a program under `run` has made the file.
 pub fn is_of_other_kind(file: &Path) -> bool {
-    let start = (Contents::at(file) != Contents::Nothing && !has_sign(file)).then(|| start_of(file));
-    let Some(start) = start.flatten() else { return false };
+    !is_empty_or_noted(file) && File::open(file).is_ok_and(|open| reads_as_other_kind(file, &open))
+}
+
+/// The same by a descriptor that is open already. Nobody keeps a database or a note open only to write it.
+pub fn is_open_as_other_kind(file: &Path, open: &File) -> bool {
+    !is_empty_or_noted(file) && (open.read_at(&mut [0], 0).is_err() || reads_as_other_kind(file, open))
+}
+
+fn is_empty_or_noted(file: &Path) -> bool {
+    Contents::at(file) == Contents::Nothing || has_sign(file)
+}
+
+fn reads_as_other_kind(file: &Path, open: &File) -> bool {
+    let Some(start) = start_of(open) else { return false };
     let is_one_line = start.trim_end().lines().count() < 2 && (start.len() as u64) < SMALLEST_PAGE;
     let is_ours = [START, "moved", "SQLite format 3"].iter().any(|it| start.starts_with(it));
     !is_ours && (!is_one_line || with_suffix(file, LOG).is_dir())
@@ -69,10 +88,16 @@ pub fn is_unused(file: &Path) -> bool {
     !file.exists() && !has_sign(file)
 }
 
-fn start_of(file: &Path) -> Option<String> {
-    let mut start = Vec::new();
-    File::open(file).ok()?.take(SMALLEST_PAGE).read_to_end(&mut start).ok()?;
-    Some(String::from_utf8_lossy(&start).into())
+fn start_of(file: &File) -> Option<String> {
+    let mut start = [0; SMALLEST_PAGE as usize];
+    let length = file.read_at(&mut start, 0).ok()?;
+    Some(String::from_utf8_lossy(&start[..length]).into())
+}
+
+/// Whether the name is that of something which we or SQLite put beside a database.
+pub(super) fn is_companion(file: &Path) -> bool {
+    let name = file.file_name().unwrap_or_default().to_string_lossy();
+    name.contains(RETIRED) || [NOTED, LOG, "-shm", "-journal"].iter().any(|it| name.ends_with(it))
 }
 
 /// Whether this is what [`leave`] puts beside a note. A program that opens every file in a folder finds it too.

@@ -1,11 +1,11 @@
 //! One `FILE=DATABASE` or `!FILE`.
 
-use std::env;
 use std::path::{Path, PathBuf};
 
 use pagefold_protocol::Name;
 
 use super::Resolved;
+use super::release::{self, Neighbours};
 
 #[derive(Clone)]
 pub struct Rule {
@@ -88,20 +88,21 @@ impl Rule {
         star(&self.pattern, &path.file_name()?.to_string_lossy()).filter(|_| !self.is_absolute())
     }
 
-    /// The listed file, if this one has its place in a release where the program works, and that the pattern's link has left.
+    /// The listed file, if this one has its place in what looks like another release of the program.
     ///
-    /// Such a release is a folder beside the one to which the link now leads.
-    pub fn file_in_newest_release(&self, path: &Path) -> Option<PathBuf> {
-        // A `*` would take in every file of a program that merely lies beside the databases.
-        let is_named = self.is_absolute() && path.file_name() == Some(self.rest.as_ref());
-        self.database.as_ref().filter(|_| is_named)?;
-        Resolved::new(&self.folder).links.into_iter().find_map(|(link, _)| {
-            let newest = Resolved::new(&link).path;
-            let release = path.ancestors().skip(1).find(|it| it.parent() == newest.parent())?;
-            env::current_dir().ok().filter(|here| here.starts_with(release) && release != newest)?;
-            let twin = Resolved::new(&newest.join(path.strip_prefix(release).ok()?)).path;
-            Some(self.file(&self.matched(&twin)?))
-        })
+    /// A deployment moves a link: one in the pattern's folder, or one to the home that we were not told of.
+    pub fn file_in_own_release(&self, path: &Path, is_listed: &impl Fn(&Path) -> bool) -> Option<PathBuf> {
+        self.database.as_ref()?;
+        let Resolved { path: folder, links } = Resolved::new(&self.folder);
+        let home = (!self.is_absolute()).then_some(&folder);
+        let targets: Vec<_> = links.iter().map(|(link, _)| Resolved::new(link).path).collect();
+        let beside = targets.iter().chain(home).find_map(|release| {
+            let pair = Neighbours::new(release, path)?;
+            let is_release = || pair.are_alike(is_listed) || (home.is_some() && pair.has_link_moved());
+            self.matched(&pair.twin()).filter(|_| is_release())
+        });
+        let afar = || self.matched_by_name(path).filter(|_| release::is_new_home(&folder, path, is_listed));
+        beside.or_else(afar).map(|part| self.file(&part))
     }
 
     /// The file in the pattern's own folder for which its `*` stands for `part`.
