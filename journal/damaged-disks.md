@@ -93,7 +93,8 @@ In 53 faults of the fault check, none of which damaged a disk, it replaced none.
 - Each member judges a write's guards by its own copy, so a flipped bit there makes it skip writes that the others make. We
   notice that on a read of the damaged value or of the log. Until the comparison replaces it, such a member, if it leads, could also
   accept a deposed owner's write, which needs the bit to be in the very fence that a rival has just raised.
-- Damage that no checksum shows can be copied to a second member. It is [put right from the third](bugs/vanished-record-spreads.md), unless that one has been cut off so long that etcd fills it too.
+- Damage that no checksum shows can be copied to a second member. It is [put right from the third](bugs/vanished-record-spreads.md), unless that one has been away so long that it is filled too.
+  Damage to a page's header is [found only at a start](bugs/damaged-page-spreads.md).
 - A damaged voter that runs but never joins is found by its time limit: two minutes for etcd and ten for a monitor. An OSD that hangs while it starts is not found.
 - If a power loss drops the start of an entry and keeps its middle, a tenant's bytes there could pass for proof and make the group wait. They could not be copied.
 

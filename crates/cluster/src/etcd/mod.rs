@@ -11,6 +11,7 @@ pub mod refill;
 mod salvage;
 mod snapshots;
 mod store;
+mod structure;
 mod wal;
 
 use std::convert::Infallible;
@@ -63,6 +64,8 @@ const SETTINGS: &[&str] = &[
 /// The environment overrides these.
 const GO_SETTINGS: [(&str, &str); 3] = [("GOGC", "400"), ("GOMEMLIMIT", "1GiB"), ("GOMAXPROCS", "4")];
 
+const BROKEN_STORE: &str = "the pages of its store are damaged, so it needs the other two to work";
+
 pub struct Member;
 
 #[async_trait]
@@ -89,7 +92,11 @@ impl Service for Member {
                 read_tail(node).await?.commit_all()?;
                 command.arg("--force-new-cluster");
             }
-            Admission::Needed { term } => read_tail(node).await?.forgo_vote(term)?,
+            Admission::Needed { term } => {
+                // This counts as a failed start, so the other two go on without it.
+                ensure!(node.is_overridden() || !has_broken_store(node).await?, BROKEN_STORE);
+                read_tail(node).await?.forgo_vote(term)?
+            }
         }
         write_files_again(node).await?;
         match way {
@@ -241,8 +248,8 @@ async fn way_back(node: &Node, failures: u32) -> Result<WayBack> {
     if is_sound && !needs_copy {
         return Ok(WayBack::AsItIs);
     }
-    if is_sound && refill::is_last_witness(node).await? {
-        return refill::copy_log(node).await.map(|()| WayBack::CopiedLog);
+    if is_sound && refill::is_last_witness(node).await? && refill::copy_log(node).await? {
+        return Ok(WayBack::CopiedLog);
     }
     match refill::has_sound_source(node).await? {
         true if is_sound => Ok(WayBack::CheckedStore),
@@ -282,7 +289,12 @@ async fn read_tail(node: &Node) -> Result<Tail> {
 /// Whether there is no use in trying to start with this disk.
 async fn is_unusable(node: &Node) -> Result<bool> {
     let disk = Member.disk(node).await?;
-    Ok(disk.position == Position::Empty || disk.has_gap())
+    Ok(disk.position == Position::Empty || disk.has_gap() || has_broken_store(node).await?)
+}
+
+async fn has_broken_store(node: &Node) -> Result<bool> {
+    let folder = node.folder();
+    Ok(spawn_blocking(move || structure::is_broken(&folder)).await??)
 }
 
 /// Whether an operator has said that the other two are lost for good.

@@ -4,9 +4,10 @@
 //! stores would then outvote the sound one. So the two are compared first, and if they differ the sound one must lead.
 //!
 //! That shows nothing if one of the two is an unchecked copy of the other. The third then keeps its store, and is
-//! brought up to date from their logs, so that all three can be compared.
+//! brought up to date from their logs, so that all three can be compared. If those no longer reach back to it, it is
+//! filled after all: two outages in a row lead there with nothing damaged, and must not need an operator.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, select_ok, try_join_all};
 use tokio::task::spawn_blocking;
 
@@ -19,8 +20,6 @@ use crate::report;
 
 pub const DISPUTED: &str = "the stores of the other two differ, and nothing shows which is right; \
     see \"Damaged disks\" in docs/operations.md";
-const UNCHECKED: &str = "only its store could show whether the other two have lost a record, \
-    and their logs no longer reach back to it; see \"Damaged disks\" in docs/operations.md";
 
 /// Whether a stopped member can catch up from the log of either of the others, and so keep its own store.
 pub async fn can_follow_log(node: &Node) -> Result<bool> {
@@ -40,8 +39,8 @@ pub async fn is_last_witness(node: &Node) -> Result<bool> {
 }
 
 /// Extends a stopped member's log until either of the others can send it the rest. Their files reach further back than
-/// what they would send.
-pub async fn copy_log(node: &Node) -> Result<()> {
+/// what they would send. Returns false if even those don't reach.
+pub async fn copy_log(node: &Node) -> Result<bool> {
     let folder = node.folder();
     let mut receiver = spawn_blocking(move || Receiver::open(&folder)).await??;
     let snapshots = || node.plan.peers(&node.me).map(|peer| report::snapshot_index(&node.links, peer));
@@ -51,16 +50,20 @@ pub async fn copy_log(node: &Node) -> Result<()> {
             has_more =
                 receiver.receive(report::excerpt(&node.links, source, receiver.next_index()).await?)?;
             if try_join_all(snapshots()).await?.into_iter().all(|index| index <= receiver.next_index()) {
-                return Ok(());
+                return Ok(true);
             }
         }
     }
-    bail!(UNCHECKED)
+    tracing::warn!(
+        "{} has been away too long to show whether the other two have lost a record",
+        node.me.name
+    );
+    Ok(false)
 }
 
 /// The last step before a member starts with a copied log, since the group goes on meanwhile.
 pub async fn prepare_to_follow(node: &Node) -> Result<()> {
-    copy_log(node).await?;
+    ensure!(copy_log(node).await?, "it has fallen behind again");
     tracing::warn!("{} has copied the log that it missed, so that its store can be compared", node.me.name);
     // A leader remembers how far behind it was, and would send its store without asking. A new one asks first.
     let peers: Vec<_> = node.plan.peers(&node.me).collect();

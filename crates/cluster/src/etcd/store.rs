@@ -9,9 +9,9 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 /// The file is bbolt's. Its first two pages each name the root of a recent version.
-const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = 4096;
 const MAGIC: (usize, [u8; 4]) = (16, 0xED0C_DAED_u32.to_le_bytes());
-const ROOT_OFFSET: usize = 32;
+pub const ROOT_OFFSET: usize = 32;
 /// In each page's header.
 const KIND_AND_COUNT: Range<usize> = 8..12;
 /// The last bucket is small enough to lie within the root's page, where this key comes just before its value.
@@ -73,7 +73,7 @@ impl Roots {
     }
 }
 
-fn page(file: &File, number: u64) -> Option<[u8; PAGE_BYTES]> {
+pub fn page(file: &File, number: u64) -> Option<[u8; PAGE_BYTES]> {
     let mut page = [0; PAGE_BYTES];
     file.read_exact_at(&mut page, number.checked_mul(PAGE_BYTES as u64)?).ok()?;
     Some(page)

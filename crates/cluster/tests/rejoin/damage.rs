@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 /// Damage lands within this much of a file's start, where its data is.
 const FRONT_BYTES: u64 = 8 << 20;
 const PAGE_BYTES: usize = 4096;
+const BRANCH: [u8; 2] = [1, 0];
 const LEAF: [u8; 2] = [2, 0];
 
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +23,8 @@ pub enum Damage {
     FlipIn(&'static str),
     /// Every record of this key, from the pages of an etcd member's store.
     Vanish(&'static str),
+    /// One bit in the third key of each branch, in an etcd member's store.
+    Misroute,
 }
 
 impl Damage {
@@ -56,6 +59,16 @@ impl Damage {
                     front.chunks_exact_mut(PAGE_BYTES).map(|page| drop_records(page, &start)).sum();
                 assert!(lost > 0, "{path:?} does not have {key:?}");
                 file.write_all_at(&front, 0).unwrap();
+            }
+            Self::Misroute => {
+                let number = |at: usize| u32::from_le_bytes(*front[at..].first_chunk().unwrap()) as usize;
+                let pages = (0..front.len()).step_by(PAGE_BYTES);
+                let branches = pages.filter(|at| front[at + 8..at + 10] == BRANCH && front[at + 10] >= 3);
+                // An entry begins with the distance to its key, and the key's length.
+                let ends: Vec<_> =
+                    branches.map(|at| at + 48).map(|at| at + number(at) + number(at + 4)).collect();
+                assert!(!ends.is_empty(), "{path:?} has no branch");
+                ends.into_iter().for_each(|end| flip(end - 1));
             }
         }
     }

@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-use crate::damage::Damage::{self, FlipEvery, FlipIn, Remove, Truncate, Vanish, Zero};
+use crate::damage::Damage::{self, FlipEvery, FlipIn, Misroute, Remove, Truncate, Vanish, Zero};
 use crate::rig::{Rig, until};
 
 const MEMBERS: [&str; 3] = ["etcd0", "etcd1", "etcd2"];
@@ -572,12 +572,16 @@ async fn a_copy_does_not_outvote_the_third_where_nothing_shows_which_is_right() 
     assert!(has_key(&rig, 1, "log/last").await);
 }
 
-/// Writes until `etcd1`, which is paused, is too far behind to be sent entries.
-async fn leave_etcd1_behind(rig: &Rig) {
+/// Writes until a member that is paused is too far behind to be sent entries.
+async fn leave_behind(rig: &Rig) {
     let store = store(rig);
     for _ in 0..110 {
         join_all((0..100).map(|_| put(&store, "filler"))).await;
     }
+}
+
+async fn leave_etcd1_behind(rig: &Rig) {
+    leave_behind(rig).await;
     // A member that has just sent its store keeps its entries for a while.
     make_leader(rig, 2).await;
 }
@@ -594,8 +598,14 @@ async fn a_record_that_vanishes_from_one_store_and_its_copy_comes_back_though_th
 }
 
 #[tokio::test]
-async fn the_only_store_that_could_show_a_lost_record_is_kept_if_no_log_reaches_back_to_it() {
-    let rig = spread_while_etcd1_is_paused(true, Vanish("log/last")).await;
+async fn two_long_outages_in_a_row_need_no_operator() {
+    let rig = Rig::start(true).await;
+    rig.signal("etcd2", Signal::STOP);
+    leave_behind(&rig).await;
+    put(&store(&rig), "log/last").await;
+    rig.signal("etcd1", Signal::STOP);
+    rig.signal("etcd2", Signal::CONT);
+    until(async || member(&rig, 2).confirm_current().await).await;
     // More than the 64 MB that one file holds.
     log_large_entries(&rig, 20).await;
     leave_etcd1_behind(&rig).await;
@@ -604,9 +614,26 @@ async fn the_only_store_that_could_show_a_lost_record_is_kept_if_no_log_reaches_
         fs::remove_file(rig.path(member).join("member/wal/0000000000000000-0000000000000000.wal")).ok();
     }
     rig.crash(&["etcd1"]).await;
-    rig.until_told("etcd1", "only its store could show").await;
-    put(&store(&rig), "meanwhile").await;
-    // An operator may accept theirs.
-    rig.lift_rule("etcd1");
-    assert!(has_key(&rig, 1, "meanwhile").await);
+    rig.until_well().await;
+    assert!(has_key(&rig, 1, "log/last").await);
+}
+
+#[tokio::test]
+async fn a_store_with_sound_records_and_a_damaged_page_is_replaced_before_it_runs() {
+    let mut rig = Rig::start(true).await;
+    // Enough for several pages, which nothing then changes.
+    let ops: Vec<_> = (0..500).map(|n| Op::Put(format!("cold/{n}").into(), Bytes::new())).collect();
+    until(async || store(&rig).write(vec![Write { guards: Vec::new(), ops: ops.clone() }]).await).await;
+    until_written_out(&rig, &MEMBERS).await;
+    let before = until(async || member(&rig, 1).members().await).await;
+    // So that the damaged one is needed for a majority.
+    rig.signal("etcd2", Signal::STOP);
+    save(&rig, "late").await;
+    rig.power_off().await;
+    damage(&rig, "etcd0", &[(STORE, Misroute)]);
+    rig.power_on().await;
+    rig.until_well().await;
+    let after = until(async || member(&rig, 1).members().await).await;
+    assert_eq!(after.iter().filter(|new| before.iter().all(|old| old.id != new.id)).count(), 1);
+    assert_eq!((count(&rig, "cold").await, count(&rig, "late").await), (500, KEYS));
 }

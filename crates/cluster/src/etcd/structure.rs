@@ -1,0 +1,128 @@
+//! Whether the pages of a stopped member's store still form a tree.
+//!
+//! A wrong page number, or a wrong key in a branch, leaves every record as it was, so no comparison shows it. etcd
+//! crashes on it only when it next changes that page. By then it may have sent the file to another member, which crashes too.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use super::store::{PAGE_BYTES, ROOT_OFFSET, page};
+use crate::files;
+
+/// Of a page's header, of each entry in the list that follows it, and of a bucket's header.
+const HEADER_BYTES: u64 = 16;
+const BRANCH: u64 = 1;
+const LEAF: u64 = 2;
+/// Marks an entry of a leaf whose value begins with the number of another tree's root, or 0.
+const BUCKET: u64 = 1;
+const MAX_KEY_BYTES: u64 = 32 << 10;
+/// In each of the first two pages.
+const CHECKED: Range<usize> = 16..72;
+const PAGE_SIZE: Range<usize> = 24..28;
+const PAGE_COUNT: Range<usize> = 56..64;
+const VERSION: Range<usize> = 64..72;
+const CHECKSUM: Range<usize> = 72..80;
+
+/// A store that is missing or names no root is left for etcd to judge.
+pub fn is_broken(folder: &Path) -> io::Result<bool> {
+    let Ok(file) = File::open(folder.join("member/snap/db")) else { return Ok(false) };
+    let metas = (0..2).filter_map(|number| page(&file, number)).filter(is_sound_meta);
+    let Some(meta) = metas.max_by_key(|meta| number(&meta[VERSION])) else { return Ok(false) };
+    let pages = number(&meta[PAGE_COUNT]);
+    let pending = vec![Subtree::root(number(&meta[ROOT_OFFSET..][..8]))];
+    match (Walk { file, pages, seen: HashSet::new(), pending }).run() {
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => Ok(true),
+        Err(error) if files::is_damage(&error) => Ok(true),
+        walked => walked.map(|()| false),
+    }
+}
+
+/// The checksum is FNV-1a.
+fn is_sound_meta(meta: &[u8; PAGE_BYTES]) -> bool {
+    let step = |sum: u64, byte: &u8| (sum ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
+    meta[CHECKED].iter().fold(0xcbf2_9ce4_8422_2325, step) == number(&meta[CHECKSUM])
+        && number(&meta[PAGE_SIZE]) == PAGE_BYTES as u64
+}
+
+/// A page, and what its parent says of its keys.
+struct Subtree {
+    page: u64,
+    /// bbolt finds a page in its parent by this key, so a lower one will not do.
+    first: Option<Vec<u8>>,
+    limit: Option<Vec<u8>>,
+}
+
+impl Subtree {
+    fn root(page: u64) -> Self {
+        Self { page, first: None, limit: None }
+    }
+}
+
+struct Walk {
+    file: File,
+    pages: u64,
+    seen: HashSet<u64>,
+    pending: Vec<Subtree>,
+}
+
+impl Walk {
+    fn run(mut self) -> io::Result<()> {
+        while let Some(subtree) = self.pending.pop() {
+            self.visit(subtree)?;
+        }
+        Ok(())
+    }
+
+    fn visit(&mut self, Subtree { page, first, mut limit }: Subtree) -> io::Result<()> {
+        require((2..self.pages).contains(&page))?;
+        let start = page * PAGE_BYTES as u64;
+        let header = self.read(start, HEADER_BYTES)?;
+        let [own, kind, count, overflow] = [0..8, 8..10, 10..12, 12..16].map(|field| number(&header[field]));
+        require(own == page && matches!(kind, BRANCH | LEAF) && page + overflow < self.pages)?;
+        require((page..=page + overflow).all(|it| self.seen.insert(it)))?;
+        let end = start + (overflow + 1) * PAGE_BYTES as u64;
+        // From the last, so that each key is the limit of those before it.
+        for at in (1..=count).rev().map(|n| start + n * HEADER_BYTES) {
+            let key = self.visit_entry(kind, at..end, &limit)?;
+            require(limit.is_none_or(|limit| key < limit))?;
+            limit = Some(key);
+        }
+        require(first.is_none() || first == limit)
+    }
+
+    /// Returns the key of the entry with which `room` begins, and notes the page that it names, if any.
+    fn visit_entry(&mut self, kind: u64, room: Range<u64>, limit: &Option<Vec<u8>>) -> io::Result<Vec<u8>> {
+        let entry = self.read(room.start, HEADER_BYTES)?;
+        let field = |n: usize| number(&entry[4 * n..][..4]);
+        let (offset, key_bytes, value_bytes) =
+            if kind == LEAF { (field(1), field(2), field(3)) } else { (field(0), field(1), 0) };
+        let value = room.start + offset + key_bytes;
+        require(key_bytes <= MAX_KEY_BYTES && value + value_bytes <= room.end)?;
+        let key = self.read(room.start + offset, key_bytes)?;
+        if kind == BRANCH {
+            let (first, limit) = (Some(key.clone()), limit.clone());
+            self.pending.push(Subtree { page: number(&entry[8..]), first, limit });
+        } else if field(0) & BUCKET != 0 {
+            let root = number(&self.read(value, 8)?);
+            self.pending.extend((root != 0).then(|| Subtree::root(root)));
+        }
+        Ok(key)
+    }
+
+    fn read(&self, at: u64, length: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length as usize];
+        self.file.read_exact_at(&mut bytes, at).map(|()| bytes)
+    }
+}
+
+fn number(little_endian: &[u8]) -> u64 {
+    little_endian.iter().rfold(0, |number, byte| number << 8 | u64::from(*byte))
+}
+
+fn require(holds: bool) -> io::Result<()> {
+    if holds { Ok(()) } else { Err(ErrorKind::InvalidData.into()) }
+}

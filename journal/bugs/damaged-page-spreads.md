@@ -1,0 +1,16 @@
+# A damaged page in one etcd member's store was copied to a second, and both crashed
+
+**How it showed.** After bits were flipped in one store, two members crashed with bbolt's "page already freed", and the group stayed down. It can be repeated by changing the number in the header of one leaf
+in the leader's store, while another member is so far behind that it is sent that store.
+
+**Cause.** The comparison looks only at keys and values. etcd meets a wrong page number, or a wrong key in a branch, only when it next changes that page, and it sends the file as it is. Every member makes the same changes.
+
+**Fix.** Before each start the supervisor walks the store's tree (`etcd/structure.rs`). Each page must have its own number and one parent, and its keys must be in order and agree with that parent's.
+A store that fails is treated as one on which etcd has crashed: the other two copy what they lack from its log, and it joins them as a new member. An override still starts it.
+
+**Still open, rank 2**, since it takes a damaged disk and a second machine that must be filled. `cluster/damaged_page_reaches_second_member`: damage that comes while the member runs is found only at its next start.
+A walk of a running store meets pages that are being used again, so it can only suspect. And once there are two such stores, they must be replaced one at a time and both from the third, which supervisors have no question to agree on.
+
+**Test.** `a_store_with_sound_records_and_a_damaged_page_is_replaced_before_it_runs`.
+
+**Cost.** Each start reads every key in the store once more. Not measured. A member with such a store no longer makes a majority with one other.
