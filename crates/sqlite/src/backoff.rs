@@ -3,9 +3,9 @@
 //! A write outside a transaction that finds a new schema gives up its turn, is prepared again, and waits behind the next
 //! change. SQLite allows 50 such tries, and Debian's build 25, and then fails with `SQLITE_SCHEMA`, which no application
 //! retries. A migration can have more steps than that. So the later tries wait longer and longer, as they do in the
-//! busy handler on a local file.
+//! busy handler on a local file. SQLite starts that handler's count afresh for each, so their time is added up here.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagefold_callbacks::{Event, StatementView};
 
@@ -21,7 +21,15 @@ pub struct Backoff {
     statement: usize,
     /// How often it has since the application started it.
     tries: u32,
+    /// When the first of those tries ended.
+    since: Option<Instant>,
     is_due: bool,
+}
+
+/// What a write has waited for new schemas so far, and is to wait before its next snapshot.
+pub struct Wait {
+    pub so_far: Duration,
+    pub pause: Duration,
 }
 
 impl Backoff {
@@ -30,16 +38,19 @@ impl Backoff {
         let is_same = self.statement == statement.id();
         if event == Event::End && statement.is_expired() && statement.writes() {
             let tries = if is_same { self.tries.saturating_add(1) } else { 1 };
-            *self = Self { statement: statement.id(), tries, is_due: true };
+            let since = if tries > 1 { self.since } else { Some(Instant::now()) };
+            *self = Self { statement: statement.id(), tries, since, is_due: true };
         } else if is_same {
             *self = Self { is_due: false, tries: if event == Event::End { self.tries } else { 0 }, ..*self };
         }
     }
 
-    /// How long this write is to wait before its next snapshot.
-    pub fn take_pause(&mut self, writer: Statement<'_>) -> Option<Duration> {
+    /// `None` unless this write has found a new schema more than once. Once happens on a local file too.
+    pub fn take_wait(&mut self, writer: Statement<'_>) -> Option<Wait> {
         let is_due = self.statement == writer.id() && std::mem::take(&mut self.is_due);
-        let doublings = self.tries.checked_sub(TRIES_WITHOUT_PAUSE).filter(|_| is_due)?;
-        Some(FIRST_PAUSE * (1 << doublings.min(MOST_DOUBLINGS)))
+        let so_far = self.since.filter(|_| is_due && self.tries > 1)?.elapsed();
+        let doublings = self.tries.checked_sub(TRIES_WITHOUT_PAUSE);
+        let pause = doublings.map_or(Duration::ZERO, |it| FIRST_PAUSE * (1 << it.min(MOST_DOUBLINGS)));
+        Some(Wait { so_far, pause })
     }
 }

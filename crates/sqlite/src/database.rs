@@ -445,11 +445,11 @@ impl Database {
     /// Holds back a write that keeps finding a new schema, for as long as the busy handler allows.
     fn back_off(&mut self) -> Result<(), Failure> {
         let writer = self.host.as_ref().and_then(Host::only_writer);
-        let Some(pause) = writer.and_then(|it| self.backoff.take_pause(it)) else { return Ok(()) };
-        if !self.waiter.allows(pause) {
+        let Some(wait) = writer.and_then(|it| self.backoff.take_wait(it)) else { return Ok(()) };
+        if !self.waiter.allows(wait.so_far + wait.pause) {
             return Err(Failure::new(ffi::BUSY, SCHEMA_KEEPS_CHANGING));
         }
-        std::thread::sleep(pause);
+        std::thread::sleep(wait.pause);
         Ok(())
     }
 

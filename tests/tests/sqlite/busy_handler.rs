@@ -97,3 +97,21 @@ fn a_write_that_finds_a_new_schema_at_every_try_waits_and_is_at_worst_busy() {
     db.run("UPDATE counter SET n = n + 1");
     assert_eq!(count(&db), 1);
 }
+
+#[test]
+fn the_tries_of_a_write_that_keeps_finding_a_new_schema_share_one_busy_timeout() {
+    static STEPS: AtomicI32 = AtomicI32::new(0);
+    let (_pagefold, mut db, other) = counter();
+    let migrate_slowly = move |context: AuthContext<'_>| {
+        if matches!(context.action, AuthAction::Update { .. }) {
+            other.run(&format!("CREATE TABLE t{}(a)", STEPS.fetch_add(1, Ordering::Relaxed)));
+            thread::sleep(Duration::from_millis(100));
+        }
+        Authorization::Allow
+    };
+    db.authorizer(Some(migrate_slowly)).unwrap();
+    db.busy_timeout(Duration::from_millis(250)).unwrap();
+    assert_eq!(code(db.execute_batch("UPDATE counter SET n = n + 1")), SQLITE_BUSY);
+    // One is for its first try, and three outlast the timeout.
+    assert!(STEPS.load(Ordering::Relaxed) <= 4, "{STEPS:?} steps");
+}

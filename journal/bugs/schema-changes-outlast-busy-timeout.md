@@ -1,0 +1,13 @@
+# A write beside slow changes of the schema waited many times its busy timeout
+
+**How it showed.** Amid frequent DDL and hundreds of writers, a statement took 45 s with a `busy_timeout` of 8 s. Beside two connections that took turns at changes of a second each,
+an `INSERT` with a timeout of 2 s waited for all 14 s. 0f4ad6b does the same, and a local file was busy after 2 s.
+
+**Cause.** The write got its turn in time, found a new schema, was prepared again and went to the back of the line. SQLite starts the busy handler's count afresh for each such try.
+
+**Fix.** From the third try on, the handler must first allow all the time since the first ended. So the write is busy after twice its timeout at worst, as it can be on a local file.
+The tries are counted by the trace callback, so a connection that stays unheard does as before.
+
+**Test.** `the_tries_of_a_write_that_keeps_finding_a_new_schema_share_one_busy_timeout`.
+
+**Cost.** A write that would have got through after many times its timeout is now busy.
