@@ -1,11 +1,12 @@
 //! Telling from the address that clients are given whether a proxy may stand between them and this server.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::net::lookup_host;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 /// A server that has just started may be reached before its name has followed it.
@@ -33,7 +34,12 @@ impl Advertised {
 
     /// If this fails, the last answer will do.
     async fn resolve(&self) {
-        if let Ok(found) = lookup_host(&self.address).await {
+        let (address, (answer, answered)) = (self.address.clone(), oneshot::channel());
+        // A runtime waits for its own threads as it stops, and a name server can be silent for long.
+        _ = thread::Builder::new()
+            .name("resolve".into())
+            .spawn(move || answer.send(address.to_socket_addrs()));
+        if let Ok(Ok(found)) = answered.await {
             *self.hosts.lock() = found.map(|address| address.ip().to_canonical()).collect();
         }
     }
@@ -72,6 +78,18 @@ mod tests {
                 assert_eq!(advertised.is_relayed(own), is_relayed, "{address}");
             }
         }
+    }
+
+    #[test]
+    fn a_name_is_resolved_on_no_thread_that_a_stopping_server_waits_for() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let (started, threads) = std::sync::mpsc::channel();
+        runtime.on_thread_start(move || started.send(()).unwrap());
+        // It takes the resolver to tell that this is 127.0.0.2.
+        let advertised = Advertised::new("127.2:7433");
+        runtime.build().unwrap().block_on(advertised.resolve());
+        assert!(advertised.is_relayed("127.0.0.1:7433".parse().unwrap()));
+        assert_eq!(threads.try_iter().count(), 0);
     }
 
     #[test]
