@@ -7,16 +7,23 @@ scope took the exclusive lock or used `RETURNING`, in other databases. Through t
 `load/throttled_holder_misses_failover` makes the same kind of load.
 
 **Cause.** A connection got one request in each of its turns at its tenant's time. A process with twenty holders sends hundreds of renewals in a second, so it fell ever further
-behind, and its claims with it. And a new owner waited 3 s for claims, though it was itself leaving them unread.
+behind, and its claims with it. And a new owner waits 3 s for claims, though it may itself be leaving them unread.
 
-**Fix.** A connection that has had to wait for its turn goes on with its requests for up to 1 ms. A grace period lasts at least twelve times the longest wait that a request
-of a scope with that database has just had on the server, up to 15 s. So waits of a quarter of a second change nothing.
+**Fix.** A connection that has had to wait for its turn goes on with its requests for up to 1 ms.
 
-**What is left.** The new owner knows only of its own waits. A holder asks another server for the way to it, and may be kept waiting there. With a slightly more generous form of the fix, one run of the
-same load cost 1 of 786 holders its lock, at an owner that had just been restarted. The script, which has 240 such connections, lost 3 commits with the fix as it is.
-A cure needs servers to tell each other of their waits, which was not tried.
+**What is left.** Each step of a claim still waits behind the tenant's long requests, at the server that is asked for the way and at the new owner. Two cures were tried with the script,
+on a machine that had seven times as many threads to run as cores. The runs are too few to rank them.
 
-**Test.** `short_requests_do_not_each_wait_behind_their_tenants_long_ones` and `a_holder_has_longer_to_reclaim_its_lock_while_its_own_tenants_requests_wait`.
+| | holders as a server was killed | commits lost |
+| --- | --- | --- |
+| as it is now | 342 | 21 |
+| a grace period of twelve times the longest wait that the new owner has seen, up to 15 s | 233 | 8 |
+| a throttle of their own for connections that have sent a large request | 170 | 5 |
+| as it is now, with the bulk writers in another scope | 249 | 2 |
 
-**Cost.** After a failover, writers of a database that had reservations wait for up to 15 s, and no longer 3 s, if their scope's requests are waiting a second or more.
-A token for `*` is never held back. Speed was not measured.
+Neither cured it, so neither was kept. The first stops writes for longer than the 3 s that [promises.md](../../docs/promises.md#what-a-fault-costs) gives. The second doubles a tenant's share
+of a server, and does nothing for a process that does both kinds of work. A cure needs claims to pass the requests that are held back on their own connection, which was not tried.
+
+**Test.** `short_requests_do_not_each_wait_behind_their_tenants_long_ones`.
+
+**Cost.** Not measured.

@@ -36,8 +36,6 @@ pub struct Tenant {
     pub throttle: Option<Arc<Throttle>>,
     /// Held while one of its requests to look after a database runs on a shared thread.
     thread: Option<Mutex<()>>,
-    /// The longest that one of its requests has lately waited for a slice.
-    longest_wait: parking_lot::Mutex<Duration>,
     /// Those of its connections that can only read. They have time of their own, and half of its memory at most.
     pub readers: Option<Arc<Tenant>>,
 }
@@ -54,7 +52,6 @@ impl Tenant {
             slices: Some(Default::default()),
             throttle: None,
             thread: None,
-            longest_wait: Default::default(),
             readers: None,
         }
     }
@@ -82,17 +79,6 @@ impl Tenant {
             throttle.wait().await;
         }
         Slice(Some((used, Stopwatch::start(), throttle)))
-    }
-
-    /// One of its requests has waited so long for its others.
-    pub fn note_wait(&self, wait: Duration) {
-        let mut longest = self.longest_wait.lock();
-        *longest = wait.max(*longest);
-    }
-
-    /// The longest such wait since the last call.
-    pub fn take_longest_wait(&self) -> Duration {
-        std::mem::take(&mut self.longest_wait.lock())
     }
 
     /// Does some work such that all of the tenant's that is done in this way takes one thread at a time. So even work
@@ -169,13 +155,6 @@ impl Tenants {
             scoped.insert(scope.clone(), tenant.clone());
             tenant
         })
-    }
-
-    /// The scopes whose writers' requests have had to wait since the last call, and for how long at most.
-    pub fn take_waits(&self) -> Vec<(Scope, Duration)> {
-        let scoped = self.scoped.lock();
-        let waits = scoped.iter().map(|(scope, tenant)| (scope, tenant.take_longest_wait()));
-        waits.filter(|(_, wait)| !wait.is_zero()).map(|(scope, wait)| (scope.clone(), wait)).collect()
     }
 
     /// A budget of its own for a new connection. Whatever unauthenticated peers shared, some could use up.

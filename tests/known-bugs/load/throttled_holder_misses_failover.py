@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """A live holder loses its lock, or the row that RETURNING has given, in a failover while 800 writers of its own scope have the servers hold that scope back.
 
-Cause: the holder asks another server for the new owner, and waits there behind its tenant's long requests. The new owner allows only for the waits that it sees itself.
+Cause: each step of the holder's claim waits behind its tenant's long requests, at the server that it asks for the way and at the new owner, which waits only 3 s for it.
 
-It depends on a race, and shows for about one holder in a few hundred.
+It depends on a race, and shows for a few in a hundred of those who are holders as a server is killed.
 """
 from lib import *
 import random
@@ -74,6 +74,7 @@ children.extend(jobs)
 for place, port in enumerate(PORTS):
     time.sleep(6)
     servers[place].kill()
+    servers[place].wait()
     time.sleep(1)
     start(port)
 losses = [line for job in jobs for line in job.stdout]

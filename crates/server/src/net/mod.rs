@@ -395,12 +395,11 @@ async fn await_slice<'a>(
     outbox: &Outbox,
     version: Option<ProtocolVersion>,
 ) -> Slice<'a> {
-    let (mut slice, asked) = (pin!(tenant.slice(reactor)), Instant::now());
+    let mut slice = pin!(tenant.slice(reactor));
     loop {
         if let Ok(slice) = timeout(SIGN_OF_LIFE_EVERY, &mut slice).await {
             return slice;
         }
-        tenant.note_wait(asked.elapsed());
         send_unasked(outbox, version, &Ok(Answer::Done));
     }
 }
@@ -515,7 +514,6 @@ mod tests {
         client.send(2, Request::Probe(None)).await;
         // A sign of life shows that the connection waits for its tenant's time.
         client.receive(frame::ONE_WAY).await.unwrap();
-        assert!(tenant.take_longest_wait() >= SIGN_OF_LIFE_EVERY);
         trust.send(Keyring::default()).unwrap();
         assert!(matches!(client.receive(2).await, Err(Refusal::Denied(_))));
     }

@@ -341,7 +341,6 @@ impl Node {
             sleep(Duration::from_secs(1)).await;
             self.allow_short_terms_if_useful();
             self.gaps.recount(&self.owners());
-            self.allow_for_waits();
             let owner_entries = self.owner_entries();
             let asked: Vec<_> = owner_entries
                 .iter()
@@ -359,14 +358,6 @@ impl Node {
             let over: Vec<_> =
                 table.owners.iter().filter(|(_, owner_entry)| over(owner_entry)).map(|(id, _)| *id).collect();
             over.into_iter().for_each(|database| table.evict(database));
-        }
-    }
-
-    /// Leaves holders more time to reclaim their locks, if their tenant's requests are being kept waiting.
-    fn allow_for_waits(&self) {
-        for (scope, wait) in self.tenants.take_waits() {
-            let is_theirs = |owner: &Arc<Owner>| scope.covers(owner.ownership().listing.name.as_str());
-            self.owners().into_iter().filter(is_theirs).for_each(|owner| owner.allow_claims_to_wait(wait));
         }
     }
 

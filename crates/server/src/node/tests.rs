@@ -368,32 +368,3 @@ async fn a_starved_server_stands_by_and_takes_over_from_one_that_leaves_only_if_
     let record = OwnershipRecord::key(&group, database).get().await.unwrap().unwrap();
     assert_eq!(record.state, OwnershipState::Vacant { successor: Some("near:2".into()) });
 }
-
-/// Whether a holder gets its lock back from the next owner after so many seconds, while a scope's requests wait.
-async fn reclaims_after(seconds: u64, waiting: &str) -> bool {
-    let node = start().await;
-    let mut client = Client::connect(&node, Arc::default());
-    let database = client.create("shop").await;
-    let lock = Step::Lock { seen: None, position: None, is_reclaimable: true };
-    client.send(Request::Transaction(database, Handle(0), lock));
-    let Ok(Answer::Transaction(transaction::Answer::Locked { name, .. })) = client.receive().await else {
-        panic!()
-    };
-    node.owner(database).unwrap().stop();
-    node.route(database, Vec::new(), true, Access::Admin).await.unwrap();
-    let tenant = node.tenants.of(&Scope(waiting.into()));
-    tokio::spawn(node.clone().keep_house());
-    for _ in 0..seconds {
-        tenant.note_wait(Duration::from_secs(2));
-        sleep(Duration::from_secs(1)).await;
-    }
-    client.send(Request::Transaction(database, Handle(0), Step::ReclaimLock(name.unwrap())));
-    matches!(client.receive().await, Ok(Answer::Transaction(transaction::Answer::Reserved(true))))
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_holder_has_longer_to_reclaim_its_lock_while_its_own_tenants_requests_wait() {
-    assert!(reclaims_after(10, "shop*").await);
-    assert!(!reclaims_after(10, "other/*").await);
-    assert!(!reclaims_after(20, "shop*").await);
-}

@@ -34,12 +34,8 @@ use crate::throttle::Throttle;
 const GRACE_PERIOD: Duration = RESERVATION_TIMEOUT;
 /// It lasts at least this long after a page has had to be read for a claim, or the owner has been out of reach.
 const GRACE_EXTENSION: Duration = Duration::from_millis(1500);
-/// All claims together make it last no longer than this, whatever clients send.
+/// All claims together lengthen it by no more than this, whatever clients send.
 const MOST_TIME_FOR_CLAIMS: Duration = Duration::from_secs(30);
-/// About how often a holder waits behind its tenant's other requests, as it finds the owner and makes its claim.
-const WAITS_IN_A_CLAIM: u32 = 12;
-/// Those waits lengthen it by no more than this, so that other writers do not take it for an outage.
-const MOST_TIME_FOR_WAITS: Duration = Duration::from_secs(15);
 /// Only so many gaps in the owner's own time lengthen it, so that a server that is always late still gets to the end.
 const MOST_STALLS: usize = 8;
 /// After this long without a reservation, the generation is removed, and a failover has no grace period.
@@ -80,7 +76,6 @@ pub struct EarlierLock {
 
 /// A grace period. It does not run out while no holder could reach the owner.
 struct Grace {
-    began: Instant,
     ends: Instant,
     /// When the owner was last known to be listening.
     checked: Instant,
@@ -96,7 +91,6 @@ struct Grace {
 impl Grace {
     fn new(now: Instant) -> Self {
         Self {
-            began: now,
             ends: now + GRACE_PERIOD,
             checked: now,
             stalls: 0,
@@ -425,13 +419,6 @@ impl Owner {
         restored.insert(caller.into(), claim.confirmed);
         holder_throttles.note(caller, throttle);
         Ok(Ok(()))
-    }
-
-    /// Lengthens a grace period, for holders whose requests may each be kept waiting so long.
-    pub fn allow_claims_to_wait(&self, wait: Duration) {
-        if let Some(Grace { began, ends, .. }) = &mut self.state.lock().lock_recovery.grace {
-            *ends = (*ends).max(*began + MOST_TIME_FOR_WAITS.min(wait * WAITS_IN_A_CLAIM));
-        }
     }
 
     /// Lets the grace period run out, and starts to remove the generation if no reservation has been out for a while.
