@@ -376,7 +376,7 @@ impl<H: HostView> Tracker<H> {
     }
 
     /// Something else is using the connection while a statement is open.
-    fn note_overlap(&mut self, host: &H, is_predicate_locked: bool) -> Option<Account> {
+    pub fn note_overlap(&mut self, host: &H, is_predicate_locked: bool) -> Option<Account> {
         let gives_up_lock = !host.autocommit();
         Some(Account::Overlap {
             gives_up_lock,

@@ -189,6 +189,16 @@ impl Database {
     pub fn listen_again(&mut self) {
         if !self.stays_deaf && self.host.is_some_and(|host| host.listen_again()) {
             self.dry_runs.follows_relayed = false;
+            self.note_unwatched_use();
+        }
+    }
+
+    /// The application may have used the connection unheard. A statement that is open goes by pages, and is not run again.
+    pub fn note_unwatched_use(&mut self) {
+        self.rerun.forbid();
+        if let Some(host) = self.host.filter(|_| self.machine.tracker.has_run()) {
+            let account = self.machine.tracker.note_overlap(&host, self.connection.is_predicate_locked());
+            self.account(account);
         }
     }
 

@@ -178,10 +178,8 @@ impl Host {
     }
 
     fn status(&self, which: c_int) -> c_int {
-        let (mut now, mut highest) = (0, 0);
         // SAFETY: the connection is open.
-        unsafe { self.api.db_status(self.db(), which, &mut now, &mut highest, 0) };
-        now
+        unsafe { status(self.api, self.db(), which) }
     }
 
     pub fn restore_counters(&self, counters: Counters) {
@@ -355,6 +353,19 @@ pub unsafe fn files(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = *mut ffi
     unsafe { databases(api, db) }.map(|(_, file)| file)
 }
 
+/// How often an open connection has found a page in SQLite's cache, and how often it has not.
+pub unsafe fn hits_and_misses(api: Api, db: *mut ffi::Db) -> [u32; 2] {
+    // SAFETY: the same contract.
+    [ffi::DBSTATUS_CACHE_HIT, ffi::DBSTATUS_CACHE_MISS].map(|which| unsafe { status(api, db, which) } as u32)
+}
+
+unsafe fn status(api: Api, db: *mut ffi::Db, which: c_int) -> c_int {
+    let (mut now, mut highest) = (0, 0);
+    // SAFETY: the connection is open.
+    unsafe { api.db_status(db, which, &mut now, &mut highest, 0) };
+    now
+}
+
 unsafe fn databases<'a>(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = (&'a CStr, *mut ffi::File)> {
     // SAFETY: the connection is open.
     unsafe {
@@ -436,7 +447,8 @@ impl HostView for Host {
     }
 
     fn hits_and_misses(&self) -> [u32; 2] {
-        [ffi::DBSTATUS_CACHE_HIT, ffi::DBSTATUS_CACHE_MISS].map(|which| self.status(which) as u32)
+        // SAFETY: the connection is open.
+        unsafe { hits_and_misses(self.api, self.db()) }
     }
 
     fn has_failed_call(&self) -> bool {

@@ -77,6 +77,11 @@ impl Rerun {
         }
     }
 
+    /// Something may have been done inside the statement that another run would not repeat.
+    pub fn forbid(&mut self) {
+        self.began.iter_mut().for_each(|run| run.has_nested_write = true);
+    }
+
     /// The statement is about to be stopped before its first row, and run again.
     pub fn insist(&mut self, host: &Host) {
         self.next = self.began.take().inspect(|run| host.restore_counters(run.counters));

@@ -130,9 +130,34 @@ unsafe extern "C" fn relay<const INDEX: usize>(
     unsafe {
         // Our own statements are kept out of the application's log.
         if !file::is_inside_call() {
-            Api::new(api).inspect(|api| pass_on(*api, theirs, kind, context, raw, detail));
+            Api::new(api).inspect(|api| {
+                watch(*api, kind, raw, || pass_on(*api, theirs, kind, context, raw, detail));
+            });
         }
         on_trace(kind, api, raw, detail)
+    }
+}
+
+/// Runs the application's callback for an event, and tells the connection's files if it has used any page.
+///
+/// It may turn tracing off meanwhile, or open a blob, and SQLite's cache may have all that it needs. Only the counts show that.
+unsafe fn watch(api: Api, kind: c_uint, raw: *mut c_void, callback: impl FnOnce()) {
+    if kind & (EVENTS | ffi::TRACE_ROW) == 0 {
+        return callback();
+    }
+    // SAFETY: these events come with a statement, and SQLite holds its connection's mutex.
+    unsafe {
+        let db = api.db_handle(raw);
+        let before = host::hits_and_misses(api, db);
+        callback();
+        if host::hits_and_misses(api, db) != before {
+            guard(ffi::OK, || {
+                let databases =
+                    host::files(api, db).filter_map(|file| file::as_database(file)?.try_lock().ok());
+                databases.for_each(|mut database| database.note_unwatched_use());
+                ffi::OK
+            });
+        }
     }
 }
 

@@ -162,6 +162,8 @@ cases! {
     an_applications_trace_callback_is_told_just_what_it_would_be_on_a_local_file,
     a_trace_callback_that_is_set_just_before_a_table_is_made_is_told_of_what_follows,
     a_profile_callback_that_a_trace_callback_has_cancelled_is_never_called,
+    what_a_trace_callback_finds_on_its_own_connection_is_validated,
+    what_a_trace_callback_has_written_is_not_lost_in_a_second_run,
     a_query_in_a_profile_callback_never_ends_a_failed_transaction_unseen,
     a_failed_write_leaves_no_snapshot_if_the_application_logs_its_statements,
     a_flush_that_fails_at_a_reset_fails_the_commit_if_the_application_logs_its_statements,

@@ -381,6 +381,58 @@ def a_profile_callback_that_a_trace_callback_has_cancelled_is_never_called():
     SQLITE.sqlite3_close(db.db)
 
 
+def call_back_once(db, is_profile, action):
+    """Has the next statement's end, or else its trigger, run `action` in a trace callback that turns tracing off meanwhile."""
+    start, end, pending = 1, 2, []
+
+    @ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_uint, ctypes.c_void_p, ctypes.c_void_p, ctypes.c_void_p)
+    def callback(event, _context, _statement, text):
+        if pending and (event == end if is_profile else event == start and ctypes.string_at(text).startswith(b"-- TRIGGER")):
+            SQLITE.sqlite3_trace_v2(db.db, 0, None, None)
+            pending.pop()()
+            SQLITE.sqlite3_trace_v2(db.db, start | end, db.callback, None)
+        return 0
+
+    db.callback = callback
+    SQLITE.sqlite3_trace_v2(db.db, start | end, callback, None)
+    assert db.run(*["UPDATE log SET n = n + 1 WHERE id = 3"] * 3) == 0
+    return lambda: pending.append(action)
+
+
+def what_a_trace_callback_finds_on_its_own_connection_is_validated():
+    for is_blob in (False, True):
+        name, found = new_database(LOG), []
+        with closing(connect(name, "other")) as other, closing(connect(name, "other")) as third:
+            db, blob = Raw(name), ctypes.c_void_p()
+
+            def look_for_row():
+                if is_blob:
+                    found.append(not SQLITE.sqlite3_blob_open(db.db, b"main", b"log", b"n", ctypes.c_int64(9), 1, ctypes.byref(blob)))
+                    db.run("")
+                else:
+                    found.append(db.run("UPDATE log SET n = 1 WHERE id = 9") or SQLITE.sqlite3_changes(db.db))
+
+            overlap(other, third)
+            arm = call_back_once(db, True, look_for_row)
+            assert db.run("BEGIN") == 0
+            arm()
+            assert db.run("UPDATE log SET n = 7 WHERE id = 1") == 0 and found == [0], found
+            other.execute("INSERT INTO log SELECT 9, n FROM log WHERE id = 1")
+            assert db.run("COMMIT") == SQLITE_BUSY, is_blob
+            SQLITE.sqlite3_close(db.db)
+
+
+def what_a_trace_callback_has_written_is_not_lost_in_a_second_run():
+    name, codes, change = new_database(LOG), [], "UPDATE log SET n = 2 * n + 1 WHERE id = 1"
+    with closing(connect(name, "other")) as other, closing(connect(name, "other")) as third:
+        other.execute("CREATE TRIGGER first AFTER UPDATE ON log WHEN new.id = 1 BEGIN SELECT 1; END")
+        db = Raw(name)
+        overlap(other, third)
+        call_back_once(db, False, lambda: codes.extend([db.run("UPDATE log SET n = 7 WHERE id = 2"), failure_of(other, change)]))()
+        assert db.run(change) == SQLITE_BUSY and codes == [0, 0], codes
+        SQLITE.sqlite3_close(db.db)
+
+
 def a_query_in_a_profile_callback_never_ends_a_failed_transaction_unseen():
     for is_legacy in (False, True):
         name = new_database(LOG)
