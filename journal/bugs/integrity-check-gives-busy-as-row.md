@@ -11,3 +11,7 @@ fixed, a write that changes nothing is validated, and this one lost.
 **Test.** `a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict`.
 
 **Cost.** None.
+
+**With `writers=one`** that `INSERT` also waited for the lock, and gave the same row if another writer kept it. Outside a transaction it now takes none
+(`a_full_text_index_that_checks_itself_does_not_wait_for_the_one_writer`). Inside one it must, since SQLite tells of no later write. A local file in WAL mode gives that row
+in both cases: beside three writers it did so in 14,437 checks of 15,095.

@@ -7,7 +7,9 @@ schema has changed" three times, which no application retries. Nothing was saved
 step. SQLite allows 50 such tries, and Debian's build 25. On a local file the busy handler sleeps through most of the steps.
 
 **Fix.** After six such tries the write pauses before each, for 4 ms and then twice as long every time. It is busy if the busy handler does not allow a pause, [on top of its earlier tries](schema-changes-outlast-busy-timeout.md).
-The tries are counted by the trace callback, so a connection that stays unheard does as before.
+
+**Still open** on a connection that stays unheard, since the tries are counted by the trace callback (`client/unheard_write_gives_schema_error`, which is expected to fail). No fix was
+tried. To the file, a failed change of the schema that the application repeats looks much the same, and would be held back too.
 
 **Test.** `a_write_that_finds_a_new_schema_at_every_try_waits_and_is_at_worst_busy`.
 

@@ -345,7 +345,7 @@ impl Database {
         // If the cache is spilling inside a transaction, there is no telling which files it will go on to write.
         let is_behind = self.is_behind_changes(host)
             || host.forbids_busy_sync()
-            || !host.autocommit() && host.earlier_files().next().is_some()
+            || !host.autocommit() && (host.earlier_files().next().is_some() || host.may_forbid_busy_sync())
             || may_skip_sync && !host.is_committing();
         self.locks_early = self.has_lost_behind && is_behind && may_have_changes;
         if may_have_changes && !is_behind && !may_skip_sync
@@ -542,7 +542,9 @@ impl Database {
         });
         let is_asked_for =
             writers == Writers::One || host.is_some_and(|host| purpose::asks_for_lock(host, writers));
-        if needs_lock || is_asked_for || self.locks_early {
+        // This write only reads, and ends before any other can begin. A busy error would be given as a finding.
+        let is_check = host.is_some_and(|host| host.autocommit() && host.is_checking_index());
+        if needs_lock || (is_asked_for || self.locks_early) && !is_check {
             self.connection.make_exclusive(is_asked_for, &mut self.waiter).inspect_err(|_| {
                 (self.wants_exclusive, self.locks_early) = (true, self.locks_early && !needs_lock)
             })?;
@@ -1076,6 +1078,7 @@ impl Contents for Database {
             && buffer.len() > header::LENGTH
             && !self.machine.note_table_read(self.host.as_ref())
         {
+            self.connection.pass_on_exact_view();
             self.check_read()?;
         }
 

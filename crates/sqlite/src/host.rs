@@ -262,6 +262,12 @@ impl Host {
             && self.api.has_option(c"DEBUG")
     }
 
+    /// Whether that may come to be so. The lock must then be taken as the first page is written, since SQLite tells of no
+    /// later one before the sync.
+    pub fn may_forbid_busy_sync(&self) -> bool {
+        self.others().any(|other| other.is_shared_file()) && self.api.has_option(c"DEBUG")
+    }
+
     /// How many others there are, unless one of them is in a transaction.
     pub fn idle_others(&self) -> Option<usize> {
         self.others().try_fold(0, |count, other| other.is_idle().then_some(count + 1))

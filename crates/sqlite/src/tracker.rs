@@ -354,7 +354,7 @@ impl<'a> IdleFile<'a> {
 impl DryRuns {
     /// Whether no setting, and no other file's transaction, stands in the way of a cache flush.
     fn may_flush_cache(&self, host: &Host) -> bool {
-        !self.may_not_spill && host.idle_others().is_some()
+        !self.may_not_spill && host.idle_others().is_some() && !host.may_forbid_busy_sync()
     }
 
     /// Has the trace callback hear of each row, until the next statement starts. Only for that callback.

@@ -141,6 +141,7 @@ cases! {
     refusals:
     a_statement_that_is_refused_after_it_has_written_fails_its_transaction,
     a_query_in_a_trace_callback_does_not_keep_a_change_of_schema_busy,
+    a_refused_blob_does_not_keep_a_change_of_schema_failing,
     no_local_write_commits_alone_after_a_change_of_schema_has_failed_its_transaction,
     a_commit_of_two_files_outlasts_the_working_directory_of_their_opening,
     query_only_is_read_as_sqlite_reads_it,
@@ -156,6 +157,7 @@ cases! {
     a_schema_is_never_called_corrupt_after_an_outage_beside_a_cursor,
     what_a_pre_update_hook_is_shown_is_validated_though_it_was_set_inside_the_statement,
     a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict,
+    a_full_text_index_that_checks_itself_does_not_wait_for_the_one_writer,
     a_serialized_image_lacks_no_page_beside_a_cursor_or_a_trace_callback,
     a_serialized_image_lacks_no_page_beside_a_cursor_without_sqlites_private_memory,
     a_transaction_whose_rollback_we_have_interrupted_is_never_saved,
@@ -205,5 +207,8 @@ cases! {
 #[test]
 fn a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions() {
     let case = "a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions";
-    run_on([Some(&build_sqlite(&["-DSQLITE_DEBUG"]))], "refusals.py", case);
+    let library = build_sqlite(&["-DSQLITE_DEBUG"]);
+    for case in [case, "a_commit_of_two_files_is_busy_though_pages_were_written_before_the_second_joined"] {
+        run_on([Some(&library)], "refusals.py", case);
+    }
 }

@@ -119,6 +119,27 @@ def a_query_in_a_trace_callback_does_not_keep_a_change_of_schema_busy():
         assert failure_of(db, "ROLLBACK", *alter, "COMMIT") == 0 and inside == [0, 0], inside
 
 
+def a_refused_blob_does_not_keep_a_change_of_schema_failing():
+    name = new_database(LOG)
+    with closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
+
+        def read_blob():
+            with suppress(sqlite3.OperationalError):
+                db.blobopen("files", "body", 1, readonly=True).close()
+
+        def attempt(sql):
+            db.execute("BEGIN"), read_blob()
+            code = failure_of(db, sql, "COMMIT")
+            if code:
+                read_blob(), db.rollback()
+            return code
+
+        db.executescript("CREATE TABLE files(body); INSERT INTO files VALUES (x'00')")
+        overlap(db, other)
+        assert not any(attempt(ADD) for _ in range(20))
+        assert any(attempt("ALTER TABLE log ADD COLUMN age CHECK(age > 0)") == 0 for _ in range(3))
+
+
 def no_local_write_commits_alone_after_a_change_of_schema_has_failed_its_transaction():
     """Our rollback has SQLite prepare the next statement again, and forget that it was interrupted."""
     send = "INSERT INTO outbox VALUES (1)"
@@ -516,6 +537,18 @@ def a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict():
             assert db.execute("PRAGMA integrity_check(t)").fetchall() == [("ok",)] and codes == [0], codes
 
 
+def a_full_text_index_that_checks_itself_does_not_wait_for_the_one_writer():
+    name, codes = new_database(LOG), []
+    check_index = """INSERT INTO "main"."search"("search") VALUES('integrity-check');"""
+    db = sqlite3.connect(uri(name) + "&writers=one", uri=True, isolation_level=None)
+    with closing(db), closing(connect(name, "other")) as other:
+        db.create_function("is_sound", 0, lambda: codes.append(failure_of(db, check_index)) or 1)
+        db.executescript("CREATE VIRTUAL TABLE search USING fts5(body); CREATE TABLE t(n CHECK (is_sound()))")
+        db.executescript("PRAGMA ignore_check_constraints = on; INSERT INTO t VALUES (1); PRAGMA ignore_check_constraints = off")
+        other.execute("BEGIN EXCLUSIVE")
+        assert db.execute("PRAGMA integrity_check(t)").fetchall() == [("ok",)] and codes == [0], codes
+
+
 def a_schema_is_never_called_corrupt_after_a_refusal_or_a_lost_commit_beside_a_cursor():
     query = "SELECT * FROM t5"
     for k in every_k():
@@ -574,6 +607,17 @@ def a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions():
             assert (code == SQLITE_BUSY) == db.in_transaction and (k is not None or code == SQLITE_BUSY), (k, code)
             db.rollback()
             assert added(other) == len(outside.execute("SELECT * FROM outbox").fetchall()) == (code == 0), (k, code)
+
+
+def a_commit_of_two_files_is_busy_though_pages_were_written_before_the_second_joined():
+    for size in (0, 5_000_000):
+        name = new_database(LOG)
+        with closing(local(name)), closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
+            overlap(db, other)
+            change = "UPDATE log SET n = 2 * n + 1 WHERE id = 1"
+            assert failure_of(db, f"ATTACH './{name}.db' AS aux", change, "BEGIN", change) == failure_of(other, change) == 0
+            rest = [f"INSERT INTO log(n) VALUES (zeroblob({size}))", "INSERT INTO outbox VALUES (1)", "COMMIT"]
+            assert failure_of(db, *rest) & 0xFF == SQLITE_BUSY and db.in_transaction, size
 
 
 def no_row_is_handed_out_by_a_statement_whose_pages_cannot_be_kept():

@@ -311,6 +311,13 @@ impl Connection {
         self.session.wants_exact_view = true;
     }
 
+    /// The same, if that was asked for the open one, which is failing before it has had the use of them.
+    pub fn pass_on_exact_view(&mut self) {
+        if let Some((_, context)) = self.active() {
+            context.session.wants_exact_view |= context.advice.is_exact_by_request;
+        }
+    }
+
     /// Whether the open transaction sees a file that would fail SQLite's integrity check.
     pub fn is_padded(&self) -> bool {
         self.file().is_some_and(|file| !file.view().is_exact())
