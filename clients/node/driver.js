@@ -3,6 +3,7 @@
 const { createHook, executionAsyncId } = require("node:async_hooks");
 const Database = require("better-sqlite3");
 const { busy, isBusy, isLeftOver, lineage, markEffects, party, prepareEffect, refusal, underWay } = require("./attempt");
+const { watchTypeORM } = require("./typeorm");
 
 // The first that matches is a statement's kind. Several statements in one text are a `script`.
 const KINDS = Object.entries({
@@ -85,8 +86,9 @@ class Connection {
   watch(kind, sql, run) {
     this.follow([]);
     for (const attempt of underWay()) attempt.connections.add(this);
-    // Knex gives such a connection to the next request with no ROLLBACK.
-    if (this.transaction?.isLost && !this.isOwn() && kind !== "rollback") this.rollBack();
+    if (this.transaction?.isLost && this.hasMovedOn(kind)) this.rollBack();
+    // TypeORM follows a refused SAVEPOINT with a ROLLBACK, which would end the other's transaction.
+    if (kind.startsWith("rollback") && this.isTurnedAway()) throw this.turnAway();
     if (this.transaction?.isEvicted && this.concernsEvicted(kind)) return this.endEvicted(kind, run);
     if (this.isOwedRollback(kind) && !this.isOwn()) return run("SELECT 1");
     if (SAVING.includes(kind) || LOCKS.test(sql)) this.clearWay();
@@ -103,7 +105,7 @@ class Connection {
   open(kind, sql, run) {
     const [attempt] = underWay();
     // Knex's pool lends a connection to one transaction at a time.
-    let isPrivate = beginsWithoutAwait === this.db || "__knexUid" in this.db;
+    let isPrivate = beginsWithoutAwait === this.db || this.isKnex();
     beginsWithoutAwait = null;
     const canLock = (kind === "savepoint" || BEGIN.test(sql)) && this.hasManyWriters();
     const place = canLock && !attempt && !isPrivate ? here() : null;
@@ -183,6 +185,15 @@ class Connection {
     return this.transaction !== null && this.transaction.attempts[0] === party()[0];
   }
 
+  isKnex() {
+    return "__knexUid" in this.db;
+  }
+
+  // Whether a statement is no part of the transaction whose COMMIT was busy. Knex lends the connection again with no ROLLBACK.
+  hasMovedOn(kind) {
+    return kind !== "rollback" && (!this.isOwn() || (this.isKnex() && kind !== "commit"));
+  }
+
   ask(sql) {
     try {
       return get.call(prepare.call(this.db, sql).pluck());
@@ -192,10 +203,13 @@ class Connection {
     }
   }
 
-  hasManyWriters() {
-    if (process.env.PAGEFOLD_WRITERS !== "many" || this.db.readonly) return false;
+  isPagefold() {
     // A local file has no answer to that.
-    return (this.isPagefold ??= prepare.call(this.db, "PRAGMA pagefold_stats").reader);
+    return (this.hasStats ??= prepare.call(this.db, "PRAGMA pagefold_stats").reader);
+  }
+
+  hasManyWriters() {
+    return process.env.PAGEFOLD_WRITERS === "many" && !this.db.readonly && this.isPagefold();
   }
 
   canLose() {
@@ -264,13 +278,15 @@ class Connection {
     }
     if (!this.transaction || this.transaction.isLost) return;
     if (isAnothers && this.transaction.attempts.some((it) => it.isAbandoned)) throw this.turnAway();
-    // TypeORM follows a refused SAVEPOINT with a ROLLBACK, which would end the other's transaction.
-    if (isAnothers && kind.startsWith("rollback") && this.turnedAway.has(underWay()[0])) throw this.turnAway();
-    if (this.isStranger() && this.hasManyWriters()) this.protect(kind);
+    if (this.isStranger() && this.isPagefold()) this.protect(kind);
     if (!isAnothers) return;
     // Their work is now saved or lost together. To repeat one would double it, or hide that the other's is gone.
     markEffects([...this.transaction.attempts, ...lineage()]);
     this.turnedAway.delete(underWay()[0]);
+  }
+
+  isTurnedAway() {
+    return this.transaction !== null && !this.transaction.isLost && !this.isOwn() && this.turnedAway.has(underWay()[0]);
   }
 
   turnAway() {
@@ -345,7 +361,7 @@ class Connection {
     } finally {
       this.follow(party(), sql);
       if (this.transaction) this.transaction.hasWritten = hasWritten;
-      if (isLost && attempt) this.lose(kind, attempt);
+      if (isLost) this.lose(kind, attempt);
       // Any other error may hide a commit.
       if (!isLost && SAVING.includes(kind) && !this.transaction) this.noteSaved(hasWritten);
     }
@@ -357,15 +373,17 @@ class Connection {
   }
 
   lose(kind, attempt) {
-    attempt.hasLost = true;
-    if (kind !== "commit" || !this.transaction) return;
-    this.owedRollbacks.add(lineage()[0]);
+    if (attempt) attempt.hasLost = true;
+    // Outside `retry` a busy COMMIT is the program's own business, and on a local file it may be repeated.
+    if (kind !== "commit" || !this.transaction || !(attempt || (this.isKnex() && this.isPagefold()))) return;
+    if (attempt) this.owedRollbacks.add(lineage()[0]);
     this.transaction.isLost = true;
     this.release();
   }
 }
 
 function watch(db, kind, sql, run) {
+  watchTypeORM(sql);
   if (!connections.has(db)) connections.set(db, new Connection(db));
   return connections.get(db).watch(kind, sql, run);
 }

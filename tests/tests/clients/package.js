@@ -308,6 +308,69 @@ test("nor is one that has joined, when the other has given way and begins a nest
   await source.destroy();
 });
 
+test("a request that is turned away does not end a transaction that has given way either", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const [begun, tried, response] = [gate(), gate(), {}];
+  const first = pagefold.retry(() => source.transaction(async (it) => (await log(it), begun.open(), await tried, log(it))))();
+  await begun;
+  interfere();
+  await log(source, 2);
+  const second = pagefold.retry(() => source.transaction(log).finally(() => (response.headersSent = true)))(response);
+  await assert.rejects(second, pagefold.isBusy);
+  tried.open();
+  await assert.rejects(first, pagefold.isBusy);
+  assert.deepEqual(linesOf(), [2]);
+  await source.destroy();
+});
+
+test("TypeORM keeps count of transactions that begin or end in one turn of the event loop", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const save = pagefold.retry(() => source.transaction(log), { timeout: 60_000 });
+  for (let steps = 0; steps < 60; steps++) {
+    const first = save();
+    for (let step = 0; step < steps; step++) await null;
+    await Promise.all([first, save()]);
+  }
+  assert.equal(lines(), 120);
+  await Promise.all([1, 2, 3].map(() => source.transaction(log)));
+  assert.equal(lines(), 123);
+  await source.destroy();
+});
+
+test("and its subscribers can still save as a transaction ends", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  source.subscribers.push({ afterTransactionCommit: () => attempts++ || source.transaction((it) => log(it, 2)) });
+  await source.transaction(log);
+  assert.deepEqual(linesOf(), [1, 2]);
+  await source.destroy();
+});
+
+test("a busy commit under Knex does not fail whoever has the connection next, in retry or outside", async () => {
+  const lose = async (it) => {
+    const [{ n }] = await it("counter");
+    await it("counter").update({ n: n + 1 });
+    interfere();
+  };
+  const insert = () => knex.transaction((it) => it("log").insert({ line: 1 }));
+  for (const next of [insert, pagefold.retry(insert)]) {
+    await assert.rejects(knex.transaction(lose), pagefold.isBusy);
+    await next();
+  }
+  await pagefold.retry(async () => (await assert.rejects(knex.transaction(lose), pagefold.isBusy), insert()))();
+  assert.deepEqual([count(), lines()], [30, 3]);
+});
+
+test("with one writer too, a request waits for another's transaction and is not rolled back with it", () => {
+  const program = `
+    const { retry } = require("pagefold");
+    const db = new (require("better-sqlite3"))("counter.db", { timeout: 60_000 });
+    retry(async () => (db.exec("BEGIN"), await null, db.exec("ROLLBACK")))();
+    retry(() => db.exec("INSERT INTO log VALUES (1)"), { timeout: 60_000 })()`;
+  const { PAGEFOLD_WRITERS, ...env } = process.env;
+  execFileSync(process.execPath, ["--require", "pagefold/register", "--eval", program], { env });
+  assert.equal(lines(), 1);
+});
+
 test("no write is lost with a transaction that began outside retry, since that takes the lock", async () => {
   for (const otherRequest of [(work) => pagefold.retry(work)(), afterAnEffect, inTimer]) {
     db.exec("UPDATE counter SET n = 0; DELETE FROM log");
