@@ -345,7 +345,7 @@ impl Host {
         unsafe {
             api.prepare_v2(self.db(), c"PRAGMA locking_mode".as_ptr(), -1, &mut statement, null_mut());
             let exclusive = !statement.is_null()
-                && api.step(statement) == ffi::ROW
+                && trace::untold(api, self.db(), || api.step(statement)) == ffi::ROW
                 && optional(api.column_text(statement, 0)) == Some(c"exclusive");
             api.finalize(statement);
             exclusive

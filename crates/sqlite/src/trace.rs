@@ -74,6 +74,21 @@ pub unsafe fn hear_rows(api: Api, db: *mut ffi::Db, is_wanted: bool) {
     }
 }
 
+/// Runs a statement of our own with no callback told of it, if that can be done.
+///
+/// No relay stands in front of a callback of `sqlite3_profile`. It might query a file that is in the middle of a call.
+pub unsafe fn untold<T>(api: Api, db: *mut ffi::Db, run: impl FnOnce() -> T) -> T {
+    let Some(place) = Internals::of(api).trace_hook() else { return run() };
+    // SAFETY: the caller holds the connection's mutex, and the callback stays as it is.
+    unsafe {
+        let hook = place.get(db);
+        place.set(db, Hook { events: 0, ..hook });
+        let result = run();
+        place.set(db, hook);
+        result
+    }
+}
+
 /// Whether the application is known to have replaced our callback, so that statements may have gone unheard.
 pub unsafe fn was_replaced(api: Api, db: *mut ffi::Db) -> bool {
     // SAFETY: the caller holds the connection's mutex.

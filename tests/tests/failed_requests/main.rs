@@ -164,6 +164,7 @@ cases! {
     an_applications_trace_callback_is_told_just_what_it_would_be_on_a_local_file,
     a_trace_callback_that_is_set_just_before_a_table_is_made_is_told_of_what_follows,
     a_profile_callback_that_a_trace_callback_has_cancelled_is_never_called,
+    a_profile_callback_may_query_a_database_that_is_attached_to_memory,
     what_a_trace_callback_finds_on_its_own_connection_is_validated,
     what_a_trace_callback_has_written_is_not_lost_in_a_second_run,
     a_query_in_a_profile_callback_never_ends_a_failed_transaction_unseen,

@@ -402,6 +402,20 @@ def a_profile_callback_that_a_trace_callback_has_cancelled_is_never_called():
     SQLITE.sqlite3_close(db.db)
 
 
+def a_profile_callback_may_query_a_database_that_is_attached_to_memory():
+    name, db, depth, codes = new_database(LOG), Raw(":memory:", vfs="unix"), [], []
+
+    @ctypes.CFUNCTYPE(None)
+    def query():
+        if not depth:
+            depth.append(1), codes.append(db.run(OPEN_QUERY)), depth.pop()
+
+    assert db.run(f"ATTACH '{uri(name)}' AS shop") == 0
+    SQLITE.sqlite3_profile(db.db, query, None)
+    assert db.run("BEGIN", ADD, "COMMIT") == 0 and set(codes) == {0}, codes
+    SQLITE.sqlite3_close(db.db)
+
+
 def call_back_once(db, is_profile, action):
     """Has the next statement's end, or else its trigger, run `action` in a trace callback that turns tracing off meanwhile."""
     start, end, pending = 1, 2, []
