@@ -306,7 +306,7 @@ impl Abort {
 /// While `SAVEPOINT` runs, any write is a module's own.
 pub fn may_be_flushing(host: &impl HostView) -> bool {
     !host.autocommit()
-        && !host.running().filter_map(StatementView::verb).any(|verb| sql::is_any(verb, &["savepoint"]))
+        && !is_making_savepoint(host)
         && host.running().any(|it| it.writes() && it.sql().is_some())
         && host.running().filter(|it| !it.is_waiting_query()).nth(1).is_some()
 }
@@ -317,6 +317,10 @@ pub fn may_be_flushing(host: &impl HostView) -> bool {
 /// is in autocommit mode, where `BEGIN` does nothing but drop all savepoints and leave that mode, as it is about to anyway.
 pub fn must_forget_savepoints(host: &impl HostView, failure: &Failure) -> bool {
     failure.code != codes::BUSY && is_releasing_outermost(host)
+}
+
+pub(crate) fn is_making_savepoint(host: &impl HostView) -> bool {
+    host.running().filter_map(StatementView::verb).any(|verb| sql::is_any(verb, &["savepoint"]))
 }
 
 pub(crate) fn is_releasing_outermost(host: &impl HostView) -> bool {

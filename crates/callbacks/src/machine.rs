@@ -17,7 +17,7 @@ use std::ffi::c_int;
 use pagefold_format::header::Header;
 use pagefold_transaction::Error;
 
-use crate::abort::{Abort, Recovery, is_releasing_outermost, may_be_flushing};
+use crate::abort::{Abort, Recovery, is_making_savepoint, is_releasing_outermost, may_be_flushing};
 use crate::cookie::{CookieSkew, User};
 use crate::stalled::Stalled;
 use crate::{Account, During, Failure, HostView, StatementView, Tracker, codes, sql};
@@ -382,22 +382,30 @@ impl<H: HostView> Machine<H> {
 
     /// Sees to it that the application hears, if a failed transaction is ending at the end of one of its statements.
     fn look_for_unasked_rollback(&mut self, host: Option<&H>) {
-        let has_failed = self.lock >= codes::LOCK_RESERVED && self.abort.reason().is_some();
-        let Some(host) = host.filter(|_| has_failed) else { return };
+        let reason = self.abort.reason().filter(|_| self.is_writing()).cloned();
+        let Some((host, reason)) = host.zip(reason) else { return };
         if host.running().any(StatementView::rolls_back) {
             return;
         }
         // It may have failed in a module's flush, or with nothing to save.
-        self.abort
-            .reason()
-            .cloned()
-            .into_iter()
-            .for_each(|reason| self.look_for_failed_release(host, reason));
+        self.look_for_failed_release(host, reason.clone());
+        self.look_for_busy_rollback(host, reason);
         let is_in_transaction = !host.autocommit() && host.running().any(StatementView::writes);
         if is_in_transaction || self.being_reset(host).next().is_some() {
             let will_hear =
                 self.tracker.is_resetting() || self.abort.will_hear_write_end(host, self.stepping);
             self.abort.note_unasked_rollback(is_in_transaction && will_hear);
+        }
+    }
+
+    /// The same if `COMMIT` rolls back though no call to this file has told it to. FTS5 may keep the code of a failed flush and
+    /// give it again then. That can be `SQLITE_BUSY_SNAPSHOT`, after which the application counts on an open transaction.
+    fn look_for_busy_rollback(&mut self, host: &H, reason: Error) {
+        let is_unasked = self.refusal.is_none() && !self.is_past_commit_point;
+        let may_be_busy = Failure::of(&reason, During::Nested).code == codes::BUSY_SNAPSHOT;
+        let is_heard = host.running().any(|it| it.commits() && self.stepping == Some(it.id()));
+        if is_unasked && may_be_busy && is_heard && host.is_committing() && !is_releasing_outermost(host) {
+            self.abort.note_rollback_at_commit(reason);
         }
     }
 
@@ -537,7 +545,8 @@ impl<H: HostView> Machine<H> {
     fn nested_failure(&self, host: Option<&H>, error: &Error) -> Failure {
         let failure = Failure::of(error, During::Nested);
         let Some(host) = host.filter(|_| failure.code == codes::BUSY_SNAPSHOT) else { return failure };
-        if host.running().any(StatementView::commits) {
+        // FTS5 may give the code of a failed flush again at the commit, which only a plain busy error leaves open.
+        if host.running().any(StatementView::commits) || is_making_savepoint(host) {
             Failure { code: codes::BUSY, ..failure }
         } else if may_be_flushing(host)
             && !self.is_starting_query(host)

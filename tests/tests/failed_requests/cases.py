@@ -13,7 +13,7 @@ from sqlite3 import SQLITE_IOERR, SQLITE_IOERR_FSYNC
 import scenarios
 from proxy import DENIED, DROPPED, OVERLOADED, PREDICATE_LOCK, STALE, UNAVAILABLE, VICTIM, Fault, Proxy
 from scenarios import ALL_ORDERS, FIRST_HALF, HALVES, SCENARIOS, Kind, copy
-from trial import SERIAL_NUMBERS, authorize, connect, load
+from trial import SERIAL_NUMBERS, authorize, connect, load, use_extended_codes
 
 #: What an outage may give, short of a commit.
 OUTAGE_CODES = (SQLITE_BUSY, SQLITE_IOERR, SQLITE_INTERRUPT)
@@ -238,6 +238,32 @@ def a_failed_flush_at_a_savepoint_leaves_the_transaction_open():
                 codes.add(failure_of(db, "SAVEPOINT s") & 0xFF)
                 assert db.in_transaction
     assert codes == {0, SQLITE_BUSY}, codes
+
+
+def a_commit_after_a_failed_flush_is_never_busy_and_rolled_back():
+    """A newer FTS5 keeps the code of a flush that has failed, and gives it again at the commit with no call to the file."""
+    template, failures = SCENARIOS["flushes"]().template, 0
+    ends = (("BEGIN", "COMMIT"), ("SAVEPOINT outer", "RELEASE outer"))
+    for kind, (begin, commit), flush in itertools.product((Kind.PLAIN, Kind.TRACED), ends, ("SAVEPOINT s", ADD_ORDERS)):
+        for k in every_k():
+            with clients(template, kind) as (db, other):
+                use_extended_codes(db)
+                assert failure_of(db, begin, "INSERT INTO notes VALUES ('unsaved')") == 0
+                proxy.arm(Fault.REFUSAL, k)
+                has_failed = failure_of(db, flush)
+                proxy.disarm()
+                if has_failed and db.in_transaction:
+                    failures += 1
+                    code, case = failure_of(db, commit), (kind, commit, flush, k)
+                    assert code, case
+                    if code & 0xFF == SQLITE_BUSY:
+                        assert db.in_transaction, case
+                        assert failure_of(db, ADD_ORDERS), case
+                    assert failure_of(db, commit), case
+                    db.rollback()
+                    assert succeeds_soon(db, "BEGIN", ADD_ORDERS, "COMMIT"), case
+                    assert not other.execute("SELECT * FROM notes('unsaved')").fetchall(), case
+    assert failures > 0, "no flush failed"
 
 
 def a_failed_flush_is_made_up_for_in_a_statement_that_is_prepared_again():

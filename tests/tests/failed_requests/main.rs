@@ -117,6 +117,7 @@ cases! {
     the_schema_version_is_true_after_a_failed_read,
     a_failed_flush_never_lets_the_commit_succeed,
     a_failed_flush_at_commit_leaves_the_transaction_open,
+    a_commit_after_a_failed_flush_is_never_busy_and_rolled_back,
     a_failed_flush_is_made_up_for_in_a_statement_that_is_prepared_again,
     a_failed_flush_at_a_reset_never_lets_the_commit_succeed,
     a_flush_at_a_reset_that_fails_for_good_fails_the_commit,

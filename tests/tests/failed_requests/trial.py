@@ -8,9 +8,10 @@ transaction has ended, the mirror rolls back. So the mirror has exactly what was
 
 To be quick, it tries every habit only on a plain connection, and for an outage or an overload only where that leaves
 a commit in doubt. Elsewhere the habits take turns. With PAGEFOLD_TEST_EXHAUSTIVE set it tries every fault with every
-habit on every kind of connection, and tells every story.
+habit on every kind of connection, and tells every story. With PAGEFOLD_TEST_EXTENDED_CODES set, its connections use those.
 """
 
+import ctypes
 import enum
 import itertools
 import os
@@ -55,6 +56,8 @@ def connect(name, token, cache="16MB", kind=Kind.PLAIN):
     os.environ["PAGEFOLD_CACHE"] = cache
     uri = f"file:{name}?vfs=pagefold&token={token}"
     db = sqlite3.connect(":memory:" if kind is Kind.ATTACHED else uri, uri=True, isolation_level=None, timeout=5)
+    if "PAGEFOLD_TEST_EXTENDED_CODES" in os.environ:
+        use_extended_codes(db)
     if kind is Kind.ATTACHED:
         db.execute("ATTACH ? AS attached", [uri])
     if kind is Kind.TRACED:
@@ -64,6 +67,12 @@ def connect(name, token, cache="16MB", kind=Kind.PLAIN):
     if kind is Kind.GUARDED:
         db.set_authorizer(authorize)
     return db
+
+
+def use_extended_codes(db):
+    """As better-sqlite3 and rusqlite do. SQLite's modules then see those too. The handle is the object's first field."""
+    handle = ctypes.c_void_p.from_address(id(db) + object.__basicsize__)
+    assert ctypes.CDLL("libsqlite3.so.0").sqlite3_extended_result_codes(handle, 1) == 0
 
 
 def authorize(action, name, *_):
