@@ -2,7 +2,7 @@
 """Damage to a page's header in the store of ONE etcd member, while that runs, stops the group if another is then filled from it.
 
 Three etcd machines and a server, packs in a folder. One is cut off for 11,000 writes. A page of the leader's store gets a wrong number, and keeps its records.
-The third comes back and is sent that file, and all three compare equal. When the page is next changed both crash, and the group waits for an operator.
+The third comes back and is sent that file, whose records compare equal. When the page is next changed or used again both crash, and the group waits for an operator.
 Nothing is lost. Breaks promise 7 ("A damaged disk counts as an old or empty one").
 
 Cause: a store's pages are checked only before a start (cluster/src/etcd/structure.rs), and etcd sends the file as it is.
@@ -44,8 +44,8 @@ renumber(store(damaged), b'name/d50')
 own = os.stat(store(absent)).st_ino
 sh('ip link set m%d master site' % absent)
 need(90, lambda: os.stat(store(absent)).st_ino != own, 'the third to be sent a store')
-site.until_well()
-time.sleep(10)
+# They may have crashed already.
+within(30, lambda: not site.troubles(sound))
 for n in range(45, 56):
     pf('drop', 'd%d' % n, '--forever', '--yes', limit=10)
 # etcd changes the page when it compacts.
