@@ -25,6 +25,11 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | 633c495, after the last fixes | all 12 | 37154 | 362 | 306,577 | Held. X10 and X43: 0. One lock was lost by a holder that was frozen or cut off, as documented. |
 | 633c495, from version 3 | `upgrade` | 389334 | 53 | 38,879 | Held. |
 | 633c495, from 0f4ad6b | `upgrade` | 955662 | 50 | 56,566 | **Failed**, by mistake 4 alone: all 949 violations are that one. |
+| f29a7b6, at a load of 180 to 240 | all 12 | 814001 | 337 | 69,081 | Held. X10 and X43: 0. |
+| f29a7b6 | `big` | 992717 | | | Held. |
+| f29a7b6, from version 3 | `upgrade` | 829901 | 47 | 26,031 | Held. X10: 1. The check keeps no record of a round that holds, so its cause and its extension's release are not known. |
+| f29a7b6, from 0f4ad6b | `upgrade` | 387942 | 62 | 17,144 | Held. Mistake 4 did not show, so no older extension committed rows after the last old server had gone. |
+| 120c7ca | all 12 | 989997 | 350 | 172,018 | Every promise held, but **the harness failed** in `doctor` (9). X10 and X43: 0. It did not test D19 and D30, which the run of f29a7b6 did. |
 
 D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
 and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
@@ -44,12 +49,13 @@ and locks lost near a reset connection (X43). No run lost a commit, or gave a wr
    The extension could ask again after such a freeze, but that would not help a process that is frozen just after `BEGIN` has returned. Nothing was changed, and the round was not run again.
 8. One of 57 spoiled records was missed. `doctor` sets an answer to 1, and this one was 1 already. With another value the same record is caught, under B2.
 9. One of 57 ways to spoil the record had nothing to spoil. It needs a probe of the database `ids`, and in its 30 s the probe had asked only three others. With a probe of `merge` the same record is caught.
+   On 120c7ca it had again not asked `ids`, and the same record is caught with each of the four others.
 
 The runs of 5c1d331 and ad9076c had no read beside a long hold with no fault, so they did not test D19 and D30. That of 633c495 had 108. Staged on ad9076c, none of 894 reads waited for a holder who had written 40 MB.
 The lock was free 0.02 s after its holder's death, and 2.94 s after a freeze.
 
-`doctor` spoils a good record to test the checkers. On fef59dd and 633c495 they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
-The 3 GB index build was not repeated after fef59dd.
+`doctor` spoils a good record to test the checkers. On fef59dd, 633c495 and f29a7b6 they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
+The 3 GB index build was last run on f29a7b6.
 The check says nothing of B16, D11, D15, D17, D32, D36, D38, D39, D41, D43, D44, D48 to D54, D57 to D59, D61 and D62.
 
 ## Crowds under TLS and tokens
@@ -112,6 +118,11 @@ Behind *proxies*, which the servers advertise, all connections are closed in goo
 | 33 | ad9076c | 250 | 5 freezes, 1 series, kills, resets, 3 pauses | 86,103 | Held. |
 | 34 | ad9076c | 300 bookings | none | 234,830 | Held, with 0.03% aborts. Up to 277 that went on to commit were open at once. |
 | 35 | 633c495 | 250 | 4 freezes, 4 kills, 1 bout of resets, 1 move, one server starved twice | 156,599 | **Failed**, by the same mistake as 24: the last fault outlasted the writers by 6 s. Each had committed its last attempt. A holder frozen for 3.4 s lost 11 rows, and the next use said so. See (g). |
+| 43 | f29a7b6 | 250, traced | 1 series, 5 kills, 1 freeze, resets, 1 revocation | 24,276 | Held, but see (h). |
+| 44 | f29a7b6 | 200 bookings, traced | 1 move | 27,495 | Held, with 0.25% aborts. Up to 183 that went on to commit were open at once. |
+| 48 | f29a7b6 | 200, traced, proxies | 4 SIGTERMs, 1 series, 1 freeze with a kill | 23,119 | Held, but see (h). |
+| 50 | 120c7ca | 250, traced | 3 freezes, 4 kills, resets | 30,320 | **Failed**: the queue, for one writer (h). Frozen holders lost a row and a lock, and were told. |
+| 51 | 120c7ca | 250, with callbacks that are set once | 2 kills, 2 bouts of resets | 49,792 | Held. |
 
 After 79f50d3 no row was lost to an expired token or a proxy, and no waiter woke to a lock that another held.
 
@@ -122,11 +133,39 @@ After 79f50d3 no row was lost to an expired token or a proxy, and no waiter woke
 - **(g)** Each starved server handed its databases over after 23 to 30 s. But until it says that it is starved, its load is low, and so busy servers prefer it: three databases were offered to one
   4 s into its starvation. Another server took them. Had it taken them, it would have kept them for [up to ten minutes](bugs/starved-server-keeps-databases.md).
   As in 28, the writers with loose ids nearly stopped for some 15 s around kills in a row, and then came back.
+- **(h)** This is what is left of (d). The traced writers set their callback before each statement, so their `RETURNING` still takes the exclusive lock, and the 60 writers of that database made some 6 rows a second.
+  Seed 51 was run to find the cause. With callbacks that are [set once](bugs/traced-returning-holds-up-writers.md) they made some 270, and none of them was ever busy.
 
 In four staged runs on 5c1d331, five holders of the lock or of a row thought for 50 s while one server or all three were starved, with stops of up to 0.35 or 1.4 s. None lost anything.
 
 `pagefold bench` on 5c1d331, with 250 processes under TLS and a scoped token and at a load of 130, had 0.03% aborts in `hot` and `slow`, 1.9% with `--keys serial` and 3.4% with `autoincrement`, and no wrong answer.
 With those two kinds of key some process committed nothing in the 8 s.
+
+On f29a7b6, with 200 processes at a load of 180, `hot` had 0.02% aborts with random keys, 0.03% with `serial` and 0.28% with `autoincrement`. No answer was wrong, and each process committed 20 times or more in 10 s.
+
+### Mixed connections, replayed
+
+Here plain connections share two databases with others that have a trace callback, are attached to a local file or to `:memory:`, or have a token that ends. A callback may only log, be set and cleared inside
+transactions, or read and write its own connection. They make transfers, bookings by range, savepoints, `RETURNING`, open cursors and holds of the lock. Others run `CREATE … IF NOT EXISTS`, add columns and rebuild a table.
+Plain SQLite replays every commit in the order of its version, and each answer, count and id must agree, as must the final dump and the local files. No run lost a commit or a row, gave a wrong answer, or left an outcome unknown.
+
+| seed | commit | connections | faults | commits | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 40 | 633c495, as a control | 64, of all kinds | none | 2,728 | **Failed**: (k) once. |
+| 41 | f29a7b6 | 120, of all kinds | 2 kills, 3 SIGTERMs, 2 resets, 1 move | 2,815 | **Failed**: (i) 7 times, and (j) for 5 writers. |
+| 42 | f29a7b6 | 92, mostly with callbacks that use no connection | 3 kills, 1 pause, 1 reset, 1 move | 5,612 | **Failed**: (k) once. |
+| 45 | f29a7b6 | 40, with callbacks that read and write | 1 kill, 2 resets | 4,352 | **Failed**: (i) 17 times. |
+| 46 | f29a7b6 | 12, all attached, with migrations | 2 kills, 1 reset, 1 move | 5,003 | Held. |
+| 47 | f29a7b6 | 400, of which 360 have tokens that end | none | 9,734 | **Failed**: (k) 14 times. |
+| 49 | 120c7ca | 104, of all kinds | 2 SIGTERMs, 1 reset, 3 moves | 10,738 | **Failed**: (i) 101 times, and (j) for 2 writers. |
+
+- **(i)** A callback that was set once, and queries its connection, was taken for one that had been replaced, once the transaction's snapshot had moved. The application's statement then got `SQLITE_INTERRUPT`, and nothing was saved.
+  Staged, that hit 16 of 200 transactions on f29a7b6 and on 120c7ca, and none on 633c495, where such connections went by pages.
+- **(j)** Amid changes of the schema, a lone write to an attached database kept [finding a new schema](bugs/write-beside-migration-gives-schema-error.md), and its writer committed nothing in the last 25 s. With a busy timeout of 10 s,
+  one call took 87 s on f29a7b6. After 1485a4c those of the two writers took 29 s. Staged with a timeout of 2 s, the longest call took 11.6 s on 633c495, 8 s on f29a7b6, and 2.4 s on 120c7ca.
+- **(k)** A token that ends in the middle of a statement gives `SQLITE_IOERR_READ`, since only an I/O error makes SQLite undo the statement. Nothing is saved. The check expected `SQLITE_AUTH`, the only code that [security.md](../docs/security.md) named.
+
+Attached connections go by pages, and in these mixed runs up to two thirds of their attempts were busy.
 
 ## The other checks
 
@@ -136,6 +175,7 @@ All are release builds, unless the row says otherwise, and ran at a load of 40 t
 | --- | --- | --- |
 | The demo | 65cd63e | Passed. |
 | Power cuts on simulated drives, seed 216595 | fef59dd | Held through 21 cuts of `serve` and `cluster up`. Both controls without `fsync` lost commits, as they must. |
+| The same, seed 932388 | f29a7b6 | Held through 25 cuts. Both controls lost commits. |
 | The same with Ceph, seed 524258 | fef59dd | Held through 5 cuts. |
 | `scripts/fault-check 1 4` | 65cd63e | Held: 123 faults and 1,041,633 transactions. That is four of its eight rounds, and without full disks, which take a capability that the machine lacks. |
 | `tests/programs/run` | fef59dd | All 12 passed. |
