@@ -13,3 +13,7 @@ again, a statement that is open goes by pages and is not run again.
 **Test.** `what_a_trace_callback_finds_on_its_own_connection_is_validated` and `what_a_trace_callback_has_written_is_not_lost_in_a_second_run`.
 
 **Cost.** Four more calls to SQLite for each event. A write outside a transaction whose callback reads the database inside it is busy where it was run again. Not measured.
+
+**A false error of the same origin.** The application's callback is told of a start before we are. Once the snapshot had moved, its query found a statement running that we had not heard,
+and the transaction was interrupted as if the callback had been replaced. That statement now counts as heard beforehand
+(`a_query_in_a_trace_callback_is_at_worst_busy_after_the_snapshot_has_moved`).

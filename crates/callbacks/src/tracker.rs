@@ -168,10 +168,15 @@ impl<H: HostView> Tracker<H> {
         self.is_rerun = false;
         // One that was expected to run again may never have.
         self.heard.retain(|(id, _)| is_nested || *id != statement.id());
+        self.count_as_heard(statement);
+        if is_nested || is_predicate_locked { self.note_overlap(host, is_predicate_locked) } else { None }
+    }
+
+    /// A statement's start is being told, perhaps first to a callback of the application's, which may read pages.
+    pub fn count_as_heard(&mut self, statement: H::Statement<'_>) {
         if !self.has_heard(statement) {
             self.heard.push((statement.id(), statement.steps()));
         }
-        if is_nested || is_predicate_locked { self.note_overlap(host, is_predicate_locked) } else { None }
     }
 
     /// Accounts for the statement before the one that is starting.

@@ -163,13 +163,17 @@ unsafe fn watch(api: Api, kind: c_uint, raw: *mut c_void, callback: impl FnOnce(
     // SAFETY: these events come with a statement, and SQLite holds its connection's mutex.
     unsafe {
         let db = api.db_handle(raw);
+        let databases = || host::files(api, db).filter_map(|file| file::as_database(file)?.try_lock().ok());
+        if kind == ffi::TRACE_STMT {
+            for mut database in databases().filter(|it| it.dry_runs.follows_relayed) {
+                database.machine.tracker.count_as_heard(Statement::new(api, raw));
+            }
+        }
         let before = host::hits_and_misses(api, db);
         callback();
         if host::hits_and_misses(api, db) != before {
             guard(ffi::OK, || {
-                let databases =
-                    host::files(api, db).filter_map(|file| file::as_database(file)?.try_lock().ok());
-                databases.for_each(|mut database| database.note_unwatched_use());
+                databases().for_each(|mut database| database.note_unwatched_use());
                 ffi::OK
             });
         }

@@ -142,6 +142,7 @@ cases! {
     refusals:
     a_statement_that_is_refused_after_it_has_written_fails_its_transaction,
     a_query_in_a_trace_callback_does_not_keep_a_change_of_schema_busy,
+    a_query_in_a_trace_callback_is_at_worst_busy_after_the_snapshot_has_moved,
     a_refused_blob_does_not_keep_a_change_of_schema_failing,
     no_local_write_commits_alone_after_a_change_of_schema_has_failed_its_transaction,
     a_commit_of_two_files_outlasts_the_working_directory_of_their_opening,

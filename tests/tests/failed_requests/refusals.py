@@ -119,6 +119,19 @@ def a_query_in_a_trace_callback_does_not_keep_a_change_of_schema_busy():
         assert failure_of(db, "ROLLBACK", *alter, "COMMIT") == 0 and inside == [0, 0], inside
 
 
+def a_query_in_a_trace_callback_is_at_worst_busy_after_the_snapshot_has_moved():
+    name, inside = new_database(LOG), []
+    change = "UPDATE log SET n = 2 * n + 1 WHERE id = {}".format
+    with closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
+        db.set_trace_callback(lambda sql: sql == change(3) and inside.append(failure_of(db, OPEN_QUERY)))
+        overlap(db, other)
+        for _ in range(10):
+            assert failure_of(db, "BEGIN IMMEDIATE", change(1)) == failure_of(other, change(2)) == 0
+            code = failure_of(db, change(2), change(3), "COMMIT")
+            assert {it & 0xFF for it in [code, *inside]} <= {0, SQLITE_BUSY}, (code, inside)
+            db.rollback()
+
+
 def a_refused_blob_does_not_keep_a_change_of_schema_failing():
     name = new_database(LOG)
     with closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
