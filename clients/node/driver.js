@@ -383,8 +383,8 @@ class Connection {
 }
 
 function watch(db, kind, sql, run) {
-  watchTypeORM(sql);
   if (!connections.has(db)) connections.set(db, new Connection(db));
+  watchTypeORM(connections.get(db), sql);
   return connections.get(db).watch(kind, sql, run);
 }
 

@@ -345,6 +345,30 @@ test("and its subscribers can still save as a transaction ends", async () => {
   await source.destroy();
 });
 
+test("requests that come while a subscriber waits or saves do not overlap, so one's failure undoes no other's write", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const save = (line) => source.transaction((it) => log(it, line));
+  const invalid = async (it) => {
+    for (let line = 10; line < 20; line++) await log(it, line);
+    throw new RangeError();
+  };
+  const requests = [() => save(1), () => assert.rejects(source.transaction(invalid), RangeError), () => save(2)];
+  for (const subscriber of [() => new Promise(setImmediate), () => save(3)]) {
+    attempts = 0;
+    source.subscribers.splice(0, 1, { afterTransactionCommit: () => attempts++ || subscriber() });
+    await Promise.all(requests.map((request) => new Promise((resolve) => setImmediate(() => resolve(request())))));
+  }
+  assert.deepEqual(linesOf(), [1, 1, 2, 2, 3]);
+  await source.destroy();
+});
+
+test("TypeORM is left as it is on a database that is not Pagefold's", async () => {
+  const source = await openTypeORM({ database: ":memory:" });
+  const runner = source.createQueryRunner();
+  await assert.rejects(Promise.all([runner.startTransaction(), runner.startTransaction()]), /within a transaction/);
+  await source.destroy();
+});
+
 test("a busy commit under Knex does not fail whoever has the connection next, in retry or outside", async () => {
   const lose = async (it) => {
     const [{ n }] = await it("counter");
