@@ -396,6 +396,17 @@ fn a_file_of_the_same_name_outside_the_programs_folder_stays_local() {
 }
 
 #[test]
+fn a_volume_of_backups_is_no_release_for_having_what_any_volume_has() {
+    let pagefold = moved();
+    let layout =
+        "for it in volume backups; do mkdir -p $it/lost+found; touch $it/.gitkeep; done; cp shop.db volume";
+    output(pagefold.client("sh").args(["-ec", layout]));
+    let backup = "sqlite3 shop.db '.backup ../backups/shop.db'";
+    output(shell(&pagefold, "shop.db=shop,!*", backup).current_dir(pagefold.path("volume")));
+    assert_eq!(output(pagefold.client("sqlite3").args(["backups/shop.db", "SELECT n FROM t"])), "1\n");
+}
+
+#[test]
 fn another_release_is_known_by_its_name_its_files_or_a_link_and_is_never_written_locally() {
     let pagefold = moved();
     let insert = "sqlite3 $0/shop.db 'INSERT INTO t VALUES (2)'";
@@ -411,6 +422,15 @@ fn another_release_is_known_by_its_name_its_files_or_a_link_and_is_never_written
         ("2", "1", "ln -s $1 live", "TOP/live/shop.db=shop", "/"),
         ("2", "1", "ln -s $1 live", "TOP/live/*.db=*", "$0"),
         ("blue", "green", "ln -s $1 live; touch $1/main.py $2/main.py", "TOP/live/*.db=*", "/"),
+        // The releases do not lie side by side.
+        (
+            "blue/app",
+            "green/app",
+            "ln -s $1 live; touch $1/main.py $2/main.py",
+            "TOP/live/shop.db=shop",
+            "$0",
+        ),
+        ("2028/01", "2027/12", "ln -s $1 live; touch $1/main.py $2/main.py", "TOP/live/*.db=*", "$0"),
     ]
     .into_iter()
     .enumerate()

@@ -10,7 +10,7 @@ use super::{Resolved, note};
 /// A folder may have any number of entries, and this many show what it is.
 const SAMPLE: usize = 200;
 
-/// Two folders that lie side by side.
+/// Two folders that lie side by side, or equally deep.
 pub struct Neighbours<'a> {
     ours: &'a Path,
     theirs: &'a Path,
@@ -26,6 +26,12 @@ impl<'a> Neighbours<'a> {
         Some(Self { ours, theirs, file })
     }
 
+    /// Our `folder`, and one as deep that holds their `file` and in which the program works, as `green/app` is to `blue/app`.
+    pub fn at_work(folder: &'a Path, file: &'a Path) -> Option<Self> {
+        let theirs = file.ancestors().skip(1).find(|it| it.iter().count() == folder.iter().count())?;
+        (theirs != folder && works_in(theirs)).then_some(Self { ours: folder, theirs, file })
+    }
+
     /// The file that has the same place in ours.
     pub fn twin(&self) -> PathBuf {
         Resolved::new(&self.ours.join(self.file.strip_prefix(self.theirs).unwrap_or(self.file))).path
@@ -34,10 +40,13 @@ impl<'a> Neighbours<'a> {
     /// Whether their names differ only in a number, a date or a commit, or theirs has the program's files too.
     pub fn are_alike(&self, is_listed: impl Fn(&Path) -> bool) -> bool {
         let [ours, theirs] = [self.ours, self.theirs].map(|it| it.file_name().and_then(without_version));
+        (ours.is_some() && ours == theirs) || self.have_same_files(is_listed)
+    }
+
+    pub fn have_same_files(&self, is_listed: impl Fn(&Path) -> bool) -> bool {
         // Both have the way to the file, so that shows nothing.
         let twin = self.twin();
-        (ours.is_some() && ours == theirs)
-            || is_copy(self.ours, self.theirs, |it| twin.starts_with(it) || is_listed(it))
+        is_copy(self.ours, self.theirs, |it| twin.starts_with(it) || is_listed(it))
     }
 
     /// Whether a link in a folder above leads to theirs, and none there leads to ours.
@@ -54,8 +63,11 @@ impl<'a> Neighbours<'a> {
 pub fn is_new_home(home: &Path, file: &Path, is_listed: impl Fn(&Path) -> bool) -> bool {
     let Some(theirs) = file.parent().filter(|it| is_copy(home, it, &is_listed)) else { return false };
     let mut targets = theirs.ancestors().skip(1).flat_map(targets_in);
-    env::current_dir().is_ok_and(|here| here.starts_with(theirs))
-        || targets.any(|it| theirs.starts_with(&it) && !home.starts_with(&it))
+    works_in(theirs) || targets.any(|it| theirs.starts_with(&it) && !home.starts_with(&it))
+}
+
+fn works_in(folder: &Path) -> bool {
+    env::current_dir().is_ok_and(|here| here.starts_with(folder))
 }
 
 /// Where the folder's links lead.
@@ -66,10 +78,17 @@ fn targets_in(folder: &Path) -> Vec<PathBuf> {
 
 /// Whether `theirs` has half of the names in `ours`. A backup has the databases' too, so those don't count.
 fn is_copy(ours: &Path, theirs: &Path, is_data: impl Fn(&Path) -> bool) -> bool {
-    let counts = |entry: &DirEntry| !note::is_companion(&entry.path()) && !is_data(&entry.path());
+    let counts = |entry: &DirEntry| {
+        !is_commonplace(&entry.file_name()) && !note::is_companion(&entry.path()) && !is_data(&entry.path())
+    };
     let names: Vec<_> = entries(ours).take(SAMPLE).filter(counts).map(|it| it.file_name()).collect();
     let shared = names.iter().filter(|name| theirs.join(name).symlink_metadata().is_ok()).count();
     shared > 0 && 2 * shared >= names.len()
+}
+
+/// Whether any folder or volume may have this name in it, as it may `.gitkeep`.
+fn is_commonplace(name: &OsStr) -> bool {
+    name == "lost+found" || name.as_encoded_bytes().starts_with(b".")
 }
 
 /// The letters of a name that can't be part of a version, if it has a digit.

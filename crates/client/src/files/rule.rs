@@ -102,7 +102,11 @@ impl Rule {
             self.matched(&pair.twin()).filter(|_| is_release())
         });
         let afar = || self.matched_by_name(path).filter(|_| release::is_new_home(&folder, path, is_listed));
-        beside.or_else(afar).map(|part| self.file(&part))
+        let at_work = || {
+            let mut pairs = targets.iter().filter_map(|release| Neighbours::at_work(release, path));
+            pairs.find_map(|pair| self.matched(&pair.twin()).filter(|_| pair.have_same_files(is_listed)))
+        };
+        beside.or_else(afar).or_else(at_work).map(|part| self.file(&part))
     }
 
     /// The file in the pattern's own folder for which its `*` stands for `part`.
