@@ -17,7 +17,8 @@ that the checkpoint names is compared by its own newest checkpoint, and the coun
 
 Two things still rest on the admin's word, since the pack store has nothing to compare them with: the pages and commits that it can't read in a damaged layer, and
 what came after its last commit. docs/recovery.md says so, and a [digest](../../docs/auditing.md) shows a forgery there. At first one damaged block excused a new
-revision of any page at that layer's versions, which every later version would have read.
+revision of any page at that layer's versions, which every later version would have read. Then it still excused one of its own pages at a version that could be read: before the page's first
+revision in the block, or after a later image in a sound one.
 
 **Test.** In `recovery/neighbours.rs`: `nor_as_a_copy_in_which_a_page_differs`, `nor_with_a_later_version_that_cannot_be_read`,
 `nor_empty_by_calling_a_newer_database_its_ancestor`, `nor_with_all_of_its_times_lost_or_its_hold_counted_out`, and for an honest recovery

@@ -177,9 +177,13 @@ impl<'a> Run<'a> {
             ahead: None,
         };
         let mut stored = Scan::around_damage(self.packs, &self.stored.layers).await?;
-        let (mut expected, mut lost) = (stored.next().await?, HashMap::new());
+        let (mut expected, mut lost) = (stored.next().await?, HashMap::<_, Option<PageSet>>::new());
         while let Some(entry) = offered.next().await? {
             if expected.as_ref() == Some(&entry) {
+                // A page that was lost can be read again from here on.
+                for pages in lost.values_mut().flatten() {
+                    pages.remove(entry.0.0.0);
+                }
                 expected = stored.next().await?;
             } else if !self.may_have_lost(entry.0, &mut lost).await? {
                 return Ok(false);
@@ -212,7 +216,7 @@ impl<'a> Run<'a> {
         Ok(false)
     }
 
-    /// Those of a layer's pages of which no revision can be read, unless it is not even known which it has. To look up
+    /// Pages that a layer can't be read at in any version, unless it is not even known which it has. To look up
     /// each would take a request.
     async fn pages_lost_whole(&self, layer: &Layer) -> Result<Option<PageSet>, Error> {
         let Some(root) = unless_damaged(self.packs.root(layer).await)? else { return Ok(None) };
@@ -222,7 +226,10 @@ impl<'a> Run<'a> {
         while let Some(((page, _), _)) = scan.next().await? {
             pages.remove(page.0);
         }
-        Ok(Some(pages))
+        // The first of a stretch may begin a block, and can then be read as it was before its first revision here.
+        let pairs = root.pages.iter().zip(root.pages.iter().skip(1));
+        let lost = pairs.filter(|(before, page)| pages.contains(*before) && pages.contains(*page));
+        Ok(Some(lost.map(|(_, page)| page).collect()))
     }
 }
 
@@ -334,6 +341,14 @@ mod tests {
         (packs, manifest(layers))
     }
 
+    async fn damage(packs: &Packs, layer: &Layer, at: usize) {
+        let name = layer.id.pack_name(0);
+        let mut pack = packs.store.get(&name).await.unwrap().to_vec();
+        pack[at] ^= 1;
+        packs.store.delete(&name).await.unwrap();
+        packs.store.put(&name, pack.into()).await.unwrap();
+    }
+
     async fn is_taken(packs: &Packs, offered: &Manifest, stored: &Manifest) -> bool {
         assert!(offered.is_ordered());
         agrees(packs.store.clone(), offered, stored, Version(4)).await.unwrap()
@@ -399,11 +414,7 @@ mod tests {
         let mut parts = parts();
         parts.revisions.extend((4..200).map(|page| ((PageNo(page), Version(1)), noise())));
         let stored = manifest(vec![layer(&packs, &parts, 1..=2).await, layer(&packs, &parts, 3..=4).await]);
-        let name = stored.layers[0].id.pack_name(0);
-        let mut pack = packs.store.get(&name).await.unwrap().to_vec();
-        pack[400_000] ^= 1;
-        packs.store.delete(&name).await.unwrap();
-        packs.store.put(&name, pack.into()).await.unwrap();
+        damage(&packs, &stored.layers[0], 400_000).await;
 
         let honest = parts.revisions.clone();
         assert!(is_taken(&packs, &manifest(vec![layer(&packs, &parts, 1..=4).await]), &stored).await);
@@ -411,6 +422,32 @@ mod tests {
             parts.revisions.clone_from(&honest);
             parts.revisions.insert(at, forged);
             assert!(!is_taken(&packs, &manifest(vec![layer(&packs, &parts, 1..=4).await]), &stored).await);
+        }
+    }
+
+    #[tokio::test]
+    async fn nor_in_the_versions_of_its_own_pages_that_can_be_read() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let mut large = |page, version| {
+            ((PageNo(page), Version(version)), Revision::Image((0..65536).map(|_| rng.u8(..)).collect()))
+        };
+        // Page 4 is whole, and the next block is damaged. The forgery comes before it, or after a later image.
+        let cases = [(vec![large(5, 3)], image(5, 2, 9)), (vec![large(5, 1), large(5, 2)], image(5, 4, 9))];
+        for (revisions, forged) in cases {
+            let packs = Arc::new(Packs::new(Arc::new(Objects::memory()), None, 1 << 20));
+            let mut parts = parts();
+            parts.revisions.extend([large(4, 1)].into_iter().chain(revisions));
+            let stored = manifest(vec![layer(&packs, &parts, 1..=4).await]);
+            damage(&packs, &stored.layers[0], 100_000).await;
+            let ((page, version), mut chain) = (forged.0, [(forged.0.0, Chain::default())]);
+            assert!(packs.complete(&stored.layers, version, &mut chain).await.is_ok(), "{page} is lost");
+            let split = async |parts: &Parts| {
+                manifest(vec![layer(&packs, parts, 1..=2).await, layer(&packs, parts, 3..=4).await])
+            };
+            assert!(is_taken(&packs, &split(&parts).await, &stored).await);
+            parts.revisions.push(forged.clone());
+            parts.revisions.sort_by_key(|(key, _)| *key);
+            assert!(!is_taken(&packs, &split(&parts).await, &stored).await, "{:?}", forged.0);
         }
     }
 }
