@@ -28,9 +28,8 @@ The same reader tried each command, option and pragma, with bad input too, on `s
 
 - A cold point query through a secondary index takes 6 round trips with its opening, at 40,000 rows, and
   `WHERE id IN (SELECT …)` took 821 to reach 4,829 pages.
-- Python ignores an error from closing a blob or an unfinished `RETURNING`, and so can miss a conflict. It and two pragmas
-  that see the padding are now in [compatibility.md](../docs/compatibility.md).
-- When a statement is run again by itself, a column whose default is `changes()` gets 0.
+- Python ignores an error from closing a blob or an unfinished `RETURNING`. Those no longer meet a conflict, and what is left is in
+  [known-returning-row-is-lost](bugs/known-returning-row-is-lost.md).
 
 ## Wrong answers under faults
 

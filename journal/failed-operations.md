@@ -71,7 +71,7 @@ If the application starts another statement instead of rolling back, the trace c
 one statement. The code matters. A program may answer a busy `COMMIT` by inserting more and committing later, as it
 can on a local file. If that insert were merely busy, it would retry it, and the second half of its transaction would be
 saved. So the code is one after which SQLite is documented to roll back: `SQLITE_INTERRUPT`, or after an outage perhaps an
-I/O error. An application that has its own trace callback stays poisoned until it rolls back.
+I/O error. A connection that is [unheard](../docs/compatibility.md#your-own-trace-callback) stays poisoned until it rolls back.
 
 At first only the file failed that statement. But a query of a virtual table comes to the file from inside the module, where
 the code had to be a busy one. Now the statement is always interrupted, before any module has run. The file still fails it
@@ -93,7 +93,7 @@ statement was busy or, if it was resetting a statement with `RETURNING`, nothing
 | **Never fail that read.** | Done for a reset with the application's own callback. It waits with no limit of time, even for a repair, since Python's `commit()` would succeed after one. It ends if the application interrupts it, which is known to roll back, or if the database or the snapshot is gone for good. The next use then fails. We would rather have refused the combination before its first row, but a write whose pages are all cached makes no call to the file. |
 | Give an I/O error or `SQLITE_INTERRUPT`, which are known to roll back. | They roll back in the module's own statement already. In the middle of a write, R-tree swallows that, which is the bug that this page began with. |
 | Write another code into the statement's memory. | It needs one more of SQLite's private fields. |
-| **Give `SQLITE_ABORT_ROLLBACK`.** | Done if the application has its own trace callback. SQLite documents it as "the transaction was rolled back", so nobody retries one statement on it, and yet it rolls nothing back by itself. It is true at the end of a write, and in the middle it leaves the transaction poisoned. SQLite often passes on only `SQLITE_ABORT`. |
+| **Give `SQLITE_ABORT_ROLLBACK`.** | Done if the connection is unheard. SQLite documents it as "the transaction was rolled back", so nobody retries one statement on it, and yet it rolls nothing back by itself. It is true at the end of a write, and in the middle it leaves the transaction poisoned. SQLite often passes on only `SQLITE_ABORT`. |
 
 The last row holds for every release and module, since any module may read in `xRelease`. Its price is that an application with its own callback
 gets that code, and not a busy one, whenever an outage hits a virtual table inside a write of an open transaction.

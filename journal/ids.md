@@ -59,6 +59,7 @@ start to end, so a process first watches it twice with the whole database.
 A predicate lock is weaker than the whole database in one way. It covers one statement, and the application can add to that statement's
 transaction after its row is out. An outside check did so with a blob and with a replaced trace callback, neither of which can be stopped,
 and in one case nothing ever reported the loss. Every failed commit under a predicate lock now fails the connection's next use.
+Since then such a blob or write [fails alone](../docs/rows.md#returning-outside-a-transaction).
 
 With exact ids, such a statement must also wait until every earlier id is durable, since an earlier holder could die. So those still go one
 at a time, though only in their own table. We see no way round that under promise 8.
@@ -76,9 +77,8 @@ items, the next transaction can't have its rowid allocation until this one commi
 
 ## What is open
 
-**A predicate lock is not airtight.** A blob that is written beside a predicate-locked statement, or a write after the trace callback has been
-replaced, succeeds and is lost with it, with no fault at all. Only the connection's next use says so. And after a failover, a predicate-locked
-statement whose own step reported its conflict has it reported again, as an I/O error. Sparing it that (7fda2bf) lost a row in silence.
+**A conflict can be reported twice.** A predicate-locked statement whose own step reported its conflict has it reported again, as an I/O error.
+Sparing it that (7fda2bf) lost a row in silence.
 
 **The fault check's checker of ids** knows only those of acknowledged commits. A loose id from a commit of unknown outcome could be
 deleted and given again unnoticed.

@@ -103,8 +103,8 @@ taken to have gone beyond its predicate lock, and could lose. So could one whose
 open while `ids` was set, and one whose `zeroblob(?)` was suddenly too long to go as rows. Statements that call such functions
 now take the whole database, as they did before there were predicate locks.
 
-What is left: a request that needs pages from packs is judged again for each, up to 512 times, and the memory of locks and
-rowid allocations is bounded for each database but is not charged to the tenant.
+What is left: a request that needs pages from packs is judged again for each, up to 512 times. The memory of locks and
+rowid allocations is [now charged to the tenant](bugs/owners-memory-is-uncharged.md).
 
 ## Why each new request brought a new attack
 
