@@ -109,6 +109,21 @@ impl<'a> Rescue<'a> {
         own.filter_map(|(source, _, found)| Some((*source, found.checkpoints.first()?))).collect()
     }
 
+    /// Whether the cluster's own pack store has a sound copy of each of these layers.
+    async fn owns_whole(&self, damage: &[Damage]) -> Result<bool, Error> {
+        let own = self.own_tips();
+        for each in damage {
+            let Some((source, tip)) = own.iter().find(|(_, tip)| tip.is_unaware_of(each)) else {
+                return Ok(false);
+            };
+            let nothing = Supply { store: &**source.store, checkpoints: &[], copied: &|_| () };
+            if !tip.put_back(nothing.store, each, nothing).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Reads the cluster's own checkpoints again. Only those that are read after the fence are sure to stay whole.
     /// Says whether the database is still there to be rescued.
     pub async fn look_again(&mut self) -> Result<bool, Error> {
@@ -163,6 +178,13 @@ impl<'a> Rescue<'a> {
             {
                 // A server may refuse, and then the other source's own checkpoints are still to be tried.
                 filled = candidate.inspect(mender, budget, supply).await.unwrap_or(filled);
+            }
+            if !source.is_own && !filled.damage.is_empty() && self.owns_whole(&filled.damage).await? {
+                // The copy will be mended. If it has other damage too, it would then be too late to choose another.
+                filled = candidate.inspect(&**source.store, u64::MAX, None).await?;
+                if self.owns_whole(&filled.damage).await? {
+                    filled.damage.clear();
+                }
             }
             mended.extend(filled.mended);
             let mut losses = Vec::new();

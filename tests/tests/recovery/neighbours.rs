@@ -424,6 +424,25 @@ fn and_from_one_that_is_damaged_where_the_pack_store_is_sound() {
 }
 
 #[test]
+fn and_from_one_that_lacks_a_pack_which_the_pack_store_has() {
+    let mut pagefold = Pagefold::serve();
+    let (record, folder) = (Record::new(&pagefold, &["held"]), tempfile::tempdir().unwrap());
+    pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
+    pagefold.open("held").run("CREATE TABLE big AS SELECT randomblob(150000)");
+    pagefold.command(&["gc", "held"]);
+    let earlier = copy_disk(&mut pagefold);
+    record.add(&pagefold, "held");
+    pagefold.command(&["backup", "--to", text(folder.path())]);
+    let packs = packs_in(folder.path());
+    fs::remove_file(packs.iter().max_by_key(|pack| fs::metadata(pack).unwrap().len()).unwrap()).unwrap();
+    let new = serve_on(&earlier.path().join("packs"));
+    let times = recover(&new, &["--from", text(folder.path())]);
+    assert_eq!(new.open("held").number("SELECT count(*) FROM ledger"), 1);
+    record.check(&new, "held", "", &times["held"]);
+    new.command(&["verify", "held"]);
+}
+
+#[test]
 fn nor_as_it_was_earlier_on_a_new_machine_whose_date_is_past_the_hold() {
     let old = Pagefold::serve();
     let record = Record::new(&old, &["held"]);
