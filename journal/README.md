@@ -80,6 +80,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [One ATTACH sent the token to any host](bugs/attach-leaks-token.md)
 - [A reader of an attached database was busy for having set a `journal_mode`](bugs/attached-reader-is-busy.md)
 - [A new table beside an attached database leaves free pages](bugs/attached-schema-change-leaves-free-pages.md)
+- [A database that was attached to `:memory:` ignored its busy timeout](bugs/attached-to-memory-ignores-busy-timeout.md)
 - [A lost commit with nothing to save was interrupted in an attached database](bugs/attached-unchanged-write-is-interrupted.md)
 - [Ignoring `auto_vacuum` emptied a cache, and made a loop endless](bugs/auto-vacuum-is-not-harmless.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
@@ -89,6 +90,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [After a power loss, one broken link kept a group down for minutes](bugs/broken-link-stalls-restart.md)
 - [A statement that was busy halfway left a trace, and COMMIT succeeded](bugs/busy-alter-corrupts-index.md)
 - [A busy statement that was not reset spoiled what came after it](bugs/busy-commit-keeps-snapshot.md)
+- [A busy `COMMIT` rolled back after a failed flush of FTS5](bugs/busy-commit-rolls-back-after-failed-flush.md)
 - [`case_sensitive_like` kept statements from being run again](bugs/case-sensitive-like-stops-reruns.md)
 - [A machine's new address or rack was not taken up](bugs/changed-address-or-rack.md)
 - [A clock that was ahead for a moment dated all later commits](bugs/clock-glitch-misdates-idle-databases.md)
@@ -99,15 +101,21 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A request was repeated after a thread or a queue had committed for it](bugs/commit-for-a-request-is-repeated.md)
 - [A large commit ignored its busy timeout](bugs/commit-ignores-busy-timeout.md)
 - [A template that was copied to a new listed file was ignored](bugs/copied-template-is-ignored.md)
+- [A crafted file made `diff` and `blame` take quadratic time](bugs/crafted-file-stalls-diff-and-blame.md)
 - [A database of two pages took the console's memory](bugs/crafted-schema-kills-console.md)
 - [A power cut during the first start left something that never started](bugs/cut-in-first-start.md)
+- [One damaged pack in a backup kept a held database's later commits out](bugs/damaged-backup-of-held-refused.md)
+- [A damaged page in one etcd member's store was copied to a second, and both crashed](bugs/damaged-page-spreads.md)
+- [With `SQLITE_DEBUG`, a conflict in a commit of two files was an I/O error](bugs/debug-build-calls-conflict-io-error.md)
 - [The default ids hid rows from a reader that polls by rowid](bugs/default-ids-hide-rows-from-poller.md)
 - [A table's definition, or a row of nulls, took gigabytes to read](bugs/definition-swells-console.md)
 - [`diff` showed a default that no query gave](bugs/diff-invents-default-value.md)
 - [`diff` said that nothing differed, and `blame` that a row had never existed](bugs/diff-misses-changes.md)
 - [`diff --sql` stored extreme reals one bit off](bugs/diff-sql-changes-reals.md)
 - [A power cut brought deleted packs back for good](bugs/dropped-fork-leaves-packs-for-ever.md)
+- [The embedded store hid a failing disk, and queued without bound for a stalled one](bugs/embedded-store-hides-failed-syncs.md)
 - [Huge empty files took a megabyte of memory each](bugs/empty-files-exhaust-server-memory.md)
+- [Commits that were under way as a token ended reported an unknown outcome](bugs/ended-grant-leaves-outcome-unknown.md)
 - [A tenant's endless trigger stalled `pagefold sql`](bugs/endless-trigger-stalls-sql.md)
 - [etcd's log was bounded by entries and not by bytes](bugs/etcd-log-fills-its-disk.md)
 - [A write that the disk had failed was acknowledged](bugs/failed-fsync-is-acknowledged.md)
@@ -117,12 +125,15 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A recovery on a new machine whose date was ahead collected all history](bugs/fast-clock-eats-recovered-history.md)
 - [`file:///mnt/backup` was taken for a relative path](bugs/file-url-backs-up-elsewhere.md)
 - [One flipped bit spread to a second member, and the sound one was erased](bugs/flipped-bit-spreads-and-loses-commit.md)
+- [An admin could have a held database come back with another history](bugs/forged-packs-replace-held.md)
 - [A fork could take the id of a neighbour's packs](bugs/fork-overwrites-neighbours-packs.md)
 - [A forked child hung on a mutex of its parent](bugs/forked-child-deadlocks.md)
 - [A lock that was dated ahead never ran out](bugs/future-lock-hangs-backup.md)
 - [A frozen waiter woke to a lock that it had already lost](bugs/grant-lapses-in-freeze.md)
+- [Under gevent, conflicting transactions stall their process (open)](bugs/greenlets-stall.md)
 - [A sound schema was called corrupt after an outage](bugs/half-schema-is-called-corrupt.md)
 - [`--history` turned off the check for missing commits](bugs/history-option-hides-missing-commits.md)
+- [A pattern with no folder missed the next release, and a child took a copy for the database](bugs/home-of-a-pattern-is-lost.md)
 - [`import` made a private file readable in `/tmp`](bugs/import-exposes-private-file.md)
 - [`import` gave new rowids to a file with `auto_vacuum`](bugs/import-renumbers-rowids.md)
 - [`integrity_check` reported a busy error as a finding](bugs/integrity-check-gives-busy-as-row.md)
@@ -139,6 +150,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A listed file was written locally on a machine that had no note](bugs/listed-file-is-written-locally.md)
 - [Any local user could read Ceph's keys and every tenant's pages](bugs/local-user-reads-cluster-keys.md)
 - [A write to a local file committed alone after its transaction had failed](bugs/local-write-commits-alone.md)
+- [A log among databases could not be rotated](bugs/log-among-databases-is-not-rotated.md)
 - [A holder that had lost the lock and changed nothing was not told](bugs/lost-mutex-commit-succeeds.md)
 - [A backup without its README was taken for a pack store](bugs/lost-readme-changes-history.md)
 - [A lost `RELEASE` costs a false I/O error later](bugs/lost-release-fails-later-use.md)
@@ -148,6 +160,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Sound OSDs were formatted](bugs/new-monitors-erase-every-osd.md)
 - [`CREATE TABLE` was busy beside other writers, as if it were a rollback](bugs/new-table-is-taken-for-a-rollback.md)
 - [`pagefold.load` returned, and the program wrote a local file](bugs/node-load-writes-local-file.md)
+- [A Node request met another's transaction, with one writer or under Knex](bugs/node-request-meets-anothers-transaction.md)
 - [In Node, repeating one request erased another's write](bugs/node-retry-drops-other-request.md)
 - [In Node, what was left of a lost attempt wrote beside its repeat](bugs/node-retry-saves-twice.md)
 - [In Node, a job that scheduled its own next run grew slower each time](bugs/node-retry-slows-for-ever.md)
@@ -168,12 +181,15 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Commits that waited for ids kept all of the log](bugs/parked-commits-stop-all-writers.md)
 - [What a program printed to a closed stream went to the server](bugs/printing-reaches-the-server.md)
 - [A query in a profile callback ended a failed transaction unseen](bugs/profile-callback-ends-transaction.md)
+- [A query in a profile callback was an I/O error](bugs/profile-callback-meets-our-pragma.md)
 - [A query in a trace callback keeps `ALTER TABLE` busy](bugs/query-in-trace-callback-keeps-alter-busy.md)
 - [A read token could keep moving its database](bugs/read-token-moves-database.md)
 - [With `writers=one`, a transaction that only read kept the writers out](bugs/reader-takes-the-lock.md)
 - [What owners remember of their last commits was charged to nobody](bugs/recent-changes-are-charged-to-nobody.md)
 - [`recover --verify` did not read a database that the backup lacked](bugs/recover-verify-skips-unbacked.md)
+- [A refused blob kept `ALTER TABLE` failing](bugs/refused-blob-keeps-alter-failing.md)
 - [A claim that was refused after a failover stops every writer](bugs/refused-claim-stops-all-writers.md)
+- [A count that was interrupted beside a cursor left half of a transaction to be saved](bugs/refused-count-outlasts-rollback.md)
 - [A refused fork entered another tenant's log](bugs/refused-fork-enters-neighbours-log.md)
 - [`recover --from --release` deleted a fork that it had passed over](bugs/release-destroys-unrecovered-fork.md)
 - [An admin could release a held database that was lost](bugs/release-ends-hold.md)
@@ -183,7 +199,9 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A repair did nothing if the checkpoints were lost too](bugs/repair-without-checkpoint-exits-0.md)
 - [Removing or replacing a listed file did nothing, and said nothing](bugs/replaced-file-keeps-old-data.md)
 - [A request whose first effect came inside a transaction was left half done](bugs/request-left-half-done.md)
+- [After one boot in 1970, no drop ever ended](bugs/reset-clock-keeps-drops-for-ever.md)
 - [A live holder lost its lock with its connection](bugs/reset-connection-loses-lock.md)
+- [In Python, work ran again though its thread had saved something, or would](bugs/restart-repeats-threads-commit.md)
 - [A lone server that kept crashing never took a write](bugs/restarts-keep-writers-out.md)
 - [Pages that a file lost before a base were in no commit's list](bugs/restore-across-lost-interval-corrupts.md)
 - [`import --retire` left the old file usable, and trusted its folder](bugs/retire-loses-writes.md)
@@ -193,23 +211,29 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A revoked token kept its connections, and with them a lock](bugs/revoked-token-keeps-lock.md)
 - [A change that `ROLLBACK TO` had undone was committed](bugs/rolled-back-changes-commit.md)
 - [Statements with few rows and many pages took unbounded time and memory](bugs/rows-keep-every-page.md)
+- [`pagefold run` took minutes to start with hundreds of patterns](bugs/run-is-slow-with-many-patterns.md)
 - [`pagefold run` made an ignored SIGPIPE fatal](bugs/run-makes-sigpipe-fatal.md)
 - [What `pagefold run` needs and leaves got in the way](bugs/run-trips-over-its-own-signs.md)
 - [A write of what an old snapshot held succeeded, and was not saved](bugs/same-value-write-is-lost.md)
+- [A write beside slow changes of the schema waited many times its busy timeout](bugs/schema-changes-outlast-busy-timeout.md)
 - [With a rack lost, the guard went up and stayed up](bugs/second-osd-restart-stops-cell.md)
 - [sqlite3_serialize gave zeros for a page](bugs/serialize-leaves-out-pages.md)
 - [The server filled its own disk's reserve](bugs/server-eats-its-disk-reserve.md)
 - [Rows that share their overflow pages made `diff` take memory without bound](bugs/shared-overflow-swells-diff.md)
 - [Safeguards were off under a VFS shim, and in a build that locks exclusively](bugs/shim-disables-safeguards.md)
 - [A VACUUM that cut much off the file could never commit](bugs/shrinking-vacuum-never-commits.md)
+- [A silent name server kept a stopped server's process alive](bugs/silent-name-server-delays-stop.md)
 - [Each silent waiter kept all writers out for 3 s](bugs/silent-waiters-stall-writers.md)
 - [Sixteen backups elsewhere hid that a source had gone back](bugs/sixteen-backups-hide-a-history.md)
 - [A clock that had been behind made collection delete young versions](bugs/slow-clock-eats-the-window.md)
 - [One date could end a drop's window](bugs/slow-clock-makes-drop-final.md)
 - [A slow disk wedged a lone server that had many databases](bugs/slow-disk-wedges-lone-server.md)
+- [A conflict was an I/O error for a large blob behind a local file](bugs/spilling-blob-is-io-error.md)
 - [`pagefold sql` treated foreign keys otherwise than SQLite](bugs/sql-commits-broken-foreign-keys.md)
 - [`pagefold sql` reported a failure for a file that it had applied](bugs/sql-fails-though-applied.md)
 - [Under SQLAlchemy, `PRAGMA foreign_keys=OFF` was ignored](bugs/sqlalchemy-ignores-foreign-keys-off.md)
+- [Under SQLAlchemy, some queries took the lock, and some writers did not](bugs/sqlalchemy-locks-for-wrong-statements.md)
+- [A starved server was still given databases](bugs/starved-server-is-given-databases.md)
 - [A starved server kept its databases](bugs/starved-server-keeps-databases.md)
 - [`status` succeeded with the pack store down](bugs/status-misses-dead-pack-store.md)
 - [`status` could say that a sound group's replicas differ](bugs/status-says-replicas-differ.md)
@@ -217,10 +241,17 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A request's lock kept out its own second connection](bugs/stray-commit-blocks-second-connection.md)
 - [A tenant's admin could take the loans that are meant for backups](bugs/tenant-takes-backups-loans.md)
 - [A blocked signal killed the program](bugs/thread-takes-blocked-signal.md)
+- [In Python, threads that wrote for one request locked each other out](bugs/threads-of-one-request-lock-each-other-out.md)
+- [A holder whose tenant is held back can miss the grace period of a failover](bugs/throttled-holder-misses-failover.md)
+- [In Python, a query that failed gave its first rows and no error](bugs/timer-hides-query-error.md)
 - [A timer's signals defeated the timeouts](bugs/timer-signal-hangs-commit.md)
 - [A storm of TLS handshakes never ended](bugs/tls-reconnect-storm-never-ends.md)
 - [A store that lost power in a write proved nothing](bugs/torn-store-proves-nothing.md)
-- [RETURNING under a trace callback holds up every writer](bugs/traced-returning-holds-up-writers.md)
+- [What a trace callback did on its own connection went unseen](bugs/trace-callback-uses-connection.md)
+- [RETURNING under a trace callback held up every writer](bugs/traced-returning-holds-up-writers.md)
+- [A Node transaction stalls while it awaits a job that is in `retry` (open)](bugs/transaction-waits-for-its-own-job.md)
+- [Our errors made TypeORM lose count of its transactions](bugs/typeorm-loses-count.md)
+- [TypeORM mixes up transactions that overlap (its own bug, partly worked round)](bugs/typeorm-mixes-up-transactions.md)
 - [A driver's ROLLBACK failed, and it never committed again](bugs/typeorm-stops-committing.md)
 - [A conflict of a write that changed nothing gives `SQLITE_INTERRUPT`](bugs/unchanged-write-is-interrupted.md)
 - [A commit beside a second database is busy for an unrelated one](bugs/unrelated-commit-makes-busy.md)
@@ -233,5 +264,6 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Waiters and idle connections used up the memory that a holder needed](bugs/waiters-use-up-memory.md)
 - [A waiting commit used loose ids after they had been made exact](bugs/waiting-commit-uses-loose-ids.md)
 - [`journal_mode=WAL` left the journal off](bugs/wal-leaves-journal-off.md)
+- [A write beside a long migration failed with `SQLITE_SCHEMA`](bugs/write-beside-migration-gives-schema-error.md)
 - [A long file of free pages hung `verify --all`](bugs/writer-hangs-verify-all.md)
 - [A writer could make `verify` report damage](bugs/writer-makes-verify-report-damage.md)

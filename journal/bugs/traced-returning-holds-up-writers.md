@@ -10,6 +10,9 @@ statement to start while the file has no lock, and ends whenever a relay has to 
 
 Following only the statements with `RETURNING` was tried first. But a commit of pages waits for every predicate lock, so the application's other writes were still held up.
 
+**Still open** for a callback that is set again before each statement: `client/retraced_returning_holds_up_writers`. Nothing tells us what such a connection did while the relay was out, so it
+takes the plain way, and the lock. Sixty such writers made 6 rows a second, and 270 with a callback that was set once.
+
 **Test.** `others_commit_beside_a_returned_row_though_the_application_logs_its_sql`, and `every_id_that_racing_inserts_return_is_saved_though_the_application_keeps_setting_its_trace_callback`.
 The replay of rows and the fault check have connections with callbacks, which now go by rows. The test of the `trace_callback` warning keeps the relay out by `PRAGMA pagefold_stay_deaf`.
 
