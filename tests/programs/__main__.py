@@ -25,6 +25,7 @@ PROGRAMS = sites.PROGRAMS | workers.PROGRAMS
 def trial(name, program, place, folder, options):
     """Prints one line, and returns how many operations failed and whether all else is right."""
     shutil.copytree(folder / "made", folder / "used")
+    (folder / "used/log").touch()
     try:
         with place.holding(folder / "used" / program.file) as contents:
             outcome = program.use(place, folder / "used", options.writers, options.rounds)
@@ -35,8 +36,7 @@ def trial(name, program, place, folder, options):
         print(f"{name:17} {place.name:9} HUNG: {error}", flush=True)
         return options.writers * options.rounds, False
     finally:
-        if options.logs:
-            shutil.copy(folder / "used/log", options.logs / f"{name}-{place.name}.log")
+        shutil.copy(folder / "used/log", options.logs / f"{name}-{place.name}.log")
         shutil.rmtree(folder / "used")
     acknowledged = Counter(outcome.acknowledged)
     lost, extra, failed = (acknowledged - saved).total(), (saved - acknowledged).total(), outcome.failures.total()
@@ -71,21 +71,25 @@ def main():
     parser.add_argument("--earlier", type=Path, help="compare with the release in this folder too")
     parser.add_argument("--writers", type=int, default=32)
     parser.add_argument("--rounds", type=int, default=10, help="how many operations each writer tries")
-    parser.add_argument("--logs", type=Path, help="keep the programs' output in this folder")
+    parser.add_argument("--logs", type=Path, help="keep the programs' output in this folder, even if all pass")
     options = parser.parse_args()
     if unknown := set(options.names) - set(names):
         parser.error(f"there is no program {', '.join(unknown)}")
     if not options.programs:
         subprocess.run(["cargo", "build", "--release", "--quiet"], cwd=REPOSITORY, check=True)
         options.programs = REPOSITORY / "target/release"
-    if options.logs:
-        options.logs.mkdir(parents=True, exist_ok=True)
+    keeps_logs = bool(options.logs)
+    options.logs = options.logs or Path(tempfile.mkdtemp(prefix="pagefold-programs-"))
+    options.logs.mkdir(parents=True, exist_ok=True)
 
     print(f"{'program':17} {'on':9} {'done':>6} {'failed':>6} {'lost':>5} {'extra':>5} {'seconds':>7}")
     chosen = options.names or names
     failed = [name for name in chosen if not passes(name, options)]
     print(f"{len(chosen) - len(failed)} passed, {len(failed)} failed", *failed, sep="\n")
-    sys.exit(1 if failed else 0)
+    if failed:
+        sys.exit(f"The programs' output is in {options.logs}")
+    if not keeps_logs:
+        shutil.rmtree(options.logs)
 
 
 main()
