@@ -180,6 +180,7 @@ All are release builds, unless the row says otherwise, and ran at a load of 40 t
 | `scripts/fault-check 1 4` | 65cd63e | Held: 123 faults and 1,041,633 transactions. That is four of its eight rounds, and without full disks, which take a capability that the machine lacks. |
 | `tests/programs/run` | fef59dd | All 12 passed. |
 | | c77eb6e | **Failed**: `wagtail-retry`, by 25 requests, and by 26 when run alone. 65cd63e lost none beside it. [Fixed](bugs/returning-keeps-other-requests-from-repeating.md), and it then lost none. |
+| | between 6f340fd and 120c7ca | **Failed** once: in `wagtail-retry` 9 requests got an error and left a page, against 3 errors and 1 page on a local file. Its log was not kept. [The program's own timeout](#wagtail-on-a-starved-machine) gives the same. |
 | Django's suite, with and without `--rows` | fef59dd | Passed, with 13,635 tests. |
 | | c77eb6e, `--rows` | **Failed**: `test_crafted_xml_performance`, which compares the times of parsing. It had failed on a local file too, in the first run. |
 | | c77eb6e, with the fix for `wagtail-retry` | Passed, without `--rows`. |
@@ -201,6 +202,24 @@ Nine late fixes were also tried with faults and variants, on fef59dd:
 | 9e62144 | 552 starts beside a live server of either release, and 25 races of four starts while the lock file was being removed. | Held. |
 | 430b7cd | 22 ways to copy a template. | **Failed** for `fopen` and `creat`. [Fixed since](bugs/replaced-file-keeps-old-data.md). |
 | 6a73fc1 | Closed streams through spills, a failover and a fork. `sql` with SIGCHLD ignored. | Held. |
+
+### Wagtail on a starved machine
+
+`wagtail-retry` was run again with every statement timed, on the server and extension of f29a7b6, with the Python packages of three commits.
+Each cell has the requests that failed, and in brackets those of them that left a page.
+
+| 32 writers | requests | local file | 0f4ad6b | 6f340fd | 120c7ca |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| One transaction sleeps for 4.7 s with the lock | 96 | 16 (6) | 0 | 2 (2) | 0 |
+| It sleeps for 6 s | 96 | 12 (8) | 15 (15) | 10 (10) | 7 (7) |
+| The server is stopped for 6 s | 96 | | | | 19 (19) |
+| Either stall of 6 s, twice, with Django's `timeout` at 30 s | 384 | | | | 0 |
+| Four sites share one core, four times | 384 | 132 (53) | 1 (0) | 36 (0) | 11 (0) |
+| Six sites share one core, twice | 128 | 75 (37) | 85 (0), 70 (0) | 51 (0) | 77 (1), 72 (0) |
+
+Every request that left a page had saved its first transaction, and then waited out Python's `busy_timeout` of 5 s in the line for the lock, as on a local file. None had lost a conflict.
+The middleware serves the others again, so after one stall every failure leaves a page, as in the run that failed. It can't keep a request whole that does not get the lock in time.
+The failures that left nothing lost their first commit after the middleware's 10 s were over. That was recorded for the last row, and the times in the row above fit it. Nothing was changed.
 
 ## The reported bugs
 
