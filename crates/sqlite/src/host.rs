@@ -256,16 +256,21 @@ impl Host {
     }
 
     /// Whether SQLite would abort the process if this file's commit were busy. With `SQLITE_DEBUG` it asserts that none of
-    /// several is.
+    /// several is, and that a database in memory is not committed again when `COMMIT` is repeated.
     pub fn forbids_busy_sync(&self) -> bool {
-        self.others().any(|other| other.is_writing() && other.is_shared_file())
-            && self.api.has_option(c"DEBUG")
+        self.shared_or_earlier().any(|other| other.is_writing()) && self.api.has_option(c"DEBUG")
     }
 
     /// Whether that may come to be so. The lock must then be taken as the first page is written, since SQLite tells of no
     /// later one before the sync.
     pub fn may_forbid_busy_sync(&self) -> bool {
-        self.others().any(|other| other.is_shared_file()) && self.api.has_option(c"DEBUG")
+        self.shared_or_earlier().next().is_some() && self.api.has_option(c"DEBUG")
+    }
+
+    /// The other files, and the databases of any kind that commit before this one.
+    fn shared_or_earlier(&self) -> impl Iterator<Item = Schema<'_>> {
+        let earlier = self.schemas().take_while(|schema| !schema.is_this_file());
+        self.others().filter(Schema::is_shared_file).chain(earlier)
     }
 
     /// How many others there are, unless one of them is in a transaction.

@@ -211,7 +211,11 @@ cases! {
 fn a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions() {
     let case = "a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions";
     let library = build_sqlite(&["-DSQLITE_DEBUG"]);
-    for case in [case, "a_commit_of_two_files_is_busy_though_pages_were_written_before_the_second_joined"] {
+    for case in [
+        case,
+        "a_commit_of_two_files_is_busy_though_pages_were_written_before_the_second_joined",
+        "a_lost_commit_behind_a_database_in_memory_can_be_repeated",
+    ] {
         run_on([Some(&library)], "refusals.py", case);
     }
 }

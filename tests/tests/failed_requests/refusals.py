@@ -647,6 +647,18 @@ def a_commit_of_two_files_is_busy_though_pages_were_written_before_the_second_jo
             assert failure_of(db, *rest) & 0xFF == SQLITE_BUSY and db.in_transaction, size
 
 
+def a_lost_commit_behind_a_database_in_memory_can_be_repeated():
+    name = new_database(LOG)
+    with closing(connect(name, "other", kind=Kind.ATTACHED)) as db, closing(connect(name, "other")) as other:
+        change = "UPDATE log SET n = 2 * n + 1 WHERE id = 1"
+        assert failure_of(db, "CREATE TABLE memo(n)", "BEGIN", "INSERT INTO memo VALUES (1)", "SELECT * FROM log") == 0
+        assert failure_of(other, change) == failure_of(db, change) == 0
+        assert failure_of(db, "COMMIT") & 0xFF == SQLITE_BUSY and db.in_transaction
+        assert failure_of(db, "COMMIT")
+        db.rollback()
+        assert not db.execute("SELECT * FROM memo").fetchall()
+
+
 def no_row_is_handed_out_by_a_statement_whose_pages_cannot_be_kept():
     with clients(LOG) as (db, other):
         os.environ["TMPDIR"] = "/nonexistent"
