@@ -25,8 +25,9 @@ const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 /// It advances with the steady clock or the server's [`TrustedClock`](crate::TrustedClock), and never past the wall clock.
 /// A wall clock that is further ahead is never believed on its own word: nobody can tell a wrong clock from a long
 /// outage. An operator can vouch for it, but may be reading the same clock. So that counts only once the step
-/// has been doubted for a whole window, by when all that came before it has expired either way. Under a hold nothing
-/// expires, so then it does not count at all.
+/// has been doubted for a whole window, by when all that came before it has expired either way. And it counts for no more
+/// than that step, by which all that came after it is dated ahead. Under a hold nothing expires, so then it does not
+/// count at all.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Believed {
     time: Timestamp,
@@ -49,13 +50,19 @@ impl Believed {
         if let Some((noticed, size)) = self.step
             && self.time.0 - noticed.0 >= micros(retention)
         {
-            let gain = wall.min(vouched).0.saturating_sub(self.time.0);
+            let gain = wall.min(vouched).0.saturating_sub(self.time.0).min(size);
             self.time.0 += gain;
             self.step = (gain < size).then(|| (Timestamp(noticed.0 + gain), size - gain));
         }
         let lead = wall.0.saturating_sub(self.time.0);
         let (noticed, size) = self.step.unwrap_or((self.time, lead));
         self.step = (lead >= micros(MIN_RETENTION) / 10).then_some((noticed, size.min(lead)));
+    }
+
+    /// Takes note of a commit that is `dated` so, `elapsed` after the last advance. A clock that is overruled dates none.
+    fn limit_step(&mut self, dated: Timestamp, elapsed: Duration) {
+        let lead = dated.0.saturating_sub(after(self.time, elapsed).0);
+        self.step = self.step.map(|(noticed, size)| (noticed, size.min(lead)));
     }
 }
 
@@ -114,6 +121,8 @@ impl History {
         let lent = timeline.lent.take().filter(|lent| *lent <= after(date, SMALL_STEP));
         timeline.spent = date.max(Timestamp(timeline.spent.max(lent.unwrap_or_default()).0 + 1));
         (timeline.stamped, timeline.dated) = (version, Count::new(date, clock));
+        let (dated, elapsed) = (timeline.spent, clock.steady().saturating_sub(timeline.believed_at));
+        timeline.believed.limit_step(dated, elapsed);
         // A clock that has gone back may have been put right, so it still dates the commit. But it may be wrong.
         if latest > after(timeline.spent, SKEW) {
             timeline.backdated = Some(Backdated::new(timeline.backdated, timeline.spent, latest));

@@ -158,6 +158,41 @@ async fn a_clock_that_is_wrong_for_longer_than_the_window_does_not_eat_the_prese
 }
 
 #[tokio::test]
+async fn an_old_step_of_the_clock_lets_nobody_vouch_for_a_new_one() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    world.clock.pass(HOUR);
+    db.move_to(world.server()).await;
+    world.clock.pass(40 * DAY);
+    db.load(100).await;
+    db.load(100).await;
+    world.clock.jump(10_000 * HOUR_IN_MICROS);
+    for (days, is_kept) in [(0, true), (29, true), (2, false)] {
+        world.clock.pass(days * DAY);
+        db.history.vouch_for(world.clock.wall());
+        db.history.collect_now().await.unwrap();
+        assert_eq!(db.history.pin(Version(1)).is_ok(), is_kept);
+    }
+}
+
+#[tokio::test]
+async fn vouching_for_a_clock_that_is_overruled_does_not_eat_the_window() {
+    let (world, error) = (World::new(), 10_000 * HOUR_IN_MICROS);
+    let server = world.server();
+    let mut db = world.create_on(server.clone(), 1).await;
+    world.clock.jump(error);
+    db.history.collect_now().await.unwrap();
+    world.clock.pass(40 * DAY);
+    let true_time = Timestamp(world.clock.wall().0 - error as u64);
+    server.trusted_clock().compare_with(vec![true_time, true_time]);
+    db.load(100).await;
+    db.load(100).await;
+    db.history.vouch_for(world.clock.wall());
+    db.history.collect_now().await.unwrap();
+    db.check(Version(1)).await;
+}
+
+#[tokio::test]
 async fn a_trusted_clock_lets_a_new_owner_count_the_time_before_it_came() {
     let world = World::new();
     let mut db = world.create(1).await;
