@@ -13,4 +13,4 @@ A walk of a running store meets pages that are being used again, so it can only 
 
 **Test.** `a_store_with_sound_records_and_a_damaged_page_is_replaced_before_it_runs`.
 
-**Cost.** Each start reads every key in the store once more. Not measured. A member with such a store no longer makes a majority with one other.
+**Cost.** Each start reads every key in the store once more: 3 to 6 s for 1 GiB with 1.8 million keys, in memory on a busy machine, and 10 ms for 28 MB. A member with such a store no longer makes a majority with one other.
