@@ -3,7 +3,8 @@
 //! A database's ownership record is made before its name and removed after it, so a name always leads somewhere. One that
 //! does not belongs to a database that was lost with its group, and stays taken until that is recovered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_access::Scope;
@@ -13,6 +14,8 @@ use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Condition, State};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use crate::authorization::Requester;
 use crate::groups::{self, Group};
@@ -26,6 +29,12 @@ const QUICK_TO_COUNT: u64 = 256;
 /// How often to try again after losing a race for a scope's tally.
 const RACES: usize = 16;
 const PARALLEL_NAMES: usize = 32;
+/// Less than it takes for a new name to vanish from one replica, and for that to fill both the others.
+const OWNED_NAMES_LAST: Duration = Duration::from_secs(10);
+
+/// The names in the first group's ownership records, and when they were read. Not every creation need read them all.
+#[derive(Default)]
+pub struct OwnedNames(Mutex<Option<(Instant, HashMap<Name, DatabaseId>)>>);
 
 /// How many databases a scope has. It changes in one write with each name that the scope's tokens add, so no race
 /// between servers can pass the limit. Drops leave it too high, which a count mends before anyone is refused.
@@ -111,23 +120,54 @@ impl Node {
     /// Whether anything shows that a name is in use, though a read of the catalog may not.
     ///
     /// Two replicas that lack it are no proof, since one may be a copy of the other's damaged store. So all are asked,
-    /// and if one is silent, the other records that repeat the name.
+    /// and unless one has it, the other records that repeat the name.
     pub async fn is_used(&self, name: &Name) -> Result<bool, Refusal> {
+        match key(&self.groups.first(), name.as_str()).is_on_any_replica().await {
+            Some(true) => Ok(true),
+            Some(false) => self.put_back(name).await,
+            None => Ok(self.read_owned_names().await?.contains_key(name)
+                || self.follow_signpost(name).await.is_some()),
+        }
+    }
+
+    /// For a name that every replica lacks. If a live database has it all the same, lists that again, and says so.
+    async fn put_back(&self, name: &Name) -> Result<bool, Refusal> {
+        let Some(id) = self.lately_owned(name).await? else { return Ok(false) };
         let first = self.groups.first();
-        if let Some(is_used) = key(&first, name.as_str()).is_on_any_replica().await {
-            return Ok(is_used);
+        let record_key = OwnershipRecord::key(&first, id);
+        let Some(record) = record_key.get().await?.filter(is_live) else { return Ok(false) };
+        // Not if it is being dropped meanwhile, since a name undoes a drop.
+        let name_key = key(&first, name.as_str());
+        if name_key.create_and_swap(&record.listing, &record_key, Some(&record), &record).await? {
+            tracing::warn!(%name, "a name had vanished from the commit store, and has been put back");
         }
-        let mut after = first.database_id(0);
-        loop {
-            let records = OwnershipRecord::key(&first, after).following(MAX_ENTRIES).await?;
-            if records.iter().any(|it| it.listing.name == *name && it.state.as_listed() == State::Live) {
-                return Ok(true);
-            }
-            match records.get(MAX_ENTRIES - 1) {
-                Some(last) => after = last.listing.id,
-                None => return Ok(self.follow_signpost(name).await.is_some()),
-            }
+        Ok(true)
+    }
+
+    /// The database in the first group whose ownership record had this name a moment ago.
+    async fn lately_owned(&self, name: &Name) -> Result<Option<DatabaseId>, Refusal> {
+        let mut known = self.owned_names.0.lock().await;
+        if known.as_ref().is_none_or(|(read, _)| read.elapsed() > OWNED_NAMES_LAST) {
+            let names = match self.read_owned_names().await {
+                // One damaged record must not stop all creation.
+                Err(Refusal::Damaged(_)) => HashMap::new(),
+                names => names?,
+            };
+            *known = Some((Instant::now(), names));
         }
+        Ok(known.as_ref().and_then(|(_, names)| names.get(name).copied()))
+    }
+
+    /// The live databases of the first group, by their ownership records.
+    async fn read_owned_names(&self) -> Result<HashMap<Name, DatabaseId>, Refusal> {
+        let first = self.groups.first();
+        let (mut names, mut after) = (HashMap::new(), Some(first.database_id(0)));
+        while let Some(id) = after {
+            let records = OwnershipRecord::key(&first, id).following(MAX_ENTRIES).await?;
+            after = records.get(MAX_ENTRIES - 1).map(|last| last.listing.id);
+            names.extend(records.into_iter().filter(is_live).map(|it| (it.listing.name, it.listing.id)));
+        }
+        Ok(names)
     }
 
     /// Makes the ownership record of a new id, by which all that is then stored for it can be found.
@@ -320,6 +360,10 @@ impl Node {
             OwnershipRecord { listing: listing.clone(), state: OwnershipState::Dropped(self.clock.wall()) };
         OwnershipRecord::key(&group, listing.id).set(Some(&ownership)).await
     }
+}
+
+fn is_live(record: &OwnershipRecord) -> bool {
+    record.state.as_listed() == State::Live
 }
 
 fn lost(name: &Name) -> Refusal {

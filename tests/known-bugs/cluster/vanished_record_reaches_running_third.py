@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """A record that vanishes from ONE etcd member is lost if the other two are cut off in turn, go on running, and are each filled from it.
 
-Three etcd machines and a server, packs in a folder. The third is cut off for 6,000 writes. The first restarts, and the record of a name has vanished whole
-from its store. The second is cut off, and only then does the third come back and get that store. After 12,000 more writes the second comes back and gets it too.
-Whoever opens the name is then given an empty database. Breaks promise 7 ("A damaged disk counts as an old or empty one").
+Three etcd machines and a server, packs in a folder. The third is cut off for 6,000 writes. The server loses power. The first restarts, and the last record of a log
+has vanished whole from its store. The second is cut off, and only then does the third come back and get that store. After 12,000 more writes the second comes back and gets it too.
+An acknowledged commit is then gone, and its database fails as damaged. Breaks promise 7 ("A damaged disk counts as an old or empty one").
 
 Cause: etcd fills a running member that is far behind as soon as it can reach it. The supervisor has a say only before a start (cluster/src/etcd/refill.rs).
 """
@@ -37,9 +37,10 @@ site.until_well()
 sh('ip link set m2 nomaster')
 need(120, lambda: app(FILLER % 6000, 100).returncode == 0, 'the filler')
 need(30, lambda: sql('shop', 'CREATE TABLE IF NOT EXISTS t(x)', "INSERT INTO t VALUES ('first')", "INSERT INTO t VALUES ('second')"), 'the commits')
-site.stop(3)
+info = json.loads(pf('info', 'shop', '--json').stdout)
+site.power_off(3)
 site.stop(0)
-if not remove_record(site.path(0, 'm0-etcd0', 'member/snap/db'), b'name/shop'):
+if not remove_record(site.path(0, 'm0-etcd0', 'member/snap/db'), ('db/%s/log/%016x' % (info['id'], info['version'])).encode()):
     raise Exception('the record is not in the store')
 site.power_on(0)
 need(60, lambda: site.only_troubled([2, 3]), 'the first two')
@@ -54,8 +55,5 @@ time.sleep(31)
 need(240, lambda: app(FILLER % 12000, 200).returncode == 0, 'the filler')
 sh('ip link set m1 master site')
 site.until_well()
-answer = lambda: sql('shop', 'SELECT group_concat(x) FROM t', limit=5) or ('no such table' in str(sql.error) and 'no table')
-rows = within(120, answer, 0.1)
-if not rows:
-    raise Exception('the database gives no answer: %s' % sql.error)
-verdict(rows != 'first,second', 'the acknowledged rows first,second read as %s' % rows)
+rows = within(60, lambda: sql('shop', 'SELECT group_concat(x) FROM t', limit=5))
+verdict(rows != 'first,second', 'the acknowledged rows first,second read as %s. %s' % (rows or sql.error, pf('verify', 'shop').stderr.strip()))

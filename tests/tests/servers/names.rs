@@ -64,6 +64,19 @@ fn a_name_that_two_replicas_have_lost_is_neither_created_anew_nor_said_to_be_mis
 }
 
 #[test]
+fn a_name_that_every_replica_has_lost_is_put_back() {
+    let mut rack = Rack::of(1);
+    connect(&uri("shop", rack.address(0))).unwrap().run("CREATE TABLE t AS SELECT 7 AS x");
+    for (server, mode) in [(1, "rwc"), (2, "rw")] {
+        let ops = vec![Op::Delete("name/".into().."name0".into())];
+        block_on(rack.store.write(vec![Write { guards: Vec::new(), ops }])).unwrap();
+        rack.add_on(Cable::default(), Default::default());
+        let uri = format!("{}&mode={mode}", uri("shop", rack.address(server)));
+        assert_eq!(connect(&uri).unwrap().number("SELECT x FROM t"), 7);
+    }
+}
+
+#[test]
 fn a_dropped_name_can_be_used_again_while_a_replica_is_silent() {
     let mut rack = Rack::of(0);
     let third_replica = Some(Err(StoreError::Unknown("no answer came".into())));

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep};
 use self::gaps::Gaps;
 pub use self::session::ClientSession;
 use crate::actions::Actions;
+use crate::catalog::OwnedNames;
 use crate::groups::{Group, Groups};
 use crate::keys::Upgrade;
 use crate::members::{HEARTBEAT, Members, QUICK_BEAT, STARVED_LOAD};
@@ -52,6 +53,7 @@ pub struct Node {
     pub clock: Arc<dyn Clock>,
     pub members: Members,
     pub recent: Recent,
+    pub owned_names: OwnedNames,
     pub turns: TurnSettings,
     pub tenants: Tenants,
     pub quarantine: Quarantine,
@@ -150,6 +152,7 @@ impl Node {
             members: Members::new(home, clock.clone(), archive.clone()),
             clock,
             recent: Recent::default(),
+            owned_names: OwnedNames::default(),
             archive,
             turns,
             tenants: Tenants::default(),
