@@ -35,7 +35,7 @@ None of this decides whether a commit is right. A holder's commit still has to f
 A holder reclaims over every new link, ahead of its next request, and need not know whether the owner is new. An owner that still has the
 reservation under an older link moves it. It knows the holder by its handle, and each process starts its handles at a random number.
 An older extension's don't, so its lock is moved only once the old link is known to be broken.
-A link that is closed in good order means a death, and frees the reservation at once. One that is reset keeps it for 1.5 s, and so does one that came through a proxy, or is
+A link that is closed in good order means a death, and frees the exclusive lock at once, and a predicate lock after 1.5 s. One that is reset keeps either for 1.5 s, and so does one that came through a proxy, or is
 found closed as the owner wakes from a pause. The extension resets the links that it gives up. Neither silence nor the grace period counts
 while the owner is paused, or cannot reach the commit store.
 

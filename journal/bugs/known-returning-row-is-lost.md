@@ -20,6 +20,7 @@ At first `cache_size` was lowered even if `VACUUM` had dropped the schema since 
 
 - The process is stopped for over 3 s, and another writer takes the id (the script's `pause`). A frozen holder is promised to lose its lock after 3 s, and exact ids leave the next writer no other id to take.
 - The token is revoked, or has been expired for 10 s. To wait for good would be to have no expiry.
+- It has the exclusive lock, and a proxy [closes its connection in good order](orderly-close-loses-returned-row.md).
 - No owner is reached within `PAGEFOLD_TIMEOUT`, which is the application's own bound on the wait.
 
 A `cache_spill=OFF` that was given to another of the connection's databases is not seen, and an authorizer can refuse our pragmas.

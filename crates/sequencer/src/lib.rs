@@ -532,7 +532,11 @@ impl<T, C> Sequencer<T, C> {
             return self.note_broken_link(link, now);
         }
         for id in self.scheduler.writers_of(link) {
-            self.end(id, None, now);
+            // A proxy may have closed it for a live client, whose application has been given a row.
+            match self.validator.reservations.has_predicate_lock(id) {
+                true => self.validator.reservations.await_reconnection(id, now),
+                false => self.end(id, None, now),
+            }
         }
     }
 

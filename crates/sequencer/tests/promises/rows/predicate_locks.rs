@@ -22,6 +22,18 @@ fn only_commits_that_might_change_what_was_predicate_locked_wait() {
 }
 
 #[test]
+fn a_row_that_is_out_is_kept_for_a_short_time_though_its_link_is_closed_in_good_order() {
+    let (mut db, _) = predicate_locked(2);
+    assert_eq!(db.commit(2, db.increment(1)), Waiting);
+    db.silent.insert(1);
+    db.sequencer.disconnect(id(1).link, db.now);
+    db.pass(SECOND);
+    assert_eq!(db.outcome(2), Waiting);
+    db.pass(SECOND);
+    assert_eq!(db.outcome(2), Committed);
+}
+
+#[test]
 fn what_has_changed_already_is_not_predicate_locked() {
     let mut db = Database::with(1..=2);
     assert_eq!(db.commit(2, db.increment(1)), Committed);
