@@ -106,6 +106,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A power cut during the first start left something that never started](bugs/cut-in-first-start.md)
 - [One damaged pack in a backup kept a held database's later commits out](bugs/damaged-backup-of-held-refused.md)
 - [A damaged page in one etcd member's store was copied to a second, and both crashed](bugs/damaged-page-spreads.md)
+- [With `SQLITE_DEBUG`, repeating a lost `COMMIT` behind a database in memory aborted the process](bugs/debug-build-aborts-at-repeated-commit.md)
 - [With `SQLITE_DEBUG`, a conflict in a commit of two files was an I/O error](bugs/debug-build-calls-conflict-io-error.md)
 - [The default ids hid rows from a reader that polls by rowid](bugs/default-ids-hide-rows-from-poller.md)
 - [A table's definition, or a row of nulls, took gigabytes to read](bugs/definition-swells-console.md)
@@ -174,6 +175,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A link that was broken one way stopped the pack store](bugs/one-way-link-hangs-packs.md)
 - [A query hung beside an integrity check that was not reset](bugs/open-check-hangs-reads.md)
 - [The first time that an `INSERT … RETURNING` is left open, the next statements fail](bugs/open-insert-fails-next-statement.md)
+- [A connection that was closed in good order lost a row that `RETURNING` had given](bugs/orderly-close-loses-returned-row.md)
 - [An application that logged its SQL lost our safeguards](bugs/own-trace-callback-deafens.md)
 - [What owners kept for a tenant was charged to nobody](bugs/owners-memory-is-uncharged.md)
 - [A padded file was measured and checked](bugs/padding-is-measured.md)
@@ -261,6 +263,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A record that vanished from one store spread to a second, and the sound one was erased](bugs/vanished-record-spreads.md)
 - [`verify --all` failed on a busy database that was older than its window](bugs/verify-all-never-passes.md)
 - [A container's uptime could end a window in a backup](bugs/virtual-uptime-ends-backup-window.md)
+- [`gc` on a machine whose date is ahead collected history inside the window](bugs/vouching-eats-the-window.md)
 - [Waiters and idle connections used up the memory that a holder needed](bugs/waiters-use-up-memory.md)
 - [A waiting commit used loose ids after they had been made exact](bugs/waiting-commit-uses-loose-ids.md)
 - [`journal_mode=WAL` left the journal off](bugs/wal-leaves-journal-off.md)
