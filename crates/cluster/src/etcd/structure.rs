@@ -32,7 +32,8 @@ pub fn is_broken(folder: &Path) -> io::Result<bool> {
     let Ok(file) = File::open(folder.join("member/snap/db")) else { return Ok(false) };
     let metas = (0..2).filter_map(|number| page(&file, number)).filter(is_sound_meta);
     let Some(meta) = metas.max_by_key(|meta| number(&meta[VERSION])) else { return Ok(false) };
-    let pages = number(&meta[PAGE_COUNT]);
+    // A right checksum does not make the count true, and every offset is bounded by it.
+    let pages = number(&meta[PAGE_COUNT]).min(file.metadata()?.len().div_ceil(PAGE_BYTES as u64));
     let pending = vec![Subtree::root(number(&meta[ROOT_OFFSET..][..8]))];
     match (Walk { file, pages, seen: HashSet::new(), pending }).run() {
         Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => Ok(true),
@@ -41,11 +42,14 @@ pub fn is_broken(folder: &Path) -> io::Result<bool> {
     }
 }
 
-/// The checksum is FNV-1a.
 fn is_sound_meta(meta: &[u8; PAGE_BYTES]) -> bool {
+    checksum(meta) == number(&meta[CHECKSUM]) && number(&meta[PAGE_SIZE]) == PAGE_BYTES as u64
+}
+
+/// It is FNV-1a.
+fn checksum(meta: &[u8; PAGE_BYTES]) -> u64 {
     let step = |sum: u64, byte: &u8| (sum ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
-    meta[CHECKED].iter().fold(0xcbf2_9ce4_8422_2325, step) == number(&meta[CHECKSUM])
-        && number(&meta[PAGE_SIZE]) == PAGE_BYTES as u64
+    meta[CHECKED].iter().fold(0xcbf2_9ce4_8422_2325, step)
 }
 
 /// A page, and what its parent says of its keys.
@@ -125,4 +129,27 @@ fn number(little_endian: &[u8]) -> u64 {
 
 fn require(holds: bool) -> io::Result<()> {
     if holds { Ok(()) } else { Err(ErrorKind::InvalidData.into()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_store_whose_root_lies_beyond_any_file_is_broken_though_its_checksum_is_right() {
+        for root in [2_u64, 1 << 51, 1 << 52, u64::MAX - 1] {
+            let mut meta = [0; PAGE_BYTES];
+            meta[PAGE_SIZE].copy_from_slice(&(PAGE_BYTES as u32).to_le_bytes());
+            meta[ROOT_OFFSET..][..8].copy_from_slice(&root.to_le_bytes());
+            meta[PAGE_COUNT].copy_from_slice(&u64::MAX.to_le_bytes());
+            let sum = checksum(&meta);
+            meta[CHECKSUM].copy_from_slice(&sum.to_le_bytes());
+            let folder = tempfile::tempdir().unwrap();
+            fs::create_dir_all(folder.path().join("member/snap")).unwrap();
+            fs::write(folder.path().join("member/snap/db"), meta).unwrap();
+            assert!(is_broken(folder.path()).unwrap(), "{root}");
+        }
+    }
 }
