@@ -1,0 +1,13 @@
+# After a busy inner `RELEASE`, the driver's `ROLLBACK TO` hides the real error
+
+**How it showed.** With connections reset and refused under better-sqlite3's nested `db.transaction` and FTS5, 20 of 16,600 transactions ended in "no such savepoint".
+`client/failed_release_loses_savepoint` shows it with one paused server, on 0f4ad6b too. Nothing is saved.
+
+**Cause.** SQLite drops a savepoint before it lets FTS5 write what it has kept back. If that needs a page that can't be had, `RELEASE` is busy, and the transaction stays open without the savepoint.
+The driver rolls back to it, and throws that error in place of the first. Where savepoints share a name, each level takes the next one's, and only the outermost finds none.
+
+**Still open, rank 3.** No fix has been tried. An I/O error would end the transaction, but drivers would not retry that either. To make the savepoint again would ask FTS5 to write once more.
+
+**Test.** That script, which is expected to fail.
+
+**Cost.** None.
