@@ -8,11 +8,11 @@ os.environ.update(PAGEFOLD_TIMEOUT='2s', PAGEFOLD_CACHE='16KiB')
 from lib import *
 server = serve('--force-rows')
 elsewhere('notes', 'CREATE VIRTUAL TABLE f USING fts5(body)',
-          'WITH n(i) AS (VALUES(0) UNION SELECT i + 1 FROM n WHERE i < 300) INSERT INTO f SELECT hex(randomblob(500)) FROM n')
+          '''WITH n(i) AS (VALUES(0) UNION SELECT i + 1 FROM n WHERE i < 300) INSERT INTO f SELECT printf('w%d%.1000c', i, 'x') FROM n''')
 db = connect('notes')
 for sql in 'BEGIN', 'SAVEPOINT inner', "INSERT INTO f VALUES ('mine')":
     db.execute(sql)
-server.send_signal(signal.SIGSTOP)
+server.send_signal(signal.SIGSTOP), os.waitid(os.P_PID, server.pid, os.WSTOPPED)
 released = attempt(db, 'RELEASE inner')
 need(failed(released), 'RELEASE read no page')
 undone = attempt(db, 'ROLLBACK TO inner') if db.in_transaction else []
