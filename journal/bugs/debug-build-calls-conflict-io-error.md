@@ -9,5 +9,6 @@ call already, before the second file was written.
 
 **Test.** `a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions` has the case `a_commit_of_two_files_is_busy_though_pages_were_written_before_the_second_joined`.
 
-**Cost.** Only with such a build and an attached file: transactions go by pages, and large ones hold up other writers. Not measured. A file that is attached after the
-transaction has written pages still comes too late.
+**Cost.** Only with such a build and an attached file: transactions go by pages, and large ones hold up other writers. Not measured.
+
+**Still open.** A file that is attached after the transaction has written pages comes too late (`client/late_attach_makes_conflict_io_error`, which is expected to fail). No fix was tried for that.

@@ -17,3 +17,7 @@ and `a_slow_owner_is_waited_for_while_its_link_lasts_if_the_token_has_ended`.
 
 **Cost.** If its owner is frozen, a request whose token has ended fails after 5 s, and no longer at once. That part needs the new extension. If the link or the owner
 really fails just then, the outcome is still unknown, and is reported so.
+
+**Still open.** That is shown by `client/outcome_stays_unknown`, which is expected to fail. So is a second way: the question is answered from the commits since the transaction's
+snapshot, and can't be once that has been collected. There a client is stopped through a restart, with a window of 1 s. No fix was tried for either. The first needs an ended token
+to be served, and the second a record of commits that outlasts their history.

@@ -7,6 +7,8 @@
 
 **Fix.** All events are turned off while that pragma runs. That takes SQLite's private memory, so it is not done with `PAGEFOLD_SQLITE_INTERNALS=off`.
 
+**Still open** with that setting, as `client/profile_query_is_io_error` shows, which is expected to fail. No fix was tried for it.
+
 **Test.** `a_profile_callback_may_query_a_database_that_is_attached_to_memory`.
 
 **Cost.** None.

@@ -19,6 +19,8 @@ One that has made way can lose, with an error (`programs/reader_that_made_way_lo
 program by then, so the only cure is to keep the lock, and with it the false busy errors that making way prevents. The same goes for a transaction that was overtaken before an effect,
 in a request that can't begin again. To refuse that effect would fail nearly all such requests on a busy database, though few would lose.
 Taking the lock when a reloaded object is first changed would be no cure: others commit while it waits for that.
+A request is also left half done if its wait for the lock outlasts `busy_timeout`, [as on a local file](../promise-check.md#wagtail-on-a-starved-machine)
+(`programs/long_wait_leaves_request_half_done`, which is expected to fail, and uses SQLAlchemy). No fix was tried. To wait for longer would override the program's own timeout, and a longer stall would do the same.
 
 **Test.** In `tests/tests/clients/middleware.py`: `test_a_request_whose_first_effect_comes_inside_a_transaction_is_not_left_half_done`, the four after
 it, and SQLAlchemy's `test_a_request_that_cannot_be_repeated_takes_the_lock_and_is_not_left_half_done`, `test_a_read_after_a_commit_takes_the_lock` and those

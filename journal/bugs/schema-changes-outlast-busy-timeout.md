@@ -8,6 +8,8 @@ an `INSERT` with a timeout of 2 s waited for all 14 s. 0f4ad6b does the same, an
 **Fix.** From the third try on, the handler must first allow all the time since the first ended. So the write is busy after twice its timeout at worst, as it can be on a local file.
 The tries are counted by the trace callback, so a connection that stays unheard does as before.
 
+**Still open** there: `client/unheard_write_gives_schema_error`, which is expected to fail, prints how long its write took. No other way to count the tries was tried.
+
 **Test.** `the_tries_of_a_write_that_keeps_finding_a_new_schema_share_one_busy_timeout`.
 
 **Cost.** A write that would have got through after many times its timeout is now busy.
