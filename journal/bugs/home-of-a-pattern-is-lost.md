@@ -14,13 +14,13 @@ The preloaded library gives both back to a child that has the same patterns, and
 Where nothing sets `$PWD`, a link of another name can't be known. Nor is a release known once the link has moved past it, while its workers still run. Both wrote the release's file locally
 (`programs/next_release_is_written_locally`). A whole path with the link in it missed such a worker too, as on 0f4ad6b. So the file is refused, with the pattern to write, in a folder that looks like
 another release: by its name, by the files in it, or by a link that has moved to it. [The docs](../../docs/clients.md) have the rule. To refuse the name everywhere outside the home was tried first,
-and broke backups and tests' folders. Releases need not lie side by side (`blue/app` and `green/app`), and names that any volume has, such as `lost+found`, are no sign. A `current` in a folder that anybody may write is not followed, since whoever planted it could lead it to a backup.
+and broke backups and tests' folders. Releases need not lie side by side (`blue/app` and `green/app`), and names that any volume has, such as `lost+found`, are no sign. Nor are folders alone, for one that lies apart: a program in `/srv/app` was refused its local files because it and its volume of data both had `uploads`. A `current` in a folder that anybody may write is not followed, since whoever planted it could lead it to a backup.
 
 **Still open:** a release with none of those signs can't be told from a backup of the program's folder, which must stay local. That is one that the link has left, that does not lie beside the others, and whose program works
 elsewhere. With a whole path it is also the old folder of a deployment that renames folders and has no link. Its file is written locally with no error, if it is a database or a `!` pattern matches it.
 That is shown by `programs/unknown_release_is_written_locally`, which is expected to fail.
 
-**Test.** `a_volume_of_backups_is_no_release_for_having_what_any_volume_has`, `a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release`, `a_release_that_cannot_be_known_as_one_is_refused_its_file_and_never_writes_it_locally`,
+**Test.** `a_program_is_no_release_of_its_volume_of_data_for_having_the_same_folders`, `a_volume_of_backups_is_no_release_for_having_what_any_volume_has`, `a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release`, `a_release_that_cannot_be_known_as_one_is_refused_its_file_and_never_writes_it_locally`,
 `another_release_is_known_by_its_name_its_files_or_a_link_and_is_never_written_locally`, `a_file_of_the_same_name_outside_the_programs_folder_stays_local`,
 `a_run_within_another_keeps_its_home_only_for_the_same_patterns` and
 `a_child_that_is_given_the_patterns_and_not_their_home_takes_no_copy_for_the_database`.

@@ -407,6 +407,17 @@ fn a_volume_of_backups_is_no_release_for_having_what_any_volume_has() {
 }
 
 #[test]
+fn a_program_is_no_release_of_its_volume_of_data_for_having_the_same_folders() {
+    let pagefold = moved();
+    let layout = "mkdir -p mnt/volume/uploads srv/app/uploads; ln -s mnt/volume link; touch srv/app/main.py";
+    output(pagefold.client("sh").args(["-ec", layout]));
+    let files = format!("{}/*.db=*,!cache.db", pagefold.path("link").display());
+    let create = "sqlite3 cache.db 'CREATE TABLE t AS SELECT 1 AS n'";
+    output(shell(&pagefold, &files, create).current_dir(pagefold.path("srv/app")));
+    assert_eq!(output(pagefold.client("sqlite3").args(["srv/app/cache.db", "SELECT n FROM t"])), "1\n");
+}
+
+#[test]
 fn another_release_is_known_by_its_name_its_files_or_a_link_and_is_never_written_locally() {
     let pagefold = moved();
     let insert = "sqlite3 $0/shop.db 'INSERT INTO t VALUES (2)'";

@@ -49,6 +49,15 @@ impl<'a> Neighbours<'a> {
         is_copy(self.ours, self.theirs, |it| twin.starts_with(it) || is_listed(it))
     }
 
+    /// Whether a plain file has the same name in both. A program and its volume of data may share folders, such as `uploads`.
+    pub fn share_plain_file(&self) -> bool {
+        let is_plain = |path: PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_file());
+        let mut names = entries(self.ours).take(SAMPLE).map(|it| it.file_name());
+        names.any(|it| {
+            !is_commonplace(&it) && is_plain(self.ours.join(&it)) && is_plain(self.theirs.join(&it))
+        })
+    }
+
     /// Whether a link in a folder above leads to theirs, and none there leads to ours.
     pub fn has_link_moved(&self) -> bool {
         self.theirs.ancestors().skip(1).any(|folder| {

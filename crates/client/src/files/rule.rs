@@ -104,7 +104,8 @@ impl Rule {
         let afar = || self.matched_by_name(path).filter(|_| release::is_new_home(&folder, path, is_listed));
         let at_work = || {
             let mut pairs = targets.iter().filter_map(|release| Neighbours::at_work(release, path));
-            pairs.find_map(|pair| self.matched(&pair.twin()).filter(|_| pair.have_same_files(is_listed)))
+            let is_release = |pair: &Neighbours| pair.have_same_files(is_listed) && pair.share_plain_file();
+            pairs.find_map(|pair| self.matched(&pair.twin()).filter(|_| is_release(&pair)))
         };
         beside.or_else(afar).or_else(at_work).map(|part| self.file(&part))
     }
