@@ -261,7 +261,7 @@ impl Archive {
             epoch,
             keys,
             inherited: state.head.version,
-            timeline: Mutex::new(Timeline::new(&state.manifest, &state.head, self)),
+            timeline: Mutex::new(Timeline::new(&state, self)),
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
             prover: Prover::after(&state.manifest).into(),
             pins: Pins::above(state.manifest.gc_horizon.version),

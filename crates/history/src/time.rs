@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{Count, after, micros};
 use crate::extras::Backdated;
+use crate::history::State;
 use crate::manifest::Manifest;
 use crate::{Archive, Commit, Error, History};
 
@@ -44,15 +45,25 @@ impl Believed {
         self.time
     }
 
+    /// Moves on by time that has been seen to pass.
+    fn count(&mut self, elapsed: Duration, wall: Timestamp) {
+        self.time = self.time.max(wall.min(after(self.time, elapsed)));
+    }
+
+    /// Moves on by time that has not. That comes out of the step, and makes the rest of it no older.
+    fn skip(&mut self, gain: u64) {
+        self.time.0 += gain;
+        let step = self.step.filter(|(_, size)| gain < *size);
+        self.step = step.map(|(noticed, size)| (Timestamp(noticed.0 + gain), size - gain));
+    }
+
     /// `certain` is a time that has certainly come.
     fn advance(&mut self, certain: Timestamp, wall: Timestamp, vouched: Timestamp, retention: Duration) {
-        self.time = self.time.max(wall.min(certain));
+        self.skip(wall.min(certain).0.saturating_sub(self.time.0));
         if let Some((noticed, size)) = self.step
             && self.time.0 - noticed.0 >= micros(retention)
         {
-            let gain = wall.min(vouched).0.saturating_sub(self.time.0).min(size);
-            self.time.0 += gain;
-            self.step = (gain < size).then(|| (Timestamp(noticed.0 + gain), size - gain));
+            self.skip(wall.min(vouched).0.saturating_sub(self.time.0).min(size));
         }
         let lead = wall.0.saturating_sub(self.time.0);
         let (noticed, size) = self.step.unwrap_or((self.time, lead));
@@ -87,9 +98,14 @@ pub(crate) struct Timeline {
 }
 
 impl Timeline {
-    pub fn new(manifest: &Manifest, head: &Commit, archive: &Archive) -> Self {
+    pub fn new(state: &State, archive: &Archive) -> Self {
+        let State { manifest, head, memtable, .. } = state;
         let (spent, mut believed) = (manifest.closed_time.max(head.time), manifest.believed);
         let (vouched, clock) = (Timestamp::default(), &archive.options.clock);
+        // The manifest may have been saved before these were dated.
+        if let Some(first) = memtable.commits(manifest.folded.version, head.version).next() {
+            believed.limit_step(first.commit.time, Duration::ZERO);
+        }
         believed.advance(
             archive.trusted_clock().now().unwrap_or_default(),
             clock.wall(),
@@ -283,9 +299,9 @@ impl History {
         let steady = Duration::from_micros(micros(clock.steady()));
         let elapsed = steady.saturating_sub(std::mem::replace(&mut timeline.believed_at, steady));
         let vouched = if hold > Some(timeline.believed.time) { Timestamp(0) } else { timeline.vouched };
-        let counted = Timestamp(timeline.believed.time.0 + micros(elapsed));
-        let certain = counted.max(self.archive.trusted_clock().now().unwrap_or_default());
-        timeline.believed.advance(certain, clock.wall(), vouched, retention);
+        let (certain, wall) = (self.archive.trusted_clock().now().unwrap_or_default(), clock.wall());
+        timeline.believed.count(elapsed, wall);
+        timeline.believed.advance(certain, wall, vouched, retention);
         timeline.believed
     }
 

@@ -193,6 +193,74 @@ async fn vouching_for_a_clock_that_is_overruled_does_not_eat_the_window() {
 }
 
 #[tokio::test]
+async fn nor_does_it_after_a_crash_with_commits_that_are_not_folded() {
+    let (world, error) = (World::new(), 10_000 * HOUR_IN_MICROS);
+    let server = world.server();
+    let mut db = world.create_on(server.clone(), 1).await;
+    world.clock.jump(error);
+    db.history.collect_now().await.unwrap();
+    world.clock.pass(40 * DAY);
+    db.history.set_retention(30 * DAY).await.unwrap();
+    let true_time = Timestamp(world.clock.wall().0 - error as u64);
+    server.trusted_clock().compare_with(vec![true_time, true_time]);
+    db.load(100).await;
+    db.load(100).await;
+    db.move_to(server).await;
+    db.history.vouch_for(world.clock.wall());
+    db.history.collect_now().await.unwrap();
+    db.check(Version(1)).await;
+}
+
+#[tokio::test]
+async fn an_outage_that_another_clock_has_made_up_for_cannot_be_vouched_for_again() {
+    for has_moved in [false, true] {
+        let world = World::new();
+        let (mut db, server) = (world.create(1).await, world.server());
+        world.clock.pass(40 * DAY);
+        db.move_to(server.clone()).await;
+        db.load(100).await;
+        db.load(100).await;
+        db.history.fold().await.unwrap();
+        let true_time = world.clock.wall();
+        world.clock.jump(10_000 * HOUR_IN_MICROS);
+        server.trusted_clock().second(true_time);
+        if has_moved {
+            db.move_to(server).await;
+        }
+        for (days, is_kept) in [(0, true), (29, true), (2, false)] {
+            world.clock.pass(days * DAY);
+            db.history.vouch_for(world.clock.wall());
+            db.history.collect_now().await.unwrap();
+            assert_eq!(db.history.pin(Version(1)).is_ok(), is_kept);
+        }
+    }
+}
+
+#[tokio::test]
+async fn restarts_of_a_lone_server_do_not_keep_an_outage_from_being_vouched_for() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    world.clock.pass(100 * DAY);
+    let outage = 100 * DAY.as_micros() as u64;
+    for day in 0..33 {
+        let server = world.server();
+        server.trusted_clock().set(Timestamp(world.clock.wall().0 - outage));
+        db.move_to(server).await;
+        world.clock.pass(DAY - HOUR);
+        db.load(100).await;
+        db.history.fold().await.unwrap();
+        db.load(100).await;
+        if day < 32 {
+            world.clock.pass(HOUR);
+        }
+    }
+    db.history.vouch_for(world.clock.wall());
+    db.history.collect_now().await.unwrap();
+    assert!(matches!(db.history.version_at(db.versions[1].0.time).await, Err(Error::OutOfRange(_))));
+    db.check_window().await;
+}
+
+#[tokio::test]
 async fn a_trusted_clock_lets_a_new_owner_count_the_time_before_it_came() {
     let world = World::new();
     let mut db = world.create(1).await;
