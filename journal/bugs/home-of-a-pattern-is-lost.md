@@ -17,7 +17,7 @@ another release: by its name, by the files in it, or by a link that has moved to
 and broke backups and tests' folders. Releases need not lie side by side (`blue/app` and `green/app`), and names that any volume has, such as `lost+found`, are no sign. Nor are folders alone, for one that lies apart: a program in `/srv/app` was refused its local files because it and its volume of data both had `uploads`. A `current` in a folder that anybody may write is not followed, since whoever planted it could lead it to a backup.
 
 **Still open:** a release with none of those signs can't be told from a backup of the program's folder, which must stay local. That is one that the link has left, that does not lie beside the others, and whose program works
-elsewhere. With a whole path it is also the old folder of a deployment that renames folders and has no link. Its file is written locally with no error, if it is a database or a `!` pattern matches it.
+elsewhere or that shares only folders with them, such as `bin` and `lib`. With a whole path it is also the old folder of a deployment that renames folders and has no link. Its file is written locally with no error, if it is a database or a `!` pattern matches it.
 That is shown by `programs/unknown_release_is_written_locally`, which is expected to fail.
 
 **Test.** `a_program_is_no_release_of_its_volume_of_data_for_having_the_same_folders`, `a_volume_of_backups_is_no_release_for_having_what_any_volume_has`, `a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release`, `a_release_that_cannot_be_known_as_one_is_refused_its_file_and_never_writes_it_locally`,
