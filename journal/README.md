@@ -75,6 +75,7 @@ Each says how the bug showed, its cause, its fix, its test and what the fix cost
 reported. Those of the bugs that are [still open](../README.md#known-issues) are in `tests/known-bugs`.
 
 - [Adding a cell hid packs that had been recovered in place](bugs/added-cell-hides-recovered-packs.md)
+- [An admin can grow the log of actions without limit](bugs/admin-grows-action-log.md)
 - [An adopted checkpoint could claim a held database's next layer](bugs/admin-token-destroys-held-history.md)
 - [A forged checkpoint made a backup delete what it had](bugs/admin-token-empties-backup.md)
 - [One ATTACH sent the token to any host](bugs/attach-leaks-token.md)
@@ -103,6 +104,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A template that was copied to a new listed file was ignored](bugs/copied-template-is-ignored.md)
 - [A crafted file made `diff` and `blame` take quadratic time](bugs/crafted-file-stalls-diff-and-blame.md)
 - [A database of two pages took the console's memory](bugs/crafted-schema-kills-console.md)
+- [A crash forgets that commits were dated by a clock that is behind](bugs/crash-forgets-backdated-commits.md)
 - [A power cut during the first start left something that never started](bugs/cut-in-first-start.md)
 - [One damaged pack in a backup kept a held database's later commits out](bugs/damaged-backup-of-held-refused.md)
 - [A damaged page in one etcd member's store was copied to a second, and both crashed](bugs/damaged-page-spreads.md)
@@ -139,7 +141,9 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`import` gave new rowids to a file with `auto_vacuum`](bugs/import-renumbers-rowids.md)
 - [`integrity_check` reported a busy error as a finding](bugs/integrity-check-gives-busy-as-row.md)
 - [After an interrupted reset, a driver's `commit()` succeeds with nothing saved](bugs/interrupted-reset-loses-transaction.md)
+- [With `SQLITE_DEBUG`, SQLite 3.44 aborts if tracing is turned off beside an open statement](bugs/known-debug-build-aborts-as-tracing-stops.md)
 - [A database that was attached to one in memory answered from the past](bugs/known-exclusive-mode.md)
+- [After a busy inner `RELEASE`, the driver's `ROLLBACK TO` hides the real error](bugs/known-failed-release-loses-savepoint.md)
 - [A statement was run again after code of the application had seen its first run](bugs/known-function-write-is-lost.md)
 - [A failed write to an R-tree kept its snapshot](bugs/known-kept-snapshot.md)
 - [A crash left an attached local file corrupt](bugs/known-local-file-traps.md)
@@ -252,6 +256,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [What a trace callback did on its own connection went unseen](bugs/trace-callback-uses-connection.md)
 - [RETURNING under a trace callback held up every writer](bugs/traced-returning-holds-up-writers.md)
 - [A Node transaction stalls while it awaits a job that is in `retry` (open)](bugs/transaction-waits-for-its-own-job.md)
+- [A transaction over a Pagefold database and a local file is saved by half](bugs/two-files-commit-by-half.md)
 - [Our errors made TypeORM lose count of its transactions](bugs/typeorm-loses-count.md)
 - [TypeORM mixes up transactions that overlap (its own bug, partly worked round)](bugs/typeorm-mixes-up-transactions.md)
 - [A driver's ROLLBACK failed, and it never committed again](bugs/typeorm-stops-committing.md)

@@ -329,6 +329,29 @@ async fn a_clock_that_has_been_behind_does_not_eat_the_window() {
     }
 }
 
+/// Open: journal/bugs/crash-forgets-backdated-commits.md.
+#[tokio::test]
+#[should_panic(expected = "collected inside the window")]
+async fn known_bug_a_crash_before_the_fold_forgets_that_the_clock_was_behind() {
+    let world = World::new();
+    let (mut db, server) = (world.create(1).await, world.server());
+    db.load(100).await;
+    world.clock.pass(40 * DAY);
+    server.trusted_clock().set(world.clock.wall());
+    world.clock.jump(-1000 * HOUR_IN_MICROS);
+    db.move_to(server).await;
+    db.load(100).await;
+    db.load(100).await;
+
+    world.clock.jump(1000 * HOUR_IN_MICROS);
+    let next = world.server();
+    next.trusted_clock().second(world.clock.wall());
+    db.move_to(next).await;
+    db.history.fold().await.unwrap();
+    db.history.collect_now().await.unwrap();
+    assert!(db.history.pin(Version(2)).is_ok(), "collected inside the window");
+}
+
 #[tokio::test]
 async fn two_machines_overrule_a_third_and_one_does_not() {
     for hours in [-10_000, 10_000] {
