@@ -30,6 +30,8 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | f29a7b6, from version 3 | `upgrade` | 829901 | 47 | 26,031 | Held. X10: 1. The check keeps no record of a round that holds, so its cause and its extension's release are not known. |
 | f29a7b6, from 0f4ad6b | `upgrade` | 387942 | 62 | 17,144 | Held. Mistake 4 did not show, so no older extension committed rows after the last old server had gone. |
 | 120c7ca | all 12 | 989997 | 350 | 172,018 | Every promise held, but **the harness failed** in `doctor` (9). X10 and X43: 0. It did not test D19 and D30, which the run of f29a7b6 did. |
+| 31d5812, at a load of 20 to 60 | all 12 | 700712 | 342 | 295,431 | Held. X10 and X43: 0. One lock was lost by a holder that was frozen or cut off, as documented. |
+| 31d5812, from version 3 | `upgrade` | 331275 | 56 | 37,397 | Held. X10 and X43: 0. |
 
 D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
 and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
@@ -54,7 +56,7 @@ and locks lost near a reset connection (X43). No run lost a commit, or gave a wr
 The runs of 5c1d331 and ad9076c had no read beside a long hold with no fault, so they did not test D19 and D30. That of 633c495 had 108. Staged on ad9076c, none of 894 reads waited for a holder who had written 40 MB.
 The lock was free 0.02 s after its holder's death, and 2.94 s after a freeze.
 
-`doctor` spoils a good record to test the checkers. On fef59dd, 633c495 and f29a7b6 they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
+`doctor` spoils a good record to test the checkers. On fef59dd, 633c495, f29a7b6 and 31d5812 they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
 The 3 GB index build was last run on f29a7b6.
 The check says nothing of B16, D11, D15, D17, D32, D36, D38, D39, D41, D43, D44, D48 to D54, D57 to D59, D61 and D62.
 
@@ -147,7 +149,7 @@ On f29a7b6, with 200 processes at a load of 180, `hot` had 0.02% aborts with ran
 
 Here plain connections share two databases with others that have a trace callback, are attached to a local file or to `:memory:`, or have a token that ends. A callback may only log, be set and cleared inside
 transactions, or read and write its own connection. They make transfers, bookings by range, savepoints, `RETURNING`, open cursors and holds of the lock. Others run `CREATE … IF NOT EXISTS`, add columns and rebuild a table.
-Plain SQLite replays every commit in the order of its version, and each answer, count and id must agree, as must the final dump and the local files. No run lost a commit or a row, gave a wrong answer, or left an outcome unknown.
+Plain SQLite replays every commit in the order of its version, and each answer, count and id must agree, as must the final dump and the local files. No run lost a commit, gave a wrong answer, or left an outcome unknown. Only that of 0f4ad6b lost a row.
 
 | seed | commit | connections | faults | commits | verdict |
 | --- | --- | --- | --- | --- | --- |
@@ -158,12 +160,20 @@ Plain SQLite replays every commit in the order of its version, and each answer, 
 | 46 | f29a7b6 | 12, all attached, with migrations | 2 kills, 1 reset, 1 move | 5,003 | Held. |
 | 47 | f29a7b6 | 400, of which 360 have tokens that end | none | 9,734 | **Failed**: (k) 14 times. |
 | 49 | 120c7ca | 104, of all kinds | 2 SIGTERMs, 1 reset, 3 moves | 10,738 | **Failed**: (i) 101 times, and (j) for 2 writers. |
+| 60 | 31d5812 | 120, of all kinds | 3 kills, 5 SIGTERMs, 2 resets | 14,353 | **Failed**: (l) for 6 writers. |
+| 61 | 31d5812 | 62, mostly with callbacks that read and write, or attached | 2 kills, 4 SIGTERMs, 2 resets, 2 pauses | 14,809 | Held, though 28 writes were busy by (l). |
+| 62 | 0f4ad6b, as a control | as 60 | 2 kills, 3 SIGTERMs, 3 resets, 2 moves | 6,538 | **Failed**: for tokens that end, 9 I/O errors and one lost row. One holder of the lock failed. No writer starved. |
+| 63 | 633c495, as a control | as 60 | 2 kills, 3 SIGTERMs, 2 resets, 2 moves | 5,810 | **Failed**: `SQLITE_SCHEMA` 8 times, and (k) twice. No writer starved. |
 
 - **(i)** A callback that was set once, and queries its connection, was taken for one that had been replaced, once the transaction's snapshot had moved. The application's statement then got `SQLITE_INTERRUPT`, and nothing was saved.
-  Staged, that hit 16 of 200 transactions on f29a7b6 and on 120c7ca, and none on 633c495, where such connections went by pages.
+  Staged, that hit 16 of 200 transactions on f29a7b6 and on 120c7ca, and none on 633c495, where such connections went by pages. Fixed in 1b12051, and seeds 60 and 61 did not meet it.
 - **(j)** Amid changes of the schema, a lone write to an attached database kept [finding a new schema](bugs/write-beside-migration-gives-schema-error.md), and its writer committed nothing in the last 25 s. With a busy timeout of 10 s,
   one call took 87 s on f29a7b6. After 1485a4c those of the two writers took 29 s. Staged with a timeout of 2 s, the longest call took 11.6 s on 633c495, 8 s on f29a7b6, and 2.4 s on 120c7ca.
 - **(k)** A token that ends in the middle of a statement gives `SQLITE_IOERR_READ`, since only an I/O error makes SQLite undo the statement. Nothing is saved. The check expected `SQLITE_AUTH`, the only code that [security.md](../docs/security.md) named.
+- **(l)** This is what is left of (j), and it broke D19: no writer is starved. It is new since f1be4a0. A lone write that [keeps finding a new schema](bugs/write-beside-migration-gives-schema-error.md) pauses after it has been prepared again,
+  and for twice as long each time. Once the pause is longer than the gaps between changes of the schema, every try is stale, and the write ends as busy. Nothing is saved. In seed 60, with a busy timeout of 10 s,
+  that hit 103 of 470 such writes to attached databases, after 25 s as a rule and 32 s at most, and none of 3,137 to main ones. On 0f4ad6b all 434 got through, though one took 49 s.
+  It was staged on a main database with a timeout of 5 s, 16 steps in a row and then a quick change every 0.3 s. Three times out of three, the write was busy after 3.7 s on 31d5812, and was saved after some 2.5 s on 0f4ad6b and on 633c495.
 
 Attached connections go by pages, and in these mixed runs up to two thirds of their attempts were busy.
 
