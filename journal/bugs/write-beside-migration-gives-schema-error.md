@@ -6,11 +6,14 @@ schema has changed" three times, which no application retries. Nothing was saved
 **Cause.** Turns are fair. The write got its own after each step, found a new schema, gave the turn up to be prepared again, and waited behind the next
 step. SQLite allows 50 such tries, and Debian's build 25. On a local file the busy handler sleeps through most of the steps.
 
-**Fix.** After six such tries the write pauses before each, for 4 ms and then twice as long every time. It is busy if the busy handler does not allow a pause, [on top of its earlier tries](schema-changes-outlast-busy-timeout.md).
+**Fix.** After six such tries the write pauses before every other one, for 4 ms and then four times as long every time. It is busy if the busy handler does not allow a pause, [on top of its earlier tries](schema-changes-outlast-busy-timeout.md).
+
+At first it paused before each. But it has been prepared by then, so once the pause was longer than the gap between two changes no try could succeed. The [check of the promises](../promise-check.md)
+found that such writers starved.
 
 **Still open** on a connection that stays unheard, since the tries are counted by the trace callback (`client/unheard_write_gives_schema_error`, which is expected to fail). No fix was
 tried. To the file, a failed change of the schema that the application repeats looks much the same, and would be held back too.
 
-**Test.** `a_write_that_finds_a_new_schema_at_every_try_waits_and_is_at_worst_busy`.
+**Test.** `a_write_that_finds_a_new_schema_at_every_try_waits_and_is_at_worst_busy`, and `a_try_that_has_paused_is_followed_by_one_that_does_not`.
 
 **Cost.** Such a write can wait a few times as long as the migration takes, and in all for about twice its busy timeout. Not measured otherwise.

@@ -49,8 +49,23 @@ impl Backoff {
     pub fn take_wait(&mut self, writer: Statement<'_>) -> Option<Wait> {
         let is_due = self.statement == writer.id() && std::mem::take(&mut self.is_due);
         let so_far = self.since.filter(|_| is_due && self.tries > 1)?.elapsed();
-        let doublings = self.tries.checked_sub(TRIES_WITHOUT_PAUSE);
-        let pause = doublings.map_or(Duration::ZERO, |it| FIRST_PAUSE * (1 << it.min(MOST_DOUBLINGS)));
-        Some(Wait { so_far, pause })
+        Some(Wait { so_far, pause: pause_after(self.tries) })
+    }
+}
+
+/// The write has been prepared before it pauses, so any change meanwhile spoils that try. The next one goes at once.
+fn pause_after(tries: u32) -> Duration {
+    let doublings = tries.checked_sub(TRIES_WITHOUT_PAUSE).filter(|it| it % 2 == 0);
+    doublings.map_or(Duration::ZERO, |it| FIRST_PAUSE * (1 << it.min(MOST_DOUBLINGS)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_try_that_has_paused_is_followed_by_one_that_does_not() {
+        assert!((0..50).all(|tries| pause_after(tries).is_zero() || pause_after(tries + 1).is_zero()));
+        assert!((0..25).map(pause_after).sum::<Duration>() > Duration::from_secs(60));
     }
 }
