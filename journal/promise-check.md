@@ -32,6 +32,7 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | 120c7ca | all 12 | 989997 | 350 | 172,018 | Every promise held, but **the harness failed** in `doctor` (9). X10 and X43: 0. It did not test D19 and D30, which the run of f29a7b6 did. |
 | 31d5812, at a load of 20 to 60 | all 12 | 700712 | 342 | 295,431 | Held. X10 and X43: 0. One lock was lost by a holder that was frozen or cut off, as documented. |
 | 31d5812, from version 3 | `upgrade` | 331275 | 56 | 37,397 | Held. X10 and X43: 0. |
+| 1c80c4c, at a load of up to 90 or so | all 12 | 507666 | 334 | 263,238 | Held. X10 and X43: 0. But other runs [broke D19](#mixed-connections-replayed) on this commit. |
 
 D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
 and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
@@ -56,7 +57,7 @@ and locks lost near a reset connection (X43). No run lost a commit, or gave a wr
 The runs of 5c1d331 and ad9076c had no read beside a long hold with no fault, so they did not test D19 and D30. That of 633c495 had 108. Staged on ad9076c, none of 894 reads waited for a holder who had written 40 MB.
 The lock was free 0.02 s after its holder's death, and 2.94 s after a freeze.
 
-`doctor` spoils a good record to test the checkers. On fef59dd, 633c495, f29a7b6 and 31d5812 they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
+`doctor` spoils a good record to test the checkers. On fef59dd, 633c495, f29a7b6, 31d5812 and 1c80c4c they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
 The 3 GB index build was last run on f29a7b6.
 The check says nothing of B16, D11, D15, D17, D32, D36, D38, D39, D41, D43, D44, D48 to D54, D57 to D59, D61 and D62.
 
@@ -164,6 +165,7 @@ Plain SQLite replays every commit in the order of its version, and each answer, 
 | 61 | 31d5812 | 62, mostly with callbacks that read and write, or attached | 2 kills, 4 SIGTERMs, 2 resets, 2 pauses | 14,809 | Held, though 28 writes were busy by (l). |
 | 62 | 0f4ad6b, as a control | as 60 | 2 kills, 3 SIGTERMs, 3 resets, 2 moves | 6,538 | **Failed**: for tokens that end, 9 I/O errors and one lost row. One holder of the lock failed. No writer starved. |
 | 63 | 633c495, as a control | as 60 | 2 kills, 3 SIGTERMs, 2 resets, 2 moves | 5,810 | **Failed**: `SQLITE_SCHEMA` 8 times, and (k) twice. No writer starved. |
+| 60 | 1c80c4c | 120, of all kinds | 3 kills, 5 SIGTERMs, 2 resets | 15,514 | **Failed**: (m) for 3 writers. |
 
 - **(i)** A callback that was set once, and queries its connection, was taken for one that had been replaced, once the transaction's snapshot had moved. The application's statement then got `SQLITE_INTERRUPT`, and nothing was saved.
   Staged, that hit 16 of 200 transactions on f29a7b6 and on 120c7ca, and none on 633c495, where such connections went by pages. Fixed in 1b12051, and seeds 60 and 61 did not meet it.
@@ -174,8 +176,28 @@ Plain SQLite replays every commit in the order of its version, and each answer, 
   and for twice as long each time. Once the pause is longer than the gaps between changes of the schema, every try is stale, and the write ends as busy. Nothing is saved. In seed 60, with a busy timeout of 10 s,
   that hit 103 of 470 such writes to attached databases, after 25 s as a rule and 32 s at most, and none of 3,137 to main ones. On 0f4ad6b all 434 got through, though one took 49 s.
   It was staged on a main database with a timeout of 5 s, 16 steps in a row and then a quick change every 0.3 s. Three times out of three, the write was busy after 3.7 s on 31d5812, and was saved after some 2.5 s on 0f4ad6b and on 633c495.
+- **(m)** 1c80c4c cured (l) for main databases, where the staged write was saved three times out of three, after 3.4 s at most. It did not for attached ones, whose busy handler really sleeps before every try,
+  so D19 is [still broken](bugs/write-beside-migration-gives-schema-error.md) there. In seed 60 that hit 96 of 578 lone writes to attached databases, leaving out those whose token ended, and none of 3,371 to main ones. **Open.**
 
 Attached connections go by pages, and in these mixed runs up to two thirds of their attempts were busy.
+
+On 1c80c4c three lone writes were also staged beside each of these migrations, with Debian's SQLite 3.40.1. No write was saved after an error, or lost.
+
+| steps | each holds the lock for | then a change every | busy timeout | database | the writes |
+| ---: | ---: | ---: | ---: | --- | --- |
+| 16 | 0.15 s | 0.3 or 0.05 s | 5 s | main | Saved after 3.3 s. |
+| 16 | 0.15 s | 0.3 s | 5 s | attached | **Busy** after 10 to 15 s, in each of four runs, of which two had one write. On 0f4ad6b they were saved after 2.8 s. |
+| 16 | 0.15 s | 0.3 s | 5 s | attached to `:memory:` with Pagefold's VFS | Saved after 3.5 s. |
+| 16 | 0.15 s | 0.05 s | 60 s | attached | **Busy** after 141 to 159 s. |
+| 200 | no time | | 5 s | main | Saved after 0.4 s. |
+| 200 | 0.01 s | 0.3 s | 5 s | main | One saved, and two **busy early**, after 1.6 s. |
+| 200 | 0.01 s | 0.3 s | 60 s | main | Saved after 5.6 s. |
+| 200 | 0.01 s | 0.3 s | 60 s | attached | **Busy** after 129 to 142 s. |
+| 200 | 0.04 s | | 20 s | main | **Busy early**, after 6.1 s. |
+| 26 or 200 | 0.15 s | | 5 s | main | Of the six, three saved and three **busy early**, after 3.5 s. |
+| 200 | 0.15 s | | 60 s | main | One saved, and two **busy early**, after 24 s. |
+| 200 | 0.15 s | 0.3 s | 300 s | main | Saved after 90 s, though the steps took 31 s. |
+| 500 | 0.5 s | | 600 s | main | **`SQLITE_SCHEMA`** after 231 s. |
 
 ## The other checks
 
@@ -188,6 +210,7 @@ All are release builds, unless the row says otherwise, and ran at a load of 40 t
 | The same, seed 932388 | f29a7b6 | Held through 25 cuts. Both controls lost commits. |
 | The same with Ceph, seed 524258 | fef59dd | Held through 5 cuts. |
 | `scripts/fault-check 1 4` | 65cd63e | Held: 123 faults and 1,041,633 transactions. That is four of its eight rounds, and without full disks, which take a capability that the machine lacks. |
+| `scripts/fault-check 5 2` | ce20b3f | Held: 66 faults and 1,148,241 transactions, in two rounds and without full disks. |
 | `tests/programs/run` | fef59dd | All 12 passed. |
 | | c77eb6e | **Failed**: `wagtail-retry`, by 25 requests, and by 26 when run alone. 65cd63e lost none beside it. [Fixed](bugs/returning-keeps-other-requests-from-repeating.md), and it then lost none. |
 | | between 6f340fd and 120c7ca | **Failed** once: in `wagtail-retry` 9 requests got an error and left a page, against 3 errors and 1 page on a local file. Its log was not kept. [The program's own timeout](#wagtail-on-a-starved-machine) gives the same. |
@@ -240,3 +263,5 @@ Someone who did not write those two fixes showed both dangers in another way on 
 On 633c495, 136 passed, and all 58. `client/known_returning_row_is_lost` still shows, for a process that is frozen for over 3 s. Besides the two above, `programs/never_retry_is_ignored` can't reach its fault: its
 control needs a saved commit to be repeated. With its rival in another process it shows on 0f4ad6b, and passes now. `server/line_of_losers_overflows_stack` lined up too few writers in that run, beside other load.
 In 24 more runs it passed 21 times and missed its set-up 3 times, against 22 and 2 on fef59dd. No server died.
+
+On a release build of ce20b3f, 137 passed, and all 58. `client/known_returning_row_is_lost` still shows for the frozen process, and the same three can't reach their faults.

@@ -14,6 +14,13 @@ found that such writers starved.
 **Still open** on a connection that stays unheard, since the tries are counted by the trace callback (`client/unheard_write_gives_schema_error`, which is expected to fail). No fix was
 tried. To the file, a failed change of the schema that the application repeats looks much the same, and would be held back too.
 
+**Still open** on heard connections too, in three ways that the check found after the last fix. No fix was tried for them.
+
+- Writers to an attached database still starve (`client/attached_write_never_catches_up`), which those of 0f4ad6b did not. From the third try on, the busy handler must allow all the time so far. Where the
+  connection's own VFS is not Pagefold's, the handler really sleeps for that long, so every try is stale. From reading, so does a handler of the application's that sleeps. Asking it only at every other try should cure that.
+- A pause that the handler does not allow in full is not taken at all, so the write can be busy after a quarter of its timeout (`client/paused_write_is_busy_early`).
+- The pauses between Debian's 25 tries come to 218 s. With a longer timeout and a longer migration the write still gets `SQLITE_SCHEMA` (`load/long_migration_gives_schema_error`).
+
 **Test.** `a_write_that_finds_a_new_schema_at_every_try_waits_and_is_at_worst_busy`, and `a_try_that_has_paused_is_followed_by_one_that_does_not`.
 
 **Cost.** Such a write can wait a few times as long as the migration takes, and in all for about twice its busy timeout. Not measured otherwise.

@@ -1,0 +1,28 @@
+#!/usr/bin/python3
+"""With a busy timeout of ten minutes, a write outside a transaction fails with SQLITE_SCHEMA beside a migration that goes on for four.
+
+Here an authorizer makes the next step of the migration whenever the write is prepared. It needs Debian's SQLite, which allows 25 tries.
+Cause: the pauses between those tries come to 218 s in all, however long the busy timeout is.
+"""
+from lib import *
+import itertools
+
+serve(7433)
+app, other, steps, outcome = connect('d', timeout=600), connect('d'), itertools.count(), 'through'
+need(('MAX_SCHEMA_RETRY=25',) in app.execute('PRAGMA compile_options').fetchall(), 'this SQLite has another limit than 25 tries')
+app.executescript('CREATE TABLE t(n); INSERT INTO t VALUES (0)')
+start = time.time()
+
+
+def migrate(action, *_):
+    if action == sqlite3.SQLITE_UPDATE and time.time() - start < 240:
+        other.execute('CREATE TABLE step%d(a)' % next(steps))
+    return sqlite3.SQLITE_OK
+
+
+app.set_authorizer(migrate)
+try:
+    app.execute('UPDATE t SET n = n + 1')
+except sqlite3.Error as error:
+    outcome = error.sqlite_errorname
+verdict(outcome == 'SQLITE_SCHEMA', 'the write got %s after %.0f s, with a timeout of 600 s' % (outcome, time.time() - start))
