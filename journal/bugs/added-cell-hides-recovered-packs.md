@@ -1,5 +1,7 @@
 # Adding a cell hid packs that had been recovered in place
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/added_cell_hides_recovered_packs`.
 
 **Cause.** Packs of a group that the cluster did not have are in the first cell. Once it had that group, reads fell back on the first cell, and listings did not.

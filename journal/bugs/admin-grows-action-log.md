@@ -1,5 +1,7 @@
 # An admin can grow the log of actions without limit
 
+**Found by** the developers: the documents of 0f4ad6b admitted it.
+
 **How it showed.** [tenants.md](../tenants.md) admitted it. In `server/admin_grows_action_log` a tenant's admin, whose one database may have 16 KiB of history, sets the same window 500 times.
 Each is accepted, and stays in the cluster's log.
 

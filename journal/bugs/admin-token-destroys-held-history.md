@@ -1,5 +1,7 @@
 # An adopted checkpoint could claim a held database's next layer
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/admin_token_destroys_held_history`: an admin had a checkpoint adopted that named a layer which a held
 database was about to write, and then had that pack mended.
 

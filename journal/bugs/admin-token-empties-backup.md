@@ -1,5 +1,7 @@
 # A forged checkpoint made a backup delete what it had
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/admin_token_empties_backup`: an admin swapped in an edited checkpoint, and the next `backup` deleted
 the real data. A second way was found while reading: a checkpoint that named a dropped database as its ancestor had that one's
 checkpoints deleted.

@@ -1,5 +1,7 @@
 # One ATTACH sent the token to any host
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `ATTACH 'file:x?url=…'` sent `PAGEFOLD_TOKEN` there, without TLS (`client/attach_leaks_token`). A token that was put in
 `PAGEFOLD_URL` by mistake was repeated in the error.
 

@@ -1,5 +1,7 @@
 # A reader of an attached database was busy for having set a `journal_mode`
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** With a database attached to `:memory:` and given any mode, a `BEGIN IMMEDIATE` that only read it was busy at `COMMIT` after any
 other commit (`programs/attached_reader_is_busy`). 0f4ad6b did not have this.
 

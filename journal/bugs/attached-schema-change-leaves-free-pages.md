@@ -1,5 +1,7 @@
 # A new table beside an attached database leaves free pages
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** Beside three other writers, eight tables or indexes that were made on a connection with an attached database left about 2,950 free pages, and none
 with nothing attached. The process had run the same statements before, on another database: the first time they left none. Nor did they in the release before.
 Nothing is lost, and the file is sound. The free pages are not stored, but count in `page_count` until later writes use them.

@@ -1,5 +1,7 @@
 # A database that was attached to `:memory:` ignored its busy timeout
 
+**Found by** a replay of random transactions, during the work on this release. Who ran it was not recorded.
+
 **How it showed.** `BEGIN IMMEDIATE` on such a connection waited for as long as another held the exclusive lock, whatever its `busy_timeout`. If both
 belonged to one thread, that was for ever. A replay of random transactions hung there. 0f4ad6b does the same.
 

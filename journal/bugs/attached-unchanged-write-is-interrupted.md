@@ -1,5 +1,7 @@
 # A lost commit with nothing to save was interrupted in an attached database
 
+**Found by** the [check of the promises](../promise-check.md).
+
 **How it showed.** The [check of the promises](../promise-check.md) failed on D10. A database was attached to `:memory:` and given a `journal_mode`. A write
 to it changed nothing and lost, and `COMMIT` gave `SQLITE_INTERRUPT`, where it must be busy and stay open. It came from
 [an earlier fix](commit-check-comes-too-late.md), and is not in 0f4ad6b.

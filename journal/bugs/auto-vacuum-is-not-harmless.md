@@ -1,5 +1,7 @@
 # Ignoring `auto_vacuum` emptied a cache, and made a loop endless
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/auto_vacuum_is_not_harmless`: a program that deletes rows until `page_count` falls deleted them all, and one that runs
 `incremental_vacuum` until `freelist_count` is 0 never ended.
 

@@ -1,5 +1,7 @@
 # A backup through a server that had not heard of a cell left that cell out
 
+**Found by** outside readers of 0f4ad6b, who suspected it from the code. The developers confirmed it.
+
 **How it showed.** From reading.
 
 **Cause.** A server listed the databases of only those groups whose packs it could find.

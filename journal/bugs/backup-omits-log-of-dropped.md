@@ -1,5 +1,7 @@
 # A backup passed over the log of a database that was dropped unopened
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/backup_omits_log_of_dropped`: it exited with 0 and lacked 40 of 50 commits.
 
 **Cause.** It took all of a dropped database to be in its checkpoint.

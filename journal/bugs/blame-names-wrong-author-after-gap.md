@@ -1,5 +1,7 @@
 # `blame` named an innocent commit across a lost interval
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** A change in a lost interval was given the subject of the first commit after it (`backups/blame_names_wrong_author_after_gap`).
 
 **Cause.** `blame` never asked for the gaps.

@@ -1,5 +1,7 @@
 # What a deterministic function read through a blob was not validated
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `merges/blob_in_function_not_validated`: an UPDATE saved the checksum of contents that another writer had already replaced.
 
 **Cause.** A function that is declared deterministic was trusted to read nothing. SQLite tells the file nothing when a writable blob reads a cached page,

@@ -1,5 +1,7 @@
 # After a power loss, one broken link kept a group down for minutes
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/broken_link_stalls_restart`.
 
 **Cause.** The two voters that start first were chosen by their logs alone, and the third waited for them.

@@ -1,5 +1,7 @@
 # A statement that was busy halfway left a trace, and COMMIT succeeded
 
+**Found by** outside readers of 0f4ad6b, in their check of the promises.
+
 **How it showed.** Beside other writers `ALTER TABLE … ADD COLUMN … CHECK` was busy, the application committed all the same, and its connection later
 broke a unique index (`promises/busy_alter_corrupts_index`). Half of an `INSERT` that read `pragma_page_count` could be saved too.
 

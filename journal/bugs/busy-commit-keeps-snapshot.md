@@ -1,5 +1,7 @@
 # A busy statement that was not reset spoiled what came after it
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** After a lost `COMMIT` and its `ROLLBACK`, a connection read the past and every retry lost (`client/busy_commit_keeps_snapshot`). A
 write beside a busy one was rolled back at that one's reset (`client/write_beside_busy_one_is_lost`).
 

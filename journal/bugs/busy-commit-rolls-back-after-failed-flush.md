@@ -1,5 +1,7 @@
 # A busy `COMMIT` rolled back after a failed flush of FTS5
 
+**Found by** the test suite, in `careless_clients_of_rich_schemas…`.
+
 **How it showed.** Once, in `careless_clients_of_rich_schemas…`. In an outage a write failed, and the `COMMIT` after it gave `SQLITE_BUSY_SNAPSHOT` and left no transaction open. Nothing was saved, but a program
 that went on would have committed its next statements one by one. It takes a newer SQLite than 3.40 and extended result codes, as in better-sqlite3 and rusqlite.
 

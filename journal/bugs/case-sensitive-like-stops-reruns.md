@@ -1,5 +1,7 @@
 # `case_sensitive_like` kept statements from being run again
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** After that pragma, a lone write with `LIKE` was busy at its first conflict. It came with the rule that a statement which calls a
 function of the application's is not run again.
 

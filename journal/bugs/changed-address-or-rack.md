@@ -1,5 +1,7 @@
 # A machine's new address or rack was not taken up
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/moved_monitor_never_rejoins`, `cluster/changed_rack_is_ignored` and `cluster/new_address_stops_cluster`.
 
 **Cause.** A monitor announced its address only when it was empty, and only a monitor's start moved machines between racks. The manual had the two sound machines restart

@@ -1,5 +1,7 @@
 # A clock that was ahead for a moment dated all later commits
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `server/clock_glitch_misdates_idle_databases`: after 16 s with the clock a year ahead and no commit, `at=` gave
 an old state for a year. A backup or a drop at that moment did the same.
 

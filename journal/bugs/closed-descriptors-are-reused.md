@@ -1,5 +1,7 @@
 # The extension closed one of a daemon's files
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** A program closed its database and then all its descriptors. At the next open the extension used and closed whatever had its
 socket's number (`programs/closed_descriptors_are_reused`).
 

@@ -1,5 +1,7 @@
 # `diff` exited with 0 once nobody read it
 
+**Found by** reading the code, during the work on this release. Who read it was not recorded.
+
 **How it showed.** By reading, and then in the test: a `diff` that would have met a damaged pack succeeded if its reader had gone before then.
 
 **Cause.** It stopped at the first write that found its output closed, and took that for success.

@@ -1,5 +1,7 @@
 # A closed output made a failure exit 0
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** With `| head`, failed migrations exited 0, and `import --retire` did so without retiring (`programs/closed_output_hides_failure`).
 
 **Cause.** Any command ended with success at the first line that it could not print.

@@ -1,5 +1,7 @@
 # A commit was refused after another file had committed
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `COMMIT` was busy and yet had rolled back, or had saved an attached file (`client/commit_check_comes_too_late`, and the first half
 of `client/known_local_file_traps`). A `RELEASE` crashed the process (`client/release_crashes_process`). A refused commit was saved by its own
 rollback (`client/rollback_commits`).

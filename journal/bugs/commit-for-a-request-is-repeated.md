@@ -1,5 +1,7 @@
 # A request was repeated after a thread or a queue had committed for it
 
+**Found by** the developers: the documents of 0f4ad6b admitted it.
+
 **How it showed.** The documents admitted it. `programs/unnoticed_commit_is_repeated` showed what a first fix left.
 
 **Cause.** Only commits in the request's own context were counted.

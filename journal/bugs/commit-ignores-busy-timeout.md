@@ -1,5 +1,7 @@
 # A large commit ignored its busy timeout
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `server/commit_ignores_busy_timeout`: a COMMIT with a timeout of 0.1 s waited behind a lock for minutes.
 
 **Cause.** The client said `GiveUp` once. An owner that was still storing the commit's pages had nothing to withdraw.

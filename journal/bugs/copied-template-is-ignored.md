@@ -1,5 +1,7 @@
 # A template that was copied to a new listed file was ignored
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** Under `pagefold run` with `/var/tenants/*.db`, a program made a tenant by copying a template, and opened an empty database with no error.
 
 **Cause.** A new file was known only by a time of change since the extension was loaded. That misses a copy that keeps its time, one made before the process's first open, and a copy of another file's note.

@@ -1,5 +1,7 @@
 # A crafted file made `diff` and `blame` take quadratic time
 
+**Found by** reading the code, during the work on this release. Who read it was not recorded.
+
 **How it showed.** By reading, and then in tests. Any number of tables could name one tree, and `diff` read it for each. Rows could share an overflow chain, which `blame`'s check
 of their order read for each. And `diff` found each object by going through the schema, which took over 40 s for 150,000 views.
 

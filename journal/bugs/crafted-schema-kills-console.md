@@ -1,5 +1,7 @@
 # A database of two pages took the console's memory
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** A schema whose rows shared one overflow page that linked to itself took the console, `diff`, `blame` and `hot` past 2 GB
 (`security/crafted_schema_kills_console`).
 

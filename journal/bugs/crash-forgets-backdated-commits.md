@@ -1,5 +1,7 @@
 # A crash forgets that commits were dated by a clock that is behind
 
+**Found by** a seeded test of the history crate.
+
 **Open.**
 
 **How it showed.** In a seeded test of the history crate that mixed one wrong clock, outages, crashes and `gc`, 14 of 6,508 seeds collected a version inside its window. None of 9,746 did once such commits were folded

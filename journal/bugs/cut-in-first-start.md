@@ -1,5 +1,7 @@
 # A power cut during the first start left something that never started
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `power/cut_in_first_start_stops_server`, `power/cut_in_first_start_stops_cluster` and `power/cut_while_monitors_are_made`.
 
 **Cause.** A half-made file, log or store was taken for a whole one.

@@ -1,5 +1,7 @@
 # One damaged pack in a backup kept a held database's later commits out
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** The pack store was behind the backup, and the backup had a damaged block in a version that the pack store had whole. `recover --from` was refused, since the copy
 had less of the held history. The later commits could be had only beside the database. It came of [comparing every page](forged-packs-replace-held.md).
 

@@ -1,5 +1,7 @@
 # A damaged page in one etcd member's store was copied to a second, and both crashed
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** After bits were flipped in one store, two members crashed with bbolt's "page already freed", and the group stayed down. It can be repeated by changing the number in the header of one leaf
 in the leader's store, while another member is so far behind that it is sent that store.
 

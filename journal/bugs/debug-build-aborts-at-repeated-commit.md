@@ -1,5 +1,7 @@
 # With `SQLITE_DEBUG`, repeating a lost `COMMIT` behind a database in memory aborted the process
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A transaction wrote `:memory:` and an attached Pagefold database, and lost. `COMMIT` was busy, and a second one failed an assertion in `sqlite3PagerExclusiveLock`. 0f4ad6b does the same.
 
 **Cause.** The database in memory had finished the first phase of its commit when ours was busy at the sync. Such a build asserts that this is not begun again.

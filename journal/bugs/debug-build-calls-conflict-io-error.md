@@ -1,5 +1,7 @@
 # With `SQLITE_DEBUG`, a conflict in a commit of two files was an I/O error
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A transaction wrote a Pagefold database and then an attached local file, and lost. `COMMIT` gave `SQLITE_IOERR_WRITE` and rolled back. Nothing was saved.
 
 **Cause.** Such a build [can't be told busy at the sync](commit-check-comes-too-late.md), so the lock is taken at `xLock(EXCLUSIVE)`. But a cache flush or a spill had made that

@@ -1,5 +1,7 @@
 # The default ids hid rows from a reader that polls by rowid
 
+**Found by** outside readers of 0f4ad6b, in their check of the promises.
+
 **How it showed.** `promises/default_ids_hide_rows_from_poller`: with no setting changed, `rowid > ?` missed about a third of the rows of a table with
 a text key. And an upgrade from version 3 made `ids loose` cover every table, where it had covered only those with `AUTOINCREMENT`.
 

@@ -1,5 +1,7 @@
 # A table's definition, or a row of nulls, took gigabytes to read
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A `CHECK` with a list of 16 MB made the console's own process take 1 GB for one view of the hot tables, which the
 cluster's page asks for by itself, and `diff` as much. A definition of 1 MB with a thousand semicolons after it was parsed a thousand times.
 A row of 40 MB whose record is all header took `diff` past 1.5 GB.

@@ -1,5 +1,7 @@
 # `diff` showed a default that no query gave
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** After `ADD COLUMN fee TEXT DEFAULT 0.00`, older rows read `'0.00'`, and `diff --sql` brought them back as `'0.0'`
 (`backups/diff_invents_default_value`).
 

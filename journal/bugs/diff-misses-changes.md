@@ -1,5 +1,7 @@
 # `diff` said that nothing differed, and `blame` that a row had never existed
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** A trigger's `rootpage` was set to a leaf, whose changes then vanished from `diff` (`security/writer_hides_change_from_diff`). Under
 a replaced `NOCASE`, or `DESC` in schema format 1, most updates were missed (`backups/diff_misses_rows_in_another_order`).
 

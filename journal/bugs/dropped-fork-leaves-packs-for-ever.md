@@ -1,5 +1,7 @@
 # A power cut brought deleted packs back for good
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `power/dropped_fork_leaves_packs_for_ever`.
 
 **Cause.** A folder of packs was not synced after a delete, and the commit store then durably forgot the pack.

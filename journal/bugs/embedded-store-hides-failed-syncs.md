@@ -1,5 +1,7 @@
 # The embedded store hid a failing disk, and queued without bound for a stalled one
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** Under 40 writing databases, 95 syncs were made to fail. No commit was lost, but the server logged nothing, so nobody would have replaced the disk.
 And by the code, each write that its caller gave up on stayed in memory for as long as the disk stalled.
 

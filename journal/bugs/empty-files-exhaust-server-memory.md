@@ -1,5 +1,7 @@
 # Huge empty files took a megabyte of memory each
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `security/empty_files_exhaust_server_memory`: 1,300 commits of 80 bytes made the server hold 1.1 GB, again after every restart.
 
 **Cause.** A set of pages has a container for each 65,536 pages of a run, and an owner has two sets of the free pages.

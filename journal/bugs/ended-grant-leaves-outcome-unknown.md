@@ -1,5 +1,7 @@
 # Commits that were under way as a token ended reported an unknown outcome
 
+**Found by** a run under load during the work on this release. Who ran it was not recorded. The documents of 0f4ad6b had admitted that an expired token can leave the outcome unknown.
+
 **How it showed.** 600 writers under TLS had tokens that expired while they wrote. In two runs 169 and 123 of them ended with `SQLITE_IOERR_FSYNC`, "the commit may
 or may not have been saved", and not with `SQLITE_AUTH`. Revocation takes the same path.
 

@@ -1,5 +1,7 @@
 # A tenant's endless trigger stalled `pagefold sql`
 
+**Found by** outside readers of 0f4ad6b, who had no script for it.
+
 **How it showed.** Four such databases took all of its workers, and no other database was reached.
 
 **Cause.** Every database ran in the command's own process, with no limit.

@@ -1,5 +1,7 @@
 # etcd's log was bounded by entries and not by bytes
 
+**Found by** outside readers of 0f4ad6b, who saw it once and had no script for it.
+
 **How it showed.** Once, 1,500 commits of 400 KB filled two etcd disks of 1.5 GB.
 
 **Cause.** A member keeps its log until its next snapshot, which comes after 5,000 entries of any size. etcd 3.4 has no setting for bytes.

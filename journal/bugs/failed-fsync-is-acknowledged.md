@@ -1,5 +1,7 @@
 # A write that the disk had failed was acknowledged
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `power/failed_fsync_is_acknowledged` under `serve`, and `power/failed_fsync_ruins_all_three_logs` under `cluster up`. After the next power cut neither started.
 
 **Cause.** Linux keeps the pages of a failed write in its cache, as if written. Whoever opened the file next found it whole, and built on it.

@@ -1,5 +1,7 @@
 # A failover lost a row that `RETURNING` had given
 
+**Found by** outside readers of 0f4ad6b, in their check of the promises.
+
 **How it showed.** `promises/failover_loses_returned_row`: an insert outside a transaction gave its id, the owner was killed before the statement was
 reset, and another writer's row got that id.
 

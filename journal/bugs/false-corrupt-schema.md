@@ -1,5 +1,7 @@
 # A sound schema was called corrupt, or changed
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** On SQLite 3.55, a query beside a cursor that had outlived its transaction gave `SQLITE_CORRUPT` (`client/false_corrupt_schema`). On
 3.44, an integrity check gave `SQLITE_SCHEMA` (`client/false_schema_error`).
 

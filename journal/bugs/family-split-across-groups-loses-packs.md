@@ -1,5 +1,7 @@
 # Recovered databases in two groups shared packs
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/family_split_across_groups_loses_packs`: dropping one recovered database deleted the packs of another.
 
 **Cause.** A recovery copied shared layers once, whatever groups their users came back in, and a sweep looked for references in

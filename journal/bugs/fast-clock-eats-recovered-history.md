@@ -1,5 +1,7 @@
 # A recovery on a new machine whose date was ahead collected all history
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/fast_clock_eats_recovered_history`. Such a machine also passed over dropped databases, or purged them
 at once.
 

@@ -1,5 +1,7 @@
 # `file:///mnt/backup` was taken for a relative path
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/file_url_backs_up_elsewhere`: the backup went to `./file:/mnt/backup`, and exited with 0.
 
 **Cause.** A URL was refused only if it had a host.

@@ -1,5 +1,7 @@
 # One flipped bit spread to a second member, and the sound one was erased
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/flipped_bit_spreads_and_loses_commit`: a bit flipped in the key of a log's last record, in the leader's store. A member that lagged was sent
 that store, the two outvoted the third, and an acknowledged commit was gone with no error.
 

@@ -1,5 +1,7 @@
 # An admin could have a held database come back with another history
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** `backups/forged_packs_replace_held`: while a held database was lost, an admin who spoke the protocol by hand uploaded a copy of its
 packs with a byte changed, and had that adopted. There were other ways to the same end:
 

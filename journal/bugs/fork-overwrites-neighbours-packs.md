@@ -1,5 +1,7 @@
 # A fork could take the id of a neighbour's packs
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `security/fork_overwrites_neighbours_packs`: after a recovery in place, a tenant forked until the child had
 another tenant's old id, and its first commit overwrote that tenant's pack.
 

@@ -1,5 +1,7 @@
 # A forked child hung on a mutex of its parent
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** About one child in sixty hung at its first write on an inherited connection, if other threads of the parent were using Pagefold
 (`client/forked_child_deadlocks`).
 

@@ -1,5 +1,7 @@
 # A lock that was dated ahead never ran out
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/future_lock_hangs_backup`.
 
 **Cause.** A lock's age was taken from its date in the store. The lock on recoveries had the same fault, and a backup's own lock

@@ -1,5 +1,7 @@
 # A frozen waiter woke to a lock that it had already lost
 
+**Found by** the [check of the promises](../promise-check.md).
+
 **How it showed.** In [the check of the promises](../promise-check.md), a process was frozen for 4 s inside `BEGIN EXCLUSIVE`, which then succeeded
 beside the true holder (`server/grant_lapses_in_freeze`). Its `COMMIT` was busy. A statement with `RETURNING` gave a row in the same way, and lost it. 0f4ad6b does the same.
 

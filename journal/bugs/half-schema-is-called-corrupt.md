@@ -1,5 +1,7 @@
 # A sound schema was called corrupt after an outage
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** On SQLite 3.55, a read failed as the schema was loaded beside an open cursor, as it is after a change to it has been rolled back. Every statement
 then gave `SQLITE_CORRUPT` until the cursor was closed. 3.51 does not do this.
 

@@ -1,5 +1,7 @@
 # `--history` turned off the check for missing commits
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/history_option_hides_missing_commits`: with `--history last`, or a history of another database,
 `recover` exited with 0 and lacked commits.
 

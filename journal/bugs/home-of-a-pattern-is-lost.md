@@ -1,5 +1,7 @@
 # A pattern with no folder missed the next release, and a child took a copy for the database
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** After `cd /srv/current; pagefold run --files app.db=shop -- …`, a deployment moved the link `current` on, and the server started new workers there, as gunicorn does at `SIGHUP`.
 They were refused `app.db`, or wrote it locally with no error if the release had brought such a file. That had worked on 0f4ad6b.
 And a child that was given only `PAGEFOLD_URL` and `PAGEFOLD_FILES`, in `backups/`, emptied the live database when it meant the copy.

@@ -1,5 +1,7 @@
 # `import` made a private file readable in `/tmp`
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** Any user could read the working copy, and Ctrl-C left it there (`programs/import_exposes_private_file`).
 
 **Cause.** Its folder took the umask, and lasted until the import had ended.

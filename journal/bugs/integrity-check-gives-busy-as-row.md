@@ -1,5 +1,7 @@
 # `integrity_check` reported a busy error as a finding
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** On SQLite 3.44, beside an open cursor whose snapshot others had passed, the pragma gave the row "unable to validate the
 inverted index for FTS5 table …: database is locked" (`client/integrity_check_gives_busy_as_row`). The database was sound. A local file in WAL mode does the same.
 

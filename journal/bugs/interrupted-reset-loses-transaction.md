@@ -1,5 +1,7 @@
 # After an interrupted reset, a driver's `commit()` succeeds with nothing saved
 
+**Found by** the developers: the documents of 0f4ad6b admitted it.
+
 **How it showed.** The documents admitted it. Under the application's own trace callback, a statement with `RETURNING` is reset inside a transaction during an outage,
 FTS5 in SQLite 3.40 needs a page just then, and the application interrupts the wait. Only the connection's next use fails.
 

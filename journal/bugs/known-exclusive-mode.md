@@ -1,5 +1,7 @@
 # A database that was attached to one in memory answered from the past
 
+**Found by** outside readers of 0f4ad6b, who reproduced what its documents admitted.
+
 **How it showed.** `locking_mode=EXCLUSIVE` was set inside a transaction and then hidden, and later answers were stale
 (`client/known_exclusive_mode`).
 

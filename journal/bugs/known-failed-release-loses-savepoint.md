@@ -1,5 +1,7 @@
 # After a busy inner `RELEASE`, the driver's `ROLLBACK TO` hides the real error
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** With connections reset and refused under better-sqlite3's nested `db.transaction` and FTS5, 20 of 16,600 transactions ended in "no such savepoint".
 `client/failed_release_loses_savepoint` shows it with one paused server, on 0f4ad6b too. Nothing is saved.
 

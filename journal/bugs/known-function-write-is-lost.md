@@ -1,5 +1,7 @@
 # A statement was run again after code of the application had seen its first run
 
+**Found by** outside readers of 0f4ad6b, who reproduced what its documents admitted.
+
 **How it showed.** What an SQL function wrote in the lost run was gone, with no error (`client/known_function_write_is_lost`). A changeset held
 another writer's row (`client/rerun_pollutes_changeset`).
 

@@ -1,5 +1,7 @@
 # A failed write to an R-tree kept its snapshot
 
+**Found by** outside readers of 0f4ad6b, who reproduced what its documents admitted.
+
 **How it showed.** The next transaction missed later commits, if the write had failed inside an SQL function or under the application's own trace
 callback (`client/known_kept_snapshot`).
 

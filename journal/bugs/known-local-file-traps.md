@@ -1,5 +1,7 @@
 # A crash left an attached local file corrupt
 
+**Found by** outside readers of 0f4ad6b, who reproduced what its documents admitted.
+
 **How it showed.** With a Pagefold main database, a crash in the commit left a local file corrupt for any program that opened it from another folder
 (`client/known_local_file_traps`). Its other half is in [commit-check-comes-too-late.md](commit-check-comes-too-late.md).
 

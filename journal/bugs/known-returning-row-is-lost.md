@@ -1,5 +1,7 @@
 # A row that RETURNING had given was lost while the owner was sound
 
+**Found by** outside readers of 0f4ad6b, who reproduced what its documents admitted.
+
 **How it showed.** `client/known_returning_row_is_lost` shows six ways. The next use reports each.
 
 **Cause.** With no room for a temporary file, the failure was put off until the commit. Under the application's own trace callback, the statement

@@ -1,5 +1,7 @@
 # A predicate lock that had lapsed was given back after a failover
 
+**Found by** a staged case beside the [check of the promises](../promise-check.md).
+
 **How it showed.** A process was frozen or cut off after `INSERT … RETURNING` had given it a loose `AUTOINCREMENT` id. Its lock lapsed, and another writer saved a row with that
 id and deleted it. The process came back in the next owner's grace period, and saved the id a second time. Such a claim could also keep out a true holder of the same rows.
 It came with the fix of [failover-loses-returned-row](failover-loses-returned-row.md), and was in no release.

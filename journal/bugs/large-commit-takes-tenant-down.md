@@ -1,5 +1,7 @@
 # A large commit took its tenant down
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `load/large_commit_takes_tenant_down` and `load/writers_fail_after_large_commit`: after a commit of 750,000 pages, all of a token's
 databases on that server gave I/O errors.
 

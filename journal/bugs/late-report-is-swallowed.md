@@ -1,5 +1,7 @@
 # The report of a lost row went to a call that ignored it
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** A probe for a missing table used up the report of a row that `RETURNING` had given (`client/late_report_is_swallowed`). A table
 that existed was not found after a lost commit (`client/false_no_such_table_after_loss`).
 

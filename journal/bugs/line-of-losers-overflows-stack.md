@@ -1,5 +1,7 @@
 # A line of losers overflowed the stack
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `server/line_of_losers_overflows_stack`: 200 ordinary writers aborted the server within two seconds.
 
 **Cause.** A writer that has waited for a lock has its ranges checked as its answer is put together. If it has lost, its locks pass on, and the next

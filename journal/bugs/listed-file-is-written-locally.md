@@ -1,5 +1,7 @@
 # A listed file was written locally on a machine that had no note
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** An `ATTACH` on the connection that loaded the extension, and a child with an environment of its own, each made a local file and
 exited 0 (`programs/listed_file_is_written_locally`).
 

@@ -1,5 +1,7 @@
 # Any local user could read Ceph's keys and every tenant's pages
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `security/local_user_reads_cluster_keys`.
 
 **Cause.** Folders had whatever mode the umask gave, and the bucket's key was an argument of `radosgw-admin`.

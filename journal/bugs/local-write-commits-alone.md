@@ -1,5 +1,7 @@
 # A write to a local file committed alone after its transaction had failed
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** `ALTER TABLE` was busy halfway, and the application carried on with a write to an attached local file. That succeeded and was saved
 without the rest, and Python's `commit()` found nothing to complain of. It came with the fix in [busy-alter-corrupts-index.md](busy-alter-corrupts-index.md).
 

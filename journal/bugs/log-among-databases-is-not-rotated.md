@@ -1,5 +1,7 @@
 # A log among databases could not be rotated
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** Under `/var/tenants/*=tenants/*`, a program could not remove, rename or empty a log in that folder (`programs/log_among_databases_is_not_rotated`). That had worked on 0f4ad6b.
 
 **Cause.** The pattern lists every name, and [a listed file can't be removed](replaced-file-keeps-old-data.md).

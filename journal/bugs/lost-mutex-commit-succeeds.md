@@ -1,5 +1,7 @@
 # A holder that had lost the lock and changed nothing was not told
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/lost_mutex_commit_succeeds`: a process was frozen inside `BEGIN EXCLUSIVE`, another took the lock and committed, and the first one's `COMMIT` succeeded.
 
 **Cause.** Only the commit's message said that the lock was counted on, and with nothing to save none was sent.

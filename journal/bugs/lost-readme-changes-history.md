@@ -1,5 +1,7 @@
 # A backup without its README was taken for a pack store
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/lost_readme_changes_history`: `recover` took an abandoned history with no question.
 
 **Cause.** That one object told the two apart.

@@ -1,5 +1,7 @@
 # A lost `RELEASE` costs a false I/O error later
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** With a trace callback of the application's own and an authorizer that refuses pragmas, an outermost `RELEASE` that loses gives
 `SQLITE_INTERRUPT`. After a proper rollback the next statement gets `SQLITE_IOERR_LOCK`. It came with the fix of [release-lifts-poison](release-lifts-poison.md).
 

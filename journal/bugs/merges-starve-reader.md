@@ -1,5 +1,7 @@
 # Merges starved a slow writer that retried on new connections
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `merges/merges_starve_reader`: a writer that read a counter, worked for 150 ms and wrote it lost 60 attempts of 60.
 
 **Cause.** It lost its lock after 50 ms of silence. The owner learned a longer lease for the tree, but gave it only to writers that said that they had

@@ -1,5 +1,7 @@
 # Django's `@never_retry` was ignored on a method
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/never_retry_is_ignored`: a class-based view charged a card twice. On an `async def` view the decorator broke the view.
 
 **Cause.** It only set an attribute, which the middleware looked for on the function that the URL names.

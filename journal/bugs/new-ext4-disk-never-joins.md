@@ -1,5 +1,7 @@
 # A new ext4 disk never joined
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/new_ext4_disk_never_joins`.
 
 **Cause.** Clearing a node's folder failed on `lost+found`, which is root's.

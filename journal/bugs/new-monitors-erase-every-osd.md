@@ -1,5 +1,7 @@
 # Sound OSDs were formatted
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/new_monitors_erase_every_osd`: a cell's three monitors were replaced, and every OSD was erased at its next start.
 [cells.md](../cells.md) tells of another that was erased after three starts failed for want of the kernel's slots for I/O.
 

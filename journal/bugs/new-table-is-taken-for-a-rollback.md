@@ -1,5 +1,7 @@
 # `CREATE TABLE` was busy beside other writers, as if it were a rollback
 
+**Found by** a run of SQLite's TCL suite, beside the [check of the promises](../promise-check.md).
+
 **How it showed.** `tests/suites/run --rows tcl` had 226 failures that nothing explained, where 0f4ad6b has 2 in the same files. With any database attached,
 a `CREATE TABLE` that the process had run before was busy, though nobody else was writing: "a rollback to a savepoint could not be followed". Nothing was saved, and a second try succeeded.
 

@@ -1,5 +1,7 @@
 # `pagefold.load` returned, and the program wrote a local file
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/node_load_writes_local_file`: in a worker thread, and at a second call with other files.
 
 **Cause.** A worker's `process.env` is a copy, which the extension never sees. And the extension kept its first rules, but reported success.

@@ -1,5 +1,7 @@
 # A Node request met another's transaction, with one writer or under Knex
 
+**Found by** random trials, during the work on this release. Who ran them was not recorded.
+
 **How it showed.** In random trials of three requests on one connection. With `writers: "one"` and `retry` round each, TypeORM lost an acknowledged write in 80 of 298.
 With `"many"`, after a Knex transaction outside `retry` had lost at `COMMIT`, the next request failed with `SQLITE_INTERRUPT`.
 

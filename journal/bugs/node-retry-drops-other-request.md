@@ -1,5 +1,7 @@
 # In Node, repeating one request erased another's write
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/node_retry_drops_other_request`: B wrote in A's transaction on their shared connection, and was answered. A lost, and was
 repeated alone. Nobody saw an error.
 

@@ -1,5 +1,7 @@
 # In Node, what was left of a lost attempt wrote beside its repeat
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/node_retry_saves_twice`: one branch of a `Promise.all` lost, while the other waited on a shared socket. Both copies of
 that branch then saved a payment. A statement whose `run` was bound before the first `retry()` was not watched at all, so its write was repeated too.
 

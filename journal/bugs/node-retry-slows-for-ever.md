@@ -1,5 +1,7 @@
 # In Node, a job that scheduled its own next run grew slower each time
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/node_retry_slows_for_ever`: after 2,000 runs an empty one took 60 ms.
 
 **Cause.** Each attempt kept the one that had scheduled it, though that was over, and the chain was copied for every statement and timer.

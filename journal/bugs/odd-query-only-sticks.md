@@ -1,5 +1,7 @@
 # `query_only=-1` left a connection read-only
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** After `PRAGMA query_only = -1` or `256` in a failed transaction, the connection stayed read-only after its rollback. It came with the
 fix in [release-lifts-poison.md](release-lifts-poison.md).
 

@@ -1,5 +1,7 @@
 # An old cluster went on taking commits after its database was recovered
 
+**Found by** the developers: the documents of 0f4ad6b admitted it.
+
 **How it showed.** The documents admitted it: for some 5 s, two clusters served one database.
 
 **Cause.** The recovery did not wait for the old servers, which look for fences every 5 s.

@@ -1,5 +1,7 @@
 # A newcomer stood in for the OSD that had the data
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/old_osd_wins_once_others_are_out`: three of six machines were off for two minutes, and one came back with an old disk. Packs were lost for good.
 
 **Cause.** The guard counts three OSDs, whichever they are. Ceph had given the absent ones' shares to others, and one of those made the third.

@@ -1,5 +1,7 @@
 # One full, read-only or slightly damaged disk kept the two sound machines down
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/one_bad_disk_keeps_cluster_down`, after a restart of all three. `cluster/lost_logs_keep_servers_down` has the same first cause.
 
 **Cause.** The supervisor wrote its folder once, before it listened, and exited if it could not. The others then had no word of its disks. A flipped bit in the file `cell`

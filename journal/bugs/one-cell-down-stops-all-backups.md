@@ -1,5 +1,7 @@
 # One cell that was down stopped every backup and `undrop`
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/one_cell_down_stops_all_backups`.
 
 **Cause.** A backup began by listing a folder in every cell, and both commands needed every group's inventory.

@@ -1,5 +1,7 @@
 # A listed file was not one database
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** With `shop.db=shop`, `.backup backups/shop.db` overwrote the live database (`programs/backup_overwrites_live_database`).
 A path with `..` or a link opened a new, empty one (`programs/path_spelling_splits_database`). A name with U+2215 in it opened another
 folder's (`programs/file_name_reaches_other_tenant`).

@@ -1,5 +1,7 @@
 # A link that was broken one way stopped the pack store
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/one_way_link_hangs_packs`: m0 could not call m1, m1 could call m0, and neither withdrew.
 
 **Cause.** The end that was to withdraw went only by what it could call itself.

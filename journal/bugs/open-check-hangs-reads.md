@@ -1,5 +1,7 @@
 # A query hung beside an integrity check that was not reset
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** A `SELECT` waited for ten minutes, despite `sqlite3_interrupt` (`client/open_check_hangs_reads`).
 
 **Cause.** While any check was running, every busy read was waited out as an overload.

@@ -1,5 +1,7 @@
 # The first time that an `INSERT … RETURNING` is left open, the next statements fail
 
+**Found by** the developers: the documents of 0f4ad6b admitted it.
+
 **How it showed.** The documents admitted it. Beside other writers, with loose ids and no conflict, the next query fails and the next write is `SQLITE_READONLY`.
 Inside a transaction the query could get `SQLITE_ABORT` instead of a busy error.
 

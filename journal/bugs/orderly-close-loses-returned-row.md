@@ -1,5 +1,7 @@
 # A connection that was closed in good order lost a row that `RETURNING` had given
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** With better-sqlite3, `node:sqlite` and APSW beside other writers, when connections were closed in good order between a statement's row and its reset, as a proxy may do.
 The driver ignored the reset, and only the next use failed. Resets lost nothing.
 

@@ -1,5 +1,7 @@
 # An application that logged its SQL lost our safeguards
 
+**Found by** outside readers of 0f4ad6b, in its first form. Who found the others was not recorded.
+
 **How it showed.** As several bugs with one cause: `client/known_kept_snapshot`, `client/failed_rtree_write_keeps_snapshot`,
 `client/interrupted_reset_loses_transaction`, `client/serialize_gives_zeros`, `client/lost_release_fails_later_use` and `client/unchanged_write_is_interrupted`.
 

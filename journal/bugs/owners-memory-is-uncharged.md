@@ -1,5 +1,7 @@
 # What owners kept for a tenant was charged to nobody
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `security/loose_ids_exhaust_server_memory`: 14 MB of loose ids for each database, for good.
 `security/closing_connection_stalls_neighbours`: a million idle writers, which were all ended at once on a thread that reads sockets.
 

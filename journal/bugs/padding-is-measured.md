@@ -1,5 +1,7 @@
 # A padded file was measured and checked
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** Beside other writers, a `page_count` or `freelist_count` that had been prepared earlier gave a wrong number
 (`programs/page_counts_are_wrong`), and such an `integrity_check` called a sound file damaged (`client/prepared_check_says_corrupt`).
 `max_page_count=200` gave `SQLITE_FULL` on a file of two pages. Under `pagefold run`, a job that only read after a plain `BEGIN` could never back the file up,

@@ -1,5 +1,7 @@
 # Writers that are validated by pages can starve beside those of rows
 
+**Found by** the [check of the promises](../promise-check.md).
+
 **How it showed.** As (e) of [the check of the promises](../promise-check.md). Of 300 writers on one database, 120 had a trace callback. With no fault, they made one commit in a hundred,
 most of their attempts waited out a `busy_timeout` of 10 s, and four of them committed nothing in some 20 s. Once the others had stopped, they went on at once. A busy attempt saves nothing.
 

@@ -1,5 +1,7 @@
 # Commits that waited for ids kept all of the log
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `security/parked_commits_stop_all_writers`: 41 tiny commits behind a rowid allocation stopped every other tenant's writers.
 
 **Cause.** A commit took its room in the log on arrival, and gave it back only for some kinds of wait.

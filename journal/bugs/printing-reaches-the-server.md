@@ -1,5 +1,7 @@
 # What a program printed to a closed stream went to the server
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** In a program whose standard output was closed, the socket to the server became descriptor 1, and whatever the program printed was sent on it.
 So could the temporary files of a large transaction. `pagefold run` hid this until it left closed streams closed.
 

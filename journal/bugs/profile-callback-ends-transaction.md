@@ -1,5 +1,7 @@
 # A query in a profile callback ended a failed transaction unseen
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** An application ran a query from its callback for each statement's end, as a log of slow queries might. A statement was busy halfway through a
 transaction. The application carried on, and the rest was saved without the first half. With `SQLITE_TRACE_PROFILE` this came with [the relay](own-trace-callback-deafens.md).
 With `sqlite3_profile` it is older.

@@ -1,5 +1,7 @@
 # A query in a profile callback was an I/O error
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A Pagefold database was attached to a main one that is not Pagefold's, and a callback of `sqlite3_profile` queried it. Some of those queries gave
 `SQLITE_IOERR`, and could take the application's statement and its transaction with them. 0f4ad6b gives that error too.
 

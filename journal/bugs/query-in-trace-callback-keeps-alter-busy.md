@@ -1,5 +1,7 @@
 # A query in a trace callback keeps `ALTER TABLE` busy
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** Beside other writers, an `ALTER TABLE` that checks its table is busy once, and its retry works. If the application's trace callback queries the
 connection as each statement starts, every retry was busy (`client/query_in_trace_callback_keeps_alter_busy`). Nothing was saved. 0f4ad6b does the same.
 

@@ -1,5 +1,7 @@
 # A read token could keep moving its database
 
+**Found by** the developers: the documents of 0f4ad6b admitted it.
+
 **How it showed.** `security/read_token_moves_database`: four false complaints about a quiet owner moved the database four times.
 
 **Cause.** A server believed a complaint about an owner that is quiet, whatever the token's access, since a reader too must be able

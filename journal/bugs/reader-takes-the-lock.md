@@ -1,5 +1,7 @@
 # With `writers=one`, a transaction that only read kept the writers out
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/reader_takes_the_lock`: `CREATE TABLE out.t AS SELECT …` took the lock on the database that it read. And a long report
 kept writers out to its end, if it began with the same statement as transactions that had written.
 

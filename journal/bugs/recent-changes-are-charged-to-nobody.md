@@ -1,5 +1,7 @@
 # What owners remember of their last commits was charged to nobody
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** Ten tiny commits to each of 200 empty databases, and a pin on each, made a server keep 121 MB, and their tenant was charged nothing. With the
 10,000 databases that a write token may make, that is 6 GB. The ids that `Resolve` bars could take another 280 KB for each, and were never given back.
 

@@ -1,5 +1,7 @@
 # `recover --verify` did not read a database that the backup lacked
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** `backups/recover_verify_skips_unbacked`: a database that was newer than the backup had lost its packs, and
 `recover --from BACKUP --verify` exited with 0 without naming it.
 

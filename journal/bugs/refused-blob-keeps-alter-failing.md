@@ -1,5 +1,7 @@
 # A refused blob kept `ALTER TABLE` failing
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** Beside other writers, an `ALTER TABLE` that checks its table is busy once. If the transaction began by reading a blob, and tried one more
 before its rollback, as a trace callback may, the retries were interrupted and busy by turns for ever. Nothing was saved. On 0f4ad6b the first retry worked.
 

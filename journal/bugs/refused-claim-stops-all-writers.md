@@ -1,5 +1,7 @@
 # A claim that was refused after a failover stops every writer
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** `client/refused_claim_stops_all_writers`. A process was cut off with an `INSERT … RETURNING` open, another writer took its id, and it came back in a later owner's grace period.
 Nobody could write to the database for as long as that statement was open, and then until its commit had timed out. It came with the fix of
 [failover-loses-returned-row](failover-loses-returned-row.md), and 0f4ad6b does not have it.

@@ -1,5 +1,7 @@
 # A count that was interrupted beside a cursor left half of a transaction to be saved
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** With `auto_vacuum` and `PAGEFOLD_SQLITE_INTERNALS=off`, a Python program moved rows between two tables inside `with db:`, and asked for `freelist_count` as it
 went through them. The block failed, and so did its rollback. The connection's next block then committed a `DELETE` without its `INSERT`. It came with the fix of
 [auto-vacuum-is-not-harmless](auto-vacuum-is-not-harmless.md), and is in no release.

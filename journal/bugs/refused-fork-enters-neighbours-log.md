@@ -1,5 +1,7 @@
 # A refused fork entered another tenant's log
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** An admin of `ours/*` asked again and again for a fork named `theirs/shop`. Each was refused, but `log --cluster` with a
 token for `theirs/*` showed `fork … to theirs/shop … requested`, which says that it may have been carried out.
 

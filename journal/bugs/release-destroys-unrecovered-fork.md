@@ -1,5 +1,7 @@
 # `recover --from --release` deleted a fork that it had passed over
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/release_destroys_unrecovered_fork`: a fork that was newer than the backup was neither recovered nor
 named, and lost the packs that it shared.
 

@@ -1,5 +1,7 @@
 # An admin could release a held database that was lost
 
+**Found by** reading the code, during the work on this release. Who read it was not recorded.
+
 **How it showed.** By reading: `Fence` and then `Release` deleted all of its packs and checkpoints before anyone had recovered it.
 
 **Cause.** `Release` looked at no hold.

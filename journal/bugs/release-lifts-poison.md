@@ -1,5 +1,7 @@
 # Writes succeeded in a transaction that had lost
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** After a lost `COMMIT`, inserts succeeded and were never saved, once a savepoint had been released (`client/release_lifts_poison`)
 or under an authorizer that denies pragmas (`client/refused_pragma_disables_poison`). There a write could also meet the mark of a loose rowid, or the
 connection stay read-only. And we switched off the application's own `query_only` (`client/query_only_is_switched_off`).

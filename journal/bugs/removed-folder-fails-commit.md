@@ -1,5 +1,7 @@
 # A commit with an attached file failed once a working directory had been removed
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A program opened a database, moved to another folder, and the first was removed. Each commit with an attached local file then failed
 with `SQLITE_CANTOPEN`. It came with the fix in [known-local-file-traps.md](known-local-file-traps.md).
 

@@ -1,5 +1,7 @@
 # A second server started on a folder whose lock file had been removed
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** With `commits/commits.lock` deleted under a live `pagefold serve`, a second one started on the same folder. The first went on acknowledging
 commits, and none of them was there after a restart. No release has this bug.
 

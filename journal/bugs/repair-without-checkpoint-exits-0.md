@@ -1,5 +1,7 @@
 # A repair did nothing if the checkpoints were lost too
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/repair_without_checkpoint_exits_0`.
 
 **Cause.** The command went by the pack store's checkpoint, and took the lack of one for nothing to do.

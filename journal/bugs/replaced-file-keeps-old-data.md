@@ -1,5 +1,7 @@
 # Removing or replacing a listed file did nothing, and said nothing
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** A new tenant found the rows of the one whose file had been deleted, and a database that was renamed into place was never
 seen (`programs/replaced_file_keeps_old_data`).
 

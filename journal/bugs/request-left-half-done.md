@@ -1,5 +1,7 @@
 # A request whose first effect came inside a transaction was left half done
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/request_left_half_done`: under `ATOMIC_REQUESTS` a payment was saved in another database, the order lost a conflict, and
 the request could not be repeated. Node had the same gap, and SQLAlchemy never took the lock at all.
 

@@ -1,5 +1,7 @@
 # After one boot in 1970, no drop ever ended
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A lone server started once with a clock that had been reset, and the date was then put right. From then on no dropped database was deleted.
 Its backups, which go by the same count, let go of nothing either. For drops this came of [no longer going by the date](slow-clock-makes-drop-final.md).
 

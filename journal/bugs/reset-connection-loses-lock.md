@@ -1,5 +1,7 @@
 # A live holder lost its lock with its connection
 
+**Found by** outside readers of 0f4ad6b, in their check of the promises and in other trials.
+
 **How it showed.** `promises/reset_connection_loses_lock`: after one reset, another writer got in and the holder's `COMMIT` was busy.
 `server/stall_of_server_loses_lock` and `programs/stalled_server_takes_lock`: the same after a server was paused for over 5 s, be it just after a failover.
 A holder also lost the lock if another thread's upload kept its renewals waiting for 3 s.

@@ -1,5 +1,7 @@
 # In Python, work ran again though its thread had saved something, or would
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A payment was saved twice in three ways. A function under `@pagefold.retry` gave it to a pool, and then lost. A request gave it to a pool, and then
 [began again under the lock](request-left-half-done.md). And a request saved it on a bare connection in a `finally` block, as it was unwound for that.
 

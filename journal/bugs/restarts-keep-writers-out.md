@@ -1,5 +1,7 @@
 # A lone server that kept crashing never took a write
 
+**Found by** the test suite, in which a test never ended.
+
 **How it showed.** Once `RETURNING` could reclaim its reservation, `rows_match_a_serial_run_through_crashes_and_switches_of_validation` never ended. It kills its
 server every 4 s.
 

@@ -1,5 +1,7 @@
 # Pages that a file lost before a base were in no commit's list
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/restore_across_lost_interval_corrupts`: `restore` left a malformed database.
 `backups/sound_history_fails_verify`: `verify --all` called a sound history rewritten, and a fork got false digests.
 

@@ -1,5 +1,7 @@
 # `import --retire` left the old file usable, and trusted its folder
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** A program with an idle connection went on committing to the renamed file (`programs/retire_misses_open_program`). A power cut
 brought the old file back, or an empty one (`power/retire_is_not_durable`). The note was written through a planted link (`programs/retire_follows_planted_link`).
 

@@ -1,5 +1,7 @@
 # `@pagefold.retry` ran a function again after it had committed
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/retry_repeats_saved_transaction`: an `on_commit` hook was busy, and the order was saved twice.
 
 **Cause.** It looked only at the error, and not at what the attempt had saved.

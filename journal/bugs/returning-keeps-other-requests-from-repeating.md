@@ -1,5 +1,7 @@
 # A row that Django saved outside a transaction kept other requests from being served again
 
+**Found by** a run of `tests/programs/run`, beside the [check of the promises](../promise-check.md).
+
 **How it showed.** In `tests/programs/run wagtail-retry`, 25 of 320 requests failed with "database is locked", where none had before. It came with
 [the counting of unreported commits](commit-for-a-request-is-repeated.md), and was in no release.
 

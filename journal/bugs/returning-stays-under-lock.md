@@ -1,5 +1,7 @@
 # With loose ids, `RETURNING` stayed under the exclusive lock
 
+**Found by** the [check of the promises](../promise-check.md).
+
 **How it showed.** As (c) of [the check of the promises](../promise-check.md), at the start of a load and after failovers, and in `server/returning_stays_under_lock`. Lone `INSERT … RETURNING`
 statements went one at a time for as long as the load lasted. Where they kept their rows open, the line outgrew `busy_timeout`, and some writers were busy time after time.
 0f4ad6b does the same. A busy statement has given no row, so nothing was lost.

@@ -1,5 +1,7 @@
 # A revoked token kept its connections, and with them a lock
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `security/revoked_token_keeps_lock`: a revoked holder kept the exclusive lock by flooding the server with requests that were
 refused. `security/revoked_or_read_token_shuts_out_writers`: its unfinished frames kept the tenant's memory. For the read token in that script, see
 [waiters-use-up-memory](waiters-use-up-memory.md).

@@ -1,5 +1,7 @@
 # A change that `ROLLBACK TO` had undone was committed
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `merges/rolled_back_insert_commits`: an INSERT came back after the snapshot had moved.
 `merges/rolled_back_delete_commits`: under `ids loose`, a DELETE did.
 

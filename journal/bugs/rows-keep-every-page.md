@@ -1,5 +1,7 @@
 # Statements with few rows and many pages took unbounded time and memory
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `load/large_insert_spins_for_minutes`: beside other writers, one INSERT of 400 large rows took quadratic time.
 `client/blob_reads_fill_memory`: a writer that read large values kept them all, and ran out of memory.
 

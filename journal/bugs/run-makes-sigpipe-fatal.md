@@ -1,5 +1,7 @@
 # `pagefold run` made an ignored SIGPIPE fatal
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** A service that systemd starts with that signal ignored died at its first write to a closed pipe (`programs/run_makes_sigpipe_fatal`).
 
 **Cause.** Rust's runtime ignores the signal before `main`, and resets it for any program that it runs. It also opens standard streams that are closed.

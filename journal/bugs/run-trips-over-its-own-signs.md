@@ -1,5 +1,7 @@
 # What `pagefold run` needs and leaves got in the way
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** In three ways, none of them in a release.
 
 - After a `run` that opened nothing, a database that was put in the listed place could be neither imported nor opened.

@@ -1,5 +1,7 @@
 # A write of what an old snapshot held succeeded, and was not saved
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `client/same_value_write_is_lost`: beside an open cursor, or under `staleness=`, `SET enabled = 0` succeeded and left another
 writer's earlier 1.
 

@@ -1,5 +1,7 @@
 # A write beside slow changes of the schema waited many times its busy timeout
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** Amid frequent DDL and hundreds of writers, a statement took 45 s with a `busy_timeout` of 8 s. Beside two connections that took turns at changes of a second each,
 an `INSERT` with a timeout of 2 s waited for all 14 s. 0f4ad6b does the same, and a local file was busy after 2 s.
 

@@ -1,5 +1,7 @@
 # With a rack lost, the guard went up and stayed up
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/second_osd_restart_stops_cell`: the second restart of an OSD left every pool needing three copies, and that OSD down.
 
 **Cause.** Revoking a permit needed all three monitors. So the first restart left one behind, and the second raised the guard and then failed on it for ever.

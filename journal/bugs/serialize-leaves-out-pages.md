@@ -1,5 +1,7 @@
 # sqlite3_serialize gave zeros for a page
 
+**Found by** the developers: the documents of 0f4ad6b admitted it.
+
 **How it showed.** The documents admitted it: if a page could not be read, the image had zeros there, and only the connection's next use failed.
 
 **Cause.** `sqlite3_serialize` ignores a failed read. It can fail only while it asks for the count of pages.

@@ -1,5 +1,7 @@
 # The server filled its own disk's reserve
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `server/server_eats_its_disk_reserve`: staged commits and small ones took the last 16 MB. Then drops failed, and sometimes reads.
 
 **Cause.** Only the embedded commit store knew of the reserve, and it let any small write in for the sake of leases. Packs were not checked at all.

@@ -1,5 +1,7 @@
 # Rows that share their overflow pages made `diff` take memory without bound
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A writer committed two versions of a table `WITHOUT ROWID`, each of 4,700 rows whose keys all went on in one chain of
 800 KB. `diff` passed 1.2 GB in seconds, for a file of under 6 MB.
 

@@ -1,5 +1,7 @@
 # Safeguards were off under a VFS shim, and in a build that locks exclusively
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** Under a shim, inserts after a lost `COMMIT` were never saved (`client/shim_disables_safeguards`). With
 `SQLITE_DEFAULT_LOCKING_MODE=1` a connection read its first version for ever (`client/exclusive_build_reads_past`).
 

@@ -1,5 +1,7 @@
 # A VACUUM that cut much off the file could never commit
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `server/shrinking_vacuum_never_commits`: the client gave up on a healthy owner, sent everything again, and ended busy.
 
 **Cause.** The owner reads and hashes all pages that are cut off inside the commit's one request, which had the deadline of any other.

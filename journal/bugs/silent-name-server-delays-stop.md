@@ -1,5 +1,7 @@
 # A silent name server kept a stopped server's process alive
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A server that advertised a name, and whose name server did not answer, took 19 s to exit after SIGTERM. It came with the fix of
 [reset-connection-loses-lock](reset-connection-loses-lock.md), and was in no release.
 

@@ -1,5 +1,7 @@
 # Each silent waiter kept all writers out for 3 s
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/silent_waiters_stall_writers`: a process with eight connections in line for the lock was frozen, and nobody could write for 24 s.
 
 **Cause.** The renewals of one who only waited were ignored, so each was granted the lock and a fresh 3 s.

@@ -1,5 +1,7 @@
 # Sixteen backups elsewhere hid that a source had gone back
 
+**Found by** the developers: the documents of 0f4ad6b admitted it.
+
 **How it showed.** The documents admitted it: the backup laid the new history on top of the one that was lost, and asked nothing.
 
 **Cause.** A loan that was too old to be remembered was presumed to have been made.

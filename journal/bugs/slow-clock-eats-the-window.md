@@ -1,5 +1,7 @@
 # A clock that had been behind made collection delete young versions
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `server/slow_clock_eats_the_window`: a version was collected seconds after it had been replaced.
 
 **Cause.** A commit was dated by the slow clock, and collection held that date against the true time.

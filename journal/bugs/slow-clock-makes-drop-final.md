@@ -1,5 +1,7 @@
 # One date could end a drop's window
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `server/slow_clock_makes_drop_final` and `backups/slow_clock_makes_drop_final`: a database that was dropped
 while the date was behind was purged within seconds. `backups/fast_clock_recovery_purges_dropped`: with the date ahead, `undrop`
 refused, and `recover --from` purged the database for an older copy.

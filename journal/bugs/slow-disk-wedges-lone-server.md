@@ -1,5 +1,7 @@
 # A slow disk wedged a lone server that had many databases
 
+**Found by** the test suite, in which a test failed now and then.
+
 **How it showed.** Tests of `failed_requests` failed now and then on a busy machine: one server said for 15 s that its commit store did not answer.
 With 1,500 new databases, and then syncs of 25 to 50 ms, `pagefold serve` opened no more databases and grew to over 400 threads. Nothing was lost.
 

@@ -1,5 +1,7 @@
 # A conflict was an I/O error for a large blob behind a local file
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A local main database had a Pagefold one attached. Inside a transaction that had lost, writing more to a blob than SQLite's cache holds gave
 `SQLITE_IOERR_LOCK`, and the next statement `SQLITE_INTERRUPT`. Nothing was saved. 0f4ad6b was busy at `COMMIT`. And after a `sqlite3_db_cacheflush` that had
 lost in the same way, `COMMIT` was busy and yet rolled back.

@@ -1,5 +1,7 @@
 # `pagefold sql` treated foreign keys otherwise than SQLite
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** A migration that SQLite refuses was applied and left orphans, and another deleted rows that SQLite keeps (`programs/sql_commits_broken_foreign_keys`).
 
 **Cause.** The file's own transactions run inside ours, and only `BEGIN` and `COMMIT` were followed. Nothing was checked where the file commits.

@@ -1,5 +1,7 @@
 # Under SQLAlchemy, `PRAGMA foreign_keys=OFF` was ignored
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `programs/sqlalchemy_ignores_foreign_keys_off`: a migration that rebuilt a table deleted the rows that referred to it.
 
 **Cause.** The dialect begins a transaction at the first statement, so that reads are validated. Python begins one only at the first write, and SQLite

@@ -1,5 +1,7 @@
 # Under SQLAlchemy, some queries took the lock, and some writers did not
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** After a request's commit, a query that began with `WITH` or a comment held the lock until its session ended, in every request. And a program that sends
 `BEGIN` from a listener, as SQLAlchemy's manual advises for savepoints, never took it, so its requests were left half done.
 

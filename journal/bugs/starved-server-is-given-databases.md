@@ -1,5 +1,7 @@
 # A starved server was still given databases
 
+**Found by** reading the code, during the work on this release. Who read it was not recorded.
+
 **How it showed.** In reading [the first fix](starved-server-keeps-databases.md), and then in the tests below. A server takes some 9 s to say that it is starved, and kept for ten minutes
 any database that was handed to it meanwhile. A starved server could also be a standby, and so take over in a failover or from a server that was stopping.
 

@@ -1,5 +1,7 @@
 # A starved server kept its databases
 
+**Found by** outside readers of 0f4ad6b, who saw it once and had no script for it.
+
 **How it showed.** One of three servers was confined to one core at a low priority, beside busy loops. Its 100 writers fell from 750 commits a second to 5, each
 waited for 20 to 30 s, and the database stayed there for as long as that lasted.
 

@@ -1,5 +1,7 @@
 # `status` succeeded with the pack store down
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `cluster/status_misses_dead_pack_store`.
 
 **Cause.** Nobody checked a pack store that the supervisors do not run.

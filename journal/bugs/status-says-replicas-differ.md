@@ -1,5 +1,7 @@
 # `status` could say that a sound group's replicas differ
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** `server/status_says_replicas_differ`: of many first calls of `status` at once, a few failed with "its replicas
 differ on which keys there are", though each group had one member. Later calls succeeded.
 

@@ -1,5 +1,7 @@
 # Idle strangers cut a supervisor off
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `security/stranger_jams_supervisor`: with 512 silent connections held, crashed members never started again.
 
 **Cause.** Callers that had shown no MAC shared one limit with supervisors, and the newest was dropped.

@@ -1,5 +1,7 @@
 # A request's lock kept out its own second connection
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** `programs/stray_commit_blocks_second_connection`: after a background job had committed, a request's `begin()` block only read, and the write
 beside it timed out. It did not show on 0f4ad6b.
 

@@ -1,5 +1,7 @@
 # A tenant's admin could take the loans that are meant for backups
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** Hand-made `Lend` and `RenewLoan` requests were carried out for an admin of one scope, on its own databases. By the code,
 each loan keeps a manifest in memory and its packs in the store for as long as it is renewed, charged to nobody, and the same request ends
 a loan that the operator's backup has. How much memory that can take was not measured.

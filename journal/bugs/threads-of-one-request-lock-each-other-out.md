@@ -1,5 +1,7 @@
 # In Python, threads that wrote for one request locked each other out
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A request committed, and then had four calls of `asyncio.to_thread` each change a row of its own. It failed every time, mostly after 5 s, and was left half done.
 It did not show on 0f4ad6b.
 

@@ -1,5 +1,7 @@
 # A holder whose tenant is held back can miss the grace period of a failover
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 This is partly fixed.
 
 **How it showed.** 800 writers of one scope made commits of 1,800 pages each, on three servers, which therefore held the scope back. Beside them 140 connections of the same

@@ -1,5 +1,7 @@
 # In Python, a query that failed gave its first rows and no error
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** Under SQLAlchemy a request committed, and then ran a query that failed after more than 1.5 s. It got one row of four, and no
 exception. It was found before any release, and did not show on 0f4ad6b.
 

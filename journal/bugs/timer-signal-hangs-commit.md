@@ -1,5 +1,7 @@
 # A timer's signals defeated the timeouts
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** With a signal every 20 ms, a commit to an owner that had stopped reading never ended (`client/timer_signal_hangs_commit`). Nor did
 a TLS handshake with a silent server.
 

@@ -1,5 +1,7 @@
 # A storm of TLS handshakes never ended
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `load/tls_reconnect_storm_never_ends`: after a pause of 8 s, a small server spent all its time on handshakes that had been given
 up.
 

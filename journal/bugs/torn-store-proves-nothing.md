@@ -1,5 +1,7 @@
 # A store that lost power in a write proved nothing
 
+**Found by** the test suite, in which a test failed now and then.
+
 **How it showed.** `a_group_waits_if_a_damaged_disk_proves_writes_that_cannot_be_copied` failed now and then. After a power loss one member had lost
 its log, one disk was old and the third lagged. Those two went on without acknowledged writes, though the first one's store proved them.
 

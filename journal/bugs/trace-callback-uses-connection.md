@@ -1,5 +1,7 @@
 # What a trace callback did on its own connection went unseen
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** A callback turned tracing off, as is usual against recursion, ran an `UPDATE` that found no row, and turned it on again. Another
 connection then added that row, and both committed, though they fit no serial order. A blob that found no row did the same. That came with
 [validating such connections by rows](traced-returning-holds-up-writers.md). And outside a transaction, what a callback had written in that way, or through a blob, as it

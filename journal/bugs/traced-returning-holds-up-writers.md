@@ -1,5 +1,7 @@
 # RETURNING under a trace callback held up every writer
 
+**Found by** the [check of the promises](../promise-check.md).
+
 **How it showed.** In the [check of the promises](../promise-check.md), 24 writers with a trace callback kept their returned rows open for 0.2 s on
 average. All 60 on that database went much as if one at a time, and one was busy five times running. 0f4ad6b takes the same lock. The script was `client/traced_returning_holds_up_writers`.
 

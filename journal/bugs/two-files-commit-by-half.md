@@ -1,5 +1,7 @@
 # A transaction over a Pagefold database and a local file is saved by half
 
+**Found by** the developers: the documents of 0f4ad6b admitted it.
+
 **How it showed.** The documents admitted it. In `client/two_files_commit_by_half` the process crashes, or its disk is full, as the attached local file is written. The Pagefold
 database has the transaction, and the file does not. With two local files neither has.
 

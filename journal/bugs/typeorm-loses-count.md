@@ -1,5 +1,7 @@
 # Our errors made TypeORM lose count of its transactions
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** With `writers: "many"`, in seven ways, none of them in a release.
 
 - After one `save` had waited in vain for the lock, or met an outage, later ones ran in no transaction, and one that failed was half saved.

@@ -1,5 +1,7 @@
 # TypeORM mixes up transactions that overlap (its own bug, partly worked round)
 
+**Found by** random trials, during the work on this release. Who ran them was not recorded.
+
 **How it showed.** In random trials, one transaction's failure undoes another that has succeeded. And if two began or ended in one turn of the event loop, later
 saves succeeded and were never committed, even inside `retry`. Both happen on a local file too.
 

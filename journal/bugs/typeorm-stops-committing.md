@@ -1,5 +1,7 @@
 # A driver's ROLLBACK failed, and it never committed again
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** After one conflict, TypeORM's saves succeeded and were never committed (`programs/typeorm_stops_committing`).
 
 **Cause.** We had rolled back for another request's statement, or SQLite had for an I/O error. TypeORM's own `ROLLBACK` then failed, and it went on

@@ -1,5 +1,7 @@
 # A conflict of a write that changed nothing gives `SQLITE_INTERRUPT`
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** With `journal_mode=OFF`, under the application's own trace callback (`client/unchanged_write_is_interrupted`). It is what remains of [attached-unchanged-write-is-interrupted](attached-unchanged-write-is-interrupted.md).
 Nothing is saved, but applications retry only a busy error. Before [same-value-write-is-lost](same-value-write-is-lost.md) was fixed, such a commit succeeded.
 

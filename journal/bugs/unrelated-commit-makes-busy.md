@@ -1,5 +1,7 @@
 # A commit beside a second database is busy for an unrelated one
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** On a connection with a second database, `COMMIT` was busy once after any other commit, with `journal_mode=OFF`, with `TRUNCATE` or `PERSIST` beside an
 open cursor, or behind a local main database that is written too. It came with the fix of [commit-check-comes-too-late](commit-check-comes-too-late.md). Nothing is saved, and the retry works.
 

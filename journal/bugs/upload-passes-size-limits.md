@@ -1,5 +1,7 @@
 # Uploads and predicate locks passed the limits on size
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `security/upload_passes_size_limits`: a token for 1 MB staged 600 MB. `security/predicate_lock_passes_size_limit`: it grew its file
 to 250 MB.
 

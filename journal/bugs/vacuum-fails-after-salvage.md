@@ -1,5 +1,7 @@
 # VACUUM failed after a recovery around a missing pack
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `backups/vacuum_fails_after_salvage`.
 
 **Cause.** The owner reads each page that a commit replaces, and looked for free ones in the lost layer.

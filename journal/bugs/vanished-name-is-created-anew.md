@@ -1,5 +1,7 @@
 # A name that had vanished from one store and its copy was created anew
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** `cluster/vanished_name_is_created_anew`: a name's record vanished whole from the leader's store, which was then sent to a member that had been cut off. Whoever opened the name before the stores were
 compared got an empty database. Each store then had what the other lacked, so an operator had to choose.
 

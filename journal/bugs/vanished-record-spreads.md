@@ -1,5 +1,7 @@
 # A record that vanished from one store spread to a second, and the sound one was erased
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** `cluster/vanished_record_spreads`: a log's last record vanished whole from the leader's store. A member that had been cut off was sent that
 store, the two outvoted the third, and an acknowledged commit was gone. In `cluster/vanished_record_reaches_all_three` the third was off while that
 copy was made, and was filled from those two when it came back.

@@ -1,5 +1,7 @@
 # `verify --all` failed on a busy database that was older than its window
 
+**Found by** outside readers of 0f4ad6b, in their check of the promises.
+
 **How it showed.** `promises/verify_all_never_passes`: every run ended with "version N expired meanwhile".
 
 **Cause.** It insisted on getting back to the version that had been the oldest when it began.

@@ -1,5 +1,7 @@
 # `gc` on a machine whose date is ahead collected history inside the window
 
+**Found by** the server's simulation.
+
 **How it showed.** The server's simulation, whose operator vouches for any time, had a version collected 0.6 s early once another change had moved its schedule. All three clocks were ahead there, but one is enough.
 A lone server was down for an hour, over a window ago. Its date jumps a year, someone runs `pagefold gc` on it, and all history goes. So it does on an owner whose clock the other two have overruled for a whole window.
 

@@ -1,5 +1,7 @@
 # Waiters and idle connections used up the memory that a holder needed
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `server/waiters_cost_returning_its_row` and `server/waiters_cost_holder_its_lock`: some 2,300 waiting writers had all of a tenant's
 memory, and the server hung up on the one that they waited for. `server/idle_sockets_use_up_memory`: 490 idle processes had it all.
 `security/revoked_or_read_token_shuts_out_writers`: so could a read token.

@@ -1,5 +1,7 @@
 # A waiting commit used loose ids after they had been made exact
 
+**Found by** outside readers of 0f4ad6b, who suspected it from the code. The developers confirmed it.
+
 **How it showed.** By reading. A commit that waited behind a lock while `pagefold set … ids exact` ran was saved afterwards.
 
 **Cause.** The setting was checked once, when the commit arrived.

@@ -1,5 +1,7 @@
 # `journal_mode=WAL` left the journal off
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** After `OFF` and then `WAL`, rows that had been rolled back were committed (`programs/wal_leaves_journal_off`).
 
 **Cause.** SQLite keeps the old mode for a file that has no shared memory.

@@ -1,5 +1,7 @@
 # A write beside a long migration failed with `SQLITE_SCHEMA`
 
+**Found by** someone during the work on this release. The finder was not recorded.
+
 **How it showed.** One connection made 200 tables, each in a transaction of its own. Each of three processes that ran a plain `INSERT` meanwhile got "database
 schema has changed" three times, which no application retries. Nothing was saved. 0f4ad6b does the same, and a local file gave no error.
 

@@ -1,5 +1,7 @@
 # A long file of free pages hung `verify --all`
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `security/writer_hangs_verify_all`: two small commits cost it half a billion round trips.
 
 **Cause.** It asked for each page that a commit had changed, the free ones too.

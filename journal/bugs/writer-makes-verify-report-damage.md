@@ -1,5 +1,7 @@
 # A writer could make `verify` report damage
 
+**Found by** outside readers of 0f4ad6b.
+
 **How it showed.** `security/writer_makes_verify_report_damage`: after one hand-made commit, every later version failed `verify`.
 
 **Cause.** A new page size drops every page, and only staging took those out of the checksum. The extension always stages such a commit, but the owner
