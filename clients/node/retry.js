@@ -13,6 +13,9 @@ function noteEffects() {
   markEffects(lineage());
 }
 
+// Gains requests that survive a lost conflict. No gain in speed is recorded for Node. Off until it wraps a
+// handler, since it would repeat effects outside the database. Use it with `writers: "many"`, once those call
+// `noteEffects`. See journal/unchanged-programs.md.
 function retry(work, { timeout = 10_000 } = {}) {
   resourceHook.enable();
   const history = { needsLock: false };

@@ -102,6 +102,9 @@ def _note_sessions_block(session, transaction, connection):
         _early.transactions[db].is_block = True
 
 
+# Gains requests that survive a lost conflict. No gain in speed is recorded for SQLAlchemy. Off until it wraps
+# the application, since it would repeat effects outside the database. Use it with writers=many, once those
+# are declared. See journal/unchanged-programs.md.
 class RetryMiddleware:
     """Wraps a WSGI application, and serves a request again if it failed with a busy error and has saved nothing.
 

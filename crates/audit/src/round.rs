@@ -63,6 +63,7 @@ pub struct Options {
     /// Leave out the faults that need root: partitions, wrong clocks and full disks
     #[arg(long)]
     pub unprivileged: bool,
+    // This is the server's `--force-rows`, which crates/cli/src/commands/serve.rs explains.
     /// Have the servers validate by rows wherever they can, even a writer that is the only one
     #[arg(long)]
     pub force_rows: bool,

@@ -12,6 +12,8 @@ use tracing_subscriber::fmt::format::debug_fn;
 
 use crate::output::harmless;
 
+// Gains that a killed benchmark leaves no servers behind, which was not measured. Off because a real server
+// should outlive whoever started it. Set it only for a throwaway cluster. No journal entry discusses it.
 /// Holds the id of a parent that its daemon must not outlive, even if that parent is killed.
 pub const STOP_WITH_PARENT: &str = "PAGEFOLD_STOP_WITH_PARENT";
 

@@ -16,15 +16,24 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 #[command(next_help_heading = "Security")]
 pub struct Options {
+    // TLS keeps data and tokens private on the network, a gain that was not measured. With tokens it cost
+    // `hot` 1 to 12% of its commits a second. Off because it needs a certificate, and the default address is
+    // loopback. Turn it on to listen anywhere else. See journal/security.md.
     /// Serve TLS with this chain of certificates, in PEM
     #[arg(long, env = "PAGEFOLD_TLS_CERT", value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// The certificate's private key, in PEM
     #[arg(long, env = "PAGEFOLD_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    // Tokens keep each client to its own databases and rights. Neither that gain nor their cost apart from
+    // TLS was measured. Off because they need a key, and the default address is loopback. Turn them on to
+    // listen anywhere else, or if this machine's users don't trust each other. See journal/security.md.
     /// Ask for tokens signed by one of the public keys in this file
     #[arg(long, env = "PAGEFOLD_TOKEN_KEYS", value_name = "FILE")]
     token_keys: Option<PathBuf>,
+    // Saves setting up keys, and the 1 to 12% of `hot`'s commits a second that TLS and tokens cost
+    // (journal/security.md, which does not discuss this flag). Off because anyone who reaches the port could
+    // read or destroy every database. Turn it on only on a network that you trust entirely.
     /// Allow listening beyond this machine without both TLS and tokens
     #[arg(long, env = "PAGEFOLD_INSECURE", value_parser = clap::builder::FalseyValueParser::new())]
     pub insecure: bool,

@@ -68,9 +68,17 @@ impl WaitForRoom {
 /// How many connections may write a database beside this one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Writers {
+    // Off under `pagefold run` and `PAGEFOLD_FILES`, since a program written for a local file does not expect
+    // a busy `COMMIT`. Gains writers side by side: with the retry middleware, Django's admin took 0.8 s
+    // against 2.8 s under the lock, and Wagtail 27 s against 29, in single runs. Turn it on once the program
+    // retries. See journal/unchanged-programs.md.
     /// Any number. A transaction may lose a conflict as it commits.
     #[default]
     Many,
+    // Off under `vfs=pagefold`, since writers then take turns: 32 processes made 342 to 389 commits a second
+    // together, and one alone 373 to 424. Gains a `COMMIT` that no other writer makes busy, without which 17
+    // of 31 cases of others' software did worse than on a local file. Turn it on for a program that does not
+    // retry. See journal/unchanged-programs.md and journal/exclusive-lock.md.
     /// None, as on a local file. A transaction takes the lock before it writes.
     One,
 }

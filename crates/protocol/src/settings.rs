@@ -16,8 +16,15 @@ pub struct DatabaseSettings {
 /// The unit in which transactions are checked for conflicts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Validation {
+    // Saves the work on columns, for no clear gain: `hot` made 5,740 to 8,598 commits a second against 4,861
+    // to 8,362 (docs/benchmarks.md). Off because updates of one row then go one at a time. Turn it on to rule
+    // merges out. See journal/merges.md.
     /// Rows, wherever a transaction's statements are understood, and pages elsewhere.
     Rows,
+    // Gains: writers of rows no longer lose to writers of pages, as they did in about half of their attempts
+    // beside 2 of 40. The gain of the setting itself was not measured. Off because different rows of one page
+    // then conflict. Turn it on if busy rows are also written by extensions that only know pages. See
+    // journal/rows.md.
     /// Pages, always.
     Pages,
     /// The same as `Rows`, but only the columns that have made a difference, and updates are merged.
@@ -32,8 +39,17 @@ pub enum Ids {
     /// such setting stored has this one.
     #[default]
     Exact,
+    // Gains: inserts don't wait for each other's ids. With a log-normal 20 ms before each commit, an early
+    // build made 3,775 commits a second against 78, though a fault since fixed was part of that. Off because
+    // a reader that polls by id would miss rows. Turn it on where inserts queue and nothing needs ids in
+    // order or without gaps. See journal/ids.md.
     /// They are unique, but may have gaps and commit out of order.
     Loose,
+    // Gains the same for hidden rowids: `files` made 2,215 to 2,473 commits a second on 0f4ad6b, which had
+    // this, and 276 to 293 on 80a6aec, with exact ids (docs/benchmarks.md). Off because, as the default, it
+    // hid about a third of the rows from a reader of `rowid > ?`. Turn it on where such inserts queue and
+    // nothing polls by rowid. See journal/loose-rowids.md and
+    // journal/bugs/default-ids-hide-rows-from-poller.md.
     /// The hidden rowids of a table with another PRIMARY KEY are loose, and all others exact.
     Declared,
 }

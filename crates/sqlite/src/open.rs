@@ -108,6 +108,9 @@ fn target(name: &str, parameters: &dyn Parameters, flags: c_int) -> Result<Targe
     Ok(Target { name: name.into(), at, create: !read_only && flags & ffi::OPEN_CREATE != 0, read_only })
 }
 
+// `staleness=` saves a reader the round trip for the newest snapshot. The time gained was not measured. Off
+// because the reader may then miss commits that other processes have had acknowledged. Turn it on for
+// frequent reads that may be that old. See journal/caches.md.
 fn staleness(parameters: &dyn Parameters) -> Result<Duration, Error> {
     let Some(text) = parameters.text(c"staleness") else { return Ok(Duration::ZERO) };
     let parsed = text.parse::<jiff::SignedDuration>().ok().and_then(|time| time.try_into().ok());

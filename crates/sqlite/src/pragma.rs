@@ -49,6 +49,10 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
     }
     match (name, value.map(str::to_ascii_lowercase).as_deref()) {
         ("pagefold_note", None) => Ok(Some(connection.note().map(Label::to_string).unwrap_or_default())),
+        // A note tells an auditor why a commit was made, a gain that was not measured. There is none by
+        // default, since only the application knows. Set one where commits must be traced to requests. A
+        // note, a subject and the digests together added 78 bytes to a commit, of which the digests are 64.
+        // See journal/proof.md.
         ("pagefold_note", Some(_)) => {
             let note = value.filter(|text| !text.is_empty()).map(|text| Label::try_from(text.to_owned()));
             let too_long = |why| Failure::new(ffi::ERROR, format!("the note is too long: {why}"));
@@ -72,10 +76,15 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
             }
             Ok(None)
         }
+        // Shows that false hints cost attempts and never an answer. It has no gain in speed to measure. Off
+        // because it wastes attempts; turn it on only in tests. See journal/commit-check.md.
         ("pagefold_falsify_hints", Some(seed)) if let Ok(seed) = seed.parse() => {
             database.machine.tracker.hints.falsify(seed);
             Ok(None)
         }
+        // Lets a test reach the paths for a trace callback that we can't relay. It has no gain to measure.
+        // Off because it takes safeguards away; turn it on only in tests. See
+        // journal/bugs/own-trace-callback-deafens.md.
         ("pagefold_stay_deaf", None) => {
             database.stays_deaf = true;
             Ok(None)

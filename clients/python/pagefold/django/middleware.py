@@ -44,6 +44,10 @@ class _Repeat(BaseException):
     """Django would log an `Exception`, and the other middleware would act on its error page."""
 
 
+# Gains writers side by side with no change to the views: Django's admin took 0.8 s with it and 2.8 s under
+# the lock, and Wagtail 27 s against 29, in single runs. Off until it is listed, since it would repeat a
+# view's effects outside the database. List it with writers=many, once such views have `never_retry`. See
+# journal/unchanged-programs.md.
 class RetryMiddleware:
     """It must be the first, since a request is repeated with all that the others have done to it undone."""
 

@@ -16,9 +16,15 @@ pub struct Args {
     /// Where the backup is, as seen from this machine. Nothing else may write there
     #[arg(long, value_name = "PATH|s3://BUCKET", env = "PAGEFOLD_BACKUP", hide_env_values = true)]
     to: String,
+    // Gains a backup that stays close behind its source, with no cron. That was not measured for this flag.
+    // Off because the command then never ends. Turn it on to run it as a service. journal/backup-only-adds.md
+    // has the design of the runs.
     /// Go on until stopped, and begin a backup this often, such as 1m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     every: Option<Duration>,
+    // Finds damage now, and not within a week. Neither gain nor cost was measured. Off because it reads the
+    // whole backup. Turn it on for a drill, or when you doubt the backup's disk. See
+    // journal/backup-only-adds.md.
     /// Read the whole backup, name what is damaged, and copy that again if the source has it. Without this, each run
     /// reads a part, and all is read once a week
     #[arg(long)]

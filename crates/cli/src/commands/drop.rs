@@ -15,6 +15,9 @@ use crate::output;
 pub struct Args {
     /// The database
     name: Name,
+    // Frees the database's room without waiting for its window. That was not measured. Off because only a
+    // backup can then bring it back. Turn it on when the data must go now. No journal entry discusses this
+    // default.
     /// Delete it and its history for good. If no database has the name, this means the last that was dropped
     #[arg(long)]
     forever: bool,

@@ -11,6 +11,9 @@ use crate::output;
 pub struct Args {
     /// The database
     name: Name,
+    // A hold keeps history even from an admin's token, a gain that was not measured. A database has none by
+    // default, since it keeps all its packs and can't be shortened. Set one where history must be kept until
+    // a date. See journal/backup-only-adds.md.
     /// When the hold ends, such as 2030-01-01T00:00:00Z
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<Timestamp>,

@@ -38,9 +38,14 @@ pub struct Args {
     /// Do not ask before taking databases from a cluster that may be alive
     #[arg(long, short)]
     yes: bool,
+    // Finds damage beyond the newest 64 MB of each database, and in those that the cluster has. That gain was
+    // not measured. Off because it reads every pack. Turn it on when you doubt the packs, or to repair them.
+    // See journal/bugs/recover-verify-skips-unbacked.md.
     /// Check every byte of the packs that stay in place, which takes as long as reading them
     #[arg(long)]
     verify: bool,
+    // Gains the room of inherited packs, which was not measured. Off because nothing can prove that the old
+    // cluster is dead, and not just paused. Turn it on once you know that it is. See journal/recovery.md.
     /// The old cluster is gone for good: let its packs be deleted once nothing here needs them
     #[arg(long)]
     release: bool,

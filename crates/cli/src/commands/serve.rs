@@ -38,6 +38,9 @@ pub struct Args {
     /// The memory for pages
     #[arg(long, value_name = "SIZE", env = "PAGEFOLD_SERVER_CACHE", default_value = "1GiB")]
     cache: ByteSize,
+    // Gains: a takeover and one query took 12 ms from this cache against 61 from Ceph, in one run. Off unless
+    // packs are in S3, since a copy of a local folder would only take room. The gain over a folder was not
+    // measured. Turn it on if that folder is on a slow or remote disk. See journal/caches.md.
     /// The room in DIR/cache for copies of the packs that are read [default: 10GB with S3, else 0]
     #[arg(long, value_name = "SIZE", env = "PAGEFOLD_DISK_CACHE")]
     disk_cache: Option<ByteSize>,
@@ -50,16 +53,28 @@ pub struct Args {
     /// The abstract Unix socket at which that supervisor asks whether this server has hung
     #[arg(long, env = "PAGEFOLD_PROBE_SOCKET", hide = true)]
     probe_socket: Option<String>,
+    // 0 turns waiting off, so that a seeded test can pause a writer and validation meets more collisions. No
+    // gain in speed is claimed. It is not the default because writers then conflict where they could have
+    // waited. Use it in such tests. See journal/serial-replay.md.
     /// How long a silent writer may keep others waiting; with 0, writers conflict instead, and wait only
     /// for one that needs the database to itself
     #[arg(long, value_name = "TIME", default_value = "50ms", value_parser = turn_lease)]
     turn_lease: Duration,
+    // Gains tests that reach validation by rows with one writer. It has no gain in speed to measure. Off
+    // because a lone writer has nobody to conflict with; turn it on only in tests. See
+    // journal/replay-of-rows.md.
     /// For tests: validate by rows wherever that can be done, even for a writer that is the only one
     #[arg(long, env = "PAGEFOLD_FORCE_ROWS", hide = true, value_parser = clap::builder::FalseyValueParser::new())]
     force_rows: bool,
+    // Shows that scheduling is only advice: 249,000 attempts under it gave no wrong answer. It has no gain in
+    // speed to measure. Off because it delays and fails honest writers; turn it on only in tests. See
+    // journal/lock-manager.md.
     /// For tests: often grant, refuse and delay at random, and hand out wrong ids and hints
     #[arg(long, hide = true)]
     schedule_at_random: bool,
+    // Gains monitoring and health checks, which was not measured. Off because it needs a port, and shows
+    // databases' names to anyone who reaches that. Turn it on in production, on a private address. No journal
+    // entry discusses it, but journal/stalls.md tells of a clash of ports.
     /// Serve /metrics, /healthz and /readyz over HTTP here; +N means --listen's port plus N
     #[arg(long, env = "PAGEFOLD_METRICS", value_name = "ADDR|+N")]
     metrics: Option<String>,

@@ -36,6 +36,9 @@ pub struct Args {
     /// How long the token lasts
     #[arg(long, value_name = "TIME", default_value = "30d", value_parser = humantime::parse_duration)]
     expires: Duration,
+    // A subject tells an auditor who made a commit, a gain that was not measured. There is none by default,
+    // since only the issuer knows. Give one wherever commits are audited: one that repeats takes almost no
+    // room. See journal/proof.md.
     /// Whom it is for. Every commit and admin action made with it is recorded under this name
     #[arg(long, value_name = "WHO", value_parser = |text: &str| Label::try_from(text.to_owned()))]
     subject: Option<Label>,

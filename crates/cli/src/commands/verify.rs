@@ -25,10 +25,16 @@ pub struct Args {
     /// Succeed only if this export is that version
     #[arg(long)]
     file: Option<PathBuf>,
+    // Shows that history has not been rewritten since the digest was taken, a gain that was not measured. It
+    // took 0.06 to 0.11 s on 10,003 commits. Off because it needs a digest that you have kept elsewhere. Give
+    // one in an audit. See journal/trust.md.
     /// Also check that the history still leads to this digest from `pagefold log`. The version is then the
     /// digest's, unless you name an earlier one
     #[arg(long)]
     digest: Option<Digest>,
+    // Also finds forged indexes and lists of pages, a gain that was not measured. Off because it reads the
+    // whole history: 2.2 to 2.6 s for 10,003 commits, against 0.06 to 0.11 s without. Turn it on before you
+    // rely on `at`, `diff` or `blame` in an audit. See journal/trust.md.
     /// Also check all else that `at`, `diff` and `blame` rest on, for every version that the digest covers. This reads
     /// the whole history
     #[arg(long, requires = "digest")]

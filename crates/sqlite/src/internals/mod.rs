@@ -44,6 +44,10 @@ use crate::api::Api;
 use crate::ffi;
 use crate::query::Scratch;
 
+// Setting it gains independence of SQLite's private layout, which was not measured. It is not the default
+// because transactions then go by pages and conflict more, and lone statements are not run again. Set it if
+// you distrust those reads on your build of SQLite. journal/obstacles.md only mentions it;
+// docs/compatibility.md has its effects.
 /// The environment variable that, set to `off`, keeps a process out of SQLite's private memory altogether.
 const SWITCH: &str = "PAGEFOLD_SQLITE_INTERNALS";
 

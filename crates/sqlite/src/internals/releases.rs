@@ -10,6 +10,9 @@ use std::sync::OnceLock;
 /// The last release that we have certified, with its patches.
 const NEWEST_CERTIFIED: c_int = 3_055_999;
 
+// Gains validation by rows on a newer SQLite. That was not measured for this setting. Empty by default, since
+// an untested release could hide a conflict. Name a release once `scripts/certify-sqlite` has passed on it.
+// See journal/obstacles.md.
 /// The environment variable that lists those which the operator has.
 const CERTIFIED: &str = "PAGEFOLD_SQLITE_CERTIFIED";
 

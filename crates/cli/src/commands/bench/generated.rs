@@ -27,6 +27,7 @@ pub struct Args {
     /// The counts of writers, each of which is a process
     #[arg(long, value_delimiter = ',', default_value = "1,32,200")]
     processes: Vec<usize>,
+    // The gains of each value are told at `Ids` in crates/protocol/src/settings.rs.
     /// Set the databases' `ids` to this, and check ids against it
     #[arg(long, default_value = "exact")]
     ids: Ids,

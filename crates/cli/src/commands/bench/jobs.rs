@@ -19,6 +19,8 @@ pub struct Args {
     /// Who chooses the ids of new bookings; several may be given, with commas
     #[arg(long, value_delimiter = ',', default_value = "random")]
     keys: Vec<Keys>,
+    // This and `--validation` choose a database's settings. Their gains are told at `Ids` and `Validation` in
+    // crates/protocol/src/settings.rs.
     /// Set the databases' `ids` to this, and check ids against it
     #[arg(long, default_value = "exact")]
     ids: Ids,

@@ -31,6 +31,9 @@ pub struct Args {
     /// Where to listen. Anything but loopback needs TLS
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7480")]
     listen: SocketAddr,
+    // HTTPS keeps visitors' tokens and data private. Neither gain nor cost was measured. Off because it needs
+    // a certificate, and the default address is loopback. Turn it on to listen anywhere else.
+    // journal/console.md has the console's design, but does not discuss this.
     /// Serve HTTPS with this chain of certificates, in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,

@@ -32,6 +32,9 @@ pub struct Args {
     /// The database, which must be new or empty. For a folder, a prefix such as tenants, or a pattern such as
     /// 'tenants/*', in which * is a file's path without .db or .sqlite
     name: Option<String>,
+    // Gains an error, and not writes to the old file, for a program that misses Pagefold. That was not
+    // measured. Off because it overwrites the original, which a first try should not touch. Turn it on when
+    // you move a program over for good. See journal/unchanged-programs.md.
     /// Then copy the file to FILE.imported, and overwrite it with a note, so that no program can go on using it
     #[arg(long)]
     retire: bool,

@@ -37,9 +37,15 @@ pub struct Args {
     pattern: String,
     /// The SQL, or - for standard input
     file: PathBuf,
+    // Allows statements that can't run in a transaction. It has no gain in speed that was measured. Off
+    // because a failure can leave the file half applied. Turn it on for `VACUUM` and the like. No journal
+    // entry discusses it.
     /// Run the file as it is written, as VACUUM needs. Other writers may then come between its statements
     #[arg(long)]
     no_transaction: bool,
+    // Lets a heavy migration finish, a gain that was not measured. Off because four databases with endless
+    // triggers once stalled all the others. Turn it on if a migration hits the limits and you trust the
+    // databases' schemas. See journal/bugs/endless-trigger-stalls-sql.md.
     /// Let each database take any time and memory. Otherwise it has 15 s of CPU time and 1 GB, and more as it is larger
     #[arg(long)]
     no_limits: bool,
