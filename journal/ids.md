@@ -73,7 +73,7 @@ items, the next transaction can't have its rowid allocation until this one commi
 
 ## Hidden rowids
 
-[loose-rowids.md](loose-rowids.md) says how loose ids came to cover tables without `AUTOINCREMENT`, and why that is the default for some.
+[loose-rowids.md](loose-rowids.md) says how loose ids came to cover tables without `AUTOINCREMENT`, and why that was once the default for some.
 
 ## What is open
 

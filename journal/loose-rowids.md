@@ -10,7 +10,8 @@ anybody reads it, but writers stood in line for it. Where a transaction inserts 
 until that one has committed. TPC-C's ordinary schema made 21 commits a second with 200 clients and 1 ms on every link, where one client
 made 52, and the same tables `WITHOUT ROWID` about 400.
 
-So `ids declared` makes those rowids loose, and is what a new database gets. It is stored as a setting when the first manifest is written.
+So `ids declared` makes those rowids loose. On 0f4ad6b it was what a new database got, stored as a setting when the first manifest was written.
+That [hid rows from readers that poll](bugs/default-ids-hide-rows-from-poller.md), so `exact` is the default again, and what follows about defaults is history.
 A database with no setting is `exact`, so nothing has to be migrated, and forks, backups and recoveries need no new code.
 
 A table with no `PRIMARY KEY` at all stays exact. Its rowid is the only key that it has, and logs are often polled by it.
