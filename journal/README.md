@@ -104,7 +104,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A template that was copied to a new listed file was ignored](bugs/copied-template-is-ignored.md)
 - [A crafted file made `diff` and `blame` take quadratic time](bugs/crafted-file-stalls-diff-and-blame.md)
 - [A database of two pages took the console's memory](bugs/crafted-schema-kills-console.md)
-- [A crash forgets that commits were dated by a clock that is behind](bugs/crash-forgets-backdated-commits.md)
+- [A crash forgot that commits were dated by a clock that is behind](bugs/crash-forgets-backdated-commits.md)
 - [A power cut during the first start left something that never started](bugs/cut-in-first-start.md)
 - [One damaged pack in a backup kept a held database's later commits out](bugs/damaged-backup-of-held-refused.md)
 - [A damaged page in one etcd member's store was copied to a second, and both crashed](bugs/damaged-page-spreads.md)

@@ -1,17 +1,16 @@
-# A crash forgets that commits were dated by a clock that is behind
-
-**Found by** a seeded test of the history crate.
-
-**Open.**
+# A crash forgot that commits were dated by a clock that is behind
 
 **How it showed.** In a seeded test of the history crate that mixed one wrong clock, outages, crashes and `gc`, 14 of 6,508 seeds collected a version inside its window. None of 9,746 did once such commits were folded
 at once, and the believed time was refreshed before each commit. Not each of the 14 was traced, and it has not been shown with real processes.
 
-**Cause.** An owner that dates a commit earlier than the time may be notes by how much, and the window is then longer by that. The note is saved only by the fold that follows at once (`has_unsaved_backdating`).
-An owner that dies before that leaves the commit in the log, and no note. The same holds for a commit with the true date after `gc` has vouched for a fast clock.
+**Found by** a seeded test of the history crate.
 
-**Fix.** None has been tried. A new owner could take every commit in the log to have been made as late as its own time. That fails safe, but keeps more history after every crash, by the age of those commits.
+**Cause.** An owner that dates a commit earlier than the time may be notes by how much, and the window is then longer by that. The note was saved only by a fold.
+An owner that died before that left the commit in the log, and no note. The same held for a commit with the true date after `gc` had vouched for a fast clock.
 
-**Test.** `known_bug_a_crash_before_the_fold_forgets_that_the_clock_was_behind`, which is expected to fail. With a fold before the crash it is `a_clock_that_has_been_behind_does_not_eat_the_window`.
+**Fix.** The note goes into the log, in the same value as the commits, until the manifest has it. A new owner goes by both. So such commits are no longer folded at once.
+To take every commit in the log as made at the takeover was rejected: it would keep more history after every crash, and a new owner whose clock is ahead would stop collection.
 
-**Cost.** None so far.
+**Test.** `nor_does_it_if_its_owner_dies_before_the_fold` and `nor_if_the_next_owners_die_too_and_the_window_still_ends_on_time`, in `crates/history/tests/promises/time.rs`.
+
+**Cost.** Up to 21 bytes after a log write's records, only while a clock is in doubt. Earlier releases ignore them.

@@ -52,8 +52,12 @@ pub(crate) struct Backdated {
 impl Backdated {
     /// Covers those of `earlier` too, and what is `dated` at one time and may be from as late as `until`.
     pub fn new(earlier: Option<Self>, dated: Timestamp, until: Timestamp) -> Self {
-        let by = until.0.saturating_sub(dated.0);
-        earlier.map_or(Self { by, until }, |it| Self { by: it.by.max(by), until: it.until.max(until) })
+        Self { by: until.0.saturating_sub(dated.0), until }.and(earlier)
+    }
+
+    /// Covers the commits of both.
+    pub fn and(self, other: Option<Self>) -> Self {
+        other.map_or(self, |it| Self { by: it.by.max(self.by), until: it.until.max(self.until) })
     }
 }
 

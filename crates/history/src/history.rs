@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::cache::{CacheGeneration, PageCache};
 use crate::checkpoint::Checkpointer;
+use crate::extras::Backdated;
 use crate::keys::Keys;
 use crate::layer_refs::LayerRefs;
 use crate::maintenance::Maintenance;
@@ -195,6 +196,8 @@ pub(crate) struct State {
     resized: Version,
     /// The weight of the segments that are not folded yet.
     pub unfolded: u64,
+    /// What the log said of its commits' dates when it was read back.
+    pub backdated: Option<Backdated>,
 }
 
 impl State {
@@ -202,7 +205,17 @@ impl State {
         let head = manifest.folded;
         let memtable = Memtable::after(head.version);
         let (reshaped, resized) = (Version(0), head.version);
-        Self { head, free: free.into(), memtable, manifest, cache_generation, reshaped, resized, unfolded: 0 }
+        Self {
+            head,
+            free: free.into(),
+            memtable,
+            manifest,
+            cache_generation,
+            reshaped,
+            resized,
+            unfolded: 0,
+            backdated: None,
+        }
     }
 
     pub fn published_head(&self) -> Arc<PublishedHead> {

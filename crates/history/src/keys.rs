@@ -112,9 +112,18 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
 pub(crate) fn decode_extended<T: DeserializeOwned, E: DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<(T, Option<E>), Error> {
+    take_extended(bytes).map(|(value, extension, _)| (value, extension))
+}
+
+/// The same, with the bytes that follow the value. Every release has ignored those.
+pub(crate) fn take_extended<T: DeserializeOwned, E: DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<(T, Option<E>, &[u8]), Error> {
     let decoded = match bytes.split_first() {
-        Some((&FORMAT, rest)) => postcard::from_bytes(rest).map(|value| (value, None)),
-        Some((&EXTENDED_FORMAT, rest)) => postcard::from_bytes(rest).map(|(value, more)| (value, Some(more))),
+        Some((&FORMAT, rest)) => postcard::take_from_bytes(rest).map(|(value, rest)| (value, None, rest)),
+        Some((&EXTENDED_FORMAT, rest)) => {
+            postcard::take_from_bytes(rest).map(|((value, more), rest)| (value, Some(more), rest))
+        }
         other => {
             return Err(Error::Invalid(format!(
                 "the database is stored in format {}, and this server reads up to format {EXTENDED_FORMAT}: upgrade it",

@@ -7,6 +7,7 @@ use pagefold_format::{Author, Page, PageNo, Version};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 use serde::{Deserialize, Serialize};
 
+use crate::extras::Backdated;
 use crate::history::State;
 use crate::keys::{self, Head, Keys};
 use crate::layer::Layer;
@@ -52,12 +53,14 @@ impl History {
         }
         let is_signed = records.iter().any(|record| !record.author.is_anonymous());
         let authors = is_signed.then(|| records.iter().map(|record| &record.author).collect::<Vec<_>>());
+        let mut value = keys::encode_extended(&logged, authors.as_ref());
+        // In the same write, or a crash could leave a date that is too early and nothing to say so.
+        if let Some(backdated) = self.unsaved_backdating() {
+            value = [value, keys::encode(&backdated)].concat().into();
+        }
         Write {
             guards: vec![Guard { key: self.keys.head.clone(), value: Some(head(previous)) }],
-            ops: vec![
-                Op::Put(self.keys.head.clone(), head(last)),
-                Op::Put(self.keys.log(last), keys::encode_extended(&logged, authors.as_ref())),
-            ],
+            ops: vec![Op::Put(self.keys.head.clone(), head(last)), Op::Put(self.keys.log(last), value)],
         }
     }
 
@@ -120,7 +123,10 @@ pub(crate) async fn replay(
         };
         for (_, value) in &writes {
             largest = value.len().max(largest);
-            let (records, authors) = keys::decode_extended::<Vec<Logged>, Vec<Author>>(value)?;
+            let (records, authors, rest) = keys::take_extended::<Vec<Logged>, Vec<Author>>(value)?;
+            if !rest.is_empty() {
+                state.backdated = Some(keys::decode::<Backdated>(rest)?.and(state.backdated));
+            }
             let mut authors = authors.into_iter().flatten();
             for Logged { commit, changes, staged } in records {
                 let author = authors.next().unwrap_or_default();

@@ -212,7 +212,6 @@ async fn fold_loop(mut pacer: Pacer) {
         let due = unfolded >= options.fold_bytes
             || (unfolded >= WORTH_FOLDING && history.archive.fullness() > CROWDED)
             || waiting_since.is_some_and(|since| since.elapsed() >= time_limit)
-            || (unfolded > 0 && history.has_unsaved_backdating())
             // Commits may have waited under an earlier owner, or while the last fold's layers were merged.
             || (unfolded > 0 && history.recovery_lag() >= time_limit);
         let is_quiet = unfolded == 0 && checkpointed == Some(history.manifest().sequence);

@@ -112,8 +112,9 @@ impl Timeline {
             vouched,
             manifest.retention,
         );
-        let (backdated, dated) =
-            (manifest.extras.backdated, Count::new(archive.trusted_clock().date(), &**clock));
+        let saved = manifest.extras.backdated;
+        let backdated = state.backdated.map(|logged| logged.and(saved)).or(saved);
+        let dated = Count::new(archive.trusted_clock().date(), &**clock);
         Self {
             spent,
             stamped: head.version,
@@ -147,11 +148,10 @@ impl History {
         timeline.spent
     }
 
-    /// Whether the next owner would know much less than this one of commits that may be dated too early.
-    pub(crate) fn has_unsaved_backdating(&self) -> bool {
-        let saved = self.manifest().extras.backdated.map_or(0, |it| it.by);
-        self.timeline.lock().backdated.is_some_and(|it| it.by / 2 > saved)
-            && (self.archive.options.may_prove)()
+    /// What this owner knows of commits that may be dated too early, unless the manifest says the same.
+    pub(crate) fn unsaved_backdating(&self) -> Option<Backdated> {
+        let backdated = self.timeline.lock().backdated;
+        backdated.filter(|it| self.manifest().extras.backdated != Some(*it))
     }
 
     /// Writes that into a manifest, until those commits have left the window by any account.

@@ -329,10 +329,8 @@ async fn a_clock_that_has_been_behind_does_not_eat_the_window() {
     }
 }
 
-/// Open: journal/bugs/crash-forgets-backdated-commits.md.
 #[tokio::test]
-#[should_panic(expected = "collected inside the window")]
-async fn known_bug_a_crash_before_the_fold_forgets_that_the_clock_was_behind() {
+async fn nor_does_it_if_its_owner_dies_before_the_fold() {
     let world = World::new();
     let (mut db, server) = (world.create(1).await, world.server());
     db.load(100).await;
@@ -350,6 +348,35 @@ async fn known_bug_a_crash_before_the_fold_forgets_that_the_clock_was_behind() {
     db.history.fold().await.unwrap();
     db.history.collect_now().await.unwrap();
     assert!(db.history.pin(Version(2)).is_ok(), "collected inside the window");
+}
+
+#[tokio::test]
+async fn nor_if_the_next_owners_die_too_and_the_window_still_ends_on_time() {
+    let world = World::new();
+    let (mut db, server) = (world.create(1).await, world.server());
+    db.load(100).await;
+    world.clock.pass(40 * DAY);
+    server.trusted_clock().set(world.clock.wall());
+    world.clock.jump(-600 * HOUR_IN_MICROS);
+    db.move_to(server).await;
+    db.load(100).await;
+    db.history.fold().await.unwrap();
+    // The manifest now has a note, but of a smaller error.
+    world.clock.pass(300 * HOUR);
+    world.clock.jump(-300 * HOUR_IN_MICROS);
+    db.load(100).await;
+    db.load(100).await;
+
+    world.clock.jump(900 * HOUR_IN_MICROS);
+    db.move_to(world.server()).await;
+    for (days, is_kept) in [(29, true), (2, false)] {
+        world.clock.pass(days * DAY);
+        let next = world.server();
+        next.trusted_clock().second(world.clock.wall());
+        db.move_to(next).await;
+        db.history.collect_now().await.unwrap();
+        assert_eq!(db.history.pin(Version(3)).is_ok(), is_kept);
+    }
 }
 
 #[tokio::test]
