@@ -160,6 +160,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A backup without its README was taken for a pack store](bugs/lost-readme-changes-history.md)
 - [A lost `RELEASE` costs a false I/O error later](bugs/lost-release-fails-later-use.md)
 - [Merges starved a slow writer that retried on new connections](bugs/merges-starve-reader.md)
+- [A backup that lacked a pack lost its later commits, though the pack store had those versions](bugs/missing-pack-is-not-rebuilt.md)
 - [Django's `@never_retry` was ignored on a method](bugs/never-retry-is-ignored.md)
 - [A new ext4 disk never joined](bugs/new-ext4-disk-never-joins.md)
 - [Sound OSDs were formatted](bugs/new-monitors-erase-every-osd.md)

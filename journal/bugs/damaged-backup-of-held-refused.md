@@ -9,12 +9,10 @@ had less of the held history. The later commits could be had only beside the dat
 
 **Fix.** A layer that is damaged in the source is copied from the cluster's own pack store, or rebuilt from the versions there, as a repair does the other way round. That is so for databases
 that are not held too. At first a pack that was missing, and not damaged, was noticed before the copy, and the backup's later commits were
-given up, with an error that said so. Now a backup whose only damaged layers are whole in the pack store is chosen as if it were sound.
+given up, with an error that said so. Now a backup whose only damaged layers are whole in the pack store is chosen as if it were sound, and so is one whose layers [can be rebuilt](missing-pack-is-not-rebuilt.md).
 
 **Still open** (`backups/damaged_backup_of_held_refused`). The copy is refused if the pack store has not those versions either, unless it has the very same layers. To take a damaged layer,
 a server would have to show that no read of a held version goes through the damage, or else an admin could destroy history by it. The database comes back without `--from`, and the copy beside it.
-And a layer with a missing pack is not rebuilt from other layers if later commits need it. The command then recovers less, and fails with the pack's name
-(`backups/missing_pack_is_not_rebuilt`). To know in time whether it can be rebuilt, it would have to be rebuilt before a checkpoint is chosen. That was not tried.
 
 **Test.** `and_from_one_that_is_damaged_where_the_pack_store_is_sound` and `and_from_one_that_lacks_a_pack_which_the_pack_store_has`, in `tests/tests/recovery/neighbours.rs`.
 

@@ -1,9 +1,11 @@
 //! Choosing what to bring one history back from.
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use pagefold_format::{DatabaseId, Version};
 use pagefold_history::{Checkpoint, Damage, Dropped, Folder, Found, Now, Supply};
+use pagefold_store::{Objects, PackStore};
 
 use crate::histories::{History, Source, Tip};
 use crate::{Cluster, Error};
@@ -109,15 +111,19 @@ impl<'a> Rescue<'a> {
         own.filter_map(|(source, _, found)| Some((*source, found.checkpoints.first()?))).collect()
     }
 
-    /// Whether the cluster's own pack store has a sound copy of each of these layers.
-    async fn owns_whole(&self, damage: &[Damage]) -> Result<bool, Error> {
+    /// Whether the cluster's own pack store has what each of these damaged layers lacks: a sound copy, or its versions
+    /// in other layers. Nothing is stored.
+    async fn can_mend(&self, (source, damaged): Tip<'_>, damage: &[Damage]) -> Result<bool, Error> {
         let own = self.own_tips();
         for each in damage {
-            let Some((source, tip)) = own.iter().find(|(_, tip)| tip.is_unaware_of(each)) else {
-                return Ok(false);
-            };
-            let nothing = Supply { store: &**source.store, checkpoints: &[], copied: &|_| () };
-            if !tip.put_back(nothing.store, each, nothing).await? {
+            if let Some((source, tip)) = own.iter().find(|(_, tip)| tip.is_unaware_of(each)) {
+                let nothing = Supply { store: &**source.store, checkpoints: &[], copied: &|_| () };
+                if tip.put_back(nothing.store, each, nothing).await? {
+                    continue;
+                }
+            }
+            // If that fails, the rest is still to be had.
+            if !rebuild((source.store.clone(), damaged), each, &own, None).await.unwrap_or(false) {
                 return Ok(false);
             }
         }
@@ -179,10 +185,11 @@ impl<'a> Rescue<'a> {
                 // A server may refuse, and then the other source's own checkpoints are still to be tried.
                 filled = candidate.inspect(mender, budget, supply).await.unwrap_or(filled);
             }
-            if !source.is_own && !filled.damage.is_empty() && self.owns_whole(&filled.damage).await? {
+            let known = filled.damage.len();
+            if !source.is_own && known > 0 && self.can_mend((source, candidate), &filled.damage).await? {
                 // The copy will be mended. If it has other damage too, it would then be too late to choose another.
                 filled = candidate.inspect(&**source.store, u64::MAX, None).await?;
-                if self.owns_whole(&filled.damage).await? {
+                if filled.damage.len() == known || self.can_mend((source, candidate), &filled.damage).await? {
                     filled.damage.clear();
                 }
             }
@@ -269,4 +276,24 @@ pub async fn salvage(
         damage.iter().map(|it| it.reason.clone()).filter(|it| !losses.contains(it)).collect::<Vec<_>>(),
     );
     Ok(checkpoint.salvage(source.store.clone(), damage).await?)
+}
+
+/// Says whether one of `others` has the versions of a damaged layer in other layers, and then puts it in any `target`.
+pub async fn rebuild(
+    (store, damaged): (Arc<dyn PackStore>, &Checkpoint),
+    damage: &Damage,
+    others: &[Tip<'_>],
+    target: Option<(&Checkpoint, &dyn PackStore)>,
+) -> Result<bool, Error> {
+    let no_room =
+        |error| Error::Refused(format!("there is no temporary folder to rebuild a layer in: {error}"));
+    for (source, tip) in others {
+        let folder = tempfile::tempdir().map_err(no_room)?;
+        let scratch = Arc::new(Objects::folder(folder.path())?);
+        let (other, target) = ((*tip, source.store.clone()), target.unwrap_or((damaged, &*scratch)));
+        if damaged.rebuild(store.clone(), damage, other, scratch.clone(), target).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -443,6 +443,36 @@ fn and_from_one_that_lacks_a_pack_which_the_pack_store_has() {
 }
 
 #[test]
+fn and_from_one_that_lacks_a_pack_whose_versions_the_pack_store_has_in_other_layers() {
+    for is_held in [false, true] {
+        let mut pagefold = Pagefold::serve();
+        let (record, folder) = (Record::new(&pagefold, &["held"]), tempfile::tempdir().unwrap());
+        for sql in
+            ["CREATE TABLE big AS SELECT randomblob(150000) x", "UPDATE big SET x = randomblob(150000)"]
+        {
+            pagefold.open("held").run(sql);
+            pagefold.command(&["gc", "held"]);
+        }
+        let earlier = copy_disk(&mut pagefold);
+        // That leaves one base, of the version at which the copy ends.
+        collect_all(&pagefold, "held");
+        pagefold.command(&["retention", "held", "30d"]);
+        if is_held {
+            pagefold.command(&["hold", "held", "--until", &in_seconds(3600)]);
+        }
+        record.add(&pagefold, "held");
+        pagefold.command(&["backup", "--to", text(folder.path())]);
+        let packs = packs_in(folder.path());
+        fs::remove_file(packs.iter().max_by_key(|pack| fs::metadata(pack).unwrap().len()).unwrap()).unwrap();
+        let new = serve_on(&earlier.path().join("packs"));
+        let times = recover(&new, &["--from", text(folder.path())]);
+        assert_eq!(new.open("held").number("SELECT count(*) FROM ledger"), 1);
+        record.check(&new, "held", "", &times["held"]);
+        new.command(&["verify", "held"]);
+    }
+}
+
+#[test]
 fn nor_as_it_was_earlier_on_a_new_machine_whose_date_is_past_the_hold() {
     let old = Pagefold::serve();
     let record = Record::new(&old, &["held"]);

@@ -22,9 +22,9 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::outage::Down;
-use self::plan::{Plan, rebuild};
+use self::plan::Plan;
 use crate::histories::{Source, Tip};
-use crate::rescue::{Choice, Rescue, salvage};
+use crate::rescue::{Choice, Rescue, rebuild, salvage};
 use crate::survey::Survey;
 use crate::{Cluster, Error, Progress, copy_shared};
 
@@ -437,7 +437,8 @@ impl Recovery<'_> {
         let supply = Supply { store: self.cluster, checkpoints: &checkpoints, copied: &|_| () };
         Ok(!own.is_empty()
             && (moved.put_back(self.cluster, damage, supply).await?
-                || rebuild((source.store.clone(), checkpoint), damage, &own, (&moved, self.cluster)).await?))
+                || rebuild((source.store.clone(), checkpoint), damage, &own, Some((&moved, self.cluster)))
+                    .await?))
     }
 
     async fn reserve(&self, rescue: &Rescue<'_>) -> Result<DatabaseId, Error> {

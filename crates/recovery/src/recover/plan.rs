@@ -7,15 +7,14 @@ use std::time::Duration;
 
 use pagefold_client::Listing;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Checkpoint, Damage, Folder, Supply};
+use pagefold_history::{Checkpoint, Folder, Supply};
 use pagefold_protocol::recovery::{Condition, Request, State};
-use pagefold_store::{Objects, PackStore};
 use tokio::time::Instant;
 
 use super::{Choose, Recovery, TO_HEAR_OF_A_FENCE, Tips, ids};
 use crate::Error;
 use crate::histories::{History, Tip, describe, histories};
-use crate::rescue::{Rescue, latest};
+use crate::rescue::{Rescue, latest, rebuild};
 
 /// A server that is alive stores its watermarks several times in this while.
 const SILENCE_OF_THE_DEAD: Duration = Duration::from_secs(120);
@@ -267,7 +266,7 @@ impl Recovery<'_> {
             for damage in &filled.damage {
                 let (reason, copies) = (&damage.reason, copies.join("; or "));
                 if !self.options.dry_run
-                    && rebuild((mending.clone(), &ours), damage, others, (&ours, &*mending)).await?
+                    && rebuild((mending.clone(), &ours), damage, others, Some((&ours, &*mending))).await?
                 {
                     self.warn(format!("{name} is repaired: {reason}, and was rebuilt"));
                     continue;
@@ -345,23 +344,4 @@ impl Recovery<'_> {
 
 fn last_seen(history: &History) -> Option<Timestamp> {
     history.iter().map(|(_, tip)| tip.through).max()
-}
-
-/// Puts in `target` a damaged layer whose versions one of `others` has in other layers, and says whether one has.
-pub(super) async fn rebuild(
-    (store, damaged): (Arc<dyn PackStore>, &Checkpoint),
-    damage: &Damage,
-    others: &Tips<'_>,
-    target: (&Checkpoint, &dyn PackStore),
-) -> Result<bool, Error> {
-    let no_room =
-        |error| Error::Refused(format!("there is no temporary folder to rebuild a layer in: {error}"));
-    for (source, tip) in others {
-        let folder = tempfile::tempdir().map_err(no_room)?;
-        let scratch = Arc::new(Objects::folder(folder.path())?);
-        if damaged.rebuild(store.clone(), damage, (tip, source.store.clone()), scratch, target).await? {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
