@@ -148,6 +148,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A failed write to an R-tree kept its snapshot](bugs/known-kept-snapshot.md)
 - [A crash left an attached local file corrupt](bugs/known-local-file-traps.md)
 - [A row that RETURNING had given was lost while the owner was sound](bugs/known-returning-row-is-lost.md)
+- [A cache that could not be lowered let `RETURNING` give a row far past the size limit](bugs/returning-row-passes-size-limit.md)
 - [A predicate lock that had lapsed was given back after a failover](bugs/lapsed-predicate-lock-is-reclaimed.md)
 - [A large commit took its tenant down](bugs/large-commit-takes-tenant-down.md)
 - [The report of a lost row went to a call that ignored it](bugs/late-report-is-swallowed.md)

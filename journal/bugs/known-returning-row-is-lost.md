@@ -25,10 +25,7 @@ At first `cache_size` was lowered even if `VACUUM` had dropped the schema since 
 - It has the exclusive lock, and a proxy [closes its connection in good order](orderly-close-loses-returned-row.md).
 - No owner is reached within `PAGEFOLD_TIMEOUT`, which is the application's own bound on the wait.
 
-A `cache_spill=OFF` that was given to another of the connection's databases is not seen, and an authorizer can refuse our pragmas.
-With attached databases, `cache_size` is lowered only for a statement that uses the main one alone, on a certified SQLite. Of others we can't tell that the schema is loaded.
-Such a statement can still give its row and pass the size limit by over 64 MiB. `client/returning_row_passes_size_limit`, which is expected to fail, shows the first two ways.
-It does not try the third, nor a module or another statement that writes so much after the row. No further fix was tried.
+A cache that can't be lowered has [an entry of its own](returning-row-passes-size-limit.md).
 
 **Test.** `no_row_is_handed_out_by_a_statement_whose_pages_cannot_be_kept`,
 `a_row_that_is_handed_out_beside_a_write_that_another_file_has_made_busy_is_saved`,

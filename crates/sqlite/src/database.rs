@@ -22,7 +22,7 @@ use crate::guards::Guards;
 use crate::host::{Host, Statement};
 use crate::leftover::Leftover;
 use crate::rerun::Rerun;
-use crate::spill::{Spill, UNSPILLED_BYTES};
+use crate::spill::{Ceiling, Spill, UNSPILLED_BYTES};
 use crate::tracker::{DryRuns, StatementAccounts};
 use crate::{ffi, obstacle, purpose};
 
@@ -84,6 +84,7 @@ pub struct Database {
     pub leftover: Leftover,
     pub auto_vacuum: AutoVacuum,
     pub spill: Spill,
+    ceiling: Option<Ceiling>,
     /// What `max_page_count` has been set to.
     pub page_limit: Option<u64>,
     /// For tests of what happens while statements go unheard: whether a replaced trace callback is left as it is.
@@ -145,6 +146,7 @@ impl Database {
             leftover: Leftover::default(),
             auto_vacuum: AutoVacuum::default(),
             spill: Spill::default(),
+            ceiling: None,
             page_limit: None,
             stays_deaf: false,
             mailbox: Mailbox::default(),
@@ -207,6 +209,7 @@ impl Database {
         let host = self.host?;
         self.has_heard_start |= matches!(event, Event::Start | Event::NestedStart);
         self.backoff.hear(event, statement);
+        self.lift_ceiling_after_first_row();
         match event {
             Event::End => {
                 self.image = None;
@@ -573,6 +576,9 @@ impl Database {
         });
         (self.writer, self.unanswered) = (process::id(), reserver);
         if let Some((room, page_size)) = reserver.and_then(|_| self.connection.room()) {
+            // In a padded file, new pages go after the padding.
+            let pages = (self.connection.size() + UNSPILLED_BYTES).saturating_add(room) / page_size;
+            self.ceiling = self.host.zip(reserver).and_then(|(host, it)| Ceiling::set(&host, it, pages));
             let has_schema = || {
                 self.host
                     .is_some_and(|host| host.running().any(|it| it.writes() && host.has_schema_loaded(it)))
@@ -595,6 +601,11 @@ impl Database {
             self.unanswered = None;
             self.connection.owe_commit();
         }
+    }
+
+    fn lift_ceiling_after_first_row(&mut self) {
+        let Some(host) = &self.host else { return };
+        self.ceiling.take_if(|it| !it.is_needed(host)).into_iter().for_each(|it| it.lift(host));
     }
 
     /// Whether a predicate-locked statement has begun to write, so that no other may.
@@ -748,6 +759,9 @@ impl Database {
             return;
         }
         let host = self.host;
+        if let Some((ceiling, host)) = self.ceiling.take().zip(host) {
+            ceiling.lift(&host);
+        }
         self.accounts().before_unlock(host.as_ref());
         host.filter(|host| self.machine.leaves_savepoint(host, host.others().next().is_some()))
             .inspect(|host| host.execute(c"BEGIN"));
@@ -1112,6 +1126,7 @@ impl Contents for Database {
         // With no lock, the connection may be opening or closing.
         if self.machine.is_locked() {
             self.listen_again();
+            self.lift_ceiling_after_first_row();
         }
     }
 

@@ -245,6 +245,13 @@ impl Host {
         unsafe { JournalMode::find(self.api, self.db(), self.schema()?.name, self.file) }
     }
 
+    /// Sets this file's `max_page_count` to `change` of it and returns what it was, unless we must keep out of SQLite's memory.
+    /// Only once the file has been locked, which shows that no shim stands between it and its pager.
+    pub fn update_page_limit(&self, change: impl FnOnce(u32) -> u32) -> Option<u32> {
+        // SAFETY: the file is its pager's own, and SQLite holds the connection's mutex.
+        Internals::of(self.api).page_limit().map(|place| unsafe { place.update(self.file, change) })
+    }
+
     /// Whether the main database is not Pagefold's, so that no file of ours is shown a pragma that names no database.
     pub fn has_foreign_main(&self) -> bool {
         self.schemas().next().is_some_and(|main| !main.is_pagefold())

@@ -2,6 +2,12 @@
 //!
 //! SQLite tells a file of new pages only when its cache spills, and by the commit the rows are out. So what the cache may
 //! hold unspilled has to fit in the room that is left, and in the margin that the owner gives to such a statement.
+//!
+//! Not every setting is shown to us, or may be changed. So where it can be done, SQLite is also given a [`Ceiling`].
+
+use pagefold_callbacks::{HostView, StatementView};
+
+use crate::host::Host;
 
 /// So much always fits in that margin.
 pub const UNSPILLED_BYTES: u64 = 48 << 20;
@@ -55,6 +61,33 @@ impl Spill {
             self.due.push(NO_SPILL);
         }
         std::mem::take(&mut self.due)
+    }
+}
+
+/// A `max_page_count` that holds until a statement has given its first row. SQLite itself fails it there, whatever its cache.
+pub struct Ceiling {
+    /// The statement, and its count of opcodes before its first step returned.
+    statement: (usize, u32),
+    pages: u32,
+    /// The application's own limit.
+    before: u32,
+}
+
+impl Ceiling {
+    pub fn set(host: &Host, statement: (usize, u32), pages: u64) -> Option<Self> {
+        // It must be lifted as soon as anything else runs, which only the trace callback hears.
+        let pages = u32::try_from(pages).ok().filter(|_| host.can_listen_again())?;
+        let before = host.update_page_limit(|limit| limit.min(pages))?;
+        (pages < before).then_some(Self { statement, pages, before })
+    }
+
+    /// Whether the statement is still in its first step.
+    pub fn is_needed(&self, host: &Host) -> bool {
+        host.running().any(|it| (it.id(), it.steps()) == self.statement && !it.may_be_at_a_row())
+    }
+
+    pub fn lift(self, host: &Host) {
+        host.update_page_limit(|limit| if limit == self.pages { self.before } else { limit });
     }
 }
 

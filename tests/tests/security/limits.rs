@@ -8,6 +8,7 @@ use pagefold_protocol::transaction::{Answer as Reply, Request as Step};
 use pagefold_protocol::{Refusal, Request};
 use pagefold_tests::*;
 use rusqlite::Connection;
+use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 
 use crate::guarded::{Guarded, Keys};
 use crate::lines::Writers;
@@ -85,6 +86,46 @@ fn no_setting_of_the_cache_lets_a_statement_give_a_row_far_past_the_limit() {
         add(10).unwrap();
         assert!(add(megabytes << 20).is_err(), "a row was given with {pragma}, the second time");
     }
+}
+
+#[test]
+fn no_row_is_given_far_past_the_limit_though_the_cache_cannot_be_lowered() {
+    let server = Guarded::start_with(&["--max-database-size=1MiB"]);
+    let refuse_pragmas = |context: AuthContext<'_>| match context.action {
+        AuthAction::Pragma { .. } => Authorization::Deny,
+        _ => Authorization::Allow,
+    };
+    for (settings, has_authorizer) in [
+        ("PRAGMA cache_size = -200000", true),
+        ("ATTACH '' AS other; PRAGMA other.cache_spill = OFF", false),
+        ("PRAGMA temp.cache_spill = OFF", true),
+    ] {
+        let mut db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
+        db.run(&format!("PRAGMA max_page_count = 1000000; {settings}"));
+        db.authorizer(has_authorizer.then_some(refuse_pragmas)).unwrap();
+        let add =
+            |bytes| db.query_row("INSERT INTO t VALUES (zeroblob(?1)) RETURNING rowid", [bytes], |_| Ok(()));
+        for _ in 0..2 {
+            assert!(add(80 << 20).is_err(), "a row was given after {settings}");
+            add(10).unwrap();
+        }
+        db.authorizer(None::<fn(AuthContext<'_>) -> Authorization>).unwrap();
+        assert_eq!(db.number("PRAGMA max_page_count"), 1_000_000);
+    }
+}
+
+#[test]
+fn once_a_row_is_out_the_applications_own_limit_on_pages_holds_again() {
+    let server = Guarded::start_with(&["--max-database-size=1MiB"]);
+    let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
+    let limit = db.number("PRAGMA max_page_count");
+    let mut add = db.prepare("INSERT INTO t VALUES ('first') RETURNING rowid").unwrap();
+    let mut rows = add.raw_query();
+    rows.next().unwrap().unwrap();
+    assert_eq!(db.number("PRAGMA max_page_count"), limit);
+    db.run("INSERT INTO t VALUES (zeroblob(58 << 20))");
+    drop(rows);
+    assert_eq!(db.number("SELECT count(*) FROM t WHERE a = 'first'"), 1);
 }
 
 #[test]
