@@ -18,8 +18,7 @@ One that was prepared earlier is interrupted as it starts.
 
 **Still open.** That can't be done on an unheard connection, and is not done beside an open write, which it would undo. A file could answer the pragma itself, but with a text, under the wrong column's
 name, and to `sqlite3_serialize` too, which would copy too few pages.
-That call runs `PRAGMA "main".page_count`, and is known by that text alone. So the application's own pragma in that spelling counts the free pages too, on any connection
-(`programs/quoted_page_count_counts_free_pages`, which is expected to fail). No other way to tell the two apart was tried.
+That call runs `PRAGMA "main".page_count`, which an application [may write too](quoted-page-count.md).
 
 **Test.** `with_auto_vacuum_the_counts_leave_out_free_pages_on_every_connection`, `with_auto_vacuum_no_count_includes_free_pages_whatever_can_be_heard`,
 `with_auto_vacuum_a_count_that_was_prepared_before_its_transaction_includes_no_free_pages` and
