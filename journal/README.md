@@ -276,5 +276,6 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A waiting commit used loose ids after they had been made exact](bugs/waiting-commit-uses-loose-ids.md)
 - [`journal_mode=WAL` left the journal off](bugs/wal-leaves-journal-off.md)
 - [A write beside a long migration failed with `SQLITE_SCHEMA`](bugs/write-beside-migration-gives-schema-error.md)
+- [Beside a migration, a write to an attached database starved, and others were busy early](bugs/write-beside-migration-starves.md)
 - [A long file of free pages hung `verify --all`](bugs/writer-hangs-verify-all.md)
 - [A writer could make `verify` report damage](bugs/writer-makes-verify-report-damage.md)

@@ -8,7 +8,7 @@ schema has changed" three times, which no application retries. Nothing was saved
 **Cause.** Turns are fair. The write got its own after each step, found a new schema, gave the turn up to be prepared again, and waited behind the next
 step. SQLite allows 50 such tries, and Debian's build 25. On a local file the busy handler sleeps through most of the steps.
 
-**Fix.** After six such tries the write pauses before every other one, for 4 ms and then four times as long every time. It is busy if the busy handler does not allow a pause, [on top of its earlier tries](schema-changes-outlast-busy-timeout.md).
+**Fix.** After five such tries the write pauses before every other one, for 4 ms and then four times as long every time. It is busy if the busy handler allows none of a pause, [on top of its earlier tries](schema-changes-outlast-busy-timeout.md).
 
 At first it paused before each. But it has been prepared by then, so once the pause was longer than the gap between two changes no try could succeed. The [check of the promises](../promise-check.md)
 found that such writers starved.
@@ -16,12 +16,10 @@ found that such writers starved.
 **Still open** on a connection that stays unheard, since the tries are counted by the trace callback (`client/unheard_write_gives_schema_error`, which is expected to fail). No fix was
 tried. To the file, a failed change of the schema that the application repeats looks much the same, and would be held back too.
 
-**Still open** on heard connections too, in three ways that the check found after the last fix. No fix was tried for them.
+The next check found [two more faults in those pauses](write-beside-migration-starves.md).
 
-- Writers to an attached database still starve (`client/attached_write_never_catches_up`), which those of 0f4ad6b did not. From the third try on, the busy handler must allow all the time so far. Where the
-  connection's own VFS is not Pagefold's, the handler really sleeps for that long, so every try is stale. From reading, so does a handler of the application's that sleeps. Asking it only at every other try should cure that.
-- A pause that the handler does not allow in full is not taken at all, so the write can be busy after a quarter of its timeout (`client/paused_write_is_busy_early`).
-- The pauses between Debian's 25 tries come to 218 s. With a longer timeout and a longer migration the write still gets `SQLITE_SCHEMA` (`load/long_migration_gives_schema_error`).
+**Still open** on heard connections too: the pauses between Debian's 25 tries come to 284 s. With a timeout of over 218 s, when the last pause begins, and a migration as long, the write still gets `SQLITE_SCHEMA`
+(`load/long_migration_gives_schema_error`). No fix was tried.
 
 **Test.** `a_write_that_finds_a_new_schema_at_every_try_waits_and_is_at_worst_busy`, and `a_try_that_has_paused_is_followed_by_one_that_does_not`.
 

@@ -11,7 +11,7 @@ use pagefold_callbacks::{Event, StatementView};
 
 use crate::host::Statement;
 
-const TRIES_WITHOUT_PAUSE: u32 = 6;
+const TRIES_WITHOUT_PAUSE: u32 = 5;
 const FIRST_PAUSE: Duration = Duration::from_millis(4);
 const MOST_DOUBLINGS: u32 = 14;
 
@@ -46,14 +46,16 @@ impl Backoff {
     }
 
     /// `None` unless this write has found a new schema more than once. Once happens on a local file too.
+    ///
+    /// The write has been prepared before it waits, so any change meanwhile spoils that try. The next one goes at once,
+    /// without so much as asking the busy handler, which may really sleep.
     pub fn take_wait(&mut self, writer: Statement<'_>) -> Option<Wait> {
         let is_due = self.statement == writer.id() && std::mem::take(&mut self.is_due);
-        let so_far = self.since.filter(|_| is_due && self.tries > 1)?.elapsed();
+        let so_far = self.since.filter(|_| is_due && self.tries > 1 && self.tries % 2 == 1)?.elapsed();
         Some(Wait { so_far, pause: pause_after(self.tries) })
     }
 }
 
-/// The write has been prepared before it pauses, so any change meanwhile spoils that try. The next one goes at once.
 fn pause_after(tries: u32) -> Duration {
     let doublings = tries.checked_sub(TRIES_WITHOUT_PAUSE).filter(|it| it % 2 == 0);
     doublings.map_or(Duration::ZERO, |it| FIRST_PAUSE * (1 << it.min(MOST_DOUBLINGS)))

@@ -56,6 +56,11 @@ impl Waiter {
         }
         true
     }
+
+    /// For how much of `time` it is.
+    pub fn allows_of(&mut self, time: Duration) -> Duration {
+        if self.allows(time) { time } else { self.allowed }
+    }
 }
 
 impl BusyHandler for Waiter {

@@ -2,7 +2,7 @@
 """With a busy timeout of ten minutes, a write outside a transaction fails with SQLITE_SCHEMA beside a migration that goes on for four.
 
 Here an authorizer makes the next step of the migration whenever the write is prepared. It needs Debian's SQLite, which allows 25 tries.
-Cause: the pauses between those tries come to 218 s in all, however long the busy timeout is.
+Cause: the pauses between those tries come to 284 s in all, however long the busy timeout is.
 """
 from lib import *
 import itertools

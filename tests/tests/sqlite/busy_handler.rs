@@ -1,5 +1,6 @@
 //! A writer waits for its turn for as long as its busy handler says, and never without end.
 
+use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -114,4 +115,54 @@ fn the_tries_of_a_write_that_keeps_finding_a_new_schema_share_one_busy_timeout()
     assert_eq!(code(db.execute_batch("UPDATE counter SET n = n + 1")), SQLITE_BUSY);
     // One is for its first try, and three outlast the timeout.
     assert!(STEPS.load(Ordering::Relaxed) <= 4, "{STEPS:?} steps");
+}
+
+#[test]
+fn a_write_that_keeps_finding_a_new_schema_is_not_busy_before_its_timeout_is_over() {
+    let (_pagefold, mut db, other) = counter();
+    let mut steps = 0;
+    let migrate = move |context: AuthContext<'_>| {
+        if matches!(context.action, AuthAction::Update { .. }) {
+            steps += 1;
+            other.run(&format!("CREATE TABLE t{steps}(a)"));
+        }
+        Authorization::Allow
+    };
+    db.authorizer(Some(migrate)).unwrap();
+    let (timeout, asked) = (Duration::from_secs(5), Instant::now());
+    db.busy_timeout(timeout).unwrap();
+    assert_eq!(code(db.execute_batch("UPDATE counter SET n = n + 1")), SQLITE_BUSY);
+    assert!(asked.elapsed() >= timeout, "it was busy after {:?}", asked.elapsed());
+}
+
+#[test]
+fn a_write_catches_up_though_the_schema_changes_whenever_its_busy_handler_sleeps() {
+    thread_local!(static MIGRATOR: RefCell<Option<Connection>> = const { RefCell::new(None) });
+    static STEPS: AtomicI32 = AtomicI32::new(0);
+    fn step() {
+        let sql = format!("CREATE TABLE t{}(a)", STEPS.fetch_add(1, Ordering::Relaxed));
+        // It may be busy if the write has its turn by now.
+        _ = MIGRATOR.with_borrow(|it| it.as_ref().unwrap().execute_batch(&sql));
+    }
+    let (pagefold, _, other) = counter();
+    MIGRATOR.set(Some(other));
+    let mut app = Connection::open_in_memory().unwrap();
+    app.run(&format!("ATTACH '{}' AS p", pagefold.uri("db")));
+    let begin_migration = |context: AuthContext<'_>| {
+        if matches!(context.action, AuthAction::Update { .. }) && STEPS.load(Ordering::Relaxed) < 3 {
+            step();
+        }
+        Authorization::Allow
+    };
+    app.authorizer(Some(begin_migration)).unwrap();
+    let sleep_through_a_step = |call| {
+        if call == 0 {
+            step();
+        }
+        thread::sleep(Duration::from_millis(10));
+        call < 1000
+    };
+    app.busy_handler(Some(sleep_through_a_step)).unwrap();
+    app.run("UPDATE counter SET n = n + 1");
+    assert_eq!(count(&MIGRATOR.take().unwrap()), 1);
 }
