@@ -2,6 +2,7 @@
 
 use jiff::Timestamp;
 use pagefold_callbacks::{During, EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView, sql};
+use pagefold_client::Writers;
 use pagefold_format::Label;
 
 use crate::database::{Database, MEASURES, RESERVED};
@@ -36,7 +37,11 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
         }
         _ => {}
     }
-    let is_measure = MEASURES.contains(&name)
+    // `ALTER TABLE` runs such a check, and a program with `writers=one` would not try again.
+    let is_spared = checks_one_table(name, value)
+        && database.connection.writers() == Writers::One
+        && database.connection.has_reservation();
+    let is_measure = MEASURES.contains(&name) && !is_spared
         || name == "max_page_count" && value.is_some() && database.is_near_page_limit();
     match name {
         "page_count" => database.before_page_count()?,
@@ -106,6 +111,16 @@ pub fn run(database: &mut Database, name: &str, value: Option<&str>) -> Result<O
         }
         _ => Ok(None),
     }
+}
+
+/// Whether it is a check that looks at neither the free list nor unused pages, and so is right in a padded file.
+/// A number would be a limit on the findings, and the schema's own table stands for the free list too.
+fn checks_one_table(name: &str, value: Option<&str>) -> bool {
+    let is_table = |value: &str| {
+        value.starts_with(|first: char| !first.is_ascii_digit() && !"+-".contains(first))
+            && !value.to_ascii_lowercase().starts_with("sqlite_")
+    };
+    matches!(name, "integrity_check" | "quick_check") && value.is_some_and(is_table)
 }
 
 fn is_on(value: &str) -> bool {

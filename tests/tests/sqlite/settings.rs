@@ -322,3 +322,25 @@ fn asking_for_wal_always_leaves_a_working_rollback() {
     other.run("PRAGMA journal_mode = OFF; BEGIN; UPDATE counter SET n = 1");
     assert!(other.execute_batch("PRAGMA journal_mode = WAL").is_err());
 }
+
+#[test]
+fn the_one_writer_checks_a_new_column_though_its_transaction_began_beside_others() {
+    let pagefold = Pagefold::serve_with(&["--force-rows"]);
+    let db = connect(&format!("{}&writers=one", pagefold.uri("db"))).unwrap();
+    db.run(
+        "CREATE TABLE steps(n); CREATE TABLE stock(name UNIQUE); CREATE TABLE gone AS SELECT zeroblob(50000)",
+    );
+    db.run("DROP TABLE gone; BEGIN; SELECT max(n) FROM steps; INSERT INTO stock VALUES (zeroblob(50000))");
+    db.run("ALTER TABLE stock ADD COLUMN n NOT NULL DEFAULT 0 CHECK (n >= 0)");
+    assert_eq!(db.text("PRAGMA integrity_check(stock)"), "ok");
+    for whole in ["quick_check(5)", "quick_check(-1)", "quick_check(SQLITE_MASTER)"] {
+        let found = db.query_row(&format!("PRAGMA {whole}"), [], |row| row.get::<_, String>(0));
+        assert!(found.as_deref() == Ok("ok") || code(found) == SQLITE_BUSY, "{whole}");
+    }
+    db.run("INSERT INTO steps VALUES (1)");
+    let unmet = db.execute_batch("ALTER TABLE steps ADD COLUMN m DEFAULT -1 CHECK (m >= 0)").unwrap_err();
+    assert!(unmet.to_string().contains("CHECK"), "{unmet}");
+    db.run("COMMIT");
+    assert_eq!(pagefold.open("db").number("SELECT n FROM stock"), 0);
+    pagefold.open("db").check();
+}

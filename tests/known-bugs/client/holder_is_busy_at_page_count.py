@@ -1,0 +1,37 @@
+#!/usr/bin/python3
+"""Under `writers=one`, a transaction that already holds the lock is busy at `PRAGMA page_count`.
+
+It takes a plain BEGIN and a read first, in a process that has written before, within 2 s of a server's restart or of other writers.
+Cause: its file is padded, and stays so under the lock.
+"""
+from lib import *
+
+server = serve()
+
+
+def fill(c):
+    c.executescript('CREATE TABLE migrations(step); CREATE TABLE stock(name)')
+    return c
+
+
+def migrate(c):
+    c.execute('BEGIN')
+    c.execute('SELECT max(step) FROM migrations').fetchall()
+    c.execute('INSERT INTO migrations VALUES (1)')               # from here on it has the lock
+    return next(filter(failed, (attempt(c, 'PRAGMA page_count'), attempt(c, 'COMMIT'))), None)
+
+
+need(not migrate(fill(local('plain'))), 'it fails on a local file')
+need(not migrate(fill(connect('quiet', '&writers=one'))), 'it fails with no trigger')
+
+c = fill(connect('shared', '&writers=one'))
+first, second = connect('shared', '&writers=one'), connect('shared', '&writers=one', timeout=.1)
+first.execute('BEGIN IMMEDIATE'), attempt(second, 'BEGIN IMMEDIATE'), first.execute('ROLLBACK')     # one has waited for the other
+beside_others = migrate(c)
+
+c = fill(connect('restarted', '&writers=one'))
+server.send_signal(signal.SIGTERM), server.wait()
+server = serve(port=server.port)
+after_restart = migrate(c)
+
+verdict(beside_others or after_restart, 'the holder of the lock got: beside others %s; alone after a restart %s' % (beside_others, after_restart))
