@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::clock::micros;
 use crate::layer::{Layer, LayerId};
 use crate::manifest::Manifest;
+use crate::pins::Strength;
 use crate::{Error, History, merge};
 
 /// How often the loops look for work, when they are busy and when they are idle.
@@ -41,6 +42,9 @@ const PROOF_DELAY: Duration = Duration::from_millis(20);
 /// How long after meeting damage a database is read again, to start its chain of digests anew.
 const RESTART_INTERVAL: Duration = Duration::from_secs(3600);
 
+/// For how long a commit that was refused for the history's size counts against weak pins. The limit may be raised.
+const OVER_LIMIT_LASTS: Duration = Duration::from_secs(600);
+
 /// What keeps one history's background jobs out of each other's way.
 pub(crate) struct Maintenance {
     /// Held to fold or to merge small layers. It guards the newest layer that the other loop is rewriting.
@@ -52,6 +56,8 @@ pub(crate) struct Maintenance {
     damaged: Mutex<Option<Version>>,
     /// Until then, readers of the previous owner may not have pinned their versions here.
     grace_ends: Instant,
+    /// The limit on the packs' size for which a commit was last refused, and when.
+    over_limit: Mutex<Option<(u64, Instant)>>,
     /// Whether new layers are announced to a follower.
     pub is_followed: AtomicBool,
     fold_now: Arc<Notify>,
@@ -68,6 +74,7 @@ impl Maintenance {
             sweeping: Default::default(),
             damaged: Default::default(),
             grace_ends: Instant::now() + grace,
+            over_limit: Default::default(),
             is_followed: Default::default(),
             fold_now: Default::default(),
             tidy_now: Default::default(),
@@ -94,6 +101,25 @@ impl Maintenance {
 }
 
 impl History {
+    /// Notes that a commit was refused because the packs take more than `limit` bytes.
+    pub fn note_over_limit(&self, limit: u64) {
+        let last = self.maintenance.over_limit.lock().replace((limit, Instant::now()));
+        if last.is_none_or(|(_, when)| when.elapsed() >= OVER_LIMIT_LASTS) {
+            self.maintenance.tidy_soon();
+        }
+    }
+
+    /// The weakest pin that collection has to respect.
+    pub(crate) fn weakest_pin(&self) -> Strength {
+        let over_limit = *self.maintenance.over_limit.lock();
+        match over_limit {
+            Some((limit, when)) if when.elapsed() < OVER_LIMIT_LASTS && self.usage().pack_bytes > limit => {
+                Strength::Strong
+            }
+            _ => Strength::Weak,
+        }
+    }
+
     /// Folds, collects and sweeps all that can be now, and waits for it.
     pub async fn collect_now(&self) -> Result<(), Error> {
         self.fold().await?;

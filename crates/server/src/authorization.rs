@@ -122,6 +122,11 @@ impl Authorization {
         Ok(grant)
     }
 
+    /// Whether its token is, or was until just now, one for more than reading.
+    pub fn may_write(&self) -> bool {
+        self.grant.as_ref().ok().or(self.expired.as_ref()).is_some_and(|grant| grant.access > Access::Read)
+    }
+
     /// The grant that has just expired, as of the last call of [`Authorization::grant`].
     pub fn grant_in_overtime(&self) -> Option<&Arc<Grant>> {
         self.expired.as_ref().filter(|grant| has_overtime_left(grant))

@@ -12,7 +12,7 @@ use pagefold_tests::*;
 use crate::guarded::{Keys, eventually};
 use crate::raw::Raw;
 
-/// Two servers, with `evil` and enough other databases that each server has some.
+/// Servers with `evil` and enough other databases that two of them have some.
 struct Neighbourhood {
     cluster: Pagefold,
     keys: Keys,
@@ -22,9 +22,13 @@ struct Neighbourhood {
 
 impl Neighbourhood {
     fn start() -> Self {
+        Self::of(2)
+    }
+
+    fn of(servers: u16) -> Self {
         let (keys, packs) = (Keys::new(), tempfile::tempdir().unwrap());
         let options = [keys.option("--token-keys", "trusted"), format!("--packs={}", packs.path().display())];
-        let cluster = Pagefold::cluster(&["--servers=2", &options[0], &options[1]]);
+        let cluster = Pagefold::cluster(&[&format!("--servers={servers}"), &options[0], &options[1]]);
         let mut this = Self { cluster, keys, names: Vec::new(), _packs: packs };
         let token = this.keys.token("*", "write");
         let mut owners = BTreeSet::new();
@@ -52,7 +56,10 @@ impl Neighbourhood {
     /// Tells the other server that `owner` does not answer. Returns that one's address if it has taken the database.
     fn complain(&self, owner: &str, database: DatabaseId, access: &str) -> Option<String> {
         let mut addresses = [0, 1].map(|n| format!("127.0.0.1:{}", self.cluster.port() + n)).into_iter();
-        let other = addresses.find(|address| address != owner).unwrap();
+        self.complain_to(addresses.find(|address| address != owner).unwrap(), owner, database, access)
+    }
+
+    fn complain_to(&self, other: String, owner: &str, database: DatabaseId, access: &str) -> Option<String> {
         let mut client = Raw::connect_to(&other, Some(&self.keys.token("evil", access)));
         let route = Request::Cluster(Cluster::Route { database, suspects: vec![owner.into()], chosen: true });
         let Ok(Answer::Admin(admin::Answer::Routed(to))) = client.ask(&route) else { return None };
@@ -111,4 +118,22 @@ fn a_read_token_can_have_its_database_moved_but_not_again_and_again() {
     let before = servers.releases();
     (0..8).for_each(|_| complain());
     assert_eq!(servers.releases(), before);
+}
+
+#[test]
+fn nor_once_more_through_each_further_server() {
+    let servers = Neighbourhood::of(4);
+    let admin::Info { mut owner, listing, .. } = servers.info("evil");
+    let mut others = (0..4).cycle().map(|n| format!("127.0.0.1:{}", servers.cluster.port() + n));
+    let mut complain = || {
+        sleep(Duration::from_millis(300));
+        let other = others.find(|other| *other != owner).unwrap();
+        owner = servers.complain_to(other, &owner, listing.id, "read").unwrap_or(owner.clone());
+    };
+    eventually(|| {
+        complain();
+        servers.releases() > 0
+    });
+    (0..16).for_each(|_| complain());
+    assert_eq!(servers.releases(), 1);
 }

@@ -10,6 +10,7 @@
 //! | `clock` | the first group | a time that has certainly come |
 //! | `action/<time>-<nonce>` | the first group | an entry of the log of admins' actions, until it is archived |
 //! | `actions-head` | the first group | the digest of that log's newest batch |
+//! | `logged/<scope>` | the first group | how many bytes a token's scope has added to that log |
 //! | `number` | every group | the group's own number |
 //! | `group/release` | every group | how far the upgrade to this release has come |
 //! | `catalog` | the first group | that the names in the pack store have been looked for |
@@ -19,6 +20,7 @@
 //! | `deed/<database>` | the database's group | who owns it |
 //! | `lease/<id>` | every group | a counter that each renewal raises, and its durations; see `ownership::lease` |
 //! | `release/<lease>/<database>` | the database's group | that a client can't reach its owner; see `ownership::release_requests` |
+//! | `complaint/<database>` | the database's group | the last such complaint of a read token that was passed on |
 //! | `marked` | every group | a time that no watermark goes beyond |
 //! | `standby/<database>` | the database's group | who follows it, to take it over warm |
 //! | `invite/<hash>/<database>` | the standby's home group | the database's id, until that server has seen it |

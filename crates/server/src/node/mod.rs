@@ -31,7 +31,7 @@ use crate::members::{HEARTBEAT, Members, QUICK_BEAT, STARVED_LOAD};
 use crate::names::Recent;
 use crate::overload::{Backlog, DatabaseQuota};
 use crate::owner::{Owner, TurnSettings};
-use crate::ownership::{Quarantine, RecentReleases, Standbys, Strain, keep_answering_release_requests};
+use crate::ownership::{Quarantine, Standbys, Strain, keep_answering_release_requests};
 use crate::recovery::Borrowers;
 use crate::single_flight::SingleFlight;
 use crate::tenant::Tenants;
@@ -59,7 +59,6 @@ pub struct Node {
     pub quarantine: Quarantine,
     pub borrowers: Borrowers,
     pub standbys: Standbys,
-    pub recent_releases: RecentReleases,
     pub backlog: Arc<Backlog>,
     pub takeovers: SingleFlight<DatabaseId, Result<bool, Refusal>>,
     pub seeding: SingleFlight<(), Result<(), Refusal>>,
@@ -159,7 +158,6 @@ impl Node {
             quarantine: Quarantine::default(),
             borrowers: Borrowers::default(),
             standbys: Standbys::default(),
-            recent_releases: RecentReleases::default(),
             backlog: Arc::default(),
             takeovers: SingleFlight::default(),
             seeding: SingleFlight::default(),

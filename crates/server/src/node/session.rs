@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use pagefold_access::Access;
 use pagefold_format::DatabaseId;
+use pagefold_history::Strength;
 use pagefold_protocol::admin::Cluster;
 use pagefold_protocol::frame::Frame;
 use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
@@ -107,6 +108,7 @@ impl ClientSession {
                 let held = owner_entry.owner.pin_snapshot(
                     Caller { peer, handle },
                     snapshot,
+                    if self.authorization.may_write() { Strength::Strong } else { Strength::Weak },
                     &self.authorization.budget,
                 );
                 reply.send(held.and(owner_entry.owner.lease().check()).map(|()| Answer::Done));
@@ -137,7 +139,7 @@ impl ClientSession {
             }),
             (Request::Manage(database, request), None) => self
                 .start_chore(reply, async move |node, requester| {
-                    node.manage_unopened(&requester.grant, database, &request).await
+                    node.manage_unopened(&requester, database, &request).await
                 }),
             (Request::Transaction(database, ..) | Request::Pin(database, ..), None) => {
                 let refusal = |requester: Requester| self.node.quarantine.refusal(&requester.grant, database);

@@ -124,9 +124,15 @@ impl Owner {
         self.history.check_disk().map_err(|why| Refusal::Unavailable(format!("nothing was saved: {why}")))
     }
 
+    /// Fails if the history is over its limit. Read tokens then no longer keep it so.
+    pub(super) fn check_history(&self, limits: Limits) -> Result<(), Refusal> {
+        let checked = limits.check_history(self.history.usage().pack_bytes);
+        checked.inspect_err(|_| self.history.note_over_limit(limits.history_size))
+    }
+
     /// Whether the history takes commits, and for how long each must pause first.
     pub(super) fn admit_commit(&self, limits: Limits) -> Result<Option<Duration>, Refusal> {
-        limits.check_history(self.history.usage().pack_bytes)?;
+        self.check_history(limits)?;
         self.check_disk()?;
         match self.history.pressure() {
             Pressure::None => Ok(None),

@@ -1,7 +1,7 @@
 //! Commits that are too large for one record of the log. Their pages go to the pack store first.
 
 use pagefold_format::{CommitId, PageSize, Version};
-use pagefold_history::{Staged, Staging};
+use pagefold_history::{Staged, Staging, Strength};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Footprint, RESERVED_MARGIN_BYTES};
 
@@ -82,7 +82,7 @@ impl Owner {
         if pages.len() * page_size.bytes() > BATCH_BYTES {
             return Err(Refusal::Invalid("a batch has too many pages".into()));
         }
-        self.limits_for(caller, limits).check_history(self.history.usage().pack_bytes)?;
+        self.check_history(self.limits_for(caller, limits))?;
         self.check_disk()?;
         // The commit would be refused, but only after any amount had been sent to the pack store.
         let length = pages.last().map_or(0, |(page, _)| u64::from(page.0.saturating_sub(MOST_PADDING)));
@@ -91,7 +91,7 @@ impl Owner {
             return Err(too_large(limits.database_size));
         }
         self.serving()?.sequencer.renew(caller.into(), now());
-        self.pin_snapshot(caller, snapshot, charge.budget())?;
+        self.pin_snapshot(caller, snapshot, Strength::Strong, charge.budget())?;
         let progress = Progress { attempt, batches: number, snapshot, page_size };
         let mut upload = match self.take_upload(caller, &progress) {
             Some(upload) => upload,

@@ -19,7 +19,7 @@ pub use balance::Strain;
 pub use lease::{Conditions, Lease, LeaseId, Leases, on_lease_thread};
 pub use quarantine::Quarantine;
 pub use record::{OwnershipRecord, OwnershipState, label};
-pub use release_requests::{RecentReleases, keep_answering as keep_answering_release_requests};
+pub use release_requests::keep_answering as keep_answering_release_requests;
 pub use standby::Standbys;
 #[cfg(test)]
 pub use {durations::Renewal, release_requests::ReleaseRequest, standby::Standby};

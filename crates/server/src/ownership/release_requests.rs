@@ -5,16 +5,14 @@
 //! the commit store and marks the owner's lease. The owner sees the mark as it next renews, and releases the database
 //! as it would for a planned move. Its lease and its other databases stay as they are.
 //!
-//! A reader too must be able to start that, but not again and again: see [`RecentReleases`].
+//! A reader too must be able to start that, but not again and again: see [`admit`].
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_access::Access;
-use pagefold_format::DatabaseId;
+use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::Refusal;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -32,22 +30,31 @@ const POLL_EVERY: Duration = Duration::from_millis(20);
 const REQUESTS_AT_ONCE: usize = 256;
 const REMEMBER_FOR: Duration = Duration::from_secs(600);
 
-/// The databases that this server has lately released on a client's word, or asked another to. It passes on no read token's
-/// complaint about their later owners.
-#[derive(Default)]
-pub struct RecentReleases(Mutex<HashMap<DatabaseId, (Option<u64>, Instant)>>);
+/// The last complaint of a read token about a database's owner that any server has passed on.
+#[derive(Serialize, Deserialize)]
+struct Complaint {
+    nonce: Option<u64>,
+    time: Timestamp,
+}
 
-impl RecentReleases {
-    /// Notes an ownership that is to end, unless an earlier one of its database is remembered. Says whether none is.
-    fn note(&self, ownership: &OwnershipRecord) -> bool {
-        let (mut recent, nonce) = (self.0.lock(), ownership.nonce());
-        recent.retain(|_, (_, noted)| noted.elapsed() < REMEMBER_FOR);
-        recent.entry(ownership.listing.id).or_insert((nonce, Instant::now())).0 == nonce
+/// Whether to ask for the end of an ownership, on the word of a client with this much access. A read token's word counts
+/// against only one of a database's owners in [`REMEMBER_FOR`].
+pub async fn admit(
+    group: &Group,
+    ownership: &OwnershipRecord,
+    access: Access,
+    now: Timestamp,
+) -> Result<bool, Refusal> {
+    if access > Access::Read {
+        return Ok(true);
     }
-
-    /// Whether to ask for the end of an ownership, on the word of a client with this much access.
-    pub fn admit(&self, ownership: &OwnershipRecord, access: Access) -> bool {
-        self.note(ownership) || access > Access::Read
+    let key = Key::<Complaint>::new(&group.records, format!("complaint/{}", ownership.listing.id));
+    match key.get().await? {
+        // A date that was far ahead must not keep readers from a failover until it comes.
+        Some(last) if Duration::from_micros(last.time.0.abs_diff(now.0)) < REMEMBER_FOR => {
+            Ok(last.nonce == ownership.nonce())
+        }
+        last => key.swap(last.as_ref(), Some(&Complaint { nonce: ownership.nonce(), time: now })).await,
     }
 }
 
@@ -125,7 +132,6 @@ async fn release(node: &Node, group: &Group, own: LeaseId, request: ReleaseReque
     let Some(ownership) = OwnershipRecord::key(group, database).get().await?.filter(is_meant) else {
         return key(group, own, Some(database)).set(None).await;
     };
-    node.recent_releases.note(&ownership);
     let successor = Standby::of(group, database, nonce).await?;
     if let Some(owner) = node.owner(database) {
         Node::retire(&owner).await;
