@@ -34,6 +34,8 @@ class Attempt {
   // It was kept from having an effect, since one of its transactions could still have lost.
   needsLock = false;
   began = performance.now();
+  // Functions that take back what an ORM has put into the program's objects, oldest first.
+  undo = [];
 
   constructor(isAllowedAgain, takesLock) {
     this.isAllowedAgain = isAllowedAgain;

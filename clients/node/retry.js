@@ -2,6 +2,7 @@
 
 const { setTimeout: sleep } = require("node:timers/promises");
 const { Attempt, isBusy, isLeftOver, isUnwatched, lineage, markEffects, prepareEffect, refusal, resourceHook } = require("./attempt");
+const { keepRequests } = require("./body");
 const { watchDriver } = require("./driver");
 
 // At once, since a program may bind a statement's methods long before its first `retry`.
@@ -23,14 +24,14 @@ function retry(work, { timeout = 10_000 } = {}) {
     const deadline = performance.now() + timeout;
     const hasAnswered = () => args.some((argument) => argument?.headersSent || argument?.sent === true);
     const isAllowedAgain = () => !hasAnswered() && performance.now() < deadline;
-    const outcome = repeat(() => work.apply(this, args), isAllowedAgain, history);
+    const outcome = repeat(() => work.apply(this, args), isAllowedAgain, history, keepRequests(args));
     // Express 4 ignores a handler's promise, and Node ends the process if that is rejected.
     const [, response, next] = args;
     return typeof next === "function" && response?.headersSent !== undefined ? outcome.catch(next) : outcome;
   };
 }
 
-async function repeat(work, isAllowedAgain, history) {
+async function repeat(work, isAllowedAgain, history, rewind) {
   let takesLock = history.needsLock;
   for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, 100)) {
     const attempt = new Attempt(isAllowedAgain, takesLock);
@@ -39,6 +40,8 @@ async function repeat(work, isAllowedAgain, history) {
     } catch (error) {
       if (isUnwatched(error)) throw error;
       if (!((attempt.hasLost || isBusy(error)) && (await attempt.abandon()))) throw error;
+      while (attempt.undo.length) attempt.undo.pop()();
+      rewind();
     } finally {
       attempt.isOver = true;
       takesLock ||= attempt.needsLock;

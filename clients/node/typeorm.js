@@ -2,6 +2,8 @@
 // If two begin or end at once it loses count, and commits nothing more. So this has them begin and end one at a time.
 
 const { AsyncResource } = require("node:async_hooks");
+const path = require("node:path");
+const { underWay } = require("./attempt");
 
 const RUNNER = /[\\/]typeorm[\\/]driver[\\/]better-sqlite3[\\/]BetterSqlite3QueryRunner\.js$/;
 const STEPS = ["startTransaction", "commitTransaction", "rollbackTransaction"];
@@ -40,6 +42,44 @@ function inTurn(step) {
   };
 }
 
+// TypeORM puts a new row's id into the object that it has saved, which may be a request's body. If the attempt loses, that id
+// goes to the winner, and the next `save` would overwrite the winner's row. So what `method` changes is undone before a repeat.
+function undoable(method, entitiesOf) {
+  return function (...args) {
+    const attempts = underWay().filter((it) => !it.hasEffects);
+    if (!attempts.length || !watched.has(this.queryRunner?.driver?.databaseConnection)) return method.apply(this, args);
+    const fields = entitiesOf(this, ...args).flatMap(({ entity, metadata }) =>
+      metadata.columns.filter((it) => entity && !it.isVirtual).map((column) => ({ entity, column, before: valueOf(entity, column) })),
+    );
+    const noteChanges = () => {
+      for (const { entity, column, before } of fields) {
+        const after = valueOf(entity, column);
+        if (after === before) continue;
+        const undo = () => valueOf(entity, column) === after && column.setEntityValue(entity, before);
+        for (const attempt of attempts) attempt.undo.push(undo);
+      }
+    };
+    const outcome = method.apply(this, args);
+    return outcome instanceof Promise ? outcome.finally(noteChanges) : (noteChanges(), outcome);
+  };
+}
+
+// The column's own `getEntityValue` would give a related object's id in place of the copy.
+const valueOf = (entity, column) =>
+  [...(column.embeddedMetadata?.parentPropertyNames ?? []), column.propertyName].reduce((it, name) => it?.[name], entity);
+
+// Where TypeORM changes the objects of `save` and `remove`, and those of `insert`.
+function watchEntities(folder) {
+  const wrap = (file, name, entitiesOf) => {
+    const methods = require.cache[path.join(folder, `${file}.js`)]?.exports[path.basename(file)]?.prototype;
+    if (methods?.[name]) methods[name] = undoable(methods[name], entitiesOf);
+  };
+  wrap("persistence/SubjectExecutor", "updateSpecialColumnsInPersistedEntities", (it) => it.allSubjects);
+  wrap("query-builder/ReturningResultsEntityUpdator", "insert", (it, _, entities) =>
+    entities.map((entity) => ({ entity, metadata: it.expressionMap.mainAlias.metadata })),
+  );
+}
+
 // Comes before any statement. This one is TypeORM's first on a connection, so by then the program has loaded it.
 function watchTypeORM(connection, sql) {
   if (sql !== "PRAGMA foreign_keys = ON" || !connection.isPagefold()) return;
@@ -48,6 +88,7 @@ function watchTypeORM(connection, sql) {
   for (const file of Object.keys(require.cache ?? {}).filter((it) => RUNNER.test(it))) {
     const runners = require.cache[file].exports.BetterSqlite3QueryRunner?.prototype;
     for (const name of STEPS) if (runners?.[name]) runners[name] = inTurn(runners[name]);
+    watchEntities(path.join(file, "../../.."));
     hasLooked = true;
   }
 }

@@ -8,6 +8,7 @@ Importing this registers Pagefold's VFS with Python's own `sqlite3`.
 
 import functools
 import sqlite3
+import sys
 from datetime import datetime
 from urllib.parse import quote, urlencode
 
@@ -51,6 +52,7 @@ def retry(function=None, *, timeout=30.0):
 
     @functools.wraps(function)
     def retried(*arguments, **options):
+        _watch_objects()
         for attempt in attempts(timeout):
             with attempt:
                 try:
@@ -60,6 +62,14 @@ def retry(function=None, *, timeout=30.0):
                         raise
 
     return retried
+
+
+def _watch_objects():
+    """It does not wait for our backend or dialect to be loaded, since under `pagefold run` the usual ones reach Pagefold too."""
+    if "django.db.models" in sys.modules:
+        from .django import _objects  # noqa: F401
+    if "sqlalchemy.orm" in sys.modules:
+        from . import _mapped  # noqa: F401
 
 
 def transaction(db, work, *, timeout=30.0):

@@ -13,6 +13,7 @@ import threading
 import time
 from contextlib import contextmanager, suppress
 from contextvars import Context, ContextVar
+from weakref import WeakKeyDictionary
 
 from . import _threads
 from ._connection import Cursor, can_be_shared, database_of, mutex_of
@@ -77,6 +78,8 @@ class Attempt:
         self.has_said_so = False
         #: The threads that it has started, and the jobs that it has given to pools.
         self.helpers = []
+        #: What `remember` has been given, by the function that restores it.
+        self.remembered = {}
         self.is_restarting = self.is_over = False
         self._thread = threading.get_ident()
         # What it commits on a bare connection concerns no other request, unless one is waiting for this one.
@@ -133,6 +136,8 @@ def attempts(timeout, *, is_request=False):
         yield (attempt := Attempt(deadline, is_request, to_lock))
         if attempt.is_restarting and (not _threads.have_ended(attempt.helpers) or attempt.may_have_saved()):
             raise _busy("another writer has got ahead, and the work can't begin again since part of it may be saved")
+        for restore, remembered in list(attempt.remembered.items()):
+            restore(attempt, remembered)
         # The server gives a loser priority, so the first retry does not pause.
         time.sleep(random.uniform(0, longest_pause))
         longest_pause = min(2 * longest_pause + 0.001, 0.1)
@@ -144,6 +149,17 @@ def _under_way():
 
 def current():
     return next(reversed(_under_way()), None)
+
+
+def repeatable_functions():
+    """The attempts that may be run again on the same objects. A request makes its own each time."""
+    return [it for it in (*_under_way(), *_threads.helped()) if not (it.is_request or it.has_effects)]
+
+
+def remember(restore, key, value):
+    """Comes before an ORM changes an object. Before a repeat, `restore` gets the first value of each key that is still alive."""
+    for attempt in repeatable_functions():
+        attempt.remembered.setdefault(restore, WeakKeyDictionary()).setdefault(key, value)
 
 
 def must_lock(db, will_write=True):
@@ -332,6 +348,16 @@ def note_effects():
     mark_effects()
     for attempt in _under_way():
         attempt.has_said_so = True
+
+
+def lock_instead(attempts):
+    """Keeps these from being repeated. Unlike `note_effects` it never unwinds one, whose `except Exception` would not roll back."""
+    for attempt in attempts:
+        attempt.has_effects = attempt.has_said_so = True
+    for attempt in _under_way():
+        for transaction in at_risk(attempt, None, lambda it: it.is_worth_locking(is_asked=True)):
+            if not _holders(transaction.db):
+                transaction.take_lock()
 
 
 def note_write(db=None):

@@ -9,6 +9,9 @@ import re
 import sqlite3
 import threading
 
+# SQLite knows a database by a path that ends in its name and a serial number.
+_ALIAS = re.compile(r".*/(.*)~\d+$")
+
 
 def mutex_of(db):
     return db.pagefold_mutex if isinstance(db, Connection) else threading.RLock()
@@ -68,12 +71,20 @@ def database_of(db):
     """The name of a connection's database, or None if this thread can't ask it."""
     if name := getattr(db, "pagefold_database", None):
         return name
+    path = _path_of(db)
+    return path and _ALIAS.sub(r"\1", path)
+
+
+def is_pagefold(db):
+    return bool(_ALIAS.match(_path_of(db) or ""))
+
+
+def _path_of(db):
     try:
         [(_, _, alias), *_] = Cursor(db).execute("PRAGMA database_list").fetchall()
     except sqlite3.Error:
         return None
-    # SQLite knows a database by a path that ends in its name and a serial number.
-    return re.sub(r".*/(.*)~\d+$", r"\1", "/" + (alias if isinstance(alias, str) else alias.decode()))
+    return "/" + (alias if isinstance(alias, str) else alias.decode())
 
 
 def can_be_shared(db):

@@ -10,7 +10,7 @@ from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
 from sqlalchemy.orm import Session
 from sqlalchemy.pool import QueuePool
 
-from . import _attempt, _early, uri
+from . import _attempt, _early, _mapped, uri  # noqa: F401
 
 # The states of the objects that sessions have saved in an attempt.
 _saved = weakref.WeakSet()

@@ -123,3 +123,10 @@ fn the_middleware_serves_a_request_again_while_that_is_safe() {
     let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
     output(install_wheel(&pagefold)().arg(repository().join("tests/tests/clients/middleware.py")));
 }
+
+#[test]
+fn a_function_that_is_run_again_saves_its_objects_once() {
+    // Its rival runs in the thread of the attempt, and so can't wait for that one's turn to end.
+    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
+    output(install_wheel(&pagefold)().arg(repository().join("tests/tests/clients/objects.py")));
+}

@@ -224,6 +224,48 @@ test("it does so too if the transaction that gave way had a nested one", async (
   await source.destroy();
 });
 
+test("each attempt gets the request's body as it came", async () => {
+  const request = { method: "POST", headers: {}, body: { password: "a", items: [{ cents: 1 }] }, params: { n: 1 } };
+  await pagefold.retry(({ body, params }) => {
+    body.hash = (body.hash ?? "") + body.password;
+    delete body.password;
+    body.items[0].cents *= 100;
+    body.items.push("fee");
+    request.params = { n: params.n + 1 };
+    addOneAndLoseTwice();
+  })(request);
+  assert.deepEqual([request.body, request.params, attempts], [{ hash: "a", items: [{ cents: 100 }, "fee"] }, { n: 2 }, 3]);
+});
+
+test("an object that TypeORM has saved in a lost attempt does not keep the id that the winner gets", async () => {
+  const { EntitySchema } = require("typeorm");
+  const id = { type: Number, primary: true, generated: true };
+  const items = { type: "one-to-many", target: "item", inverseSide: "sale", cascade: true };
+  const sale = { type: "many-to-one", target: "sale", joinColumn: { name: "saleId" } };
+  const entities = [
+    new EntitySchema({ name: "sale", columns: { id, who: { type: String } }, relations: { items } }),
+    new EntitySchema({ name: "item", columns: { id, saleId: { type: Number } }, relations: { sale } }),
+  ];
+  db.exec("CREATE TABLE sale(id INTEGER PRIMARY KEY, who); CREATE TABLE item(id INTEGER PRIMARY KEY, saleId)");
+  const source = await openTypeORM({ entities, timeout: 60_000 });
+  const loseOnce = async (method, body) => {
+    attempts = 0;
+    const work = async (it) => {
+      await it.query("SELECT n FROM counter");
+      await it[method]("sale", body);
+      if (++attempts === 1) outside(() => rival.exec("INSERT INTO sale(who) VALUES ('rival'); UPDATE counter SET n = n + 1"));
+    };
+    await pagefold.retry(() => source.transaction(work), { timeout: 60_000 })();
+    assert.equal(attempts, 2);
+    return rival.prepare("SELECT who || (SELECT count(*) FROM item WHERE saleId = sale.id) FROM sale ORDER BY id").pluck().all();
+  };
+  const single = { who: "single" };
+  assert.deepEqual(await loseOnce("save", { who: "me", items: [{}] }), ["rival0", "me1"]);
+  assert.deepEqual(await loseOnce("insert", single), ["rival0", "me1", "rival0", "single0"]);
+  assert.deepEqual(await loseOnce("remove", single), ["rival0", "me1", "rival0", "rival0"]);
+  await source.destroy();
+});
+
 test("TypeORM's saves stay atomic after one has waited in vain for the lock", async () => {
   const columns = { id: { type: Number, primary: true }, word: { type: String, nullable: true } };
   const entities = [new (require("typeorm").EntitySchema)({ name: "note", columns })];

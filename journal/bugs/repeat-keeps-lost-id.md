@@ -1,0 +1,20 @@
+# A repeated function saved its object over the winner's row
+
+**Found by** an independent tester of the clients, on bcdbedd, for Django and TypeORM. The developer who fixed it found the forms with SQLAlchemy.
+
+**How it showed.** Four processes placed 400 orders with `@pagefold.retry`, each on an object that was made outside the function. With Django up to 7 acknowledged
+orders were overwritten, and with SQLAlchemy up to 6 were never saved. In Node `save(request.body)` overwrote rows too. Nobody saw an error.
+
+**Cause.** An ORM puts the new id into the object before the commit. The winner gets that very id, so the repeat was an `UPDATE` of its row.
+SQLAlchemy took the object for saved, and sent nothing. Node also gave a handler the body that its lost attempt had changed.
+
+**Fix.** An attempt remembers what the ORM changes, and that is put back before a repeat: for Django the keys of saved and deleted objects and their children's copies,
+for TypeORM the columns that it fills in, and for SQLAlchemy a new object's state before its flush, less the relatives that the attempt has made or loaded.
+Objects that went to another kind of database are left alone, since that may have committed. Node also puts back a request's `body`, `params` and `query`.
+A detached SQLAlchemy object with unsaved changes can't be put back, since the function may make them again, so that takes the lock and is not repeated.
+To do so for every object with children was tried: 214 of 400 orders then failed, having been overtaken before their flush.
+
+**Test.** `tests/tests/clients/objects.py`. In `package.js`: "an object that TypeORM has saved in a lost attempt" and "each attempt gets the request's body as it came".
+
+**Cost.** From the first `retry`, the Python package wraps three methods of Django's. It listens as SQLAlchemy makes, loads and flushes objects, and uses its private state.
+The Node package wraps two more of TypeORM's, and copies each request's body. Speed was not measured. A function that attaches a changed object after it has been overtaken can fail with a busy error.

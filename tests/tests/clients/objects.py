@@ -1,0 +1,201 @@
+"""A function that is run again on an ORM's objects saves each of them once, and over nobody else's row."""
+
+import contextlib
+import contextvars
+import sqlite3
+import unittest
+
+import django
+import sqlalchemy
+from django.conf import settings
+from django.db import connection, connections, models, transaction
+from sqlalchemy.orm import DeclarativeBase, Session, mapped_column, relationship
+
+import pagefold
+
+settings.configure(
+    DATABASES={
+        "default": {"ENGINE": "pagefold.django", "NAME": "counter"},
+        "local": {"ENGINE": "django.db.backends.sqlite3", "NAME": ":memory:"},
+    }
+)
+django.setup()
+db = pagefold.connect("counter", isolation_level=None, timeout=60)
+db.execute("CREATE TABLE counter AS SELECT 0 AS n")
+
+
+class Sale(models.Model):
+    who = models.TextField()
+
+    class Meta:
+        app_label = "shop"
+
+
+class Gift(Sale):
+    class Meta:
+        app_label = "shop"
+
+
+class Item(models.Model):
+    sale = models.ForeignKey(Sale, models.CASCADE)
+
+    class Meta:
+        app_label = "shop"
+
+
+class Base(DeclarativeBase):
+    pass
+
+
+class MappedSale(Base):
+    __tablename__ = "shop_sale"
+    id, who = mapped_column(sqlalchemy.Integer, primary_key=True), mapped_column(sqlalchemy.Text)
+    items = relationship("MappedItem", back_populates="sale")
+
+
+class MappedItem(Base):
+    __tablename__ = "shop_item"
+    id, sale_id = mapped_column(sqlalchemy.Integer, primary_key=True), mapped_column(sqlalchemy.ForeignKey("shop_sale.id"))
+    sale = relationship(MappedSale, back_populates="items")
+
+
+class ObjectsFromOutside(unittest.TestCase):
+    """A lost attempt's ids go to the winner, so an object that outlives the attempt must not keep them."""
+
+    @classmethod
+    def setUpClass(cls):
+        for alias in connections:
+            with connections[alias].schema_editor() as editor:
+                for model in Sale, Gift, Item:
+                    editor.create_model(model)
+        cls.engine = sqlalchemy.create_engine("sqlite+pagefold:///counter")
+
+    def setUp(self):
+        db.executescript("DELETE FROM shop_item; DELETE FROM shop_gift; DELETE FROM shop_sale")
+        self.attempts = self.rivals = 0
+
+    def overtake(self, timeout=60):
+        """Another program adds a sale, and changes what the first attempt has read, unless that has the lock."""
+
+        def sell():
+            with contextlib.closing(pagefold.connect("counter", timeout=timeout)) as rival, contextlib.suppress(sqlite3.OperationalError):
+                work = lambda: rival.execute("INSERT INTO shop_sale(who) VALUES ('rival')").execute("UPDATE counter SET n = n + 1")
+                pagefold.transaction(rival, work, timeout=timeout)
+                self.rivals += 1
+
+        self.attempts += 1
+        if self.attempts == 1:
+            contextvars.Context().run(sell)
+
+    def lose_once(self, work):
+        @pagefold.retry
+        @transaction.atomic
+        def attempt():
+            connection.cursor().execute("SELECT n FROM counter").fetchall()
+            work()
+            self.overtake()
+
+        attempt()
+        self.assertEqual((self.attempts, self.rivals), (2, 1))
+
+    def assert_sold(self, *mine):
+        self.assertCountEqual([who for who, in db.execute("SELECT who FROM shop_sale")], [*mine, *["rival"] * self.rivals])
+
+    def test_django_saves_a_new_object_beside_the_winners_and_not_over_it(self):
+        for model, save in (Sale, Sale.save), (Gift, Gift.save), (Sale, lambda it: Sale.objects.bulk_create([it])):
+            self.setUp()
+            sale = model(who="me")
+            self.lose_once(lambda: save(sale))
+            self.assert_sold("me")
+            self.assertEqual(model.objects.get(pk=sale.pk).who, "me")
+
+    def test_and_gives_the_winner_none_of_its_children(self):
+        for save in Item.save, lambda it: Item.objects.bulk_create([it]):
+            self.setUp()
+            item = Item(sale=(sale := Sale(who="me")))
+            self.lose_once(lambda: (sale.save(), save(item)))
+            self.assert_sold("me")
+            self.assertEqual(Item.objects.get().sale.who, "me")
+
+    def test_django_deletes_an_object_again(self):
+        sale = Sale.objects.create(who="me")
+        self.lose_once(lambda: sale.delete())
+        self.assert_sold()
+
+    def test_an_object_that_django_has_saved_elsewhere_keeps_its_id(self):
+        sale = Sale(who="me")
+        self.lose_once(lambda: (sale.save(using="local"), Sale.objects.create(who="me")))
+        self.assertEqual(Sale.objects.using("local").count(), 1)
+
+    def in_each_kind_of_session(self, make, save=Session.add, is_repeated=True, items=0):
+        def block(work):
+            with Session(self.engine) as session, session.begin():
+                work(session)
+
+        def closed(work):
+            with Session(self.engine) as session:
+                work(session)
+                session.commit()
+
+        def shared(work):
+            try:
+                work(outer)
+                outer.commit()
+            except Exception:
+                outer.rollback()
+                raise
+
+        def work(session):
+            session.execute(sqlalchemy.text("SELECT n FROM counter")).all()
+            save(session, it)
+            session.flush()
+            self.overtake(60 if is_repeated else 0.1)
+
+        for run in block, closed, shared:
+            with self.subTest(run.__name__), Session(self.engine) as outer:
+                self.setUp()
+                it = make()
+                pagefold.retry(run)(work)
+                self.assert_sold("me")
+                owners = db.execute("SELECT who FROM shop_item LEFT JOIN shop_sale ON sale_id = shop_sale.id").fetchall()
+                self.assertEqual((owners, self.attempts), ([("me",)] * items, 1 + is_repeated))
+
+    def detached(self, who="nobody"):
+        with Session(self.engine, expire_on_commit=False) as session, session.begin():
+            session.add(sale := MappedSale(who=who))
+        return sale
+
+    def test_sqlalchemy_saves_a_new_object(self):
+        self.in_each_kind_of_session(lambda: MappedSale(who="me"))
+
+    def test_and_a_new_child(self):
+        def save(session, item):
+            item.sale = session.scalar(sqlalchemy.select(MappedSale).filter_by(who="me"))
+            session.add(item)
+
+        self.in_each_kind_of_session(lambda: (self.detached("me"), MappedItem())[1], save, items=1)
+
+    def test_and_a_change_that_each_attempt_makes(self):
+        self.in_each_kind_of_session(self.detached, lambda session, sale: (session.add(sale), setattr(sale, "who", "me")))
+
+    def test_what_could_not_be_put_back_is_saved_under_the_lock(self):
+        self.in_each_kind_of_session(lambda: (sale := self.detached(), setattr(sale, "who", "me"))[0], is_repeated=False)
+
+    def test_and_its_relatives_once_wherever_they_were_made(self):
+        self.in_each_kind_of_session(lambda: MappedSale(who="me", items=[MappedItem()]), items=1)
+        adopt = lambda session, item: (session.add(item), setattr(item, "sale", item.sale or MappedSale(who="me")))
+        replace = lambda session, item: (session.add(item), setattr(item, "sale", MappedSale(who="me")))
+        for save in adopt, replace:
+            self.in_each_kind_of_session(MappedItem, save, items=1)
+        early = lambda session, sale: (sale.items.append(MappedItem()), session.add(sale))
+        late = lambda session, sale: (session.add(sale), session.flush(), sale.items.append(MappedItem()))
+        for save in early, late:
+            self.in_each_kind_of_session(lambda: MappedSale(who="me"), save, items=1)
+
+    def test_an_object_that_the_attempt_has_made_or_merged_takes_no_lock(self):
+        make = lambda: MappedSale(who="me", items=[MappedItem()])
+        for save in lambda session, _: session.add(make()), Session.merge:
+            self.in_each_kind_of_session(make, save, items=1)
+
+
+unittest.main()
