@@ -37,9 +37,8 @@ class Attempt {
   // Functions that take back what an ORM has put into the program's objects, oldest first.
   undo = [];
 
-  constructor(isAllowedAgain, takesLock) {
-    this.isAllowedAgain = isAllowedAgain;
-    this.takesLock = takesLock;
+  constructor({ hasAnswered, deadline }, takesLock) {
+    Object.assign(this, { hasAnswered, deadline, takesLock });
   }
 
   run(work) {
@@ -52,8 +51,13 @@ class Attempt {
     return this.hasEffects || [...this.connections].some((connection) => connection.lastStrayCommit >= this.began);
   }
 
+  // Whether an error would leave nothing half done.
+  canFailWhole() {
+    return !this.mayHaveSaved() && !this.hasAnswered();
+  }
+
   canRepeat() {
-    return !this.mayHaveSaved() && this.isAllowedAgain();
+    return this.canFailWhole() && performance.now() < this.deadline;
   }
 
   // Gives a failed attempt up for another, if that is safe. What it has started may be shared, as a timer that saves

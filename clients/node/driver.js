@@ -92,7 +92,8 @@ class Connection {
     if (this.transaction?.isEvicted && this.concernsEvicted(kind)) return this.endEvicted(kind, run);
     if (this.isOwedRollback(kind) && !this.isOwn()) return run("SELECT 1");
     if (SAVING.includes(kind) || LOCKS.test(sql)) this.clearWay();
-    if (kind !== "read") this.admit(kind);
+    if (kind === "read") this.admitRead();
+    else this.admit(kind);
     if (!this.transaction) return this.open(kind, sql, run);
     // A first read that is expected to lead to a write would wait for the lock.
     if (kind === "read" && this.otherHolders().length) this.ask("PRAGMA schema_version");
@@ -285,6 +286,25 @@ class Connection {
     this.turnedAway.delete(underWay()[0]);
   }
 
+  // A stranger sees the transaction's rows, as on a local file. But a repeat would then save others, with other ids, and give no error.
+  admitRead() {
+    const { attempts, hasWritten, isEvicted, isLost } = this.transaction ?? {};
+    if (!hasWritten || isEvicted || isLost || !this.isStranger() || !this.canLose()) return;
+    const owner = attempts.find((it) => !it.isOver && it.canRepeat());
+    if (!owner) return;
+    if (underWay()[0]?.canRepeat()) throw this.turnAway();
+    if (this.takeLock()) return;
+    try {
+      exec.call(this.db, "");
+    } catch {
+      // The driver can't roll back in the middle of a query. So if the transaction loses, that is an error.
+      return markEffects(attempts);
+    }
+    owner.needsLock = true;
+    this.evict();
+    Object.assign(this.transaction, { hasWritten: false, isEvictedByRead: true });
+  }
+
   isTurnedAway() {
     return this.transaction !== null && !this.transaction.isLost && !this.isOwn() && this.turnedAway.has(underWay()[0]);
   }
@@ -302,11 +322,11 @@ class Connection {
     return !isAlone && !attempts.some((it) => lineage().includes(it));
   }
 
-  // Such code comes back later if it can, or else joins under the lock. If another writer has got ahead, it is too late for
+  // Such code comes back later or fails if it has done nothing, or else joins under the lock. If another writer has got ahead, it is too late for
   // that, and the transaction gives way as if it had lost.
   protect(kind) {
     const owner = this.transaction.attempts.find((it) => !it.isOver);
-    if (owner && underWay()[0]?.canRepeat()) throw this.turnAway();
+    if (owner && underWay()[0]?.canFailWhole()) throw this.turnAway();
     // The transaction's own end may come from a queue or an event.
     if (!this.canLose() || ["begin", "commit", "rollback", "rollbackTo"].includes(kind)) return;
     if (owner) this.isShared = true;
@@ -343,7 +363,10 @@ class Connection {
   endEvicted(kind, run) {
     if (kind !== "rollback" && kind !== "rollbackTo") throw busy(OVERTAKEN);
     this.transaction.hasEnded = true;
-    return kind === "rollback" ? this.report("commit", "COMMIT", run) : run("SELECT 1");
+    if (kind !== "rollback") return run("SELECT 1");
+    // If they have only read, nothing is saved, and the attempt can be repeated.
+    const isEmpty = this.transaction.isEvictedByRead && !this.transaction.hasWritten;
+    return isEmpty ? this.report("rollback", "ROLLBACK", run) : this.report("commit", "COMMIT", run);
   }
 
   report(kind, sql, run) {

@@ -23,18 +23,17 @@ function retry(work, { timeout = 10_000 } = {}) {
   return function (...args) {
     const deadline = performance.now() + timeout;
     const hasAnswered = () => args.some((argument) => argument?.headersSent || argument?.sent === true);
-    const isAllowedAgain = () => !hasAnswered() && performance.now() < deadline;
-    const outcome = repeat(() => work.apply(this, args), isAllowedAgain, history, keepRequests(args));
+    const outcome = repeat(() => work.apply(this, args), { hasAnswered, deadline }, history, keepRequests(args));
     // Express 4 ignores a handler's promise, and Node ends the process if that is rejected.
     const [, response, next] = args;
     return typeof next === "function" && response?.headersSent !== undefined ? outcome.catch(next) : outcome;
   };
 }
 
-async function repeat(work, isAllowedAgain, history, rewind) {
+async function repeat(work, limits, history, rewind) {
   let takesLock = history.needsLock;
   for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, 100)) {
-    const attempt = new Attempt(isAllowedAgain, takesLock);
+    const attempt = new Attempt(limits, takesLock);
     try {
       return await attempt.run(work);
     } catch (error) {

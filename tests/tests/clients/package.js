@@ -307,6 +307,43 @@ test("a request waits for a transaction that has the lock too, so it is not roll
   await source.destroy();
 });
 
+test("so does one whose time is up: it fails, and does not join", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const [begun, ended] = [gate(), gate()];
+  const first = pagefold.retry(() => source.transaction(async (it) => (await log(it), begun.open(), await ended, refuse())))();
+  await begun;
+  const second = await pagefold.retry(() => source.transaction((it) => log(it, 2)), { timeout: 0 })().catch((error) => error);
+  ended.open();
+  await assert.rejects(first, RangeError);
+  assert.deepEqual([pagefold.isBusy(second), linesOf()], [true, []]);
+  await source.destroy();
+});
+
+test("nobody reads the rows of an attempt that is then repeated", async () => {
+  const inRequest = (work) => pagefold.retry(work, { timeout: 60_000 })();
+  for (const [run, isOvertaken] of [[inRequest, true], [outside, true], [outside, false]]) {
+    db.exec("DELETE FROM log");
+    attempts = 0;
+    const source = await openTypeORM({ timeout: 60_000 });
+    const [written, tried] = [gate(), gate()];
+    const first = inRequest(() =>
+      source.transaction(async (it) => {
+        await it.query("SELECT n FROM counter");
+        await log(it, ++attempts);
+        written.open();
+        await tried;
+      }),
+    );
+    await written;
+    if (isOvertaken) interfere();
+    const read = run(() => source.query("SELECT line FROM log").finally(tried.open));
+    const [seen] = await Promise.all([read, first]);
+    assert.deepEqual(linesOf(), [attempts]);
+    assert.deepEqual(seen.filter(({ line }) => line !== attempts), []);
+    await source.destroy();
+  }
+});
+
 test("one that was turned away, and has joined since, can roll its own part back", async () => {
   const source = await openTypeORM({ timeout: 60_000 });
   const [begun, ended] = [gate(), gate()];
