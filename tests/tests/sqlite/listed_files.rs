@@ -1,6 +1,7 @@
 //! One listed file is one database, and no other file is. Nothing that is done to the file is ignored in silence.
 
 use std::fs;
+use std::net::TcpListener;
 use std::process::Command;
 
 use pagefold_tests::{Pagefold, Sql, binary, connect, extension, output};
@@ -145,6 +146,30 @@ fn a_child_that_misses_pagefold_cannot_make_a_listed_file_on_a_new_machine() {
     output(&mut shell(&pagefold, "shop.db=shop", &script));
     assert_eq!(rows(&pagefold, "shop"), 0);
     assert!(!pagefold.path("shop.db-wal").exists());
+}
+
+#[test]
+fn a_program_on_a_new_machine_finds_its_file_if_and_only_if_its_database_has_been_set_up() {
+    let pagefold = Pagefold::serve();
+    let on = |machine: &str, script: &str| {
+        fs::create_dir(pagefold.path(machine)).unwrap();
+        let mut command = shell(&pagefold, "shop.db=shop", script);
+        command.current_dir(pagefold.path(machine));
+        command
+    };
+    let order = "test -e shop.db || sqlite3 shop.db 'DROP TABLE IF EXISTS t; CREATE TABLE t(n)'
+        sqlite3 shop.db 'INSERT INTO t VALUES (1)'";
+    output(&mut on("only-opens", "sqlite3 shop.db 'SELECT * FROM sqlite_schema'"));
+    output(&mut on("first", order));
+    output(&mut on("second", order));
+    assert_eq!(rows(&pagefold, "shop"), 2);
+
+    // The cluster could be back by the time that the program had decided.
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("pagefold://{}", silent.local_addr().unwrap());
+    let mut cut_off = on("cut-off", "touch started");
+    assert!(complaint(cut_off.env("PAGEFOLD_URL", url).env("PAGEFOLD_TIMEOUT", "1")).contains("echo moved"));
+    assert!(!pagefold.path("cut-off/started").exists());
 }
 
 #[test]

@@ -5,14 +5,15 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use elf::ElfStream;
 use elf::abi::PT_INTERP;
 use elf::endian::AnyEndian;
-use pagefold_client::{Files, Resolved, note};
+use pagefold_client::{Admin, Client, Error, Files, Place, Resolved, Settings, note, record};
 
-use crate::{inherited, local_copy};
+use crate::{inherited, local_copy, output};
 
 const PRELOAD: &str = "libpagefold_preload.so";
 
@@ -60,6 +61,10 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
         preload.extend([":".as_ref(), &*others]);
     }
     local_copy::lock_all(&patterns);
+    patterns
+        .named()
+        .try_for_each(|file| note_existing_database(&patterns, &file))
+        .with_context(cannot_run)?;
     // The folder may be read-only, and then no program can make the file either.
     patterns.named().for_each(|file| _ = note::reserve(&file));
     let mut command = Command::new(program);
@@ -72,6 +77,42 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
         .env("LD_PRELOAD", preload)
         .exec();
     Err(anyhow!(error).context(cannot_run()))
+}
+
+/// Gives a missing file its note if its database has data. A program that found no file would set that up again, over what is there.
+fn note_existing_database(patterns: &Files, file: &Path) -> anyhow::Result<()> {
+    let Place::Pagefold(name) = patterns.place(file) else { return Ok(()) };
+    // A note would hide that the file has been removed, which the next open reports.
+    if file.metadata().is_ok_and(|it| it.len() > 0) || patterns.ensure_undisturbed(file, &name).is_err() {
+        return Ok(());
+    }
+    // Otherwise the program may set that itself, and we are only trying the default.
+    let has_url = env::var_os("PAGEFOLD_URL").is_some_and(|it| !it.is_empty());
+    let ask = |settings: Settings| {
+        let timeout = if has_url { settings.timeout } else { Duration::from_secs(1) };
+        Admin::new(Client::new(Settings { timeout, ..settings })?).info(&name)
+    };
+    match Settings::from_env().and_then(ask) {
+        Ok(info) => {
+            let is_undisturbed =
+                record::ensure_undisturbed(file, info.listing.id, patterns.deployed_at(file)).is_ok();
+            if info.head.shape.page_count > 0 && is_undisturbed {
+                _ = note::leave(file, &name);
+            }
+        }
+        Err(Error::NotFound(_)) => {}
+        Err(error) => {
+            let file = file.display();
+            let doubt = format!(
+                "{file} is missing, and the cluster has not said whether {name} exists: {error}. If it does, \
+                 run `echo moved >{file}`, or the program may take it for new"
+            );
+            // The program would not be let in with these settings either, but it would be once an outage had ended.
+            ensure!(!has_url || matches!(error, Error::Denied(_) | Error::Invalid(_)), doubt);
+            output::warn(&[doubt]);
+        }
+    }
+    Ok(())
 }
 
 /// The path by which the shell came here, if that has a link in it. A supervisor does not say, so the usual link is tried too.
