@@ -265,6 +265,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A Node transaction stalls while it awaits a job that is in `retry` (open)](bugs/transaction-waits-for-its-own-job.md)
 - [A transaction over a Pagefold database and a local file is saved by half](bugs/two-files-commit-by-half.md)
 - [The one writer was busy for the padding of its file](bugs/one-writer-is-busy-for-padding.md)
+- [A forked child kept a dead holder's lock for 3 s](bugs/child-keeps-dead-holders-lock.md)
 - [Our errors made TypeORM lose count of its transactions](bugs/typeorm-loses-count.md)
 - [TypeORM mixes up transactions that overlap (its own bug, partly worked round)](bugs/typeorm-mixes-up-transactions.md)
 - [A driver's ROLLBACK failed, and it never committed again](bugs/typeorm-stops-committing.md)

@@ -33,6 +33,7 @@ pub use client::Client;
 pub use connection::{Connection, Target};
 pub use files::{Files, Place, Resolved, note, record};
 pub use inspector::Inspector;
+pub use net::take_inherited_sockets;
 pub use pagefold_protocol::admin::{Activity, Info, Listing, LogEntry, NodeStatus, Status};
 pub use pagefold_protocol::audit::{Action, Attested, Gap, LogPart, Outcome, Trace};
 pub use pagefold_protocol::fallbacks::{Fallback, LONGEST_STATEMENT, ValidationReport};

@@ -8,7 +8,7 @@ use pagefold_client::Files;
 
 use crate::api::Api;
 use crate::file::guard;
-use crate::{ffi, internals, local_open, too_late, trace, vfs};
+use crate::{ffi, fork, internals, local_open, too_late, trace, vfs};
 
 const OLDEST_SQLITE: c_int = 3_040_000;
 
@@ -53,6 +53,7 @@ unsafe fn enter(error: *mut *mut c_char, routines: *const c_void) -> c_int {
             *error = api.string(&message);
             return ffi::ERROR;
         }
+        fork::close_sockets_in_children();
         // If SQLite is going through its automatic extensions, it comes to this one for the same connection.
         // A connection has one callback, and another copy's files would hear nothing from ours.
         if !vfs::is_another_copys(api) {

@@ -26,6 +26,8 @@ mod exclusive;
 mod ffi;
 #[allow(unsafe_code)]
 mod file;
+#[allow(unsafe_code)]
+mod fork;
 mod guards;
 #[allow(unsafe_code)]
 mod host;

@@ -1,11 +1,13 @@
 """Programs whose processes the extension must leave unharmed. The arguments are the extension and one's name."""
 
+import contextlib
 import ctypes
 import os
 import random
 import signal
 import socket
 import sqlite3
+import stat
 import sys
 import tempfile
 import threading
@@ -81,6 +83,38 @@ def shake_hands_under_a_timer():
     except sqlite3.OperationalError:
         return
     sys.exit("a silent server was opened")
+
+
+def sockets():
+    found = set()
+    for descriptor in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            if stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+                found.add(descriptor)
+    return found
+
+
+def fork_and_keep_no_socket():
+    def in_child(check):
+        child = os.fork()
+        if not child:
+            os._exit(0 if check() else 1)
+        return os.waitpid(child, 0)[1] == 0
+
+    before, db = sockets(), connect()
+    db.execute("SELECT * FROM counter").fetchall()
+    taken, end = sockets() - before, time.monotonic() + 20
+    assert taken
+    # A fork may catch another thread as it connects.
+    while not in_child(lambda: sockets() == before):
+        assert time.monotonic() < end, "the child keeps its parent's socket"
+        time.sleep(0.1)
+    db.execute("UPDATE counter SET n = 7")
+    assert in_child(lambda: db.execute("SELECT n FROM counter").fetchall() == [(7,)])
+    # A daemon's own socket may have been given the same number.
+    own = socket.socket()
+    os.dup2(own.fileno(), min(taken))
+    assert in_child(lambda: min(taken) in sockets())
 
 
 def fork_beside_threads():

@@ -62,6 +62,11 @@ fn a_forked_child_never_waits_for_its_parents_threads() {
 }
 
 #[test]
+fn a_forked_child_keeps_none_of_its_parents_sockets() {
+    run_guest(&counter().0, "fork_and_keep_no_socket", "20s");
+}
+
+#[test]
 fn a_signal_that_the_program_has_blocked_waits_for_it() {
     let (pagefold, db, _) = counter();
     run_guest(&pagefold, "block_a_signal", "20s");

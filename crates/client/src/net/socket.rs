@@ -2,7 +2,22 @@
 
 use std::io;
 use std::net::TcpStream;
-use std::os::fd::IntoRawFd;
+use std::os::fd::{AsRawFd, IntoRawFd, RawFd};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// The descriptor and the inode of each open socket, or 0. A forked child reads this, so it has no lock.
+/// A process has a few for each server. Any that find no place here are left open in the child.
+static OPEN: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
+
+/// The descriptors of this process's sockets, each with the low half of its inode, for a child to close just after a fork.
+pub fn take_inherited_sockets() -> impl Iterator<Item = (RawFd, u32)> {
+    let entries = OPEN.iter().filter(|slot| slot.load(Relaxed) != 0).map(|slot| slot.swap(0, Relaxed));
+    entries.map(|entry| ((entry >> 32) as RawFd, entry as u32))
+}
+
+fn replace_entry(old: u64, new: u64) {
+    OPEN.iter().any(|slot| slot.compare_exchange(old, new, Relaxed, Relaxed).is_ok());
+}
 
 /// Sockets outlive SQLite's connections, and a daemon closes all its descriptors as it starts. The number then soon
 /// belongs to one of the daemon's own files, which must be neither used nor closed.
@@ -10,11 +25,16 @@ pub struct Socket {
     /// Present until it is dropped.
     stream: Option<TcpStream>,
     identity: (u64, u64),
+    /// What stands for it in [`OPEN`].
+    entry: u64,
 }
 
 impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
-        Ok(Self { identity: identity(&stream)?, stream: Some(stream) })
+        let identity = identity(&stream)?;
+        let entry = (stream.as_raw_fd() as u64) << 32 | u64::from(identity.1 as u32);
+        replace_entry(0, entry);
+        Ok(Self { identity, entry, stream: Some(stream) })
     }
 
     /// The stream, if its descriptor is still ours.
@@ -26,6 +46,7 @@ impl Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
+        replace_entry(self.entry, 0);
         if self.get().is_err() {
             _ = self.stream.take().map(IntoRawFd::into_raw_fd);
         }
