@@ -27,6 +27,9 @@ _LONGEST_HOLD = 1.5
 # The attempts that the running code is part of, from the outside in. A task or a thread with a copy can outlive them.
 _lineage = ContextVar("pagefold_attempts", default=())
 
+# The last `Attempt.loss` that this task or thread has met, and so can have dealt with.
+_known_loss = ContextVar("pagefold_known_loss", default=None)
+
 # When something was last saved by code that is part of no request.
 _last_stray_commit = -math.inf
 
@@ -68,8 +71,8 @@ class Attempt:
         self.to_lock = to_lock
         #: Those that it has begun, and that are still open.
         self.transactions = set()
-        #: A statement or a commit got a busy error.
-        self.has_lost = False
+        #: Stands for the last busy error that a statement or a commit got.
+        self.loss = None
         #: It has done something, or may have, that must not be done twice.
         self.has_effects = False
         #: One of those was a write.
@@ -102,6 +105,14 @@ class Attempt:
             transaction.make_way()
         return isinstance(error, Restart) and error.args[0] is self
 
+    def note_loss(self):
+        self.loss = loss = object()
+        _known_loss.set(loss)
+
+    def has_lost_elsewhere(self):
+        """Whether another of a request's tasks has, as under `asyncio.gather`. Its error may be on the way to the middleware."""
+        return self.is_request and self.loss not in (None, _known_loss.get())
+
     def may_have_saved(self):
         if threading.get_ident() == self._thread:
             self.has_saved |= unreported_commits(False) != self._in_thread
@@ -125,7 +136,7 @@ class Attempt:
 
     def should_repeat(self):
         """For work that has failed, in whatever way its framework reports a busy error."""
-        return self.has_lost and self.can_repeat()
+        return self.loss is not None and self.can_repeat()
 
 
 def attempts(timeout, *, is_request=False):
@@ -317,6 +328,9 @@ def at_risk(attempt, db, matters):
 def prepare_effect(db=None, matters=lambda transaction: transaction.is_worth_locking()):
     """Comes before an effect, in `db` or outside. Were a transaction to lose after it, the work would be half done."""
     for attempt in _under_way():
+        if attempt.has_lost_elsewhere() and not attempt.to_lock and attempt.can_restart():
+            attempt.to_lock.add(db and database_of(db))
+            attempt.is_restarting = True
         for transaction in [] if attempt.is_restarting else at_risk(attempt, db, matters):
             name = transaction.database()
             if _holders(transaction.db) or transaction.take_lock():
@@ -327,7 +341,7 @@ def prepare_effect(db=None, matters=lambda transaction: transaction.is_worth_loc
                 attempt.to_lock.add(name)
                 attempt.is_restarting = True
             elif transaction.is_stale and transaction.has_written() and not attempt.is_restarting:
-                attempt.has_lost = True
+                attempt.note_loss()
                 raise _busy(f"a transaction on {name} has lost a conflict, so the rest of the work must not be done")
         # Also if the program has caught it once.
         if attempt.is_restarting:
@@ -402,7 +416,7 @@ def _watch(on_saved):
         if not is_lost:
             on_saved()
         elif attempt:
-            attempt.has_lost = True
+            attempt.note_loss()
 
 
 def watch_commit(db, has_written=True, has_hooks=False, matters=lambda transaction: transaction.is_worth_locking()):

@@ -303,6 +303,32 @@ class Django(Case):
         self.assertEqual(self.serve(view).status_code, 200)
         self.assert_ended(10, attempts=2)
 
+    def test_and_one_whose_other_task_has_lost(self):
+        @sync_to_async
+        @transaction.atomic
+        def add():
+            [(n,)] = execute("SELECT n FROM counter").fetchall()
+            self.attempts += 1
+            if self.attempts == 1:
+                elsewhere("UPDATE counter SET n = n + 10")
+            execute(f"UPDATE counter SET n = {n + 1}")
+
+        async def together(request):
+            for error in filter(None, await asyncio.gather(add(), add(), return_exceptions=True)):
+                raise error
+            return HttpResponse()
+
+        async def tries_again_itself(request):
+            with contextlib.suppress(django.db.OperationalError):
+                await add()
+            await add()
+            return HttpResponse()
+
+        for view, count, attempts in (together, 12, 4), (tries_again_itself, 11, 2):
+            self.setUp()
+            self.assertEqual(self.serve(view).status_code, 200)
+            self.assert_ended(count, attempts)
+
     def test_it_does_not_begin_again_while_a_job_of_its_own_may_still_commit(self):
         answered = threading.Event()
 
