@@ -20,6 +20,7 @@ So a bare connection in the same process can no longer stand in for another serv
 
 **Still open.** A job that is put in a queue, and commits after the request has lost or as part of another (`programs/queued_job_is_repeated`, which is expected
 to fail). No fix is possible short of never repeating, which is `writers=one`: a view that has appended to a list or sent a message looks to a driver like one that has not.
+Both make the same calls to SQLite, and the job's commit may come after any wait, or on another machine. So a rule that repeats the one repeats the other. That is why the middlewares are off until a program asks for them.
 
 **Test.** In `tests/tests/clients/middleware.py`: `test_a_request_is_not_served_again_if_a_thread_may_have_saved_something_for_it`,
 `test_a_commit_on_a_bare_connection_is_not_repeated`, the test after each, `test_a_commit_on_the_drivers_own_connection_is_not_repeated` and

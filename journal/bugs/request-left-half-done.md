@@ -21,6 +21,12 @@ One that has made way can lose, with an error (`programs/reader_that_made_way_lo
 program by then, so the only cure is to keep the lock, and with it the false busy errors that making way prevents. The same goes for a transaction that was overtaken before an effect,
 in a request that can't begin again. To refuse that effect would fail nearly all such requests on a busy database, though few would lose.
 Taking the lock when a reloaded object is first changed would be no cure: others commit while it waits for that.
+
+No other choice is left to a driver. Take two requests that have each committed and now read the same row, of which only the second will go on to write it. Nothing that
+we can see tells them apart until that write, so both get the same treatment. If other writers are kept out, that is the global lock above, and for a reader that pauses, a stall
+without end. If they are not, one may change the row. The second's write then rests on an old value, so it must fail or lose that update, and its first commit can't be taken back.
+On a local file it loses the update, in silence. Only a lock on single rows that the server enforced would do better, and the protocol has none.
+
 A request is also left half done if its wait for the lock outlasts `busy_timeout`, [as on a local file](../promise-check.md#wagtail-on-a-starved-machine)
 (`programs/long_wait_leaves_request_half_done`, which is expected to fail, and uses SQLAlchemy). No fix was tried. To wait for longer would override the program's own timeout, and a longer stall would do the same.
 

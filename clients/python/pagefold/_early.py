@@ -7,6 +7,8 @@ from contextlib import contextmanager, nullcontext, suppress
 from . import _attempt, _connection, _places
 
 _SETS_FOREIGN_KEYS = re.compile(_attempt.COMMENTS + r"PRAGMA\W+(\w+\W+)?foreign_keys\b[^=(]*[=(]", re.IGNORECASE)
+_NEEDS_NO_TRANSACTION = re.compile(_attempt.COMMENTS + r"(VACUUM\b|PRAGMA\W+(\w+\W+)?synchronous\b[^=(]*[=(])", re.IGNORECASE)
+_BEGINS = re.compile(r"\s*BEGIN\b", re.IGNORECASE)
 _BEGINS_ON_A_FILE = re.compile(_attempt.COMMENTS + r"(INSERT|UPDATE|DELETE|REPLACE|SAVEPOINT)\b", re.IGNORECASE)
 _BEGINS_UNLOCKED = re.compile(r"\s*BEGIN\b(?!.*\bEXCLUSIVE\b)", re.IGNORECASE | re.DOTALL)
 
@@ -31,6 +33,11 @@ class Transaction(_attempt.Transaction):
     def prepare(self, sql):
         if self.is_early and _SETS_FOREIGN_KEYS.match(sql):
             return self._outside()
+        if self.is_early and self.is_empty and not self.has_written():
+            if _NEEDS_NO_TRANSACTION.match(sql):
+                return self._outside()
+            if _BEGINS.match(sql):
+                return self._replaced()
         will_write = self.is_block or _attempt.is_write(sql)
         if self.is_empty and not self.has_written():
             if _attempt.must_lock(self.db, will_write) and self.is_worth_locking(will_write):
@@ -94,6 +101,17 @@ class Transaction(_attempt.Transaction):
             yield
         finally:
             self._begin(self.is_locked, self.may_write())
+
+    @contextmanager
+    def _replaced(self):
+        """The program's own `BEGIN` takes the place of ours, as if a listener had sent it."""
+        end(self.db)
+        self.db.rollback()
+        try:
+            yield
+        finally:
+            if not self.db.in_transaction:
+                begin(self.db)
 
     def _begin(self, lock, will_write):
         self.is_locked = False

@@ -199,6 +199,26 @@ assert pagefold._load.unreported_commits(False) == 1
         work()
         self.assertEqual((count(), self.attempts), (21, 3))
 
+    def test_sqlalchemy_can_start_with_a_statement_that_must_be_outside_a_transaction(self):
+        engine = sqlalchemy.create_engine("sqlite+pagefold:///counter?timeout=0.1")
+        hasty = pagefold.connect("counter", isolation_level=None, timeout=0.1)
+        with engine.connect() as mine:
+            hasty.execute("BEGIN EXCLUSIVE")
+            self.assertRaises(sqlalchemy.exc.OperationalError, mine.exec_driver_sql, "BEGIN EXCLUSIVE")
+            hasty.execute("ROLLBACK")
+            self.assertTrue(mine.connection.in_transaction)
+        engine = sqlalchemy.create_engine("sqlite+pagefold:///counter?timeout=60")
+        for n, sql in enumerate(["VACUUM", "PRAGMA synchronous = NORMAL", "BEGIN", "BEGIN IMMEDIATE", "BEGIN EXCLUSIVE"]):
+            for end in sqlalchemy.Connection.rollback, sqlalchemy.Connection.commit:
+                with engine.connect() as mine:
+                    mine.exec_driver_sql(sql)
+                    self.assertTrue(mine.connection.in_transaction)
+                    if "EXCLUSIVE" in sql:
+                        self.assertRaises(sqlite3.OperationalError, hasty.execute, "UPDATE counter SET n = 9")
+                    mine.exec_driver_sql("UPDATE counter SET n = n + 1")
+                    end(mine)
+            self.assertEqual(count(), n + 1)
+
     def test_a_transaction_that_gives_up_says_why(self):
         mine = pagefold.connect("counter")
         with self.assertRaises(sqlite3.OperationalError) as caught:
