@@ -11,7 +11,7 @@ SQLAlchemy took the object for saved, and sent nothing. Node also gave a handler
 **Fix.** An attempt remembers what the ORM changes, and that is put back before a repeat: for Django the keys of saved and deleted objects and their children's copies,
 for TypeORM the columns that it fills in, and for SQLAlchemy a new object's state before its flush, less the relatives that the attempt has made or loaded.
 Objects that went to another kind of database are left alone, since that may have committed. Node also puts back a request's `body`, `params` and `query`.
-A detached SQLAlchemy object with unsaved changes can't be put back, since the function may make them again, so that takes the lock and is not repeated.
+A detached SQLAlchemy object with unsaved changes can't be put back, since the function may make them again, so that takes the lock and is not repeated, unless it has only gained children that the attempt has made.
 To do so for every object with children was tried: 214 of 400 orders then failed, having been overtaken before their flush.
 
 **Test.** `tests/tests/clients/objects.py`. In `package.js`: "an object that TypeORM has saved in a lost attempt" and "each attempt gets the request's body as it came".

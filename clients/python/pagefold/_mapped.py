@@ -15,6 +15,9 @@ from sqlalchemy.orm.collections import collection_adapter
 
 from . import _attempt, _connection
 
+# The kinds of relationship that keep no collection.
+_UNLOADED = ("dynamic", "write_only")
+
 # When each object was made or loaded, by its state.
 _made = weakref.WeakKeyDictionary()
 
@@ -37,7 +40,22 @@ def _before_attach(session, state):
         _made.setdefault(state, time.monotonic())
     elif state.key is not None and state.modified:
         # A rollback would forget these changes, and we can't tell whether the next attempt would make them again.
-        _lock_if_older(state, _attempt.repeatable_functions())
+        _lock_if_older(state, [it for it in _attempt.repeatable_functions() if not _has_only_new_children(state, it)])
+
+
+def _has_only_new_children(state, attempt):
+    """Whether its only change is that objects of this attempt have joined its collections, as by `Order(customer=customer)`."""
+    for key in list(state.committed_state):
+        relation = state.mapper.relationships.get(key)
+        if relation is None or not relation.uselist or relation.lazy in _UNLOADED:
+            return False
+        if pending := state._pending_mutations.get(key):
+            added, deleted = pending.added_items, pending.deleted_items
+        else:
+            added, _, deleted = state.attrs[key].history
+        if deleted or any(_is_older(inspect(it), attempt) for it in added or ()):
+            return False
+    return True
 
 
 @event.listens_for(Session, "before_flush")
@@ -49,7 +67,7 @@ def _before_flush(session, *_):
     for state in map(inspect, session.new):
         values = {key: state.dict[key] for key in state.mapper.attrs.keys() if key in state.dict}
         _attempt.remember(_make_new, state, (values, dict(state.committed_state)))
-        if any(it.lazy in ("dynamic", "write_only") and it.key in values for it in state.mapper.relationships):
+        if any(it.lazy in _UNLOADED and it.key in values for it in state.mapper.relationships):
             _lock_if_older(state, attempts)
 
 

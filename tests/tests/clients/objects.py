@@ -160,9 +160,9 @@ class ObjectsFromOutside(unittest.TestCase):
                 owners = db.execute("SELECT who FROM shop_item LEFT JOIN shop_sale ON sale_id = shop_sale.id").fetchall()
                 self.assertEqual((owners, self.attempts), ([("me",)] * items, 1 + is_repeated))
 
-    def detached(self, who="nobody"):
+    def detached(self, who="nobody", **more):
         with Session(self.engine, expire_on_commit=False) as session, session.begin():
-            session.add(sale := MappedSale(who=who))
+            session.add(sale := MappedSale(who=who, **more))
         return sale
 
     def test_sqlalchemy_saves_a_new_object(self):
@@ -174,6 +174,11 @@ class ObjectsFromOutside(unittest.TestCase):
             session.add(item)
 
         self.in_each_kind_of_session(lambda: (self.detached("me"), MappedItem())[1], save, items=1)
+
+    def test_and_a_child_that_each_attempt_makes_for_a_detached_parent(self):
+        for more in {}, {"items": []}:
+            save = lambda session, sale: session.add(MappedItem(sale=sale))
+            self.in_each_kind_of_session(lambda: self.detached("me", **more), save, items=1)
 
     def test_and_a_change_that_each_attempt_makes(self):
         self.in_each_kind_of_session(self.detached, lambda session, sale: (session.add(sale), setattr(sale, "who", "me")))
