@@ -44,8 +44,10 @@ pub fn latest<'a>(history: &History<'a>) -> &'a Checkpoint {
         .map(|(_, tip)| *tip)
         .filter(|it| it.last_write() == history[0].1.last_write())
         .collect();
+    // An id that has had no owner, as when it came back dropped, has not been seen since its last commit.
+    let current = level.iter().filter(|it| !level.iter().any(|other| other.succeeds(it)));
     // Sequence numbers say nothing between ids that have gone on side by side.
-    let seen_last = level.iter().max_by_key(|it| (it.through, it.sequence())).expect("a history has a tip");
+    let seen_last = current.max_by_key(|it| (it.through, it.sequence())).expect("a history has a tip");
     level
         .iter()
         .filter(|it| it.id == seen_last.id)

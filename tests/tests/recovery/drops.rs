@@ -135,6 +135,31 @@ fn a_dropped_database_is_recovered_up_to_its_drop() {
 }
 
 #[test]
+fn a_drop_that_a_backup_first_sees_after_a_recovery_is_recovered_as_a_drop() {
+    let mut pagefold = Pagefold::serve();
+    let backup = pagefold.path("backup");
+    let record = Record::new(&pagefold, &["shop", "gone"]);
+    record.add(&pagefold, "shop");
+    pagefold.command(&["drop", "shop"]);
+    shell(&pagefold, "shop", "CREATE TABLE stray(x)").unwrap();
+    pagefold.command(&["backup", "--to", text(&backup)]);
+    pagefold.command(&["undrop", "shop", "--replace"]);
+    pagefold.command(&["drop", "gone"]);
+    pagefold.command(&["gc", "shop"]);
+    lose_commit_store(&mut pagefold);
+    recover(&pagefold, &[]);
+    pagefold.command(&["backup", "--to", text(&backup)]);
+
+    let new = recovered(text(&backup));
+    assert_eq!(names(&new, &[]), ["shop"]);
+    assert_eq!(shell(&new, "shop", "SELECT count(*) FROM ledger").unwrap(), "1");
+    new.command(&["undrop", "gone"]);
+    // Nor does the drop outlast its undoing.
+    new.command(&["backup", "--to", text(&backup)]);
+    assert_eq!(names(&recovered(text(&backup)), &[]), ["gone", "shop"]);
+}
+
+#[test]
 fn a_pack_that_is_deleted_is_gone_from_the_disk_before_the_drop_is_done() {
     const SPY: &str = r#"#include <stdio.h>
         #include <unistd.h>

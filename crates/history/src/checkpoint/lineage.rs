@@ -108,6 +108,14 @@ impl Checkpoint {
         self.manifest.extras.gaps.last().is_some_and(|gap| gap.is_recovery() && gap.after == version)
     }
 
+    /// Whether a recovery put this in `other`'s place after that was last seen. This need not have been seen since.
+    pub fn succeeds(&self, other: &Self) -> bool {
+        let recovery = self.manifest.extras.gaps.iter().rfind(|gap| gap.is_recovery());
+        self.ancestors().contains(&other.id)
+            && self.sequence() > other.sequence()
+            && recovery.is_some_and(|gap| gap.resumed >= other.through)
+    }
+
     /// Whether `other` was still going on, idle or not, after this had been recovered from it.
     fn is_outlived_by(&self, other: &Self) -> bool {
         let mut recoveries = self.manifest.extras.gaps.iter().filter(|gap| gap.is_recovery());
