@@ -139,6 +139,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A sound schema was called corrupt after an outage](bugs/half-schema-is-called-corrupt.md)
 - [`--history` turned off the check for missing commits](bugs/history-option-hides-missing-commits.md)
 - [A pattern with no folder missed the next release, and a child took a copy for the database](bugs/home-of-a-pattern-is-lost.md)
+- [One cell's hung pack store stopped the folds and commits of the others](bugs/hung-cell-stops-all-folds.md)
 - [`import` made a private file readable in `/tmp`](bugs/import-exposes-private-file.md)
 - [`import` gave new rowids to a file with `auto_vacuum`](bugs/import-renumbers-rowids.md)
 - [`integrity_check` reported a busy error as a finding](bugs/integrity-check-gives-busy-as-row.md)

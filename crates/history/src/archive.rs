@@ -27,7 +27,7 @@ use crate::{Clock, DatabaseLabel, DiskCache, Error, Follower, History, SystemClo
 
 /// The longest that one commit is held back before commits are refused altogether.
 const LONGEST_DELAY: Duration = Duration::from_millis(200);
-/// These bound the memory and the cores that background work takes, however many databases there are.
+/// These bound the memory and the cores that background work takes for one cell, however many databases it has.
 const CONCURRENT_FOLDS: usize = 8;
 const CONCURRENT_REWRITES: usize = 2;
 const CONCURRENT_SCANS: usize = 1;
@@ -104,6 +104,7 @@ pub enum Pressure {
 /// Room in the log for one commit. Drop it once that has been appended or has failed.
 pub struct Reservation {
     archive: Arc<Archive>,
+    id: DatabaseId,
     bytes: u64,
     /// The same if it is for a short memtable, and otherwise 0.
     short: u64,
@@ -118,8 +119,37 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.archive.reserved.fetch_sub(self.bytes, Ordering::Relaxed);
-        self.archive.short.fetch_sub(self.short, Ordering::Relaxed);
+        let cell = self.archive.cell(self.id);
+        cell.reserved.fetch_sub(self.bytes, Ordering::Relaxed);
+        cell.short.fetch_sub(self.short, Ordering::Relaxed);
+    }
+}
+
+/// What a server's databases in one cell take up. A cell whose pack store is down keeps all of it for as long, so it is
+/// kept apart from the other cells'.
+pub(crate) struct CellShare {
+    /// The weight of all that they have not folded yet.
+    unfolded: AtomicU64,
+    /// The most that the commits on their way to the log can add to that.
+    reserved: AtomicU64,
+    /// The part of both that belongs to short memtables.
+    short: AtomicU64,
+    pub folds: Semaphore,
+    pub rewrites: Semaphore,
+    /// For reading a whole database in order to start its chain of digests.
+    pub scans: Semaphore,
+}
+
+impl CellShare {
+    fn new() -> Self {
+        Self {
+            unfolded: AtomicU64::new(0),
+            reserved: AtomicU64::new(0),
+            short: AtomicU64::new(0),
+            folds: Semaphore::new(CONCURRENT_FOLDS),
+            rewrites: Semaphore::new(CONCURRENT_REWRITES),
+            scans: Semaphore::new(CONCURRENT_SCANS),
+        }
     }
 }
 
@@ -130,17 +160,8 @@ pub struct Archive {
     pub(crate) pages: PageCache,
     pub(crate) options: Options,
     trusted_clock: TrustedClock,
-    /// The weight of all that this server's databases have not folded yet.
-    unfolded: AtomicU64,
-    /// The most that the commits on their way to the log can add to that.
-    reserved: AtomicU64,
-    /// The part of both that belongs to short memtables.
-    short: AtomicU64,
-    pub(crate) folds: Semaphore,
-    pub(crate) rewrites: Semaphore,
+    cells: Vec<CellShare>,
     damage_met: AtomicU64,
-    /// For reading a whole database in order to start its chain of digests.
-    pub(crate) scans: Semaphore,
 }
 
 impl Archive {
@@ -149,17 +170,12 @@ impl Archive {
         let block_bytes = options.cache_bytes / 6;
         Arc::new(Self {
             placement,
+            cells: (0..packs.cell_count()).map(|_| CellShare::new()).collect(),
             packs: Packs::new(packs, options.disk.clone(), block_bytes).into(),
             pages: PageCache::new(options.cache_bytes - block_bytes),
             trusted_clock: TrustedClock::new(options.clock.clone()),
             options,
-            unfolded: AtomicU64::new(0),
-            reserved: AtomicU64::new(0),
-            short: AtomicU64::new(0),
-            folds: Semaphore::new(CONCURRENT_FOLDS),
-            rewrites: Semaphore::new(CONCURRENT_REWRITES),
             damage_met: AtomicU64::new(0),
-            scans: Semaphore::new(CONCURRENT_SCANS),
         })
     }
 
@@ -253,7 +269,7 @@ impl Archive {
         let Replayed { stored, layer_refs, state } = replayed.expect("it has caught up");
         let checkpointer = label.map(|label| Checkpointer::new(label, folder, &state.manifest));
 
-        self.recount(0, state.unfolded);
+        self.recount(id, 0, state.unfolded);
         Ok(History {
             archive: self.clone(),
             store,
@@ -277,14 +293,28 @@ impl Archive {
         })
     }
 
+    /// The share of a database's cell.
+    pub(crate) fn cell(&self, id: DatabaseId) -> &CellShare {
+        &self.cells[self.packs.store.cell_of_group(id.group())]
+    }
+
+    /// A sum over the cells, as it counts against a database. It leaves out the fullest of the other cells, so one that is
+    /// down stops nobody else. However many are, the log then grows to no more than twice its allowance.
+    fn used(&self, id: DatabaseId, weight: impl Fn(&CellShare) -> u64) -> u64 {
+        let own = self.cell(id);
+        let others = self.cells.iter().filter(|it| !std::ptr::eq(*it, own)).map(&weight);
+        let (sum, fullest) = others.fold((0, 0), |(sum, fullest), it| (sum + it, it.max(fullest)));
+        weight(own) + sum - fullest
+    }
+
     /// Follows a change in the weight of one memtable. One that came too long from another server counts for no more
     /// than it could have grown to here, so that it stops nobody else.
-    pub(crate) fn recount(&self, before: u64, after: u64) {
+    pub(crate) fn recount(&self, id: DatabaseId, before: u64, after: u64) {
         let [was_short, is_short] =
             [before, after].map(|weight| if self.is_short(weight) { weight } else { 0 });
-        self.short.fetch_add(is_short.wrapping_sub(was_short), Ordering::Relaxed);
+        self.cell(id).short.fetch_add(is_short.wrapping_sub(was_short), Ordering::Relaxed);
         let [before, after] = [before, after].map(|weight| weight.min(self.options.log_bytes / 3 * 2 + 1));
-        self.unfolded.fetch_add(after.wrapping_sub(before), Ordering::Relaxed);
+        self.cell(id).unfolded.fetch_add(after.wrapping_sub(before), Ordering::Relaxed);
     }
 
     fn is_short(&self, weight: u64) -> bool {
@@ -292,9 +322,10 @@ impl Archive {
     }
 
     /// Whether a memtable of this weight may grow whatever the long ones hold.
-    fn is_spared(&self, weight: u64) -> bool {
+    fn is_spared(&self, id: DatabaseId, weight: u64) -> bool {
         self.is_short(weight)
-            && self.short.load(Ordering::Relaxed) < self.options.log_bytes / KEPT_FOR_SHORT_MEMTABLES
+            && self.used(id, |it| it.short.load(Ordering::Relaxed))
+                < self.options.log_bytes / KEPT_FOR_SHORT_MEMTABLES
     }
 
     /// What it weighs to start a segment. That costs a pack and a manifest, however little is in it.
@@ -304,32 +335,35 @@ impl Archive {
 
     /// For a database whose own memtable has the weight `own`. Pressure alone would come too late: a short message can
     /// stand for hundreds of megabytes of pages, and many can be under way.
-    pub(crate) fn reserve(self: &Arc<Self>, own: u64, bytes: u64) -> Option<Reservation> {
+    pub(crate) fn reserve(self: &Arc<Self>, id: DatabaseId, own: u64, bytes: u64) -> Option<Reservation> {
         let log = self.options.log_bytes;
-        let taken = self.reserved.fetch_add(bytes, Ordering::Relaxed) + self.unfolded.load(Ordering::Relaxed);
-        let (is_spared, is_short) = (self.is_spared(own + bytes), self.is_short(own + bytes));
+        self.cell(id).reserved.fetch_add(bytes, Ordering::Relaxed);
+        let wanted =
+            self.used(id, |it| it.reserved.load(Ordering::Relaxed) + it.unfolded.load(Ordering::Relaxed));
+        let taken = wanted - bytes;
+        let (is_spared, is_short) = (self.is_spared(id, own + bytes), self.is_short(own + bytes));
         let reservation =
-            Reservation { archive: self.clone(), bytes, short: if is_short { bytes } else { 0 } };
-        self.short.fetch_add(reservation.short, Ordering::Relaxed);
+            Reservation { archive: self.clone(), id, bytes, short: if is_short { bytes } else { 0 } };
+        self.cell(id).short.fetch_add(reservation.short, Ordering::Relaxed);
         let room = if is_short { log } else { log - log / KEPT_FOR_SHORT_MEMTABLES };
         // However large a commit is, a log that is nearly empty takes it.
-        (is_spared || taken + bytes <= room || taken <= log / KEPT_FOR_SHORT_MEMTABLES).then_some(reservation)
+        (is_spared || wanted <= room || taken <= log / KEPT_FOR_SHORT_MEMTABLES).then_some(reservation)
     }
 
-    /// The share of its allowance that the log has used.
-    pub(crate) fn fullness(&self) -> f64 {
-        self.unfolded.load(Ordering::Relaxed) as f64 / self.options.log_bytes as f64
+    /// The share of its allowance that the log has used, as it counts against a database.
+    pub(crate) fn fullness(&self, id: DatabaseId) -> f64 {
+        self.used(id, |it| it.unfolded.load(Ordering::Relaxed)) as f64 / self.options.log_bytes as f64
     }
 
     /// For a database whose own memtable has this weight. That counts for half as much again, so one database can
     /// fill no more than two thirds of the log, and those with short memtables feel nothing until their own part is full
     /// too.
-    pub(crate) fn pressure(&self, own: u64) -> Pressure {
+    pub(crate) fn pressure(&self, id: DatabaseId, own: u64) -> Pressure {
         const SLOW_FROM: f64 = 2.0 / 3.0;
-        match self.fullness() + own as f64 / 2.0 / self.options.log_bytes as f64 {
+        match self.fullness(id) + own as f64 / 2.0 / self.options.log_bytes as f64 {
             ..SLOW_FROM => Pressure::None,
             ..1.0 if self.is_short(own) => Pressure::None,
-            _ if self.is_spared(own) => Pressure::None,
+            _ if self.is_spared(id, own) => Pressure::None,
             fullness @ ..1.0 => {
                 Pressure::Slow(LONGEST_DELAY.mul_f64(((fullness - SLOW_FROM) / (1.0 - SLOW_FROM)).powi(2)))
             }

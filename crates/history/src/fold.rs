@@ -35,7 +35,7 @@ impl History {
             let (first, last) =
                 (segment.commits[0].commit, segment.commits[segment.commits.len() - 1].commit);
             let anchor = self.anchor_for_fold(last.version).await?;
-            let permit = self.archive.folds.acquire().await;
+            let permit = self.archive.cell(self.id).folds.acquire().await;
             let mut layer = self.write_segment(&segment).await?;
             drop(permit);
             layer.date(&first, &last);

@@ -98,7 +98,7 @@ impl History {
         let mut state = self.state.write();
         let weight = state.append(record, images, &self.archive);
         self.published.store(state.published_head());
-        self.archive.recount(state.unfolded - weight, state.unfolded);
+        self.archive.recount(self.id, state.unfolded - weight, state.unfolded);
         let limit = self.archive.options.fold_bytes;
         if state.unfolded == weight || (limit..limit + weight).contains(&state.unfolded) {
             self.maintenance.fold_soon();
@@ -119,7 +119,7 @@ impl History {
 
     /// How to treat the next commit.
     pub fn pressure(&self) -> Pressure {
-        self.archive.pressure(self.state.read().unfolded)
+        self.archive.pressure(self.id, self.state.read().unfolded)
     }
 
     /// Keeps room in the log for a commit, if there is any. It has at most this many bytes of whole pages apart
@@ -127,7 +127,7 @@ impl History {
     pub fn reserve(&self, bytes: u64, new_pages: u32, is_staged: bool) -> Option<Reservation> {
         let segment = if is_staged { self.archive.segment_weight() } else { 0 };
         let weight = bytes + segment + u64::from(new_pages) / UNWRITTEN_PAGES_IN_A_BYTE;
-        self.archive.reserve(self.state.read().unfolded, weight)
+        self.archive.reserve(self.id, self.state.read().unfolded, weight)
     }
 
     /// Fails if the commit store is on this machine's disk, and that is too full for commits of any size.
@@ -183,7 +183,7 @@ impl History {
 impl Drop for History {
     fn drop(&mut self) {
         self.close();
-        self.archive.recount(self.state.read().unfolded, 0);
+        self.archive.recount(self.id, self.state.read().unfolded, 0);
     }
 }
 

@@ -169,7 +169,7 @@ impl History {
             manifest.layers.iter().position(|layer| Some(layer.id) == *reserved).map_or(0, |at| at + 1);
         let Some(layers) = self.choose_merge(&manifest, skip, SMALL_MERGE) else { return Ok(false) };
         drop(manifest);
-        let _permit = self.archive.folds.acquire().await;
+        let _permit = self.archive.cell(self.id).folds.acquire().await;
         self.merge_unless_damaged(layers).await.map(|()| true)
     }
 
@@ -211,7 +211,7 @@ impl History {
             *reserved = layers.last().map(|layer| layer.id);
             (layers, collect)
         };
-        let _permit = self.archive.rewrites.acquire().await;
+        let _permit = self.archive.cell(self.id).rewrites.acquire().await;
         let last = layers.last().map(|layer| layer.last);
         if !collect {
             self.merge_unless_damaged(layers).await?;
@@ -236,7 +236,7 @@ async fn fold_loop(mut pacer: Pacer) {
         let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 256) as f64 / 1024.0;
         let time_limit = options.fold_after.min(history.retention() / 4).mul_f64(share);
         let due = unfolded >= options.fold_bytes
-            || (unfolded >= WORTH_FOLDING && history.archive.fullness() > CROWDED)
+            || (unfolded >= WORTH_FOLDING && history.archive.fullness(history.id) > CROWDED)
             || waiting_since.is_some_and(|since| since.elapsed() >= time_limit)
             // Commits may have waited under an earlier owner, or while the last fold's layers were merged.
             || (unfolded > 0 && history.recovery_lag() >= time_limit);

@@ -211,7 +211,7 @@ impl History {
         let folded = weight_after(&state.manifest) - weight_after(&manifest);
         state.unfolded -= folded;
         state.manifest = manifest;
-        self.archive.recount(state.unfolded + folded, state.unfolded);
+        self.archive.recount(self.id, state.unfolded + folded, state.unfolded);
         self.maintenance.fold_soon();
         self.maintenance.tidy_soon();
         Ok(())

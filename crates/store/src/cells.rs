@@ -68,10 +68,6 @@ impl Cells {
         Ok(Arc::new(Self { cells, groups, own }))
     }
 
-    fn cell_of_group(&self, group: u16) -> usize {
-        self.groups.get(usize::from(group)).copied().unwrap_or(FIRST)
-    }
-
     /// The one cell that has all of a folder, if there is one.
     fn cell_of(&self, folder: &str) -> Option<usize> {
         let is_id = |part: &&str| part.len() == ID_DIGITS && part.bytes().all(|it| it.is_ascii_hexdigit());
@@ -191,8 +187,12 @@ impl PackStore for Cells {
         }
     }
 
-    fn is_in_first_cell(&self, group: u16) -> bool {
-        self.cell_of_group(group) == FIRST
+    fn cell_count(&self) -> usize {
+        self.cells.len()
+    }
+
+    fn cell_of_group(&self, group: u16) -> usize {
+        self.groups.get(usize::from(group)).copied().unwrap_or(FIRST)
     }
 }
 

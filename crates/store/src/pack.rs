@@ -71,8 +71,18 @@ pub trait PackStore: Send + Sync + 'static {
     /// Removes a pack, if it exists.
     async fn delete(&self, name: &str) -> Result<(), PackError>;
 
+    /// How many parts it has that can fail on their own.
+    fn cell_count(&self) -> usize {
+        1
+    }
+
+    /// Which of those has a commit group's packs.
+    fn cell_of_group(&self, _group: u16) -> usize {
+        0
+    }
+
     /// Whether a commit group's packs are where a server that has not been told of the group would look.
-    fn is_in_first_cell(&self, _group: u16) -> bool {
-        true
+    fn is_in_first_cell(&self, group: u16) -> bool {
+        self.cell_of_group(group) == 0
     }
 }

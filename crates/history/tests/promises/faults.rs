@@ -1,10 +1,12 @@
 //! Crashes, outages and damage cost time, never a right answer.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
-use pagefold_format::{PageNo, Version};
-use pagefold_history::{Error, Pressure, Stored};
+use pagefold_format::{DatabaseId, PageNo, PageSize, Version};
+use pagefold_history::{Archive, Error, Pressure, Stored};
 use pagefold_store::PackStore;
 
 use crate::world::{DAY, Database, World};
@@ -167,6 +169,60 @@ async fn a_database_that_fills_the_log_is_stopped_before_its_neighbour_is() {
         greedy.edit([1, 2]).await;
     }
     assert_ne!(modest.history.pressure(), Pressure::Refuse);
+}
+
+/// Commits new contents for the first `count` pages, without putting a pack.
+async fn write_inline(db: &mut Database, count: u32) {
+    let size = PageSize::new(512).unwrap();
+    let pages = (1..=count).map(|page| (page, Some(db.random_page(size)))).collect();
+    let prepared = db.prepare(size, count, Default::default(), pages).await;
+    db.log(prepared).await;
+}
+
+/// Writes to ten new databases of a group for as long as they are let, and returns them.
+async fn fill_log(world: &World, server: &Arc<Archive>, group: u64) -> Vec<Database> {
+    let mut all = Vec::new();
+    for number in 1..=10 {
+        let mut db = world.create_on(server.clone(), group << DatabaseId::GROUP_SHIFT | number).await;
+        while db.history.pressure() != Pressure::Refuse {
+            write_inline(&mut db, 4).await;
+        }
+        all.push(db);
+    }
+    all
+}
+
+#[tokio::test]
+async fn a_cell_whose_pack_store_hangs_keeps_no_other_from_folding() {
+    let world = World::new();
+    let server = world.server();
+    for number in 1..=20 {
+        let mut db = world.create_on(server.clone(), 1 << DatabaseId::GROUP_SHIFT | number).await;
+        write_inline(&mut db, 4).await;
+        tokio::spawn(async move { db.history.fold().await });
+    }
+    while world.stores.hung_puts.load(SeqCst) < 8 {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let mut healthy = world.create_on(server, 1).await;
+    write_inline(&mut healthy, 4).await;
+    let collected = tokio::time::timeout(Duration::from_secs(60), healthy.history.collect_now());
+    collected.await.expect("it waits for the other cell").unwrap();
+}
+
+#[tokio::test]
+async fn nor_from_committing_and_the_log_has_a_bound_however_many_hang() {
+    let mut world = World::new();
+    world.options.log_bytes = 1_000_000;
+    let server = world.server();
+    let mut healthy = world.create_on(server.clone(), 1).await;
+    healthy.history.close();
+    write_inline(&mut healthy, 20).await;
+    let _first = fill_log(&world, &server, 1).await;
+    assert_eq!(healthy.history.pressure(), Pressure::None);
+    assert!(healthy.history.reserve(500_000, 0, false).is_some());
+    let _second = fill_log(&world, &server, 2).await;
+    assert!(healthy.history.reserve(500_000, 0, false).is_none());
 }
 
 #[tokio::test]

@@ -51,6 +51,8 @@ pub struct Stores {
     pub commits: Memory,
     pub packs: Objects,
     pub packs_down: AtomicBool,
+    /// Each of the first three groups has a cell, and only the first of those works. This counts the others' puts.
+    pub hung_puts: AtomicU64,
     /// The change that takes this to zero is made but reported as failed. Later ones just fail.
     pub changes_left: AtomicI64,
     pub requests: AtomicU64,
@@ -133,6 +135,10 @@ impl CommitStore for Stores {
 #[async_trait]
 impl PackStore for Stores {
     async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        if name.starts_with("0001") || name.starts_with("0002") {
+            self.hung_puts.fetch_add(1, SeqCst);
+            return std::future::pending().await;
+        }
         self.bytes_put.fetch_add(content.len() as u64, SeqCst);
         self.change_packs(self.reach_packs()?.put(name, content)).await
     }
@@ -157,6 +163,14 @@ impl PackStore for Stores {
     async fn delete(&self, name: &str) -> Result<(), PackError> {
         self.change_packs(self.reach_packs()?.delete(name)).await
     }
+
+    fn cell_count(&self) -> usize {
+        3
+    }
+
+    fn cell_of_group(&self, group: u16) -> usize {
+        if group < 3 { group.into() } else { 0 }
+    }
 }
 
 pub struct World {
@@ -172,6 +186,7 @@ impl World {
             commits: Memory::default(),
             packs: Objects::memory(),
             packs_down: false.into(),
+            hung_puts: 0.into(),
             changes_left: i64::MAX.into(),
             requests: 0.into(),
             gets: 0.into(),
