@@ -137,6 +137,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A frozen waiter woke to a lock that it had already lost](bugs/grant-lapses-in-freeze.md)
 - [Under gevent, conflicting transactions stall their process (open)](bugs/greenlets-stall.md)
 - [A sound schema was called corrupt after an outage](bugs/half-schema-is-called-corrupt.md)
+- [A database that was just over `--max-history-size` took no commit ever again](bugs/history-limit-never-lifts.md)
 - [`--history` turned off the check for missing commits](bugs/history-option-hides-missing-commits.md)
 - [A pattern with no folder missed the next release, and a child took a copy for the database](bugs/home-of-a-pattern-is-lost.md)
 - [One cell's hung pack store stopped the folds and commits of the others](bugs/hung-cell-stops-all-folds.md)

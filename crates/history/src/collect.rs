@@ -25,8 +25,8 @@ impl History {
         &layers[..manifest.whole_commits(count)]
     }
 
-    /// Whether flattening these layers would free enough to pay for itself.
-    pub(crate) async fn is_wasteful(&self, layers: &[Layer]) -> Result<bool, Error> {
+    /// Whether flattening these layers would free enough to pay for itself, or may free anything if the database `needs_room`.
+    pub(crate) async fn is_wasteful(&self, layers: &[Layer], needs_room: bool) -> Result<bool, Error> {
         let Some(last) = layers.last() else { return Ok(false) };
         if self.has_damage_in(layers) {
             return Ok(true);
@@ -43,7 +43,8 @@ impl History {
         }
         let needed_bytes = largest.bytes as f64 * needed.len() as f64 / stored.max(1) as f64;
         let total: u64 = layers.iter().map(|layer| layer.bytes).sum();
-        Ok((layers.len() > 1 || largest.kind != Kind::Base) && total as f64 >= WASTE * needed_bytes)
+        Ok((layers.len() > 1 || largest.kind != Kind::Base)
+            && (needs_room || total as f64 >= WASTE * needed_bytes))
     }
 
     /// Replaces the oldest layers with a base of their last version, unless a reader has come for an older one.

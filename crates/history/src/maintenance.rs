@@ -49,8 +49,9 @@ const OVER_LIMIT_LASTS: Duration = Duration::from_secs(600);
 pub(crate) struct Maintenance {
     /// Held to fold or to merge small layers. It guards the newest layer that the other loop is rewriting.
     pub folding: tokio::sync::Mutex<Option<LayerId>>,
-    /// Held for a large rewrite. It guards the last expired version that was not worth collecting.
-    rewriting: tokio::sync::Mutex<Option<Version>>,
+    /// Held for a large rewrite. It guards the last expired version that was not worth collecting, and whether room was
+    /// needed then.
+    rewriting: tokio::sync::Mutex<Option<(Version, bool)>>,
     pub sweeping: tokio::sync::Mutex<()>,
     /// The last version of a merge that met a damaged pack. Later layers must go on being merged.
     damaged: Mutex<Option<Version>>,
@@ -109,15 +110,16 @@ impl History {
         }
     }
 
+    /// Whether the packs are over a limit for which a commit has lately been refused.
+    fn needs_room(&self) -> bool {
+        let over_limit = *self.maintenance.over_limit.lock();
+        over_limit
+            .is_some_and(|(limit, when)| when.elapsed() < OVER_LIMIT_LASTS && self.usage().pack_bytes > limit)
+    }
+
     /// The weakest pin that collection has to respect.
     pub(crate) fn weakest_pin(&self) -> Strength {
-        let over_limit = *self.maintenance.over_limit.lock();
-        match over_limit {
-            Some((limit, when)) if when.elapsed() < OVER_LIMIT_LASTS && self.usage().pack_bytes > limit => {
-                Strength::Strong
-            }
-            _ => Strength::Weak,
-        }
+        if self.needs_room() { Strength::Strong } else { Strength::Weak }
     }
 
     /// Folds, collects and sweeps all that can be now, and waits for it.
@@ -193,14 +195,15 @@ impl History {
     /// Collects, or else merges, if either is worthwhile. Says whether it was.
     async fn rewrite(&self) -> Result<bool, Error> {
         let mut judged = self.maintenance.rewriting.lock().await;
+        let needs_room = self.needs_room();
         let (layers, collect) = {
             let mut reserved = self.maintenance.folding.lock().await;
             *reserved = None;
             let manifest = self.settled().await.map(|_| self.manifest())?;
             let expired =
                 if Instant::now() < self.maintenance.grace_ends { &[] } else { self.expired(&manifest) };
-            let last = expired.last().map(|layer| layer.last);
-            let collect = last != *judged && self.reread(|| self.is_wasteful(expired)).await?;
+            let last = expired.last().map(|layer| (layer.last, needs_room));
+            let collect = last != *judged && self.reread(|| self.is_wasteful(expired, needs_room)).await?;
             let layers = if collect {
                 Some(expired.to_vec())
             } else {
@@ -212,7 +215,7 @@ impl History {
             (layers, collect)
         };
         let _permit = self.archive.cell(self.id).rewrites.acquire().await;
-        let last = layers.last().map(|layer| layer.last);
+        let last = layers.last().map(|layer| (layer.last, needs_room));
         if !collect {
             self.merge_unless_damaged(layers).await?;
         } else if let Err(error) = self.flatten(layers).await {

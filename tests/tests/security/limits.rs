@@ -241,6 +241,19 @@ fn a_history_that_is_over_its_limit_takes_no_more_commits() {
 }
 
 #[test]
+fn and_takes_them_again_once_its_history_has_expired_however_little_that_frees() {
+    let server = Guarded::start();
+    let token = token_with(&server.keys, "--max-history-size=2MB");
+    let db = server.open("ours/shop", &token).unwrap();
+    db.run("CREATE TABLE big AS SELECT randomblob(1800000)");
+    db.run(&"UPDATE t SET a = randomblob(130000);".repeat(2));
+    server.command(&token, "gc ours/shop").unwrap();
+    assert!(complaint(&db, "DELETE FROM big").contains("history is over its limit"));
+    server.command(&token, "retention ours/shop 1s").unwrap();
+    eventually(|| db.execute_batch("DELETE FROM big").is_ok());
+}
+
+#[test]
 fn a_read_tokens_snapshot_outlives_the_window_only_until_it_keeps_writers_out() {
     let server = Guarded::start();
     let token = token_with(&server.keys, "--max-history-size=1MB");
