@@ -13,6 +13,7 @@ given up, with an error that said so. Now a backup whose only damaged layers are
 
 **Still open** (`backups/damaged_backup_of_held_refused`). The copy is refused if the pack store has not those versions either, unless it has the very same layers. To take a damaged layer,
 a server would have to show that no read of a held version goes through the damage, or else an admin could destroy history by it. The database comes back without `--from`, and the copy beside it.
+To put only the backup's later layers on top of the pack store's was weighed too, and not built. It works only where one of the backup's layers begins just after the pack store's last version.
 
 **Test.** `and_from_one_that_is_damaged_where_the_pack_store_is_sound` and `and_from_one_that_lacks_a_pack_which_the_pack_store_has`, in `tests/tests/recovery/neighbours.rs`.
 

@@ -11,6 +11,9 @@ Its backups, which go by the same count, let go of nothing either. For drops thi
 would let the next wrong date delete something. So a lone server keeps drops longer by as much as such a date was behind, as it does for its downtime, and so does
 one whose very first start was before 2026. `drop --forever` ends them. That is still open, as `backups/date_behind_keeps_drops`.
 
+Two more cures were weighed, and not built. To date a drop's end by the tally would end it early once a second machine put the tally forward. To count the window in the memory of the server
+that made the drop would be safe, but only until its next restart, and would add a second way to decide a deletion.
+
 **Test.** `a_boot_with_a_clock_that_has_been_reset_ends_no_drop_and_keeps_none_from_ending`.
 
 **Cost.** None.
