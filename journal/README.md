@@ -84,6 +84,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A database that was attached to `:memory:` ignored its busy timeout](bugs/attached-to-memory-ignores-busy-timeout.md)
 - [A lost commit with nothing to save was interrupted in an attached database](bugs/attached-unchanged-write-is-interrupted.md)
 - [Ignoring `auto_vacuum` emptied a cache, and made a loop endless](bugs/auto-vacuum-is-not-harmless.md)
+- [Many large commits of one tenant undid each other for minutes](bugs/large-commits-undo-each-other.md)
 - [`PRAGMA "main".page_count` counted the free pages](bugs/quoted-page-count.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
 - [A backup passed over the log of a database that was dropped unopened](bugs/backup-omits-log-of-dropped.md)

@@ -41,23 +41,33 @@ impl<F: FnMut() -> Option<Duration>> BusyHandler for F {
     }
 }
 
-/// A writer's wait for its tenant's memory, which the busy handler bounds as it does any wait for other writers.
+/// A writer's wait for its tenant's memory or for an overloaded owner, which the busy handler bounds as it does any wait for other writers.
 pub struct WaitForRoom {
     allowed: Duration,
+    /// How long the last try took to send its pages ahead. If that was in vain, it counts as waiting.
+    pub upload_time: Duration,
+    pub has_paused: bool,
 }
 
 impl Default for WaitForRoom {
     fn default() -> Self {
-        Self { allowed: GRACE }
+        Self { allowed: GRACE, upload_time: Duration::ZERO, has_paused: false }
     }
 }
 
 impl WaitForRoom {
     /// Pauses before the request is sent again. `None` once the busy handler has given up.
     pub fn pause(&mut self, busy_handler: &mut dyn BusyHandler) -> Option<()> {
-        if self.allowed.is_zero() {
-            self.allowed = busy_handler.more()?;
+        let wasted = std::mem::take(&mut self.upload_time);
+        while self.allowed <= wasted {
+            let more = busy_handler.more()?;
+            self.allowed += more;
+            // A handler that does its own sleeping keeps its own count.
+            if more.is_zero() {
+                break;
+            }
         }
+        (self.allowed, self.has_paused) = (self.allowed.saturating_sub(wasted), true);
         let pause = self.allowed.min(GRACE);
         self.allowed -= pause;
         thread::sleep(pause);

@@ -8,10 +8,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use pagefold_protocol::Refusal;
 
+use crate::uploads::Uploads;
+
 /// One part in this many of a writers' budget is its reserve.
 const RESERVE_PARTS: usize = 8;
 /// Owners may keep one part in this many besides.
 const KEPT_PARTS: usize = 4;
+/// With less than one part in this many free, a budget is nearly full.
+const SPARE_PARTS: usize = 8;
 
 /// A limit on bytes, which may be part of a larger one.
 pub struct Budget {
@@ -29,6 +33,7 @@ struct ForWriters {
     reserve: Arc<Budget>,
     /// For what owners keep between their requests: locks, ids, and what is known of the writers and their trees.
     kept: Arc<Budget>,
+    uploads: Arc<Uploads>,
 }
 
 impl Budget {
@@ -41,7 +46,8 @@ impl Budget {
         let reserve = Self::new(limit / RESERVE_PARTS, parent.as_ref().and_then(|it| it.reserve()).cloned());
         let kept = Self::new(limit / KEPT_PARTS, parent.as_ref().and_then(|it| it.kept()).cloned());
         let limit = limit - reserve.limit;
-        let writers = Some(ForWriters { waiting: Self::new(limit / 2, None), reserve, kept });
+        let writers =
+            Some(ForWriters { waiting: Self::new(limit / 2, None), reserve, kept, uploads: Arc::default() });
         Arc::new(Self { limit, used: AtomicUsize::new(0), parent, writers })
     }
 
@@ -51,6 +57,19 @@ impl Budget {
 
     pub fn kept(&self) -> Option<&Arc<Self>> {
         self.writers.as_ref().map(|it| &it.kept)
+    }
+
+    pub fn uploads(&self) -> Option<&Arc<Uploads>> {
+        self.writers.as_ref().map(|it| &it.uploads)
+    }
+
+    /// Whether what is left should go to requests that soon give it back.
+    pub fn is_nearly_full(&self) -> bool {
+        let (spare, mut in_part) = (self.limit / SPARE_PARTS, 0);
+        self.and_parents().any(|budget| {
+            let used = budget.used.load(Relaxed) + spare;
+            used + std::mem::replace(&mut in_part, used) > budget.limit
+        })
     }
 
     /// As [`Budget::charge`], but if there is no room and the client `is_holder` of a lock, it draws on the reserve.

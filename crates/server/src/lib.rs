@@ -35,6 +35,7 @@ mod tenant;
 mod throttle;
 mod trusted_clock;
 mod upgrade;
+mod uploads;
 mod visitors;
 
 pub use authorization::Security;

@@ -1,8 +1,13 @@
 //! Staged pages are hashed against their snapshot before they are validated, so the commit has to agree with that.
 
-use pagefold_format::{CommitId, PageNo, PageSet, PageSize};
+use std::time::Instant;
+
+use pagefold_format::{CommitId, Page, PageNo, PageSet, PageSize, Version};
 use pagefold_protocol::admin::Manage;
-use pagefold_protocol::transaction::{Answer as Reply, Batch, Commit, Footprint, Request as Step};
+use pagefold_protocol::frame::ONE_WAY;
+use pagefold_protocol::transaction::{
+    Answer as Reply, BATCH_BYTES, Batch, Commit, Footprint, Request as Step,
+};
 use pagefold_protocol::{Answer, At, Handle, Refusal, Request};
 use pagefold_tests::{Pagefold, Sql};
 
@@ -74,4 +79,46 @@ fn uploads_that_are_never_committed_count_against_the_limits_on_size() {
     stage(0).unwrap();
     assert!(matches!(stage(1), Err(Refusal::Invalid(_))));
     assert!((0..500).any(|_| stage(0).is_err()), "it may start again without end");
+}
+
+#[test]
+fn uploads_that_together_want_too_much_memory_do_not_undo_each_other() {
+    const UPLOADS: usize = 100;
+    const BATCHES: u32 = 20;
+    let server = Guarded::start();
+    let token = server.keys.token("ours/*", "write");
+    let mut client = Raw::connect(&server.pagefold, Some(&token));
+    let mut create = |number| {
+        let name = format!("ours/{number}");
+        server.open(&name, &token).unwrap().run("CREATE TABLE t(a)");
+        client.id_of(&name)
+    };
+    let databases: Vec<_> = (0..UPLOADS / 4).map(&mut create).collect();
+    let (page_size, snapshot) = (PageSize::new(4096).unwrap(), Version(1));
+    let (content, count) = (Page::from(vec![7; page_size.bytes()]), (BATCH_BYTES / page_size.bytes()) as u32);
+
+    // They take turns, a batch each, and one that is put off starts again. Each ends when all its batches are there.
+    let (mut sent, mut wasted, began) = ([0; UPLOADS], 0, Instant::now());
+    while sent != [BATCHES; UPLOADS] {
+        for (writer, number) in sent.iter_mut().enumerate().filter(|(_, number)| **number < BATCHES) {
+            let request = |step| Request::Transaction(databases[writer / 4], Handle(writer as u32 + 1), step);
+            let pages = (0..if *number == 0 { 1 } else { count })
+                .map(|page| (PageNo(3 + *number * count + page), Some(content.clone())));
+            let batch =
+                Batch { attempt: CommitId(1), number: *number, snapshot, page_size, pages: pages.collect() };
+            match client.ask(&request(Step::Stage(batch))) {
+                Ok(Answer::Transaction(Reply::Staged)) => *number += 1,
+                Ok(Answer::Transaction(Reply::NotSaved(_))) | Err(Refusal::Later(_)) => {
+                    wasted += std::mem::take(number)
+                }
+                other => panic!("{other:?}"),
+            }
+            if *number == BATCHES {
+                client.send(ONE_WAY, &request(Step::End { blamed: None })).unwrap();
+            }
+        }
+        // The server tries one more in each second.
+        let most = BATCHES * (UPLOADS as u32 + began.elapsed().as_secs() as u32);
+        assert!(wasted < most, "more was thrown away than there was to send");
+    }
 }

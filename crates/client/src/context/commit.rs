@@ -3,6 +3,8 @@
 //! An attempt is sent once. If its answer is lost, the client asks what became of it, and only when it is
 //! sure that nothing was saved does it make another attempt, under a new id.
 
+use std::time::Instant;
+
 use pagefold_format::{CommitId, PageNo, PageSet};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, Rows};
@@ -151,26 +153,31 @@ impl TransactionContext<'_> {
         let mut retry = |reason: &str| retries.get_or_insert_with(|| network.deadline()).retry(reason);
         let mut wait_for_room = WaitForRoom::default();
         loop {
-            let may_retry = match self.attempt(transaction.file(), plan, &parcel, busy_handler)? {
-                Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
-                    self.session.stats.commits += 1;
-                    self.session.stats.count_changes(&plan.rows().changes);
-                    cache::count_commit(self.session.remote.database());
-                    self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
-                    return Ok(Some(Saved { snapshot, altered, read_no_stale_page }));
-                }
-                Outcome::Answered(Answer::Lost(loss)) => return Err(transaction.file().refusal(loss, self)),
-                Outcome::Answered(Answer::NotSaved(epoch)) => {
-                    self.session.epoch = epoch;
-                    retry("the commit was interrupted")
-                }
-                Outcome::Answered(_) => return Err(Error::Unknown(Error::unexpected_answer().to_string())),
-                Outcome::Again(reason) if self.session.must_wait_for_room(&reason) => {
-                    wait_for_room.pause(busy_handler).ok_or(Error::Busy(reason))
-                }
-                Outcome::Again(reason) | Outcome::Lost(reason) => retry(&reason),
-                Outcome::Failed(error) => Err(error),
-            };
+            let may_retry =
+                match self.attempt(transaction.file(), plan, &parcel, &mut wait_for_room, busy_handler)? {
+                    Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
+                        self.session.stats.commits += 1;
+                        self.session.stats.count_changes(&plan.rows().changes);
+                        cache::count_commit(self.session.remote.database());
+                        self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
+                        return Ok(Some(Saved { snapshot, altered, read_no_stale_page }));
+                    }
+                    Outcome::Answered(Answer::Lost(loss)) => {
+                        return Err(transaction.file().refusal(loss, self));
+                    }
+                    Outcome::Answered(Answer::NotSaved(epoch)) => {
+                        self.session.epoch = epoch;
+                        retry("the commit was interrupted")
+                    }
+                    Outcome::Answered(_) => {
+                        return Err(Error::Unknown(Error::unexpected_answer().to_string()));
+                    }
+                    Outcome::Again(reason) if self.session.must_wait_for_room(&reason) => {
+                        wait_for_room.pause(busy_handler).ok_or(Error::Busy(reason))
+                    }
+                    Outcome::Again(reason) | Outcome::Lost(reason) => retry(&reason),
+                    Outcome::Failed(error) => Err(error),
+                };
             may_retry.or_else(|error| self.session.remote.wait_out(error))?;
         }
     }
@@ -181,11 +188,15 @@ impl TransactionContext<'_> {
         file: &FileState,
         plan: &Plan,
         parcel: &Parcel,
+        wait_for_room: &mut WaitForRoom,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Outcome, Error> {
         self.session.remote.notice_hang_up();
         let id = self.session.process.commit_id();
-        let batches = match self.stage(file, id, plan, &parcel.staged) {
+        let began = Instant::now();
+        let staged = self.stage(file, id, plan, &parcel.staged, wait_for_room.has_paused);
+        wait_for_room.upload_time = began.elapsed();
+        let batches = match staged {
             Ok(batches) => batches,
             Err(interruption) => return Ok(*interruption),
         };
@@ -225,20 +236,23 @@ impl TransactionContext<'_> {
             .map_err(|error| Error::Unknown(error.to_string()))
     }
 
-    /// Sends pages ahead, and returns the number of batches, or else what interrupted them.
+    /// Sends pages ahead, and returns the number of batches, or else what interrupted them. If the owner `was_full`, the first
+    /// batch is one page, so that it costs little to be put off again.
     fn stage(
         &mut self,
         file: &FileState,
         attempt: CommitId,
         plan: &Plan,
         pages: &PageSet,
+        was_full: bool,
     ) -> Result<u32, Box<Outcome>> {
         let (snapshot, page_size) = (file.snapshot().version, plan.page_size());
         let (mut numbers, mut batches, mut sent) = (pages.iter().map(PageNo), 0, None);
         loop {
             // Each batch is read while the owner works on the one before.
             let content = |page: PageNo| Ok((page, plan.staged_page(file, page)?));
-            let pages = numbers.by_ref().take(BATCH_BYTES / page_size.bytes()).map(content);
+            let count = if was_full && batches == 0 { 1 } else { BATCH_BYTES / page_size.bytes() };
+            let pages = numbers.by_ref().take(count).map(content);
             let pages: Vec<_> = pages.collect::<Result<_, _>>().map_err(Outcome::Failed)?;
             let mut deadline = self.session.process.network.deadline();
             match sent.take().map(|call| self.session.remote.answer(call, &mut deadline)) {

@@ -7,9 +7,10 @@ use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Footpri
 
 use super::turns::now;
 use super::{Owner, behind};
-use crate::budget::Charge;
+use crate::budget::{Charge, exhausted};
 use crate::limits::{Limits, too_large};
 use crate::reply::Caller;
+use crate::uploads::Place;
 
 /// How many large commits one database takes in at a time.
 const MAX_UPLOADS: usize = 8;
@@ -28,6 +29,15 @@ pub struct Upload {
     bytes: u64,
     /// Those of its first batches, which stand for the pages that wait in memory to be packed.
     charges: Vec<Charge>,
+    /// The holder of a reservation needs none.
+    place: Option<Place>,
+}
+
+impl Upload {
+    /// Throws it away for lack of memory.
+    fn abandon(self) {
+        self.place.into_iter().for_each(|place| place.forfeit(now()));
+    }
 }
 
 /// What the next batch, or the commit, must say to continue an upload.
@@ -100,11 +110,19 @@ impl Owner {
                 return Err(Refusal::Later("too many large commits are under way".into()));
             }
             None => {
+                let uploads = charge.budget().uploads().filter(|_| !self.has_reservation(caller));
+                let place = uploads.map(|uploads| uploads.admit(now()).ok_or_else(exhausted)).transpose()?;
                 let staging =
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
-                Upload { staging, progress, bytes: 0, charges: Vec::new() }
+                Upload { staging, progress, bytes: 0, charges: Vec::new(), place }
             }
         };
+        let is_growing = upload.charges.iter().map(Charge::bytes).sum::<usize>() < MOST_BUFFERED;
+        // One that has all that it will ever keep must find room for each further batch, however long it goes on.
+        if is_growing && !self.has_reservation(caller) && charge.budget().is_nearly_full() {
+            upload.abandon();
+            return Err(exhausted());
+        }
         let bytes =
             (pages.iter().filter(|(_, content)| content.is_some()).count() * page_size.bytes()) as u64;
         upload.bytes += bytes;
@@ -118,7 +136,7 @@ impl Owner {
             .add(bytes, limits.history_size.saturating_add(most).saturating_add(UNSAVED_SLACK_BYTES))?;
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
         upload.progress.batches += 1;
-        if upload.charges.iter().map(Charge::bytes).sum::<usize>() < MOST_BUFFERED {
+        if is_growing {
             upload.charges.push(charge);
         }
         self.serving()?.uploads.insert(caller, upload);
@@ -166,7 +184,8 @@ impl Owner {
 
     /// Lets go of a caller's batches, when it will have to start again anyway.
     pub fn abandon_upload(&self, caller: Caller) {
-        self.state.lock().uploads.remove(&caller);
+        let upload = self.state.lock().uploads.remove(&caller);
+        upload.into_iter().for_each(Upload::abandon);
     }
 
     /// By how much a caller may take the file past its limit.

@@ -1,0 +1,69 @@
+//! How many large commits one tenant may be uploading to a server at once.
+//!
+//! Nobody knows how large an upload will be, so any number may begin until one has to be thrown away for lack of memory.
+//! If that one began again at once, it would take the room that the others need, and none would finish. So from then on
+//! there are only as many places as uploads were left, and one more with each second.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+
+/// One tenant's places.
+#[derive(Default)]
+pub struct Uploads(Mutex<Places>);
+
+#[derive(Default)]
+struct Places {
+    taken: u64,
+    /// How many were left when one was last thrown away, and when that was.
+    shortage: Option<(u64, Instant)>,
+}
+
+/// One upload's place, until it is dropped.
+pub struct Place(Arc<Uploads>);
+
+impl Uploads {
+    pub fn admit(self: &Arc<Self>, now: Instant) -> Option<Place> {
+        let mut places = self.0.lock();
+        let most = places.shortage.map(|(left, since)| left.max(1) + now.duration_since(since).as_secs());
+        most.is_none_or(|most| places.taken < most).then(|| {
+            places.taken += 1;
+            Place(self.clone())
+        })
+    }
+}
+
+impl Place {
+    /// Ends an upload for lack of memory. No other gets its place.
+    pub fn forfeit(self, now: Instant) {
+        let mut places = self.0.0.lock();
+        places.shortage = Some((places.taken - 1, now));
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.0.0.lock().taken -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_place_that_is_forfeited_comes_back_only_with_time() {
+        let (uploads, now) = (Arc::new(Uploads::default()), Instant::now());
+        let [first, second, third] = [(); 3].map(|()| uploads.admit(now).unwrap());
+        first.forfeit(now);
+        assert!(uploads.admit(now).is_none());
+        assert!(uploads.admit(now + Duration::from_secs(1)).is_some());
+        drop(second);
+        uploads.admit(now).unwrap().forfeit(now);
+        third.forfeit(now);
+        assert!(uploads.admit(now).is_some(), "one may always try");
+    }
+}
