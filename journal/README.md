@@ -85,6 +85,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A lost commit with nothing to save was interrupted in an attached database](bugs/attached-unchanged-write-is-interrupted.md)
 - [Ignoring `auto_vacuum` emptied a cache, and made a loop endless](bugs/auto-vacuum-is-not-harmless.md)
 - [Many large commits of one tenant undid each other for minutes](bugs/large-commits-undo-each-other.md)
+- [A commit that was refused as overloaded ignored its busy timeout](bugs/paced-commit-ignores-busy-timeout.md)
 - [`PRAGMA "main".page_count` counted the free pages](bugs/quoted-page-count.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
 - [A backup passed over the log of a database that was dropped unopened](bugs/backup-omits-log-of-dropped.md)

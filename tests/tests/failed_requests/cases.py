@@ -167,6 +167,16 @@ def half_of_a_statement_that_was_busy_is_never_seen():
             assert len(other.execute(notes).fetchall()) == 1
 
 
+def a_commit_that_finds_the_server_overloaded_is_sent_again_and_saved_once():
+    template = scenarios.in_memory(scenarios.ORDERS)
+    with clients(template) as (db, other):
+        assert failure_of(db, "CREATE TABLE sent(v)", "BEGIN", "INSERT INTO sent VALUES (1)") == 0
+        proxy.arm(Fault.OVERLOAD, 0)
+        assert failure_of(db, "COMMIT") == 0 and proxy.has_struck
+        proxy.disarm()
+        assert other.execute("SELECT v FROM sent").fetchall() == [(1,)]
+
+
 def a_transaction_whose_only_write_has_failed_does_not_commit():
     """Beside a cursor the error is a busy one, and SQLite then has no page to save."""
     template = scenarios.in_memory(scenarios.ORDERS)

@@ -110,6 +110,7 @@ cases! {
     failed_reads_never_say_that_the_schema_has_changed,
     a_failed_read_beside_a_real_change_of_the_schema_is_only_an_outage,
     half_of_a_statement_that_was_busy_is_never_seen,
+    a_commit_that_finds_the_server_overloaded_is_sent_again_and_saved_once,
     a_transaction_whose_only_write_has_failed_does_not_commit,
     a_refusal_that_waiting_cannot_cure_is_neither_damage_nor_a_page_of_zeros,
     a_table_that_exists_is_found_after_a_failed_read,

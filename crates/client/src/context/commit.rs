@@ -6,11 +6,11 @@
 use std::time::Instant;
 
 use pagefold_format::{CommitId, PageNo, PageSet};
-use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, Rows};
 use pagefold_protocol::transaction::{
     AbortReason, Answer, BATCH_BYTES, Batch, Changes, Commit, Fetched, Request, Snapshot,
 };
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_transaction::{Conversion, FileState, PageSource, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
@@ -173,6 +173,9 @@ impl TransactionContext<'_> {
                         return Err(Error::Unknown(Error::unexpected_answer().to_string()));
                     }
                     Outcome::Again(reason) if self.session.must_wait_for_room(&reason) => {
+                        wait_for_room.pause(busy_handler).ok_or(Error::Busy(reason))
+                    }
+                    Outcome::Failed(Error::Busy(reason)) if reason == Refusal::Overloaded.to_string() => {
                         wait_for_room.pause(busy_handler).ok_or(Error::Busy(reason))
                     }
                     Outcome::Again(reason) | Outcome::Lost(reason) => retry(&reason),
