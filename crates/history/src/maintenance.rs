@@ -110,16 +110,26 @@ impl History {
         }
     }
 
-    /// Whether the packs are over a limit for which a commit has lately been refused.
-    fn needs_room(&self) -> bool {
-        let over_limit = *self.maintenance.over_limit.lock();
-        over_limit
-            .is_some_and(|(limit, when)| when.elapsed() < OVER_LIMIT_LASTS && self.usage().pack_bytes > limit)
+    /// The limit for which a commit has lately been refused, if the packs are still over it.
+    fn passed_limit(&self) -> Option<u64> {
+        let (limit, when) = (*self.maintenance.over_limit.lock())?;
+        (when.elapsed() < OVER_LIMIT_LASTS && self.usage().pack_bytes > limit).then_some(limit)
     }
 
-    /// The weakest pin that collection has to respect.
+    fn needs_room(&self) -> bool {
+        self.passed_limit().is_some()
+    }
+
+    /// The weakest pin that collection has to respect. No pin is in anyone's way if the window alone is over the limit.
     pub(crate) fn weakest_pin(&self) -> Strength {
-        if self.needs_room() { Strength::Strong } else { Strength::Weak }
+        let Some(limit) = self.passed_limit() else { return Strength::Weak };
+        let (manifest, horizon) = (self.manifest(), self.horizon());
+        let in_window = manifest.layers.iter().filter(|layer| layer.last_time > horizon);
+        if in_window.map(|layer| layer.bytes).sum::<u64>() > limit {
+            Strength::Weak
+        } else {
+            Strength::Strong
+        }
     }
 
     /// Folds, collects and sweeps all that can be now, and waits for it.

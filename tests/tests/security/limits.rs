@@ -279,6 +279,24 @@ fn a_read_tokens_snapshot_outlives_the_window_only_until_it_keeps_writers_out() 
 }
 
 #[test]
+fn a_tenant_that_is_over_its_limit_does_not_end_an_auditors_snapshot() {
+    let server = Guarded::start();
+    let token = server.keys.token("ours/*", "admin");
+    let collect = || server.command(&token, "gc ours/shop").unwrap();
+    let db = server.open("ours/shop", &token).unwrap();
+    db.run("CREATE TABLE big AS SELECT randomblob(300000) AS a");
+    collect();
+    let auditor = server.open("ours/shop", &server.keys.token("*", "read")).unwrap();
+    auditor.run("BEGIN; SELECT count(*) FROM sqlite_schema");
+    server.command(&token, "retention ours/shop 1s").unwrap();
+    db.run("UPDATE t SET a = 2; UPDATE big SET a = randomblob(300001)");
+    let tight = server.open("ours/shop", &token_with(&server.keys, "--max-history-size=100KB")).unwrap();
+    assert!(complaint(&tight, "UPDATE t SET a = 3").contains("history is over its limit"));
+    (0..2).for_each(|_| drop(collect()));
+    assert_eq!(auditor.number("SELECT length(hex(big.a)) + t.a FROM big, t"), 600_001);
+}
+
+#[test]
 fn a_scopes_actions_are_refused_once_their_log_is_as_large_as_all_its_history_may_be() {
     let mut server = Guarded::start();
     let sign = |scope, databases| {

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use pagefold_access::Access;
 use pagefold_format::DatabaseId;
-use pagefold_history::Strength;
 use pagefold_protocol::admin::Cluster;
 use pagefold_protocol::frame::Frame;
 use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
@@ -108,7 +107,7 @@ impl ClientSession {
                 let held = owner_entry.owner.pin_snapshot(
                     Caller { peer, handle },
                     snapshot,
-                    if self.authorization.may_write() { Strength::Strong } else { Strength::Weak },
+                    self.authorization.strength_of_pins(),
                     &self.authorization.budget,
                 );
                 reply.send(held.and(owner_entry.owner.lease().check()).map(|()| Answer::Done));
