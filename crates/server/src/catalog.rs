@@ -173,6 +173,7 @@ impl Node {
     /// Makes the ownership record of a new id, by which all that is then stored for it can be found.
     pub async fn reserve(&self, name: &Name, group: &Group, id: DatabaseId) -> Result<Listing, Refusal> {
         group.check_number().await?;
+        group.records.catch_up().await?;
         self.seeding.share((), self.seed()).await?;
         let listing = Listing { name: name.clone(), id, group: group.number, created: self.clock.wall() };
         let ownership = OwnershipRecord { listing, state: OwnershipState::Unnamed };
@@ -219,6 +220,10 @@ impl Node {
     /// application would create an empty database in place of its own, if it came before the recovery.
     async fn seed(&self) -> Result<(), Refusal> {
         let first = self.groups.first();
+        if !self.upgrade.is_complete(ProtocolVersion::V3) && key(&first, "").following(1).await?.is_empty() {
+            // The marker of the upgrade may have been lost with the names, and be in a group that has been silent.
+            self.groups.learn_stage().await?;
+        }
         let seeded = Key::new(&first.records, "catalog".into());
         if !self.upgrade.is_complete(ProtocolVersion::V3) || seeded.get().await?.is_some() {
             return Ok(());

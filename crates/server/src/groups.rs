@@ -6,7 +6,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, select_ok};
+use futures::future::{BoxFuture, join_all, select_ok};
 use pagefold_format::DatabaseId;
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError};
@@ -206,6 +206,14 @@ impl Groups {
             })
         };
         select_ok(groups.into_iter().take(GROUPS_TO_START_WITH).map(ask)).await.map(drop)
+    }
+
+    /// Learns how far the upgrade has come from every group, since one that replaces a lost group has no marker.
+    /// Fails if any has not said, but learns from the others all the same.
+    pub async fn learn_stage(&self) -> Result<(), Refusal> {
+        let groups = self.all();
+        let markers = join_all(groups.iter().map(|group| group.records.learn_stage())).await;
+        markers.into_iter().try_for_each(|marker| marker.map(drop))
     }
 
     /// Whether the stores are in this process, so that no other can be using them.

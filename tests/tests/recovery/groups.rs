@@ -6,7 +6,7 @@ use std::process::Command;
 
 use pagefold_format::DatabaseId;
 use pagefold_history::Watermark;
-use pagefold_store::Cells;
+use pagefold_store::{Cells, CommitStore, Etcd, Op, Write};
 use pagefold_tests::{Pagefold, Sql, binary, connect, output};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -65,6 +65,11 @@ fn lose_a_group_under_load(group: usize) -> (tempfile::TempDir, Pagefold, Record
 #[test]
 fn the_group_with_the_catalog_is_recovered_and_the_others_lose_nothing() {
     let (_folder, pagefold, ..) = lose_a_group_under_load(0);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let member = pagefold.nodes().into_iter().find(|node| node["role"] == "etcd").unwrap();
+    let url = format!("http://{}", member["address"].as_str().unwrap());
+    let marker = || runtime.block_on(async { Etcd::new(&url).unwrap().get("group/release".into()).await });
+    eventually("the new group said that the cluster is upgraded", || matches!(marker(), Ok(Some(_))));
     pagefold.open("new").run("CREATE TABLE t(x)");
 }
 
@@ -176,6 +181,41 @@ fn server_of_two_cells(pagefold: &Pagefold, folder: &tempfile::TempDir) -> (Page
     let [first, second] = [0, 3].map(|n| format!("http://{}", members[n]["address"].as_str().unwrap()));
     let cells = format!("{}\n{}", text(folder.path()), text(&pagefold.path("second")));
     (Pagefold::serve_with(&["--etcd", &first, "--etcd", &second, "--packs", &cells]), first)
+}
+
+#[test]
+fn the_cluster_stays_upgraded_though_a_group_has_lost_the_marker() {
+    const MARKER: &str = "group/release";
+    let (folder, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let (pagefold, _entered) = (cluster(&folder), runtime.enter());
+    let members: Vec<_> = pagefold.nodes().into_iter().filter(|node| node["role"] == "etcd").collect();
+    let urls = [0, 3].map(|first| {
+        let url = |member: &serde_json::Value| format!("http://{}", member["address"].as_str().unwrap());
+        members[first..][..3].iter().map(url).collect::<Vec<_>>().join(",")
+    });
+    let stores = urls.each_ref().map(|urls| Etcd::new(urls).unwrap());
+    let is_marked = |group: usize| matches!(runtime.block_on(stores[group].get(MARKER.into())), Ok(Some(_)));
+    let lose_marker = |group: usize| {
+        let write = || Write {
+            guards: Vec::new(),
+            ops: vec![Op::Delete(MARKER.into()..format!("{MARKER}0").into())],
+        };
+        eventually("it was removed", || runtime.block_on(stores[group].write(vec![write()])).is_ok());
+    };
+    NAMES.iter().for_each(|name| pagefold.open(name).run("CREATE TABLE t(x)"));
+
+    lose_marker(0);
+    let started =
+        Pagefold::serve_with(&["--etcd", &urls[0], "--etcd", &urls[1], "--packs", text(folder.path())]);
+    started.command(&["backup", "--to", text(&pagefold.path("backup"))]);
+
+    // Servers that have kept running put it back before a group gets a database.
+    lose_marker(1);
+    let mut numbers = 0..;
+    eventually("both groups had the marker", || {
+        pagefold.open(&format!("new{}", numbers.next().unwrap())).run("CREATE TABLE t(x)");
+        is_marked(0) && is_marked(1)
+    });
 }
 
 #[test]

@@ -102,6 +102,12 @@ impl Records {
         }
     }
 
+    /// Gives this group the marker of the last upgrade that is known to be complete. One that replaces a lost group has none.
+    pub async fn catch_up(&self) -> Result<(), Refusal> {
+        let known = self.upgrade.last_complete();
+        if known > Marker::NONE { self.mark(known).await } else { Ok(()) }
+    }
+
     fn note(&self, marker: Option<Marker>) -> Result<(), Refusal> {
         if let Some(marker @ Marker { version, .. }) = marker {
             if version > ProtocolVersion::CURRENT {

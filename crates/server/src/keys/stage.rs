@@ -76,6 +76,12 @@ impl Upgrade {
         ProtocolVersion(self.0.load(Relaxed).to_be_bytes()[0])
     }
 
+    /// The marker of the last upgrade that is complete.
+    pub(super) fn last_complete(&self) -> Marker {
+        let release = self.oldest_admitted();
+        Marker::complete(if self.is_complete(release) { release } else { ProtocolVersion(release.0 - 1) })
+    }
+
     pub(super) fn reach(&self, marker: Marker) {
         self.0.fetch_max(marker.rank(), Relaxed);
     }

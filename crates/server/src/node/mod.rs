@@ -26,7 +26,7 @@ pub use self::session::ClientSession;
 use crate::actions::Actions;
 use crate::catalog::OwnedNames;
 use crate::groups::{Group, Groups};
-use crate::keys::Upgrade;
+use crate::keys::{Marker, Upgrade};
 use crate::members::{HEARTBEAT, Members, QUICK_BEAT, STARVED_LOAD};
 use crate::names::Recent;
 use crate::overload::{Backlog, DatabaseQuota};
@@ -276,7 +276,12 @@ impl Node {
 
     /// Tells the cluster of this server, and learns of other groups. The last server to be upgraded says so.
     pub async fn announce(&self) -> Result<(), Refusal> {
-        self.groups.first().records.learn_stage().await?;
+        let first = self.groups.first();
+        if first.records.learn_stage().await? == Marker::NONE {
+            // A group that is silent must not keep this server from starting.
+            _ = self.groups.learn_stage().await;
+            first.records.catch_up().await?;
+        }
         self.groups.refresh().await?;
         self.report().await?;
         if !self.upgrade.is_complete(ProtocolVersion::CURRENT) {

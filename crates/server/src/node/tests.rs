@@ -6,7 +6,7 @@ use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::frame::{self, Decoder, Frame};
 use pagefold_protocol::transaction::{self, Commit, Footprint, Request as Step};
 use pagefold_protocol::{Answer, At, Handle, Request, Response};
-use pagefold_store::{Memory, Objects};
+use pagefold_store::{CommitStore, Memory, Objects};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -46,6 +46,12 @@ pub async fn start() -> Arc<Node> {
 }
 
 async fn start_on(stores: &Arc<Stores>, address: &str) -> Arc<Node> {
+    let node = unannounced(stores, address, vec![stores.commits.clone()]);
+    node.announce().await.unwrap();
+    node
+}
+
+fn unannounced(stores: &Arc<Stores>, address: &str, groups: Vec<Arc<dyn CommitStore>>) -> Arc<Node> {
     let host = Host {
         // Its lease never runs out.
         uptime: || Duration::ZERO,
@@ -58,13 +64,11 @@ async fn start_on(stores: &Arc<Stores>, address: &str) -> Arc<Node> {
         is_refusing: |_| Box::pin(async { false }),
         ..Host::REAL
     };
-    let groups = Groups::new(CommitStores::Given(vec![stores.commits.clone()]), host).unwrap();
+    let groups = Groups::new(CommitStores::Given(groups), host).unwrap();
     let turns =
         TurnSettings { lease: Duration::from_secs(60), forces_rows: false, schedules_at_random: false };
     let (home, options) = (groups.first(), Options { clock: stores.clone(), ..Options::default() });
-    let node = Node::new(address.into(), None, groups, home, stores.packs.clone(), options, turns);
-    node.announce().await.unwrap();
-    node
+    Node::new(address.into(), None, groups, home, stores.packs.clone(), options, turns)
 }
 
 struct Client {
@@ -367,4 +371,15 @@ async fn a_starved_server_stands_by_and_takes_over_from_one_that_leaves_only_if_
     first.drain().await;
     let record = OwnershipRecord::key(&group, database).get().await.unwrap().unwrap();
     assert_eq!(record.state, OwnershipState::Vacant { successor: Some("near:2".into()) });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_started_with_only_an_empty_group_asks_the_others_before_it_gives_out_a_name() {
+    let stores = Stores::new();
+    let start = || unannounced(&stores, "here", vec![Arc::new(Memory::default()), stores.commits.clone()]);
+    start().announce().await.unwrap();
+    let node = start();
+    let first = node.groups.first();
+    node.reserve(&"shop".parse().unwrap(), &first, first.database_id(1)).await.unwrap();
+    assert!(node.upgrade.is_complete(ProtocolVersion::CURRENT));
 }

@@ -184,6 +184,7 @@ impl Node {
         let all = self.groups.all();
         let group = &all[usize::from(lost.group) % all.len()];
         group.check_number().await?;
+        group.records.catch_up().await?;
         let id = group.database_id(fastrand::u64(..));
         let ownership = OwnershipRecord {
             listing: Listing { id, group: group.number, ..lost },
