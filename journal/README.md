@@ -119,6 +119,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`diff` said that nothing differed, and `blame` that a row had never existed](bugs/diff-misses-changes.md)
 - [`diff --sql` stored extreme reals one bit off](bugs/diff-sql-changes-reals.md)
 - [A dropped database came back live from a backup](bugs/dropped-comes-back-live.md)
+- [`diff` showed every row as updated when one column was renamed and another added](bugs/diff-wrong-around-added-columns.md)
 - [A power cut brought deleted packs back for good](bugs/dropped-fork-leaves-packs-for-ever.md)
 - [The embedded store hid a failing disk, and queued without bound for a stalled one](bugs/embedded-store-hides-failed-syncs.md)
 - [Huge empty files took a megabyte of memory each](bugs/empty-files-exhaust-server-memory.md)
@@ -143,8 +144,10 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`--history` turned off the check for missing commits](bugs/history-option-hides-missing-commits.md)
 - [A pattern with no folder missed the next release, and a child took a copy for the database](bugs/home-of-a-pattern-is-lost.md)
 - [One cell's hung pack store stopped the folds and commits of the others](bugs/hung-cell-stops-all-folds.md)
+- [`import` called sound files damaged](bugs/import-calls-sound-files-damaged.md)
 - [`import` made a private file readable in `/tmp`](bugs/import-exposes-private-file.md)
 - [`import` gave new rowids to a file with `auto_vacuum`](bugs/import-renumbers-rowids.md)
+- [`import` failed for a UTF-16 file with `auto_vacuum`, and left a copy that anyone could read](bugs/import-utf16-leaks-copy.md)
 - [`integrity_check` reported a busy error as a finding](bugs/integrity-check-gives-busy-as-row.md)
 - [After an interrupted reset, a driver's `commit()` succeeds with nothing saved](bugs/interrupted-reset-loses-transaction.md)
 - [With `SQLITE_DEBUG`, SQLite 3.44 aborts if tracing is turned off beside an open statement](bugs/known-debug-build-aborts-as-tracing-stops.md)
@@ -163,6 +166,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Any local user could read Ceph's keys and every tenant's pages](bugs/local-user-reads-cluster-keys.md)
 - [A write to a local file committed alone after its transaction had failed](bugs/local-write-commits-alone.md)
 - [A log among databases could not be rotated](bugs/log-among-databases-is-not-rotated.md)
+- [A cluster that had lost a group forgot that it was upgraded](bugs/lost-group-forgets-upgrade.md)
 - [A holder that had lost the lock and changed nothing was not told](bugs/lost-mutex-commit-succeeds.md)
 - [A backup without its README was taken for a pack store](bugs/lost-readme-changes-history.md)
 - [A lost `RELEASE` costs a false I/O error later](bugs/lost-release-fails-later-use.md)
@@ -251,6 +255,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A conflict was an I/O error for a large blob behind a local file](bugs/spilling-blob-is-io-error.md)
 - [`pagefold sql` treated foreign keys otherwise than SQLite](bugs/sql-commits-broken-foreign-keys.md)
 - [`pagefold sql` reported a failure for a file that it had applied](bugs/sql-fails-though-applied.md)
+- [`pagefold sql` left indexes that were corrupt for the applications' SQLite](bugs/sql-uses-another-sqlite.md)
 - [Under SQLAlchemy, `PRAGMA foreign_keys=OFF` was ignored](bugs/sqlalchemy-ignores-foreign-keys-off.md)
 - [Under SQLAlchemy, some queries took the lock, and some writers did not](bugs/sqlalchemy-locks-for-wrong-statements.md)
 - [A starved server was still given databases](bugs/starved-server-is-given-databases.md)

@@ -143,6 +143,74 @@ fn import_turns_auto_vacuum_off_in_the_copy_alone() {
 }
 
 #[test]
+fn import_takes_a_file_in_utf16_with_auto_vacuum_and_leaves_no_copy() {
+    let pagefold = Pagefold::serve();
+    let original = local(&pagefold, "file", "PRAGMA encoding = 'UTF-16le'; PRAGMA auto_vacuum = FULL");
+    let folder = pagefold.path("é");
+    fs::create_dir(&folder).unwrap();
+    let mut import = pagefold.client(binary());
+    output(
+        import
+            .arg("import")
+            .arg(pagefold.path("file"))
+            .arg("shop")
+            .current_dir(&folder)
+            .env("TMPDIR", &folder),
+    );
+    assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
+    assert_same_rows(&original, &pagefold.open("shop"));
+}
+
+#[test]
+fn import_tells_what_only_the_application_can_compute_from_damage() {
+    let pagefold = Pagefold::serve();
+    // Each is written with the first word, and then claims the second.
+    let sound = [
+        ("CREATE TABLE u(a); CREATE INDEX i ON u(round(a, 2)); INSERT INTO u VALUES (2.675)", "a, 2", "a, 1"),
+        ("CREATE TABLE u(a); CREATE INDEX i ON u(a) WHERE abs(a); INSERT INTO u VALUES (1)", "abs", "mine"),
+        (
+            "CREATE TABLE u(a); INSERT INTO u VALUES (1); ALTER TABLE u ADD b TEXT DEFAULT '0.00'; CREATE INDEX i ON u(b)",
+            "'0.00'",
+            "0.00",
+        ),
+        (
+            "CREATE TABLE u(a PRIMARY KEY COLLATE nocase) WITHOUT ROWID; INSERT INTO u VALUES ('a'), ('B')",
+            "nocase",
+            "mine",
+        ),
+        ("CREATE TABLE u(a, b INT AS (abs(a)) NOT NULL); INSERT INTO u VALUES (1)", "abs", "mine"),
+        (
+            "CREATE VIRTUAL TABLE f USING fts5(a, tokenize=porter); INSERT INTO f VALUES ('x')",
+            "porter",
+            "mine",
+        ),
+        (
+            "CREATE VIRTUAL TABLE f USING fts4(a, tokenize=porter); INSERT INTO f VALUES ('x')",
+            "porter",
+            "mine",
+        ),
+        ("CREATE VIRTUAL TABLE f USING fts4(body, content=t)", "", ""),
+    ];
+    let claim = |db: &Connection, old: &str, new: &str| {
+        db.run("PRAGMA writable_schema = ON");
+        db.execute("UPDATE sqlite_schema SET sql = replace(sql, ?, ?)", [old, new]).unwrap();
+    };
+    for (number, (sql, old, new)) in sound.into_iter().enumerate() {
+        let name = format!("file{number}");
+        let db = local(&pagefold, &name, "");
+        db.run(sql);
+        claim(&db, old, new);
+        pagefold.command(&["import", &name, &name]);
+
+        let good = fs::read(pagefold.path(&name)).unwrap();
+        fs::write(pagefold.path("holed"), [&good[..8192], &[7; 4096], &good[12288..]].concat()).unwrap();
+        assert_refused(pagefold.client(binary()).args(["import", "holed", "shop"]), "it is damaged");
+        claim(&db, "t(body)", "t(id)");
+        assert_refused(pagefold.client(binary()).args(["import", &name, "shop"]), "it is damaged");
+    }
+}
+
+#[test]
 fn import_accepts_an_applications_own_collations_and_functions() {
     let pagefold = Pagefold::serve();
     let original = local(&pagefold, "file", "");
@@ -459,6 +527,39 @@ fn a_migration_leaves_foreign_keys_as_the_same_file_would_on_sqlite() {
         let result = pagefold.client(binary()).args(["sql", &name, "up.sql"]).output().unwrap();
         assert_eq!((result.status.success(), pagefold.open(&name).text(rows)), expected, "{script}");
     }
+}
+
+#[test]
+fn a_migration_leaves_what_the_applications_own_sqlite_would() {
+    let pagefold = Pagefold::serve();
+    let migration = "CREATE TABLE t(price REAL, seen); INSERT INTO t VALUES (2.675, 0); CREATE INDEX i ON t(round(price, 2));
+        ALTER TABLE t ADD fee TEXT DEFAULT 0.00; CREATE INDEX j ON t(fee); UPDATE t SET seen = 1";
+    fs::write(pagefold.path("up.sql"), migration).unwrap();
+    let (system, built_in) = (pagefold.open("system"), pagefold.open("built-in"));
+    [&system, &built_in].iter().for_each(|db| db.run("CREATE TABLE other(a)"));
+
+    pagefold.command(&["sql", "system", "up.sql"]);
+    pagefold.command(&["export", "system", "file"]);
+    let ask = "import sqlite3; print(*sqlite3.connect('file').execute('SELECT fee, c.* FROM t, pragma_integrity_check c'))";
+    assert_eq!(output(pagefold.client("/usr/bin/python3").args(["-c", ask])).trim(), "('0.00', 'ok')");
+
+    assert_refused(
+        pagefold.client(binary()).args(["sql", "--sqlite=./missing.so", "built-in", "up.sql"]),
+        "cannot load",
+    );
+    pagefold.command(&["sql", "--sqlite=built-in", "built-in", "up.sql"]);
+    built_in.check();
+
+    // This hides the system's SQLite.
+    fs::write(pagefold.path("libsqlite3.so.0"), "").unwrap();
+    fs::write(pagefold.path("up.sql"), "INSERT INTO other VALUES (sqlite_version())").unwrap();
+    output(
+        pagefold
+            .client(binary())
+            .args(["sql", "built-in", "up.sql"])
+            .env("LD_LIBRARY_PATH", pagefold.path("")),
+    );
+    assert_eq!(built_in.text("SELECT a FROM other"), rusqlite::version());
 }
 
 #[test]

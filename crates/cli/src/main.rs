@@ -4,6 +4,7 @@ mod commands;
 mod daemon;
 mod each;
 mod inherited;
+mod integrity;
 mod local_copy;
 mod options;
 mod output;

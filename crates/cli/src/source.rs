@@ -14,10 +14,13 @@ use pagefold_client::Resolved;
 use pagefold_client::note::with_suffix;
 use pagefold_format::Shape;
 use pagefold_format::header::{self, Header};
+use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags};
 use rustix::fs::{FlockOperation, flock};
 use rustix::process::geteuid;
 use tempfile::TempDir;
+
+use crate::{integrity, output};
 
 /// Files in which SQLite keeps a part of the truth about the file that they are named after.
 pub const SIDE_FILES: [&str; 2] = ["-wal", "-journal"];
@@ -60,7 +63,11 @@ impl Source {
         let checked = source.settle().and_then(|()| check(&source.path));
         // A file that is being written to may look damaged, and this is the better explanation.
         source.ensure_unchanged()?;
-        source.shape = checked?;
+        let doubt;
+        (source.shape, doubt) = checked?;
+        if let Some(doubt) = doubt {
+            output::complain(format!("{}: {DOUBTFUL}: {doubt}", file.display()));
+        }
         Ok(source)
     }
 
@@ -121,7 +128,9 @@ impl Source {
             // A plain VACUUM would give new rowids to each table that has no index and no INTEGER PRIMARY KEY.
             let vacuumed = with_suffix(&self.path, "-vacuumed");
             db.execute_batch("PRAGMA auto_vacuum = NONE")?;
-            db.execute("VACUUM INTO CAST(? AS TEXT)", [vacuumed.as_os_str().as_encoded_bytes()])
+            // Bytes that are bound as text are taken for UTF-8, valid or not. A blob would be read in the database's encoding.
+            let name = ValueRef::Text(vacuumed.as_os_str().as_encoded_bytes());
+            db.execute("VACUUM INTO ?", [name])
                 .context("cannot turn auto_vacuum off; run `PRAGMA auto_vacuum = NONE; VACUUM INTO 'copy'` and import that")?;
             drop(db);
             fs::rename(vacuumed, &self.path)?;
@@ -134,22 +143,13 @@ impl Source {
 }
 
 const DAMAGED: &str = "it is damaged; restore it from a backup, or try sqlite3's .recover";
+const DOUBTFUL: &str =
+    "run PRAGMA integrity_check in your application, since only its SQLite can tell whether this is damage";
 
-/// Checks the file's structure, and returns the database's shape.
-fn check(path: &Path) -> anyhow::Result<Shape> {
+/// Checks the file, and returns the database's shape, and any finding that may be no damage.
+fn check(path: &Path) -> anyhow::Result<(Shape, Option<String>)> {
     let db = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-    db.execute_batch("PRAGMA ignore_check_constraints = ON")?;
-    let verdict = |pragma| db.query_row(pragma, [], |row| row.get::<_, String>(0));
-    let verdict = match verdict("PRAGMA integrity_check(1)") {
-        // Comparing indexes with their tables takes the application's own functions and collations.
-        Err(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::Unknown) => {
-            stand_in_for_collations(&db)?;
-            verdict("PRAGMA quick_check(1)")
-        }
-        verdict => verdict,
-    };
-    let verdict = verdict.context(DAMAGED)?;
-    ensure!(verdict == "ok", "{DAMAGED}: {}", verdict.replace('\n', " "));
+    let doubt = integrity::check(path).context(DAMAGED)?;
     let header = Header::parse(&start_of(path)?).context(DAMAGED)?;
     let shape = Shape {
         page_size: header.page_size,
@@ -159,7 +159,7 @@ fn check(path: &Path) -> anyhow::Result<Shape> {
         first_free: header.first_trunk,
     };
     ensure!(fs::metadata(path)?.len() >= shape.file_size(), "{DAMAGED}: its last page is cut short");
-    Ok(shape)
+    Ok((shape, doubt))
 }
 
 /// Whether the file begins as a SQLite database does.
@@ -172,11 +172,6 @@ pub fn start_of(path: &Path) -> io::Result<Vec<u8>> {
     let mut start = Vec::new();
     File::open(path)?.take(header::LENGTH as u64).read_to_end(&mut start)?;
     Ok(start)
-}
-
-/// `quick_check` opens every index, which takes a collation of the right name, but compares no keys.
-fn stand_in_for_collations(db: &Connection) -> rusqlite::Result<()> {
-    db.collation_needed(|db, name| db.create_collation(name, |a: &str, b: &str| a.cmp(b)))
 }
 
 /// A private folder for the working copy. It is locked for as long as its import lives.

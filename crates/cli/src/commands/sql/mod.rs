@@ -1,25 +1,26 @@
+#[allow(unsafe_code)]
+mod library;
 mod process;
 mod transactions;
 
-use std::mem::take;
+use std::cell::RefCell;
+use std::ffi::c_int;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::rc::Rc;
 use std::{fs, io};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use pagefold_format::Label;
-use rusqlite::fallible_iterator::FallibleIterator;
-use rusqlite::ffi::SQLITE_IOERR_FSYNC;
-use rusqlite::hooks::{AuthContext, Authorization};
-use rusqlite::{Batch, Connection, ErrorCode, Statement};
+use rusqlite::ffi::{SQLITE_AUTH, SQLITE_BUSY, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
 
 use crate::each::{Each, UnknownOutcome};
 use crate::options::admin;
+use crate::output;
+use library::{Connection, Library};
 use transactions::{Heard, Transactions};
 
 /// How long one database's other writers are waited for.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(60);
+const BUSY_TIMEOUT_MS: c_int = 60_000;
 
 const TWO_SETTINGS: &str =
     "it writes both with foreign_keys on and with it off, which one transaction can't; split the file";
@@ -49,6 +50,10 @@ pub struct Args {
     /// Let each database take any time and memory. Otherwise it has 15 s of CPU time and 1 GB, and more as it is larger
     #[arg(long)]
     no_limits: bool,
+    /// The SQLite that the applications use: the path of its shared library, or built-in. An index on an expression that one
+    /// release fills can be corrupt for another [default: the system's libsqlite3.so.0 if that is 3.40 or newer, else built-in]
+    #[arg(long, value_name = "LIBRARY")]
+    sqlite: Option<String>,
     /// This is the process for that database, and the script is on standard input
     #[arg(long, hide = true)]
     only: Option<String>,
@@ -60,13 +65,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(name) = &args.only {
         return process::serve(|script| apply(&args, name, script));
     }
-    let Args { pattern, file, each, .. } = args;
+    let Args { pattern, file, each, sqlite, .. } = args;
     let script =
         if file.as_os_str() == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(&file) };
     let script = script.with_context(|| format!("cannot read {}", file.display()))?;
     ensure!(!script.contains('\0'), "{} has a NUL, at which SQLite would stop reading", file.display());
     let names = matching(&pattern)?;
     ensure!(!names.is_empty(), "no database matches {pattern}; `pagefold list` has their names");
+    let library = Library::choose(sqlite.as_deref())?.describe();
+    if sqlite.is_none() {
+        output::complain(format!(
+            "this runs on {library}; if the applications use another, name it with --sqlite"
+        ));
+    }
     each.run(names.into_iter().map(|name| (name, ())).collect(), |name, ()| process::apply(name, &script))
 }
 
@@ -74,10 +85,11 @@ fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<String> {
     if !args.no_limits {
         process::limit(name, script)?;
     }
-    pagefold_sqlite::register()?;
+    let library = Library::choose(args.sqlite.as_deref())?;
+    library.register()?;
     let note =
         Label::truncated(&format!("pagefold sql {}", args.file.file_name().unwrap_or_default().display()));
-    let open = || open(name, &note);
+    let open = || open(&library, name, &note);
     ensure!(name == args.pattern || version(&open()?)? != "0", UNWRITTEN);
     let db = match args.no_transaction {
         true => apply_as_written(open()?, script).context("what it had committed before is kept")?,
@@ -86,12 +98,12 @@ fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<String> {
     Ok(format!("applied, now at version {}", version(&db)?))
 }
 
-fn version(db: &Connection) -> rusqlite::Result<String> {
-    db.query_row("PRAGMA pagefold_version", [], |row| row.get(0))
+fn version(db: &Connection) -> Result<String, library::Error> {
+    db.text("PRAGMA pagefold_version")
 }
 
 fn matching(pattern: &str) -> anyhow::Result<Vec<String>> {
-    let (scratch, mut names) = (Connection::open_in_memory()?, Vec::new());
+    let (scratch, mut names) = (rusqlite::Connection::open_in_memory()?, Vec::new());
     for listing in admin()?.list()? {
         if scratch.query_row("SELECT ? GLOB ?", [listing.name.as_str(), pattern], |row| row.get(0))? {
             names.push(listing.name.as_str().into());
@@ -100,20 +112,23 @@ fn matching(pattern: &str) -> anyhow::Result<Vec<String>> {
     Ok(names)
 }
 
-fn open(name: &str, note: &Label) -> rusqlite::Result<Connection> {
-    let db = Connection::open(format!("file:{name}?vfs=pagefold&mode=rw&writers=one"))?;
-    db.busy_timeout(BUSY_TIMEOUT)?;
-    // That is SQLite's default, which this build of it has changed. With it on, DROP TABLE deletes other tables' rows.
-    db.pragma_update(None, "foreign_keys", false)?;
-    db.pragma_update(None, "pagefold_note", note.as_str())?;
+fn open<'a>(library: &'a Library, name: &str, note: &Label) -> anyhow::Result<Connection<'a>> {
+    let db = library.open(&format!("file:{name}?vfs=pagefold&mode=rw&writers=one"))?;
+    db.set_busy_timeout(BUSY_TIMEOUT_MS);
+    // That is SQLite's default, which some builds change. With it on, DROP TABLE deletes other tables' rows.
+    db.execute("PRAGMA foreign_keys = OFF")?;
+    db.execute(&format!("PRAGMA pagefold_note = '{}'", note.as_str().replace('\'', "''")))?;
     Ok(db)
 }
 
 /// Applies all of the script or none, with `foreign_keys` as that has set it by its first write.
-fn apply_whole(open: impl Fn() -> rusqlite::Result<Connection>, script: &str) -> anyhow::Result<Connection> {
+fn apply_whole<'a>(
+    open: impl Fn() -> anyhow::Result<Connection<'a>>,
+    script: &str,
+) -> anyhow::Result<Connection<'a>> {
     for foreign_keys in [false, true] {
         let mut db = open()?;
-        db.pragma_update(None, "foreign_keys", foreign_keys)?;
+        db.execute(&format!("PRAGMA foreign_keys = {foreign_keys}"))?;
         execute(&db, "BEGIN IMMEDIATE")?;
         if stage(&mut db, script, foreign_keys).context("nothing was changed")? {
             process::announce_saving()?;
@@ -125,31 +140,31 @@ fn apply_whole(open: impl Fn() -> rusqlite::Result<Connection>, script: &str) ->
 
 /// Runs the script in the open transaction. False if it writes with the other setting of `foreign_keys`.
 fn stage(db: &mut Connection, script: &str, foreign_keys: bool) -> anyhow::Result<bool> {
-    let shared = Arc::new(Mutex::new(Heard::default()));
-    let (theirs, take_heard) =
-        (shared.clone(), || take(&mut *shared.lock().expect("nothing panics with it")));
-    db.authorizer(Some(move |context: AuthContext<'_>| {
-        theirs.lock().expect("nothing panics with it").authorize(context.action)
-    }))?;
-    let (mut statements, mut transactions) = (Batch::new(db, script), Transactions::default());
-    while let Some(statement) = statements.next().map_err(|error| explain(db, error))? {
-        let (heard, writes, is_run) = (take_heard(), !statement.readonly(), statement.is_explain() == 0);
+    let shared = Rc::new(RefCell::new(Heard::default()));
+    let theirs = shared.clone();
+    db.set_authorizer(Some(Box::new(move |action, first, second| {
+        theirs.borrow_mut().authorize(action, first, second)
+    })));
+    let mut transactions = Transactions::default();
+    for statement in db.statements(script) {
+        let statement = statement.map_err(|error| explain(db, error))?;
+        let (heard, writes, is_run) = (shared.take(), statement.writes(), !statement.is_explain());
         if writes && transactions.foreign_keys != foreign_keys {
             return Ok(false);
         }
-        finish(statement).map_err(|error| explain(db, error))?;
+        statement.finish().map_err(|error| explain(db, error))?;
         if is_run {
             transactions.follow(db, heard, writes)?;
         }
         // A statement may be prepared again as it runs.
-        take_heard();
+        shared.take();
     }
     ensure!(!transactions.is_open(), "the file ends inside a transaction");
-    db.authorizer(None::<fn(AuthContext<'_>) -> Authorization>)?;
+    db.set_authorizer(None);
     Ok(true)
 }
 
-fn apply_as_written(db: Connection, script: &str) -> anyhow::Result<Connection> {
+fn apply_as_written<'a>(db: Connection<'a>, script: &str) -> anyhow::Result<Connection<'a>> {
     process::announce_saving()?;
     execute(&db, script)?;
     ensure!(db.is_autocommit(), "the file ends inside a transaction, which was rolled back");
@@ -157,27 +172,16 @@ fn apply_as_written(db: Connection, script: &str) -> anyhow::Result<Connection> 
 }
 
 fn execute(db: &Connection, script: &str) -> anyhow::Result<()> {
-    Batch::new(db, script).for_each(finish).map_err(|error| explain(db, error))
+    db.execute(script).map_err(|error| explain(db, error))
 }
 
-fn finish(mut statement: Statement<'_>) -> rusqlite::Result<()> {
-    statement.raw_query().map(|_| Ok(())).count().map(drop)
-}
-
-fn explain(db: &Connection, error: rusqlite::Error) -> anyhow::Error {
-    // Its text would repeat the rest of the script.
-    if let rusqlite::Error::SqlInputError { msg, .. } = error {
-        return anyhow!(msg);
-    }
+fn explain(db: &Connection, error: library::Error) -> anyhow::Error {
     // SQLite's own words are only "database is locked" or "disk I/O error".
-    let with_reason = || {
-        let reason = db.query_row("PRAGMA pagefold_error", [], |row| row.get::<_, String>(0));
-        anyhow!("{error}: {}", reason.unwrap_or_default())
-    };
-    match error.sqlite_error().map(|it| (it.code, it.extended_code.get())) {
-        Some((_, SQLITE_IOERR_FSYNC)) => with_reason().context(UnknownOutcome),
-        Some((ErrorCode::DatabaseBusy | ErrorCode::SystemIoFailure, _)) => with_reason(),
-        Some((ErrorCode::AuthorizationForStatementDenied, _)) => anyhow!(NOT_ALLOWED),
-        _ => anyhow!("{error}"),
+    let with_reason = || anyhow!("{error}: {}", db.text("PRAGMA pagefold_error").unwrap_or_default());
+    match (error.code & 0xff, error.code) {
+        (_, SQLITE_IOERR_FSYNC) => with_reason().context(UnknownOutcome),
+        (SQLITE_BUSY | SQLITE_IOERR, _) => with_reason(),
+        (SQLITE_AUTH, _) => anyhow!(NOT_ALLOWED),
+        _ => error.into(),
     }
 }

@@ -2,9 +2,12 @@
 //!
 //! SQLite checks foreign keys, and lets their setting change, only between transactions. So we follow where it would be.
 
+use std::ffi::c_int;
+
 use anyhow::{Context, ensure};
-use rusqlite::hooks::{AuthAction, Authorization, TransactionOperation};
-use rusqlite::{Connection, ffi};
+use rusqlite::ffi::{self, SQLITE_DENY, SQLITE_IGNORE, SQLITE_OK};
+
+use super::library::Connection;
 
 /// What the authorizer has learned of a statement.
 #[derive(Default)]
@@ -16,35 +19,33 @@ pub struct Heard {
 enum Request {
     Begin,
     Commit,
-    Savepoint(TransactionOperation, String),
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
     ForeignKeys(String),
 }
 
 impl Heard {
-    pub fn authorize(&mut self, action: AuthAction<'_>) -> Authorization {
-        let (request, answer) = match action {
-            AuthAction::Transaction { operation: TransactionOperation::Rollback } => {
-                return Authorization::Deny;
+    pub fn authorize(&mut self, action: c_int, first: Option<&str>, second: Option<&str>) -> c_int {
+        let (request, answer) = match (action, first, second) {
+            (ffi::SQLITE_TRANSACTION, Some("ROLLBACK"), _) => return SQLITE_DENY,
+            (ffi::SQLITE_TRANSACTION, Some("BEGIN"), _) => (Request::Begin, SQLITE_IGNORE),
+            (ffi::SQLITE_TRANSACTION, ..) => (Request::Commit, SQLITE_IGNORE),
+            (ffi::SQLITE_SAVEPOINT, Some("BEGIN"), Some(name)) => {
+                (Request::Savepoint(name.into()), SQLITE_OK)
             }
-            AuthAction::Transaction { operation: TransactionOperation::Begin } => {
-                (Request::Begin, Authorization::Ignore)
+            (ffi::SQLITE_SAVEPOINT, Some("RELEASE"), Some(name)) => {
+                (Request::Release(name.into()), SQLITE_OK)
             }
-            AuthAction::Transaction { .. } => (Request::Commit, Authorization::Ignore),
-            AuthAction::Savepoint { operation, savepoint_name } => {
-                (Request::Savepoint(operation, savepoint_name.into()), Authorization::Allow)
-            }
-            AuthAction::Pragma { pragma_name, pragma_value: Some(value) }
-                if pragma_name.eq_ignore_ascii_case("foreign_keys") =>
-            {
-                (Request::ForeignKeys(value.into()), Authorization::Ignore)
+            (ffi::SQLITE_SAVEPOINT, _, Some(name)) => (Request::RollbackTo(name.into()), SQLITE_OK),
+            (ffi::SQLITE_PRAGMA, Some(name), Some(value)) if name.eq_ignore_ascii_case("foreign_keys") => {
+                (Request::ForeignKeys(value.into()), SQLITE_IGNORE)
             }
             // Any other name would create a Pagefold database, whatever became of the transaction.
-            AuthAction::Attach { filename } if !filename.starts_with(['/', '.', ':']) => {
-                return Authorization::Deny;
-            }
-            other => {
-                self.reads |= matches!(other, AuthAction::Read { .. });
-                return Authorization::Allow;
+            (ffi::SQLITE_ATTACH, Some(file), _) if !file.starts_with(['/', '.', ':']) => return SQLITE_DENY,
+            _ => {
+                self.reads |= action == ffi::SQLITE_READ;
+                return SQLITE_OK;
             }
         };
         self.request = Some(request);
@@ -78,36 +79,28 @@ impl Transactions {
                 self.has_begun = false;
                 self.savepoints.clear();
             }
-            Some(Request::Savepoint(TransactionOperation::Begin, name)) => self.savepoints.push(name),
-            Some(Request::Savepoint(operation, name)) => {
-                let found = self.savepoints.iter().rposition(|it| it.eq_ignore_ascii_case(&name));
-                let index = found.with_context(|| format!("no such savepoint: {name}"))?;
-                self.savepoints.truncate(index + usize::from(operation == TransactionOperation::Rollback));
-            }
+            Some(Request::Savepoint(name)) => self.savepoints.push(name),
+            Some(Request::Release(name)) => self.savepoints.truncate(self.find(&name)?),
+            Some(Request::RollbackTo(name)) => self.savepoints.truncate(self.find(&name)? + 1),
             Some(Request::ForeignKeys(value)) if !was_open => self.foreign_keys = means_on(&value)?,
             _ => {}
         }
         if !self.is_open() && (was_open || writes || heard.reads) {
-            ensure!(!has_violations(db), "FOREIGN KEY constraint failed");
-            db.pragma_update(None, "defer_foreign_keys", false)?;
+            ensure!(!db.has_violations(), "FOREIGN KEY constraint failed");
+            db.execute("PRAGMA defer_foreign_keys = OFF")?;
         }
         Ok(())
+    }
+
+    fn find(&self, savepoint: &str) -> anyhow::Result<usize> {
+        let found = self.savepoints.iter().rposition(|it| it.eq_ignore_ascii_case(savepoint));
+        found.with_context(|| format!("no such savepoint: {savepoint}"))
     }
 }
 
 /// SQLite has its own ideas about values such as `1.5` and `256`.
 fn means_on(value: &str) -> rusqlite::Result<bool> {
-    let scratch = Connection::open_in_memory()?;
+    let scratch = rusqlite::Connection::open_in_memory()?;
     scratch.pragma_update(None, "foreign_keys", value)?;
     scratch.pragma_query_value(None, "foreign_keys", |row| row.get(0))
-}
-
-#[allow(unsafe_code)]
-fn has_violations(db: &Connection) -> bool {
-    let (mut now, mut highest) = (0, 0);
-    // SAFETY: the connection is open, and rusqlite has no wrapper for this.
-    unsafe {
-        ffi::sqlite3_db_status(db.handle(), ffi::SQLITE_DBSTATUS_DEFERRED_FKS, &mut now, &mut highest, 0)
-    };
-    now != 0
 }

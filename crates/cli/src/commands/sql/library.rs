@@ -1,0 +1,289 @@
+//! The SQLite that runs a script, which should be the applications' own.
+//!
+//! Releases differ in what they compute, as for `round(2.675, 2)`, so an index that one has filled can be corrupt for
+//! another. rusqlite can only call the one that is built in, so this calls the few functions that a script needs.
+
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::mem::transmute;
+use std::ptr::{null, null_mut};
+
+use anyhow::{Context, ensure};
+use nix::libc;
+use rusqlite::ffi;
+
+const SYSTEM: &str = "libsqlite3.so.0";
+const BUILT_IN: &str = "built-in";
+/// No application can use Pagefold with an older one.
+const OLDEST: c_int = 3_040_000;
+
+type Handle = *mut c_void;
+type Text = *const c_char;
+type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Text, Text, Text, Text) -> c_int;
+
+macro_rules! functions {
+    ($($name:ident($($argument:tt)*) -> $result:ty;)*) => {
+        /// One copy of SQLite, which stays loaded.
+        pub struct Library {
+            name: String,
+            $($name: unsafe extern "C" fn($($argument)*) -> $result,)*
+        }
+
+        impl Library {
+            /// `find` is given each function's name and its address in the built-in copy.
+            fn new(name: &str, find: impl Fn(&CStr, *mut c_void) -> *mut c_void) -> anyhow::Result<Self> {
+                Ok(Self {
+                    name: name.into(),
+                    $($name: {
+                        let address = find(&CString::new(stringify!($name))?, ffi::$name as *mut c_void);
+                        ensure!(!address.is_null(), "{name} has no {}", stringify!($name));
+                        // SAFETY: sqlite3.h gives the function of this name this signature.
+                        unsafe { transmute::<*mut c_void, unsafe extern "C" fn($($argument)*) -> $result>(address) }
+                    },)*
+                })
+            }
+        }
+    };
+}
+
+functions! {
+    sqlite3_auto_extension(*const c_void) -> c_int;
+    sqlite3_busy_timeout(Handle, c_int) -> c_int;
+    sqlite3_close(Handle) -> c_int;
+    sqlite3_column_text(Handle, c_int) -> Text;
+    sqlite3_db_config(Handle, c_int, ...) -> c_int;
+    sqlite3_db_status(Handle, c_int, *mut c_int, *mut c_int, c_int) -> c_int;
+    sqlite3_errmsg(Handle) -> Text;
+    sqlite3_extended_errcode(Handle) -> c_int;
+    sqlite3_finalize(Handle) -> c_int;
+    sqlite3_get_autocommit(Handle) -> c_int;
+    sqlite3_libversion() -> Text;
+    sqlite3_libversion_number() -> c_int;
+    sqlite3_open_v2(Text, *mut Handle, c_int, Text) -> c_int;
+    sqlite3_prepare_v2(Handle, Text, c_int, *mut Handle, *mut Text) -> c_int;
+    sqlite3_set_authorizer(Handle, Option<Authorizer>, *mut c_void) -> c_int;
+    sqlite3_step(Handle) -> c_int;
+    sqlite3_stmt_isexplain(Handle) -> c_int;
+    sqlite3_stmt_readonly(Handle) -> c_int;
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    /// SQLite's extended code.
+    pub code: c_int,
+    message: String,
+}
+
+impl Library {
+    /// The one that the operator has named. Otherwise the system's, unless no application here can be using that.
+    pub fn choose(named: Option<&str>) -> anyhow::Result<Self> {
+        match named {
+            Some(name) => Self::load(name),
+            None => Self::load(SYSTEM).or_else(|_| Self::load(BUILT_IN)),
+        }
+    }
+
+    fn load(name: &str) -> anyhow::Result<Self> {
+        if name == BUILT_IN {
+            return Self::new(name, |_, built_in| built_in);
+        }
+        let path = CString::new(name)?;
+        // SAFETY: it is the system's library or one that the operator trusts, and is never unloaded.
+        unsafe {
+            let handle = libc::dlopen(path.as_ptr(), libc::RTLD_NOW | libc::RTLD_LOCAL);
+            ensure!(!handle.is_null(), "cannot load SQLite: {}", text(libc::dlerror()).unwrap_or_default());
+            let library = Self::new(name, |symbol, _| libc::dlsym(handle, symbol.as_ptr()))?;
+            ensure!((library.sqlite3_libversion_number)() >= OLDEST, "{name} is older than SQLite 3.40");
+            Ok(library)
+        }
+    }
+
+    pub fn describe(&self) -> String {
+        // SAFETY: the result is a constant.
+        let version = unsafe { text((self.sqlite3_libversion)()) };
+        format!("SQLite {} ({})", version.unwrap_or_default(), self.name)
+    }
+
+    /// Makes `vfs=pagefold` known to it.
+    pub fn register(&self) -> anyhow::Result<()> {
+        // SAFETY: that is an entry point for this function.
+        unsafe {
+            (self.sqlite3_auto_extension)(pagefold_sqlite::sqlite3_pagefold_auto_init as *const c_void)
+        };
+        // It is run when a connection opens.
+        self.open(":memory:").map(drop).with_context(|| format!("cannot use {}", self.describe()))
+    }
+
+    pub fn open(&self, uri: &str) -> anyhow::Result<Connection<'_>> {
+        let (uri, mut db) =
+            (CString::new(uri)?, Connection { library: self, handle: null_mut(), asked: None });
+        let flags = ffi::SQLITE_OPEN_READWRITE
+            | ffi::SQLITE_OPEN_CREATE
+            | ffi::SQLITE_OPEN_URI
+            | ffi::SQLITE_OPEN_NOMUTEX;
+        // SAFETY: the pointers are valid, and the handle is closed even if this fails.
+        let code = unsafe { (self.sqlite3_open_v2)(uri.as_ptr(), &mut db.handle, flags, null()) };
+        db.check(code)?;
+        // Debian's build lets SQL give the address of a tokenizer, and a tenant's schema runs here.
+        let (option, off): (c_int, c_int) = (ffi::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, 0);
+        // SAFETY: the connection is open, and this option takes these arguments.
+        db.check(unsafe { (self.sqlite3_db_config)(db.handle, option, off, null_mut::<c_int>()) })?;
+        Ok(db)
+    }
+}
+
+/// Answers SQLite's action code and its first two arguments with `SQLITE_OK`, `SQLITE_IGNORE` or `SQLITE_DENY`.
+pub type Authorize = Box<dyn Fn(c_int, Option<&str>, Option<&str>) -> c_int>;
+
+pub struct Connection<'a> {
+    library: &'a Library,
+    handle: Handle,
+    /// Boxed again, so that SQLite can be given a thin pointer that does not move.
+    asked: Option<Box<Authorize>>,
+}
+
+impl Connection<'_> {
+    pub fn set_busy_timeout(&self, milliseconds: c_int) {
+        // SAFETY: the connection is open.
+        unsafe { (self.library.sqlite3_busy_timeout)(self.handle, milliseconds) };
+    }
+
+    pub fn set_authorizer(&mut self, authorize: Option<Authorize>) {
+        unsafe extern "C" fn ask(
+            asked: *mut c_void,
+            action: c_int,
+            a: Text,
+            b: Text,
+            _: Text,
+            _: Text,
+        ) -> c_int {
+            // SAFETY: the connection keeps the closure, and SQLite passes strings or null.
+            unsafe { (*asked.cast::<Authorize>())(action, text(a).as_deref(), text(b).as_deref()) }
+        }
+        self.asked = authorize.map(Box::new);
+        let (callback, asked) = match &self.asked {
+            Some(asked) => (Some(ask as Authorizer), (&raw const **asked).cast_mut().cast()),
+            None => (None, null_mut()),
+        };
+        // SAFETY: the connection is open, and is closed before the closure is dropped.
+        unsafe { (self.library.sqlite3_set_authorizer)(self.handle, callback, asked) };
+    }
+
+    pub fn is_autocommit(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { (self.library.sqlite3_get_autocommit)(self.handle) != 0 }
+    }
+
+    /// Whether a deferred foreign key is broken.
+    pub fn has_violations(&self) -> bool {
+        let (which, mut now, mut highest) = (ffi::SQLITE_DBSTATUS_DEFERRED_FKS, 0, 0);
+        // SAFETY: the connection is open.
+        unsafe { (self.library.sqlite3_db_status)(self.handle, which, &mut now, &mut highest, 0) };
+        now != 0
+    }
+
+    /// The statements of a script, each prepared when it is asked for. They end with the first error.
+    pub fn statements(&self, script: &str) -> impl Iterator<Item = Result<Statement<'_>, Error>> {
+        let (script, mut at) = (format!("{script}\0"), Some(0));
+        std::iter::from_fn(move || {
+            loop {
+                let rest = &script.as_bytes()[at.take()?..];
+                if rest[0] == 0 {
+                    return None;
+                }
+                let (start, mut handle, mut tail) = (rest.as_ptr().cast(), null_mut(), null());
+                // SAFETY: the connection is open, and the text ends with a NUL.
+                let code = unsafe {
+                    (self.library.sqlite3_prepare_v2)(self.handle, start, -1, &mut handle, &mut tail)
+                };
+                if let Err(error) = self.check(code) {
+                    return Some(Err(error));
+                }
+                at = Some(tail.addr() - script.as_ptr().addr());
+                // A comment gives no statement.
+                if !handle.is_null() {
+                    return Some(Ok(Statement { db: self, handle }));
+                }
+            }
+        })
+    }
+
+    pub fn execute(&self, script: &str) -> Result<(), Error> {
+        self.statements(script).try_for_each(|statement| statement?.finish())
+    }
+
+    /// The first value that a statement gives.
+    pub fn text(&self, sql: &str) -> Result<String, Error> {
+        match self.statements(sql).next().transpose()? {
+            Some(statement) if statement.step()? => {
+                // SAFETY: the statement has a row.
+                Ok(unsafe { text((self.library.sqlite3_column_text)(statement.handle, 0)) }
+                    .unwrap_or_default())
+            }
+            _ => Ok(String::new()),
+        }
+    }
+
+    fn check(&self, code: c_int) -> Result<(), Error> {
+        if matches!(code, ffi::SQLITE_OK | ffi::SQLITE_ROW | ffi::SQLITE_DONE) {
+            return Ok(());
+        }
+        // SAFETY: both take any handle that `sqlite3_open_v2` has given.
+        unsafe {
+            let code = (self.library.sqlite3_extended_errcode)(self.handle);
+            Err(Error { code, message: text((self.library.sqlite3_errmsg)(self.handle)).unwrap_or_default() })
+        }
+    }
+}
+
+impl Drop for Connection<'_> {
+    fn drop(&mut self) {
+        // SAFETY: its statements borrowed it, and so are gone.
+        unsafe { (self.library.sqlite3_close)(self.handle) };
+    }
+}
+
+pub struct Statement<'a> {
+    db: &'a Connection<'a>,
+    handle: Handle,
+}
+
+impl Statement<'_> {
+    pub fn writes(&self) -> bool {
+        // SAFETY: the statement is prepared.
+        unsafe { (self.db.library.sqlite3_stmt_readonly)(self.handle) == 0 }
+    }
+
+    pub fn is_explain(&self) -> bool {
+        // SAFETY: the statement is prepared.
+        unsafe { (self.db.library.sqlite3_stmt_isexplain)(self.handle) != 0 }
+    }
+
+    /// Runs it to its end.
+    pub fn finish(self) -> Result<(), Error> {
+        while self.step()? {}
+        Ok(())
+    }
+
+    /// Whether it has given another row.
+    fn step(&self) -> Result<bool, Error> {
+        // SAFETY: the statement is prepared.
+        let code = unsafe { (self.db.library.sqlite3_step)(self.handle) };
+        self.db.check(code).map(|()| code == ffi::SQLITE_ROW)
+    }
+}
+
+impl Drop for Statement<'_> {
+    fn drop(&mut self) {
+        // SAFETY: it is not used again.
+        unsafe { (self.db.library.sqlite3_finalize)(self.handle) };
+    }
+}
+
+/// # Safety
+///
+/// The pointer must be null, or to a string that ends with a NUL.
+unsafe fn text(pointer: Text) -> Option<String> {
+    // SAFETY: the same contract.
+    (!pointer.is_null()).then(|| unsafe { CStr::from_ptr(pointer) }.to_string_lossy().into())
+}
