@@ -86,6 +86,8 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Ignoring `auto_vacuum` emptied a cache, and made a loop endless](bugs/auto-vacuum-is-not-harmless.md)
 - [Many large commits of one tenant undid each other for minutes](bugs/large-commits-undo-each-other.md)
 - [A commit that was refused as overloaded ignored its busy timeout](bugs/paced-commit-ignores-busy-timeout.md)
+- [After a commit store had gone back, a parent's collection deleted its fork's packs](bugs/cold-copy-destroys-fork.md)
+- [After a commit store had gone back, `recover` left names wrong](bugs/cold-copy-has-wrong-names.md)
 - [`PRAGMA "main".page_count` counted the free pages](bugs/quoted-page-count.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
 - [A backup passed over the log of a database that was dropped unopened](bugs/backup-omits-log-of-dropped.md)

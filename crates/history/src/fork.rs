@@ -19,7 +19,7 @@ impl History {
         let anchor = self.anchor_for_fork(&commit).await?;
 
         // No layer can leave this manifest, and so none can be deleted, until the fork's references are in place.
-        let _settled = self.settled().await?;
+        let settled = self.settled().await?;
         let mut manifest = Manifest {
             folded: commit,
             anchor,
@@ -39,6 +39,12 @@ impl History {
         if !keys::write(&*self.store, Write { guards, ops }).await? {
             self.confirm_ownership().await?;
             return Err(Error::Invalid(format!("the id {child} has been used before")));
+        }
+        drop(settled);
+        // A commit store that goes back to before those references must be noticed, or a sweep would delete their layers.
+        self.publish(|_| ()).await?;
+        if let Err(error) = self.checkpoint_again().await {
+            tracing::warn!(%error, "could not store the checkpoint of a new fork's parent yet");
         }
         Ok(commit)
     }

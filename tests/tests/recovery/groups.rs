@@ -115,6 +115,47 @@ fn a_commit_store_that_was_replaced_or_has_gone_back_serves_nothing_until_it_is_
     }
 }
 
+/// Puts the commit store back to where it was before `work`, and leaves the packs as they are.
+fn go_back_to_before(pagefold: &mut Pagefold, work: impl FnOnce(&Pagefold)) {
+    let (copy, commits) = (copy_disk(pagefold), pagefold.data().join("commits"));
+    work(pagefold);
+    pagefold.stop();
+    output(Command::new("rm").arg("-r").arg(&commits));
+    output(Command::new("cp").arg("-a").args([&copy.path().join("commits"), &commits]));
+    pagefold.start();
+}
+
+#[test]
+fn a_commit_store_that_has_gone_back_to_before_a_fork_does_not_collect_its_packs() {
+    let mut pagefold = Pagefold::serve();
+    shell(&pagefold, "shop", "CREATE TABLE t AS SELECT 7 AS x").unwrap();
+    pagefold.command(&["gc", "shop"]);
+    go_back_to_before(&mut pagefold, |pagefold| _ = pagefold.command(&["fork", "shop", "trial"]));
+    assert!(complaint(&pagefold, &["gc", "shop"]).contains("has gone back"));
+    attempt(&pagefold, &["drop", "shop", "--forever", "--yes"]);
+    recover(&pagefold, &[]);
+    assert_eq!(shell(&pagefold, "trial", "SELECT x FROM t").unwrap(), "7");
+}
+
+#[test]
+fn a_recovery_frees_the_names_that_were_dropped_after_the_state_that_a_commit_store_has_gone_back_to() {
+    let mut pagefold = Pagefold::serve();
+    let create = |pagefold: &Pagefold, name, x| {
+        shell(pagefold, name, &format!("CREATE TABLE t AS SELECT {x} AS x")).unwrap();
+        pagefold.command(&["gc", name]);
+    };
+    ["gone", "again"].into_iter().for_each(|name| create(&pagefold, name, 1));
+    go_back_to_before(&mut pagefold, |pagefold| {
+        pagefold.command(&["drop", "gone", "--forever", "--yes"]);
+        pagefold.command(&["drop", "again"]);
+        create(pagefold, "again", 2);
+    });
+    pagefold.command(&["recover", "--yes"]);
+    assert_eq!(names(&pagefold, &[]), ["again"]);
+    assert_eq!(shell(&pagefold, "again", "SELECT x FROM t").unwrap(), "2");
+    create(&pagefold, "gone", 3);
+}
+
 #[tokio::test]
 async fn a_cells_bucket_has_the_watermarks_of_its_own_databases_whichever_server_owns_them() {
     let folder = tempfile::tempdir().unwrap();

@@ -104,6 +104,15 @@ impl History {
         folder.trim(store).await
     }
 
+    /// Stores one even if only the sequence number has changed. If this fails, the next checkpoint makes up for it.
+    pub(crate) async fn checkpoint_again(&self) -> Result<(), Error> {
+        if let Some(checkpointer) = &self.checkpointer {
+            let _not_storing = checkpointer.folder.lock().await;
+            *checkpointer.stored.lock() = None;
+        }
+        self.checkpoint().await
+    }
+
     /// Makes up for a takeover that did not wait for the pack store. No pack is folded or deleted before this.
     pub(crate) async fn list_checkpoints(&self) -> Result<(), Error> {
         let Some(checkpointer) = &self.checkpointer else { return Ok(()) };

@@ -87,7 +87,15 @@ impl Recovery<'_> {
                 list.join("; or ")
             )));
         }
-        let Some((mut rescue, history)) = rescues.pop() else { return Ok(Vec::new()) };
+        let Some((mut rescue, history)) = rescues.pop() else {
+            // Nothing comes back, but a commit store that has gone back still lists what was destroyed since.
+            let is_destroyed =
+                |id: &DatabaseId| self.own.survey.newest_of(*id).is_some_and(|it| it.is_tombstone());
+            for id in to_fence.into_iter().filter(|id| !self.options.dry_run && is_destroyed(id)) {
+                self.cluster.step(Request::Fence(id)).await?;
+            }
+            return Ok(Vec::new());
+        };
         let is_held = |(source, tip): &&Tip| source.is_own && tip.hold() > Some(self.now.certain);
         if let Some((_, held)) = tips.iter().find(is_held)
             && !history.iter().any(|(source, _)| source.is_own)

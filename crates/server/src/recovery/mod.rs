@@ -155,6 +155,7 @@ impl Node {
             Condition::Destroyed => Ok(()),
             Condition::Lost => {
                 Folder::fence(self.archive.pack_store(), database).await.map_err(refusal::of)?;
+                self.free_name_if_dropped(database).await?;
                 if let Some(group) = self.groups.known(database) {
                     OwnershipRecord::key(&group, database).set(None).await?;
                 }
@@ -164,6 +165,18 @@ impl Node {
                 self.evict(database);
                 Ok(())
             }
+        }
+    }
+
+    /// A catalog that has gone back may still have the name of a lost database that was dropped later.
+    async fn free_name_if_dropped(&self, lost: DatabaseId) -> Result<(), Refusal> {
+        let Some(ownership) = self.ownership(lost).await? else { return Ok(()) };
+        let store = self.archive.pack_store();
+        let found =
+            async { Folder::list(store, lost).await?.read(store).await }.await.map_err(refusal::of)?;
+        match found.checkpoints.first().and_then(Checkpoint::dropped) {
+            Some(dropped) => self.free_name_once(&ownership.listing, dropped.at).await,
+            None => Ok(()),
         }
     }
 
