@@ -2,25 +2,24 @@
 
 **Found by** the developers: the documents of 0f4ad6b admitted it.
 
-**How it showed.** The documents admitted it. The process crashed, or its disk was full, as the attached local file was written. The Pagefold
-database had the transaction, and the file did not. With two local files neither has.
+**How it showed.** The documents admitted it. In `client/two_files_commit_by_half` the process crashes, or its disk is full, as the attached local file is written. The Pagefold
+database has the transaction, and the file does not. With two local files neither has.
 
-**Cause.** SQLite syncs each file, and commits them all by deleting the super-journal. Until then it can undo each from its journal. Our commit was final at the sync.
+**Cause.** SQLite syncs each file, and commits them all by deleting the super-journal. Until then it can undo each from its journal. Our commit is final at the sync.
 
-**Fix.** If the main database is Pagefold's, that deletion is a call to our VFS. So the commit now waits for it, when every local file has been written and can still be undone.
-If the commit fails, so does the deletion, and SQLite rolls all back. It does not wait behind a file in WAL mode or with no journal, which a conflict would leave saved.
-Nor does it if a file has another VFS, whose journal our own rollback could not see, and so would delete the super-journal too early.
+**Fix.** None. A conflict is [found before any file commits](commit-check-comes-too-late.md), so it takes a fault. A cure needs a commit that is prepared at the owner, and
+decided by a file on a client's machine. If that machine died, the database's other writers would have to wait for it.
 
-**Still open,** as `client/two_files_commit_by_half` shows, which is expected to fail. A crash between our commit and the deletion saves ours alone, and so can a commit whose answer is lost.
-No order of the two steps cures that:
+**Tried and undone.** If the main database is Pagefold's, the deletion is a call to our VFS, so our commit was made to wait for it. A full disk then saved nothing. But a conflict was now found
+after the local file had been synced, and a busy `COMMIT` keeps its transaction open. That file's journal ends with the super-journal's name by then, and SQLite expects only a commit or a
+whole rollback. An independent tester of the commit path found two new bugs:
 
-- Whichever SQLite next opens the local file decides about it, by whether the super-journal exists. It may have no extension and no network, and tells us nothing.
-- So for the two to agree, ours would have to be decided by that file too. The owner can't see it. If the machine is gone, "died before the deletion" and "died after it" look the same for good.
-- The owner would have to guess, which is this bug, or hold up the database's other writers without end, which breaks the promise that a dead client stops nobody.
+- `ROLLBACK TO` an inner savepoint read the name as a page, and gave an I/O error, on default settings.
+- If a further write got past our guard, `ROLLBACK` did not undo it, and the local file was corrupt for good.
 
-Where SQLite makes no super-journal, or deletes it through another VFS, no call comes between the last file's write and its commit. SQLite gives the same halves
-with a local main database in WAL mode. That is the script's control.
+Two mends were weighed and not built. Ending the transaction there would lose its savepoints, so a driver's `ROLLBACK TO` would still fail after an ordinary conflict. Taking the exclusive lock first would
+put all such writers in line, and make some busy that have no conflict. Neither would cure a crash between our commit and the deletion.
 
-**Test.** `nothing_is_saved_if_an_attached_file_cannot_be_written` and `a_lost_commit_is_undone_in_the_attached_files_that_it_has_written`.
+**Test.** That script, which is expected to fail. It does not try an outage, or a local main database. `a_lost_commit_is_undone_in_the_attached_files_that_it_has_written` fails with the attempt.
 
-**Cost.** Such a transaction keeps its turn while the local files are synced, and one that loses has written them for nothing. Not measured.
+**Cost.** None.

@@ -23,7 +23,6 @@ use crate::host::{Host, Statement};
 use crate::leftover::Leftover;
 use crate::rerun::Rerun;
 use crate::spill::{Ceiling, Spill, UNSPILLED_BYTES};
-use crate::super_journal::Waiting;
 use crate::tracker::{DryRuns, StatementAccounts};
 use crate::{ffi, obstacle, purpose};
 
@@ -86,8 +85,6 @@ pub struct Database {
     pub auto_vacuum: AutoVacuum,
     pub spill: Spill,
     ceiling: Option<Ceiling>,
-    /// Present while the commit waits for local files to be written.
-    pub waiting: Option<Waiting>,
     /// What `max_page_count` has been set to.
     pub page_limit: Option<u64>,
     /// For tests of what happens while statements go unheard: whether a replaced trace callback is left as it is.
@@ -150,7 +147,6 @@ impl Database {
             auto_vacuum: AutoVacuum::default(),
             spill: Spill::default(),
             ceiling: None,
-            waiting: None,
             page_limit: None,
             stays_deaf: false,
             mailbox: Mailbox::default(),
@@ -760,7 +756,6 @@ impl Database {
     }
 
     pub fn unlock(&mut self, level: c_int) {
-        self.waiting = None;
         if !self.machine.is_above(level) {
             return;
         }
@@ -784,14 +779,6 @@ impl Database {
         self.needs_every_read |= self.machine.note_unlock(level, is_mixed) && !self.hears_every_read;
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();
-    }
-
-    /// Whether this sync, which names a super-journal, is for a commit that had better wait until that is deleted.
-    pub fn should_commit_last(&self) -> bool {
-        matches!(self.machine.sync(), Ok(Some(_)))
-            && self.machine.check().is_ok()
-            && self.host.is_some_and(|host| host.can_commit_last())
-            && !self.another_is_written()
     }
 
     /// SQLite has written all that it has, for a commit or for a rollback.
@@ -1011,7 +998,7 @@ impl Database {
         header: Option<Option<Header>>,
         change: impl FnOnce(&mut Connection) -> Result<(), Error>,
     ) -> Result<(), Failure> {
-        (self.image, self.waiting) = (None, None);
+        self.image = None;
         if !self.machine.note_change(header, self.writer != process::id())? {
             return Ok(());
         }

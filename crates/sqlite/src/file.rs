@@ -1,7 +1,7 @@
 //! The C side of an open file: SQLite's calls arrive here and leave as safe ones.
 
 use std::cell::Cell;
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ffi::{CString, c_char, c_int, c_void};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::slice;
 use std::sync::Mutex;
@@ -13,7 +13,7 @@ use crate::database::Database;
 use crate::host::{Host, Statement};
 use crate::journal::Journal;
 use crate::tracker::IdleFile;
-use crate::{attached, auto_vacuum, ffi, internals, leftover, pragma, super_journal, wal};
+use crate::{attached, auto_vacuum, ffi, internals, leftover, pragma, wal};
 
 /// What a database and a journal have in common.
 pub trait Contents {
@@ -392,26 +392,9 @@ unsafe fn refusal_of_pragma(
     (code != ffi::OK).then_some(code)
 }
 
-/// Answers `SQLITE_FCNTL_SYNC` on an open database of ours.
-pub unsafe fn sync(file: *mut ffi::File, super_journal: Option<&CStr>) -> c_int {
-    // A panic in a commit leaves its outcome unknown.
-    let on_panic = ffi::IOERR_FSYNC;
-    let sync = |database: &mut Database| {
-        let name = super_journal.filter(|_| database.should_commit_last());
-        database.waiting = name.and_then(|name| super_journal::wait_for(name, file));
-        if database.waiting.is_some() { Ok(()) } else { database.sync() }
-    };
-    // SAFETY: the caller's promise.
-    unsafe {
-        match enter(file, on_panic, sync) {
-            ffi::BUSY => enter(file, on_panic, Database::after_busy_commit),
-            code => code,
-        }
-    }
-}
-
 unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argument: *mut c_void) -> c_int {
-    let on_panic = ffi::IOERR;
+    // A panic in a commit leaves its outcome unknown.
+    let on_panic = if operation == ffi::FCNTL_SYNC { ffi::IOERR_FSYNC } else { ffi::IOERR };
     // SAFETY: SQLite passes its open file, and for each operation the argument that sqlite3.h describes.
     unsafe {
         let api = (*file.cast::<Open<Database>>()).api;
@@ -433,7 +416,10 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
             ignore_auto_vacuum(file, &*argument.cast());
         }
         if operation == ffi::FCNTL_SYNC {
-            return sync(file, optional(argument.cast()));
+            return match enter(file, on_panic, Database::sync) {
+                ffi::BUSY => enter(file, on_panic, Database::after_busy_commit),
+                code => code,
+            };
         }
         enter::<Database>(file, on_panic, |database| {
             match operation {

@@ -246,7 +246,8 @@ impl Host {
 
     /// This file's `journal_mode`, unless we must keep out of SQLite's memory.
     pub fn journal_mode(&self) -> Option<JournalMode> {
-        self.schema()?.journal_mode()
+        // SAFETY: the file is that database's, and SQLite holds the connection's mutex.
+        unsafe { JournalMode::find(self.api, self.db(), self.schema()?.name, self.file) }
     }
 
     /// Sets this file's `max_page_count` to `change` of it and returns what it was, unless we must keep out of SQLite's memory.
@@ -264,20 +265,6 @@ impl Host {
     /// The local files that commit before this one. In WAL mode, or with no journal, nothing can undo that.
     pub fn earlier_files(&self) -> impl Iterator<Item = Schema<'_>> {
         self.schemas().take_while(|schema| !schema.is_this_file()).filter(Schema::is_local_file)
-    }
-
-    /// Whether a later local file has changes, in a commit with a super-journal, and all can be undone until we delete that.
-    pub fn can_commit_last(&self) -> bool {
-        let is_written = |it: &Schema<'_>| it.is_shared_file() && it.is_writing();
-        let later = || self.schemas().skip_while(|it| !it.is_this_file()).skip(1).filter(is_written);
-        // SQLite makes a super-journal only for two files that have rollback journals.
-        let is_pair = self.others().filter(is_written).count() == 1;
-        let can_undo = |it: Schema<'_>| {
-            it.has_plain_vfs() && (is_pair || it.journal_mode().is_some_and(|mode| mode.can_undo_a_sync()))
-        };
-        !self.has_foreign_main()
-            && later().any(|it| it.is_local_file() && it.has_journal())
-            && later().filter(Schema::is_local_file).all(can_undo)
     }
 
     /// Whether SQLite would abort the process if this file's commit were busy. With `SQLITE_DEBUG` it asserts that none of
@@ -676,21 +663,6 @@ impl Schema<'_> {
     fn is_local_file(&self) -> bool {
         // SAFETY: the file lasts until its database is detached. That of `:memory:` has no methods.
         !self.is_temp() && !self.is_pagefold() && unsafe { !(*self.file).methods.is_null() }
-    }
-
-    /// Whether our VFS can read its journal. If not, our rollback deletes the super-journal, which its own then needs.
-    fn has_plain_vfs(&self) -> bool {
-        // SAFETY: the connection is open, and a registered VFS has a name.
-        let name = unsafe {
-            let vfs = pointer(self.host.api, self.host.db(), self.name, ffi::FCNTL_VFS_POINTER);
-            vfs.and_then(|vfs| optional((*vfs.cast::<ffi::Vfs>()).name))
-        };
-        name.is_some_and(|name| [c"pagefold", c"pagefold-files", c"unix"].contains(&name))
-    }
-
-    fn journal_mode(&self) -> Option<JournalMode> {
-        // SAFETY: the file is this database's, and SQLite holds the connection's mutex.
-        unsafe { JournalMode::find(self.host.api, self.host.db(), self.name, self.file) }
     }
 
     /// Asks about another Pagefold database. `None` if it is this one, or not Pagefold's.

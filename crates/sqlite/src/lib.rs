@@ -51,7 +51,6 @@ mod query;
 mod register;
 mod rerun;
 mod spill;
-mod super_journal;
 mod too_late;
 #[allow(unsafe_code)]
 mod trace;

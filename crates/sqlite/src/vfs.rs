@@ -13,7 +13,7 @@ use crate::api::{Api, optional};
 use crate::ffi::{self, Vfs};
 use crate::file::{self, guard};
 use crate::open::{self, Parameters};
-use crate::{alias, busy_handler, listed, super_journal};
+use crate::{alias, busy_handler, listed};
 
 const NO_SUPER_JOURNAL: &str = "to commit to an attached database as well, SQLite needs a file in the \
     working directory in which the database was opened; make that writable, or commit to each database separately";
@@ -177,10 +177,6 @@ unsafe extern "C" fn open(
 unsafe extern "C" fn delete(vfs: *mut Vfs, path: *const c_char, sync_folder: c_int) -> c_int {
     // SAFETY: SQLite passes our VFS and a name.
     unsafe {
-        let code = super_journal::take_waiting(CStr::from_ptr(path)).map(|file| file::sync(file, None));
-        if let Some(failure) = code.filter(|code| *code != ffi::OK) {
-            return failure;
-        }
         enter(vfs, |_, local, _| {
             Ok(if is_local(CStr::from_ptr(path)) {
                 ((*local).delete)(local, path, sync_folder)

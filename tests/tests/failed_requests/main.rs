@@ -205,7 +205,6 @@ cases! {
     a_statement_that_a_pre_update_hook_has_seen_is_never_run_again,
     a_database_under_a_shim_is_refused,
     a_local_file_recovers_from_a_crash_in_its_commit_wherever_it_is_opened_next,
-    nothing_is_saved_if_an_attached_file_cannot_be_written,
     a_lost_commit_is_undone_in_the_attached_files_that_it_has_written,
     a_failed_write_inside_a_function_leaves_no_snapshot,
 }

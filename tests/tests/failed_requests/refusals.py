@@ -1049,34 +1049,6 @@ def saved_in_both(name):
         return added(db), file.execute("SELECT count(*) FROM outbox").fetchall()[0][0]
 
 
-def nothing_is_saved_if_an_attached_file_cannot_be_written():
-    """A limit on the size of files stands for a full disk, and its signal for a crash."""
-    for action, modes in itertools.product(("SIG_IGN", "SIG_DFL"), (["delete"], ["truncate", "persist"])):
-        name = new_database(LOG)
-        files = [f"{name}{n}" for n in range(len(modes) - 1)] + [name]
-        attach = "".join(
-            f"ATTACH '{os.path.abspath(file)}.db' AS f{n}; PRAGMA f{n}.journal_mode = {mode}; CREATE TABLE f{n}.outbox(n);"
-            for n, (file, mode) in enumerate(zip(files, modes))
-        )
-        fill = f"BEGIN IMMEDIATE; {ADD}; INSERT INTO f{len(modes) - 1}.outbox VALUES (zeroblob(500000))"
-        program = f"""if True:
-            import resource, signal, sqlite3, sys, trial
-            trial.load({sys.argv[1]!r})
-            db = trial.connect({name!r}, "other")
-            db.executescript({attach + fill!r})
-            signal.signal(signal.SIGXFSZ, signal.{action})
-            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-            resource.setrlimit(resource.RLIMIT_FSIZE, (100000, 100000))
-            try:
-                db.execute("COMMIT")
-            except sqlite3.OperationalError:
-                db.executescript("BEGIN; {ADD}; INSERT INTO f{len(modes) - 1}.outbox VALUES (1); COMMIT")"""
-        writer = subprocess.run([sys.executable, "-Bc", program], env=dict(os.environ, PYTHONPATH=os.path.dirname(__file__)))
-        assert writer.returncode == (0 if action == "SIG_IGN" else -signal.SIGXFSZ)
-        # Only the second transaction, if there was one.
-        assert saved_in_both(name) == ((1, 1) if action == "SIG_IGN" else (0, 0)), (action, modes)
-
-
 def a_lost_commit_is_undone_in_the_attached_files_that_it_has_written():
     endings = ["ROLLBACK"], ["COMMIT", "COMMIT", "ROLLBACK"], ["ROLLBACK TO b", "COMMIT"], ["ROLLBACK TO a", "RELEASE a"], []
     for kind, mode, ending in itertools.product((Kind.PLAIN, Kind.TRACED), (None, "wal", "off", "memory"), endings):
@@ -1091,7 +1063,9 @@ def a_lost_commit_is_undone_in_the_attached_files_that_it_has_written():
             assert db.run("SAVEPOINT a", *writes) == failure_of(other, FIRST_HALF) == 0
         assert db.run("RELEASE a") == SQLITE_BUSY
         for sql in ending:
-            db.run(sql)
+            code, end = db.step(sql)
+            end()
+            assert (code == sqlite3.SQLITE_DONE) == sql.startswith("ROLLBACK"), (kind, mode, ending, sql, code)
         SQLITE.sqlite3_close(db.db)
         with closing(sqlite3.connect(f"{name}2.db")) as two:
             assert saved_in_both(name) == (0, 0) and not two.execute("SELECT * FROM outbox").fetchall(), (kind, mode, ending)

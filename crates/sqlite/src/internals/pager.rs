@@ -52,12 +52,6 @@ impl JournalMode {
         unsafe { self.0.read() == OFF }
     }
 
-    /// Whether a commit can still be rolled back once the file has been synced.
-    pub fn can_undo_a_sync(&self) -> bool {
-        // SAFETY: the pager is still open.
-        !matches!(unsafe { self.0.read() }, OFF | WAL)
-    }
-
     /// Only before a transaction's first change. SQLite itself then does no more than this to leave `OFF`.
     pub fn leave_off(&self) {
         if self.is_off() {
