@@ -115,12 +115,6 @@ impl Api {
         unsafe { self.0.add(slot).cast::<F>().read() }
     }
 
-    /// The addresses of `sqlite3_step` and `sqlite3_exec`.
-    pub fn step_and_exec(self) -> (usize, usize) {
-        // SAFETY: every version has these slots.
-        unsafe { (self.routine(94), self.routine(55)) }
-    }
-
     /// `sqlite3_expired`, which a build may leave out. The statement must exist.
     pub unsafe fn expired(self, statement: *mut Stmt) -> bool {
         type Expired = Option<unsafe extern "C" fn(*mut Stmt) -> c_int>;

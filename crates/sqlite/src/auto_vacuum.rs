@@ -108,7 +108,7 @@ pub fn is_unchangeable(host: &Host, heard: Option<usize>) -> bool {
     (heard.is_none() || internals::is_allowed() != Ok(true))
         && host.autocommit()
         && host.running().any(is_asking)
-        && (host.serializer().is_none() || host.only_running().is_some() && !host.may_step_for_serialize())
+        && host.serializer().is_none()
 }
 
 /// Fails if a count that is being prepared would include free pages that it should not. The file must not be in use.
@@ -161,7 +161,7 @@ pub fn hear(cell: &Mutex<Database>, event: Event, statement: Statement<'_>) -> O
         Event::Start | Event::NestedStart => database.dry_runs.hear_rows(&host),
         Event::Row if database.is_shortened() || !database.auto_vacuum.can_replace => {}
         // `sqlite3_serialize` copies as many pages as it is told of.
-        Event::Row if database.auto_vacuum.hides_free_pages() && !host.may_step_for_serialize() => {
+        Event::Row if database.auto_vacuum.hides_free_pages() && host.serializer().is_none() => {
             if statement.is_pragma("freelist_count") {
                 return statement.replace_number(|_| 0);
             }

@@ -16,7 +16,7 @@ use crate::database::Database;
 use crate::internals::{self, Counters, ForeignCode, Internals, JournalMode, Listing};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
-use crate::{caller, exclusive, ffi, file, trace, values};
+use crate::{exclusive, ffi, file, trace, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
 const LONGEST_EXPANSION: usize = 8 << 10;
@@ -163,11 +163,6 @@ impl Host {
     pub fn has_schema_loaded(&self, statement: Statement<'_>) -> bool {
         statement.has_same_schema() == Some(true)
             || self.is_alone() && self.status(ffi::DBSTATUS_SCHEMA_USED) > 0
-    }
-
-    /// Whether the statement that is being stepped may be that of `sqlite3_serialize`.
-    pub fn may_step_for_serialize(&self) -> bool {
-        self.serializer().is_some() && !caller::is_application(self.api)
     }
 
     /// Whether a statement's program is known to write this file.

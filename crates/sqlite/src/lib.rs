@@ -14,8 +14,6 @@ mod attached;
 mod auto_vacuum;
 mod backoff;
 mod busy_handler;
-#[allow(unsafe_code)]
-mod caller;
 mod database;
 #[cfg(test)]
 mod differential;

@@ -1,20 +1,19 @@
 #!/usr/bin/python3
-"""With `auto_vacuum`, where SQLite is linked into the program, `PRAGMA "main".page_count` counts the free pages.
+"""With `auto_vacuum`, `PRAGMA "main".page_count` counts the free pages, so it does not fall as rows are deleted.
 
-The program is Node with better-sqlite3. The control is the same pragma without the quotes.
-Cause: `sqlite3_serialize` runs that very text, and must be given the true length. The stack tells the two apart only if SQLite is a library of its own.
+The controls are a local file, and the same pragma without the quotes.
+Cause: `sqlite3_serialize` runs that very text, and must be given the true length. `Host::is_serialized_by` knows it by the text alone.
 """
 from lib import *
 
 serve()
-PROGRAM = '''
-const Database = require('better-sqlite3');
-new Database(':memory:').loadExtension(process.argv[1]);
-const db = new Database('file:shop?vfs=pagefold');
-db.exec('PRAGMA auto_vacuum = FULL; CREATE TABLE log AS SELECT zeroblob(100000); DELETE FROM log');
-console.log(['main', '"main"'].map((name) => db.pragma(name + '.page_count', { simple: true })).join(' '));
-'''
-done = call(['node', '-e', PROGRAM, BIN + '/libpagefold'], cwd=TMP, NODE_PATH=PACKAGES + '/node_modules', SQLITE_USE_URI='1')
-plain, quoted = map(int, must(done).split())
-need(plain == 2, 'the control counts %d pages' % plain)
+
+
+def counts(db):
+    db.executescript('PRAGMA auto_vacuum = FULL; CREATE TABLE log AS SELECT zeroblob(100000); DELETE FROM log')
+    return [db.execute('PRAGMA %s.page_count' % name).fetchall()[0][0] for name in ('main', '"main"')]
+
+
+control, (plain, quoted) = counts(local(TMP + '/control.db')), counts(connect('shop'))
+need(control[0] == control[1] >= plain, 'a control failed: %s and %s' % (control, plain))
 verdict(quoted != plain, 'page_count is %d with the quotes, and %d without' % (quoted, plain))

@@ -218,11 +218,6 @@ fn with_auto_vacuum_no_count_includes_free_pages_whatever_can_be_heard() {
 }
 
 #[test]
-fn with_auto_vacuum_a_count_that_is_spelled_as_by_serialize_includes_no_free_pages() {
-    unheard("quoted_count");
-}
-
-#[test]
 fn with_auto_vacuum_a_count_that_was_prepared_before_its_transaction_includes_no_free_pages() {
     unheard("kept_count");
 }

@@ -47,25 +47,6 @@ def counts(is_traced):
         assert number(db, "PRAGMA integrity_check") == "ok"
 
 
-def quoted_count(is_traced):
-    name = new_database()
-    connect(name).executescript(
-        "PRAGMA auto_vacuum = FULL; CREATE TABLE t AS SELECT zeroblob(100000); CREATE TABLE last AS SELECT 7; DELETE FROM t"
-    )
-    for db, schema in (connect(name, is_traced), "main"), (connect(":memory:", is_traced, name), "shop"):
-
-        def serialized():
-            copy = connect(":memory:")
-            copy.deserialize(db.serialize(name=schema))
-            return number(copy, "PRAGMA integrity_check") == "ok" and number(copy, "SELECT * FROM last")
-
-        db.create_function("serialized", 0, serialized)
-        for _ in range(2):
-            assert number(db, f'PRAGMA "{schema}".page_count') == 3
-            assert serialized() == 7
-            assert not HAS_INTERNALS or number(db, "SELECT serialized()") == 7
-
-
 def kept_count(is_traced):
     if is_traced and not HAS_INTERNALS:
         return
