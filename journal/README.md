@@ -89,6 +89,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [After a commit store had gone back, a parent's collection deleted its fork's packs](bugs/cold-copy-destroys-fork.md)
 - [After a commit store had gone back, `recover` left names wrong](bugs/cold-copy-has-wrong-names.md)
 - [`PRAGMA "main".page_count` counts the free pages (open)](bugs/quoted-page-count.md)
+- [An open count made `sqlite3_serialize` give a short image](bugs/open-count-shortens-image.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
 - [A backup passed over the log of a database that was dropped unopened](bugs/backup-omits-log-of-dropped.md)
 - [`blame` named an innocent commit across a lost interval](bugs/blame-names-wrong-author-after-gap.md)

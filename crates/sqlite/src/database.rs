@@ -668,6 +668,10 @@ impl Database {
 
     /// `PRAGMA page_count` is being prepared, perhaps by `sqlite3_serialize`.
     pub fn before_page_count(&mut self) -> Result<(), Failure> {
+        // It may be that of `sqlite3_serialize`, which would copy too few pages, and may not be heard to start.
+        if self.is_shortened() {
+            return Err(Failure::new(ffi::ERROR, COUNT_IS_OPEN));
+        }
         (self.has_new_page_size, self.image) = (false, None);
         self.before_inspection()
     }

@@ -218,6 +218,11 @@ fn with_auto_vacuum_no_count_includes_free_pages_whatever_can_be_heard() {
 }
 
 #[test]
+fn with_auto_vacuum_an_open_count_never_shortens_an_image() {
+    unheard("open_count");
+}
+
+#[test]
 fn with_auto_vacuum_a_count_that_was_prepared_before_its_transaction_includes_no_free_pages() {
     unheard("kept_count");
 }

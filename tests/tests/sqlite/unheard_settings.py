@@ -47,6 +47,20 @@ def counts(is_traced):
         assert number(db, "PRAGMA integrity_check") == "ok"
 
 
+def open_count(is_traced):
+    for count in "page_count", "freelist_count":
+        db = connect(new_database(), is_traced)
+        db.executescript("PRAGMA auto_vacuum = FULL; CREATE TABLE t AS SELECT zeroblob(100000); CREATE TABLE last AS SELECT 7; DELETE FROM t")
+        whole = len(db.serialize())
+        cursor = db.execute(f"PRAGMA {count}")
+        try:
+            assert len(db.serialize()) == whole
+        except sqlite3.OperationalError:
+            assert not HAS_INTERNALS
+        cursor.close()
+        assert len(db.serialize()) == whole
+
+
 def kept_count(is_traced):
     if is_traced and not HAS_INTERNALS:
         return
