@@ -29,7 +29,8 @@ pub struct Backoff {
 /// What a write has waited for new schemas so far, and is to wait before its next snapshot.
 pub struct Wait {
     pub so_far: Duration,
-    pub pause: Duration,
+    /// `None` if it goes at once.
+    pub pause: Option<Duration>,
 }
 
 impl Backoff {
@@ -51,8 +52,8 @@ impl Backoff {
     /// without so much as asking the busy handler, which may really sleep.
     pub fn take_wait(&mut self, writer: Statement<'_>) -> Option<Wait> {
         let is_due = self.statement == writer.id() && std::mem::take(&mut self.is_due);
-        let so_far = self.since.filter(|_| is_due && self.tries > 1 && self.tries % 2 == 1)?.elapsed();
-        Some(Wait { so_far, pause: pause_after(self.tries) })
+        let so_far = self.since.filter(|_| is_due && self.tries > 1)?.elapsed();
+        Some(Wait { so_far, pause: (self.tries % 2 == 1).then(|| pause_after(self.tries)) })
     }
 }
 

@@ -39,12 +39,19 @@ pub struct Waiter {
     allowed: Duration,
     /// Whether a handler has allowed any of it. One that refuses at once cannot be told from none.
     has_handler: bool,
+    /// Earlier waiting that has yet to be taken out of what the handler allows.
+    spent: Duration,
 }
 
 impl Waiter {
     /// Starts afresh, for a new transaction.
     pub fn renew(&mut self) {
-        (self.allowed, self.has_handler) = (Duration::ZERO, false);
+        (self.allowed, self.has_handler, self.spent) = (Duration::ZERO, false, Duration::ZERO);
+    }
+
+    /// Shortens the next wait by `time`, without asking the handler now. Sleep that it really takes can't be shortened.
+    pub fn note_spent(&mut self, time: Duration) {
+        self.spent = time;
     }
 
     /// Whether the application is willing to have waited for `time`.
@@ -61,10 +68,8 @@ impl Waiter {
     pub fn allows_of(&mut self, time: Duration) -> Duration {
         if self.allows(time) { time } else { self.allowed }
     }
-}
 
-impl BusyHandler for Waiter {
-    fn more(&mut self) -> Option<Duration> {
+    fn ask(&mut self) -> Option<Duration> {
         let (called, outer) = (Instant::now(), SKIPPED.replace(Some(Duration::ZERO)));
         let go_on = self.handler.call();
         let skipped = SKIPPED.replace(outer).unwrap_or_default();
@@ -77,5 +82,18 @@ impl BusyHandler for Waiter {
         // A handler of the application's own may really have slept.
         self.allowed += called.elapsed() + more;
         Some(more)
+    }
+}
+
+impl BusyHandler for Waiter {
+    fn more(&mut self) -> Option<Duration> {
+        loop {
+            let more = self.ask()?;
+            let spent = more.min(self.spent);
+            self.spent -= spent;
+            if spent.is_zero() || spent < more {
+                return Some(more - spent);
+            }
+        }
     }
 }

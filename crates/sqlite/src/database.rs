@@ -459,8 +459,12 @@ impl Database {
     fn back_off(&mut self) -> Result<(), Failure> {
         let writer = self.host.as_ref().and_then(Host::only_writer);
         let Some(wait) = writer.and_then(|it| self.backoff.take_wait(it)) else { return Ok(()) };
+        let Some(pause) = wait.pause else {
+            self.waiter.note_spent(wait.so_far);
+            return Ok(());
+        };
         let asked = Instant::now();
-        let allowed = self.waiter.allows_of(wait.so_far + wait.pause);
+        let allowed = self.waiter.allows_of(wait.so_far + pause);
         let pause = allowed.checked_sub(wait.so_far).ok_or(Failure::new(ffi::BUSY, SCHEMA_KEEPS_CHANGING))?;
         // The handler may really have slept.
         std::thread::sleep(pause.saturating_sub(asked.elapsed()));

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -165,4 +166,28 @@ fn a_write_catches_up_though_the_schema_changes_whenever_its_busy_handler_sleeps
     app.busy_handler(Some(sleep_through_a_step)).unwrap();
     app.run("UPDATE counter SET n = n + 1");
     assert_eq!(count(&MIGRATOR.take().unwrap()), 1);
+}
+
+#[test]
+fn a_try_that_goes_at_once_gets_no_new_busy_timeout() {
+    let (_pagefold, mut db, other) = counter();
+    let (timeout, (sender, locked), mut steps) = (Duration::from_secs(8), mpsc::channel(), 0);
+    let migrate = move |context: AuthContext<'_>| {
+        if matches!(context.action, AuthAction::Update { .. }) {
+            steps += 1;
+            if steps < 3 {
+                other.run(&format!("CREATE TABLE t{steps}(a)"));
+            } else if steps == 3 {
+                thread::sleep(timeout);
+                other.run("BEGIN EXCLUSIVE; CREATE TABLE last(a)");
+                sender.send(Instant::now()).unwrap();
+            }
+        }
+        Authorization::Allow
+    };
+    db.authorizer(Some(migrate)).unwrap();
+    db.busy_timeout(timeout).unwrap();
+    assert_eq!(code(db.execute_batch("UPDATE counter SET n = n + 1")), SQLITE_BUSY);
+    let waited = locked.try_recv().unwrap().elapsed();
+    assert!(waited < timeout, "it waited another {waited:?}");
 }
