@@ -279,6 +279,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [RETURNING under a trace callback held up every writer](bugs/traced-returning-holds-up-writers.md)
 - [A Node transaction stalls while it awaits a job that is in `retry` (open)](bugs/transaction-waits-for-its-own-job.md)
 - [A transaction over a Pagefold database and a local file is saved by half](bugs/two-files-commit-by-half.md)
+- [`ROLLBACK TO` after a lost commit over two files gives `SQLITE_DONE` (open)](bugs/rollback-to-gives-done.md)
 - [The one writer was busy for the padding of its file](bugs/one-writer-is-busy-for-padding.md)
 - [A forked child kept a dead holder's lock for 3 s](bugs/child-keeps-dead-holders-lock.md)
 - [Our errors made TypeORM lose count of its transactions](bugs/typeorm-loses-count.md)

@@ -16,6 +16,9 @@ weighed and not built, since each would harm more programs than it helps:
 - With no padding under `writers=one`, a first write would be busy whenever another writer had changed the file's length. Unchanged programs don't retry.
 - If a commit beside a cursor kept its page numbers, each would leave its padding behind as free pages. Many programs leave a cursor open at every commit.
 
+`ALTER TABLE` on a table named like `"2fa"` is still busy too, as the second script shows. An independent tester found that. SQLite 3.40 reads such a name as a limit of two findings, and checks the whole file.
+If that were let through, findings about the padding could use up the limit and hide a broken `CHECK`.
+
 **Test.** `the_one_writer_checks_a_new_column_though_its_transaction_began_beside_others`.
 
 **Cost.** None.
