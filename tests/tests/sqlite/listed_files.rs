@@ -173,6 +173,20 @@ fn a_program_on_a_new_machine_finds_its_file_if_and_only_if_its_database_has_bee
 }
 
 #[test]
+fn so_does_one_that_has_yet_to_make_the_files_folder() {
+    let pagefold = Pagefold::serve();
+    let order = "mkdir -p data
+        test -e data/shop.db || sqlite3 data/shop.db 'DROP TABLE IF EXISTS t; CREATE TABLE t(n)'
+        sqlite3 data/shop.db 'INSERT INTO t VALUES (1)'";
+    for machine in ["first", "second"].map(|name| pagefold.path(name)) {
+        fs::create_dir(&machine).unwrap();
+        let files = format!("{}/data/shop.db=shop", machine.display());
+        output(shell(&pagefold, &files, order).current_dir(machine));
+    }
+    assert_eq!(rows(&pagefold, "shop"), 2);
+}
+
+#[test]
 fn the_connection_that_loaded_the_extension_cannot_write_a_listed_file_locally() {
     let pagefold = Pagefold::serve();
     for sql in ["ATTACH 'shop.db' AS shop; CREATE TABLE shop.t(n)", "VACUUM INTO 'shop.db'"] {

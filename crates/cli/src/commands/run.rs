@@ -1,6 +1,7 @@
 use std::env;
 use std::ffi::OsString;
-use std::fs::File;
+use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -97,7 +98,7 @@ fn note_existing_database(patterns: &Files, file: &Path) -> anyhow::Result<()> {
             let is_undisturbed =
                 record::ensure_undisturbed(file, info.listing.id, patterns.deployed_at(file)).is_ok();
             if info.head.shape.page_count > 0 && is_undisturbed {
-                _ = note::leave(file, &name);
+                leave_note(file, &name)?;
             }
         }
         Err(Error::NotFound(_)) => {}
@@ -112,6 +113,21 @@ fn note_existing_database(patterns: &Files, file: &Path) -> anyhow::Result<()> {
             output::warn(&[doubt]);
         }
     }
+    Ok(())
+}
+
+/// Makes the file's folder too, which the program may have meant to do.
+fn leave_note(file: &Path, name: &str) -> anyhow::Result<()> {
+    let made = file.parent().map_or(Ok(()), fs::create_dir_all);
+    let Err(error) = made.and_then(|()| note::leave(file, name)) else { return Ok(()) };
+    let file = file.display();
+    let doubt = format!(
+        "{name} has data, but {file} is missing and cannot be made: {error}. Run `echo moved >{file}`, \
+         or the program may take it for new"
+    );
+    // A program may well run in a folder that it can't write.
+    ensure!(matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem), doubt);
+    output::warn(&[doubt]);
     Ok(())
 }
 
