@@ -2,7 +2,7 @@
 
 const { createHook, executionAsyncId } = require("node:async_hooks");
 const Database = require("better-sqlite3");
-const { busy, isBusy, isLeftOver, lineage, markEffects, party, prepareEffect, refusal, underWay } = require("./attempt");
+const { busy, eviction, isBusy, isLeftOver, lineage, markEffects, party, prepareEffect, refusal, underWay } = require("./attempt");
 const { watchTypeORM } = require("./typeorm");
 
 // The first that matches is a statement's kind. Several statements in one text are a `script`.
@@ -287,22 +287,38 @@ class Connection {
   }
 
   // A stranger sees the transaction's rows, as on a local file. But a repeat would then save others, with other ids, and give no error.
+  // A read is never refused. The transaction takes the lock, or begins again under it, or else goes on and is not repeated.
   admitRead() {
     const { attempts, hasWritten, isEvicted, isLost } = this.transaction ?? {};
     if (!hasWritten || isEvicted || isLost || !this.isStranger() || !this.canLose()) return;
     const owner = attempts.find((it) => !it.isOver && it.canRepeat());
-    if (!owner) return;
-    if (underWay()[0]?.canRepeat()) throw this.turnAway();
-    if (this.takeLock()) return;
+    if (!owner || this.takeLock()) return;
+    if (owner.hasLastingResources() || !this.canEvict()) {
+      for (const attempt of attempts) attempt.wasRead = true;
+      return;
+    }
+    owner.hasLost = owner.needsLock = true;
+    this.evict();
+    Object.assign(this.transaction, { hasWritten: false, isEvictedByRead: true });
+  }
+
+  canEvict() {
     try {
       exec.call(this.db, "");
     } catch {
-      // The driver can't roll back in the middle of a query. So if the transaction loses, that is an error.
-      return markEffects(attempts);
+      // The driver can't roll back in the middle of a query.
+      return false;
     }
-    owner.needsLock = true;
-    this.evict();
-    Object.assign(this.transaction, { hasWritten: false, isEvictedByRead: true });
+    return !this.otherHolders().length;
+  }
+
+  // Whether the running request would be turned away if it began a transaction now, and could then not be repeated.
+  mustWait() {
+    const [attempt] = underWay();
+    this.follow([]);
+    attempt?.connections.add(this);
+    if (!attempt?.isOnlyInDoubt() || performance.now() >= attempt.deadline || !this.transaction) return false;
+    return !this.transaction.isLost && this.isStranger() && this.transaction.attempts.some((it) => !it.isOver);
   }
 
   isTurnedAway() {
@@ -326,7 +342,8 @@ class Connection {
   // that, and the transaction gives way as if it had lost.
   protect(kind) {
     const owner = this.transaction.attempts.find((it) => !it.isOver);
-    if (owner && underWay()[0]?.canFailWhole()) throw this.turnAway();
+    const [attempt] = underWay();
+    if (owner && (attempt?.canFailWhole() || (kind === "savepoint" && attempt?.isOnlyInDoubt()))) throw this.turnAway();
     // The transaction's own end may come from a queue or an event.
     if (!this.canLose() || ["begin", "commit", "rollback", "rollbackTo"].includes(kind)) return;
     if (owner) this.isShared = true;
@@ -361,7 +378,8 @@ class Connection {
 
   // It can only be rolled back, and that saves what others have written in its place.
   endEvicted(kind, run) {
-    if (kind !== "rollback" && kind !== "rollbackTo") throw busy(OVERTAKEN);
+    const isForRetry = this.transaction.isEvictedByRead && underWay().length;
+    if (kind !== "rollback" && kind !== "rollbackTo") throw isForRetry ? eviction(OVERTAKEN) : busy(OVERTAKEN);
     this.transaction.hasEnded = true;
     if (kind !== "rollback") return run("SELECT 1");
     // If they have only read, nothing is saved, and the attempt can be repeated.

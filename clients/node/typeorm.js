@@ -3,13 +3,14 @@
 
 const { AsyncResource } = require("node:async_hooks");
 const path = require("node:path");
+const { setTimeout: sleep } = require("node:timers/promises");
 const { underWay } = require("./attempt");
 
 const RUNNER = /[\\/]typeorm[\\/]driver[\\/]better-sqlite3[\\/]BetterSqlite3QueryRunner\.js$/;
 const STEPS = ["startTransaction", "commitTransaction", "rollbackTransaction"];
 
-// The connections to Pagefold that may be TypeORM's.
-const watched = new WeakSet();
+// The connections to Pagefold that may be TypeORM's, each with what is known of it.
+const watched = new WeakMap();
 // For each, the end of the last turn that is under way or waiting.
 const lastTurns = new WeakMap();
 let hasLooked = false;
@@ -42,6 +43,15 @@ function inTurn(step) {
   };
 }
 
+// A request that can't come back later waits here for another's transaction to end.
+function afterAnothers(start) {
+  return function (...args) {
+    const connection = watched.get(this.driver?.databaseConnection);
+    const tryStart = () => (connection?.mustWait() ? sleep(1).then(tryStart) : start.apply(this, args));
+    return tryStart();
+  };
+}
+
 // TypeORM puts a new row's id into the object that it has saved, which may be a request's body. If the attempt loses, that id
 // goes to the winner, and the next `save` would overwrite the winner's row. So what `method` changes is undone before a repeat.
 function undoable(method, entitiesOf) {
@@ -68,12 +78,25 @@ function undoable(method, entitiesOf) {
 const valueOf = (entity, column) =>
   [...(column.embeddedMetadata?.parentPropertyNames ?? []), column.propertyName].reduce((it, name) => it?.[name], entity);
 
-// Where TypeORM changes the objects of `save` and `remove`, and those of `insert`.
-function watchEntities(folder) {
-  const wrap = (file, name, entitiesOf) => {
-    const methods = require.cache[path.join(folder, `${file}.js`)]?.exports[path.basename(file)]?.prototype;
-    if (methods?.[name]) methods[name] = undoable(methods[name], entitiesOf);
+// An entity keeps a lazy relation once that has been loaded. A repeat must load its own, or it would save a stale copy.
+function forgettable(load) {
+  return function (relation, entity, ...rest) {
+    const keys = ["", "has_", "promise_"].map((prefix) => `__${prefix}${relation.propertyName}__`);
+    if (relation.isLazy && keys.every((key) => entity?.[key] === undefined)) {
+      for (const attempt of underWay()) attempt.undo.push(() => keys.forEach((key) => delete entity?.[key]));
+    }
+    return load.call(this, relation, entity, ...rest);
   };
+}
+
+// Where TypeORM changes the objects of `save` and `remove`, those of `insert`, and those with lazy relations.
+function watchEntities(folder) {
+  const replace = (file, name, wrapper) => {
+    const methods = require.cache[path.join(folder, `${file}.js`)]?.exports[path.basename(file)]?.prototype;
+    if (methods?.[name]) methods[name] = wrapper(methods[name]);
+  };
+  const wrap = (file, name, entitiesOf) => replace(file, name, (method) => undoable(method, entitiesOf));
+  replace("query-builder/RelationLoader", "load", forgettable);
   wrap("persistence/SubjectExecutor", "updateSpecialColumnsInPersistedEntities", (it) => it.allSubjects);
   wrap("query-builder/ReturningResultsEntityUpdator", "insert", (it, _, entities) =>
     entities.map((entity) => ({ entity, metadata: it.expressionMap.mainAlias.metadata })),
@@ -83,11 +106,12 @@ function watchEntities(folder) {
 // Comes before any statement. This one is TypeORM's first on a connection, so by then the program has loaded it.
 function watchTypeORM(connection, sql) {
   if (sql !== "PRAGMA foreign_keys = ON" || !connection.isPagefold()) return;
-  watched.add(connection.db);
+  watched.set(connection.db, connection);
   if (hasLooked) return;
   for (const file of Object.keys(require.cache ?? {}).filter((it) => RUNNER.test(it))) {
     const runners = require.cache[file].exports.BetterSqlite3QueryRunner?.prototype;
     for (const name of STEPS) if (runners?.[name]) runners[name] = inTurn(runners[name]);
+    if (runners?.startTransaction) runners.startTransaction = afterAnothers(runners.startTransaction);
     watchEntities(path.join(file, "../../.."));
     hasLooked = true;
   }

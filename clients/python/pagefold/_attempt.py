@@ -168,9 +168,15 @@ def repeatable_functions():
 
 
 def remember(restore, key, value):
-    """Comes before an ORM changes an object. Before a repeat, `restore` gets the first value of each key that is still alive."""
-    for attempt in repeatable_functions():
-        attempt.remembered.setdefault(restore, WeakKeyDictionary()).setdefault(key, value)
+    """Comes before an ORM changes an object. Before a repeat, `restore` gets the first value of each key that is still alive.
+
+    Returns that value for each attempt. `value` may be a function that makes it.
+    """
+    kept = [attempt.remembered.setdefault(restore, WeakKeyDictionary()) for attempt in repeatable_functions()]
+    for values in kept:
+        if key not in values:
+            values[key] = value() if callable(value) else value
+    return [values[key] for values in kept]
 
 
 def must_lock(db, will_write=True):

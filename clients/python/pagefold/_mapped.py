@@ -4,13 +4,16 @@ After a lost flush an object has the id that the winner gets, and may look saved
 What can be put back is. Otherwise the function takes the lock, and is not repeated.
 """
 
+import functools
 import math
 import sqlite3
 import time
 import weakref
+from collections.abc import Hashable
 
 from sqlalchemy import event, inspect
 from sqlalchemy.orm import Mapper, Session, make_transient
+from sqlalchemy.orm.attributes import set_committed_value
 from sqlalchemy.orm.collections import collection_adapter
 
 from . import _attempt, _connection
@@ -38,18 +41,32 @@ def _before_attach(session, state):
     if state.key is None and not state.modified:
         # `merge` makes one without `__init__`.
         _made.setdefault(state, time.monotonic())
-    elif state.key is not None and state.modified:
-        # A rollback would forget these changes, and we can't tell whether the next attempt would make them again.
+    elif state.key is not None:
+        # A rollback would forget its changes, and we can't tell whether the next attempt would make them again.
         _lock_if_older(state, [it for it in _attempt.repeatable_functions() if not _has_only_new_children(state, it)])
+        _attempt.remember(_make_detached, state, lambda: (state.key, *_loaded(state)))
+
+
+def _loaded(state):
+    """Its columns and its relatives. A value that could be changed in place is left out, and will be read again."""
+    has = lambda key: key in state.dict and key not in state.committed_state
+    columns = {key: state.dict[key] for key in state.mapper.column_attrs.keys() if has(key) and isinstance(state.dict[key], Hashable)}
+    relatives = {}
+    for relation in state.mapper.relationships:
+        if relation.key in state.dict and relation.lazy not in _UNLOADED:
+            value = state.dict[relation.key]
+            if relation.uselist or has(relation.key):
+                relatives[relation.key] = list(collection_adapter(value)) if relation.uselist else value
+    return columns, relatives
 
 
 def _has_only_new_children(state, attempt):
     """Whether its only change is that objects of this attempt have joined its collections, as by `Order(customer=customer)`."""
     for key in list(state.committed_state):
         relation = state.mapper.relationships.get(key)
-        if relation is None or not relation.uselist or relation.lazy in _UNLOADED:
+        if relation is None or not relation.uselist:
             return False
-        if pending := state._pending_mutations.get(key):
+        if pending := (state.committed_state if relation.lazy in _UNLOADED else state._pending_mutations).get(key):
             added, deleted = pending.added_items, pending.deleted_items
         else:
             added, _, deleted = state.attrs[key].history
@@ -62,13 +79,35 @@ def _has_only_new_children(state, attempt):
 def _before_flush(session, *_):
     if not (attempts := _attempt.repeatable_functions()):
         return
-    for state in map(inspect, session.dirty):
-        _attempt.remember(_expire, state, None)
+    for state in map(inspect, (*session.dirty, *session.deleted)):
+        _attempt.remember(_make_detached, state, (state.key, {}, {}))
     for state in map(inspect, session.new):
-        values = {key: state.dict[key] for key in state.mapper.attrs.keys() if key in state.dict}
-        _attempt.remember(_make_new, state, (values, dict(state.committed_state)))
-        if any(it.lazy in _UNLOADED and it.key in values for it in state.mapper.relationships):
-            _lock_if_older(state, attempts)
+        _remember_new(state, attempts)
+
+
+def _remember_new(state, attempts):
+    values = {key: state.dict[key] for key in state.mapper.attrs.keys() if key in state.dict}
+    _attempt.remember(_make_new, state, (values, dict(state.committed_state)))
+    if any(it.lazy in _UNLOADED and it.key in values for it in state.mapper.relationships):
+        _lock_if_older(state, attempts)
+
+
+def _watch_bulk(plain):
+    """It gives objects their ids with no flush, and no event."""
+
+    @functools.wraps(plain)
+    def bulk_save_objects(session, objects, return_defaults=False, *arguments, **options):
+        if return_defaults and (attempts := _attempt.repeatable_functions()):
+            objects = list(objects)
+            for state in map(inspect, objects):
+                if state.key is None and _is_pagefold(session.connection(bind_arguments={"mapper": state.mapper})):
+                    _remember_new(state, attempts)
+        return plain(session, objects, return_defaults, *arguments, **options)
+
+    return bulk_save_objects
+
+
+Session.bulk_save_objects = _watch_bulk(Session.bulk_save_objects)
 
 
 @event.listens_for(Mapper, "before_insert", raw=True)
@@ -97,6 +136,7 @@ def _is_pagefold(connection):
 
 def _make_new(attempt, remembered):
     for state, (values, history) in list(remembered.items()):
+        _undelete(state)
         # One that is still in a session has not been rolled back.
         if (instance := state.obj()) is not None and state.session is None:
             make_transient(instance)
@@ -126,8 +166,24 @@ def _forget_newer_relatives(state, attempt):
             state.committed_state.pop(relation.key, None)
 
 
-def _expire(attempt, remembered):
-    """A rollback does this, but closing a session does not. The same change would then be taken for none."""
-    for state in list(remembered):
-        if state.detached:
-            state._expire(state.dict, set())
+def _make_detached(attempt, remembered):
+    """A rollback leaves it with no values, and closing a session leaves it with the lost ones. It gets those that it came with."""
+    for state, (key, columns, relatives) in list(remembered.items()):
+        _undelete(state)
+        if (instance := state.obj()) is None or not state.detached or state in attempt.remembered.get(_make_new, ()):
+            continue
+        state.key = key
+        state._expire(state.dict, set())
+        if not _is_older(state, attempt):
+            continue
+        for name, value in {**columns, **relatives}.items():
+            if name in relatives and isinstance(value, list):
+                value = [it for it in value if _is_older(inspect(it), attempt)]
+            set_committed_value(instance, name, value)
+
+
+def _undelete(state):
+    """A session that is closed with no rollback keeps the objects that it has deleted."""
+    if state._deleted and state.session_id and not (state.session and state.session.in_transaction()):
+        del state._deleted
+        state.session_id = None

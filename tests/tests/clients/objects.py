@@ -59,6 +59,16 @@ class MappedItem(Base):
     sale = relationship(MappedSale, back_populates="items")
 
 
+class BigSale(Base):
+    __table__ = MappedSale.__table__
+    items = relationship("BigItem", back_populates="sale", lazy="dynamic")
+
+
+class BigItem(Base):
+    __table__ = MappedItem.__table__
+    sale = relationship(BigSale, back_populates="items")
+
+
 class ObjectsFromOutside(unittest.TestCase):
     """A lost attempt's ids go to the winner, so an object that outlives the attempt must not keep them."""
 
@@ -127,6 +137,32 @@ class ObjectsFromOutside(unittest.TestCase):
         self.lose_once(lambda: (sale.save(using="local"), Sale.objects.create(who="me")))
         self.assertEqual(Sale.objects.using("local").count(), 1)
 
+    def test_django_does_not_find_what_the_lost_attempt_has_made(self):
+        sale = Sale.objects.create(who="me")
+        self.lose_once(lambda: hasattr(sale, "gift") or Gift(sale_ptr=sale).save_base(raw=True))
+        self.assertEqual(Gift.objects.count(), 1)
+
+    def test_and_reads_again_what_that_has_loaded_into_an_older_object(self):
+        def prefetched(item):
+            models.prefetch_related_objects([item], "sale")
+            return item.sale
+
+        def rename(sale):
+            sale.who += "e"
+            sale.save()
+
+        for make, find in [
+            (Item.objects.get, lambda item: item.sale),
+            (Item.objects.get, prefetched),
+            (Sale.objects.only("id").get, lambda sale: sale),
+            (lambda: Sale.objects.order_by("id")[:1], lambda sales: list(sales)[0]),
+        ]:
+            self.setUp()
+            Item.objects.create(sale=Sale.objects.create(who="m"))
+            it = make()
+            self.lose_once(lambda: rename(find(it)))
+            self.assert_sold("me")
+
     def in_each_kind_of_session(self, make, save=Session.add, is_repeated=True, items=0):
         def block(work):
             with Session(self.engine) as session, session.begin():
@@ -179,6 +215,24 @@ class ObjectsFromOutside(unittest.TestCase):
         for more in {}, {"items": []}:
             save = lambda session, sale: session.add(MappedItem(sale=sale))
             self.in_each_kind_of_session(lambda: self.detached("me", **more), save, items=1)
+
+    def test_even_if_the_parent_keeps_no_collection(self):
+        def make():
+            with Session(self.engine) as session:
+                return session.get(BigSale, self.detached("me").id)
+
+        self.in_each_kind_of_session(make, lambda session, sale: session.add(BigItem(sale=sale)), items=1)
+
+    def test_a_detached_object_can_be_read_again_before_it_is_added(self):
+        save = lambda session, sale: session.add(MappedItem(sale_id=sale.id, sale=sale))
+        self.in_each_kind_of_session(lambda: self.detached("me"), save, items=1)
+
+    def test_and_deleted_again(self):
+        self.in_each_kind_of_session(lambda: (self.detached("me"), self.detached())[1], Session.delete)
+
+    def test_an_object_that_is_saved_in_bulk_gives_its_id_back_too(self):
+        save = lambda session, sale: session.bulk_save_objects([sale], return_defaults=True)
+        self.in_each_kind_of_session(lambda: MappedSale(who="me"), save)
 
     def test_and_a_change_that_each_attempt_makes(self):
         self.in_each_kind_of_session(self.detached, lambda session, sale: (session.add(sale), setattr(sale, "who", "me")))

@@ -344,6 +344,85 @@ test("nobody reads the rows of an attempt that is then repeated", async () => {
   }
 });
 
+// Has a request read while another's transaction has written, and waits for that read.
+async function readBeside({ before, after, isOvertaken }) {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const [written, read] = [gate(), gate()];
+  const work = async (it) => (await log(it, ++attempts), written.open(), await read, after?.(it));
+  const first = pagefold.retry(async () => (await before?.(), source.transaction(work)), { timeout: 60_000 })();
+  await written;
+  if (isOvertaken) interfere();
+  const second = pagefold.retry(() => source.query("SELECT n FROM counter").then(() => "read", String).finally(read.open))();
+  const [seen] = await Promise.all([second, first]).finally(() => source.destroy());
+  assert.deepEqual([seen, linesOf()], ["read", [attempts]]);
+}
+
+test("a read is not refused for another's transaction", () => readBeside({}));
+
+test("nor does it roll back one that could not be repeated", async () => {
+  const service = require("node:net").createServer((it) => it.unref()).listen(0, "127.0.0.1");
+  await once(service, "listening");
+  let socket;
+  const before = () => once((socket = require("node:net").connect(service.address().port, "127.0.0.1")), "connect");
+  await readBeside({ before, isOvertaken: true }).finally(() => (socket.destroy(), service.close()));
+  assert.equal(attempts, 1);
+});
+
+test("one that it has rolled back is repeated, whatever that does with its errors", async () => {
+  const program = `
+    const pagefold = require("pagefold"), Database = require("better-sqlite3");
+    pagefold.load();
+    const [db, rival] = [0, 1].map(() => new Database("counter.db", { timeout: 60000 }));
+    const query = async (sql) => db.exec(sql);
+    pagefold.retry(async () => {
+      db.exec("BEGIN").exec("INSERT INTO log VALUES (1)");
+      await null;
+      const [first, second] = [query("SELECT 1"), query("SELECT 2")];
+      try {
+        await first, await second, db.exec("COMMIT");
+      } catch {
+        db.exec("ROLLBACK");
+        throw new Error("500");
+      }
+    }, { timeout: 60000 })();
+    rival.exec("UPDATE counter SET n = 1");
+    db.exec("SELECT * FROM log");`;
+  await promisify(execFile)(process.execPath, ["-e", program]);
+  assert.equal(lines(), 1);
+});
+
+test("a write outside any request does not make a request's transaction join another's", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const [begun, tried] = [gate(), gate()];
+  const inRequest = (work) => pagefold.retry(work, { timeout: 60_000 })();
+  const second = inRequest(async () => (await begun, outside(() => setImmediate(tried.open)), source.transaction((it) => log(it, 2))));
+  await log(source, 0);
+  const first = inRequest(() => source.transaction(async (it) => (await log(it), begun.open(), await tried, refuse())));
+  await Promise.all([assert.rejects(first, RangeError), second]);
+  assert.deepEqual(linesOf(), [0, 2]);
+  await source.destroy();
+});
+
+test("a repeat loads TypeORM's lazy relations again", async () => {
+  const { EntitySchema } = require("typeorm");
+  const id = { type: Number, primary: true };
+  const entities = [
+    new EntitySchema({ name: "stock", columns: { id, sold: { type: Number } } }),
+    new EntitySchema({ name: "offer", columns: { id }, relations: { stock: { type: "many-to-one", target: "stock", lazy: true } } }),
+  ];
+  db.exec("CREATE TABLE stock AS SELECT 1 AS id, 0 AS sold; CREATE TABLE offer AS SELECT 1 AS id, 1 AS stockId");
+  const source = await openTypeORM({ entities, timeout: 60_000 });
+  const offer = await source.manager.findOneBy("offer", { id: 1 });
+  const sell = async (it) => {
+    const stock = await offer.stock;
+    if (++attempts === 1) outside(() => rival.exec("UPDATE stock SET sold = sold + 10"));
+    await it.update("stock", 1, { sold: ++stock.sold });
+  };
+  await pagefold.retry(() => source.transaction(sell), { timeout: 60_000 })();
+  assert.equal(rival.prepare("SELECT sold FROM stock").pluck().get(), 11);
+  await source.destroy();
+});
+
 test("one that was turned away, and has joined since, can roll its own part back", async () => {
   const source = await openTypeORM({ timeout: 60_000 });
   const [begun, ended] = [gate(), gate()];

@@ -1,6 +1,7 @@
-"""Giving model objects their keys back before a function is run again.
+"""Taking back what Django has put into objects, before a function is run again.
 
 A lost attempt's new id goes to the winner. An object that kept it would be saved over the winner's row.
+So would a row that the attempt has loaded into an older object, since the next attempt would not read it again.
 """
 
 import functools
@@ -8,36 +9,81 @@ import sqlite3
 import weakref
 
 from django.db import connections
-from django.db.models import Model
+from django.db.models import ForeignObjectRel, Model, query
 from django.db.models.deletion import Collector
+from django.db.models.fields.mixins import FieldCacheMixin
 
 from pagefold import _attempt, _connection
 
 from .base import DatabaseWrapper
 
 
+class _Before:
+    """An object as it was before Django changed it in an attempt."""
+
+    def __init__(self, instance):
+        self.instance = weakref.ref(instance)
+        self.relatives = dict(instance._state.fields_cache)
+        self.prefetched = dict(getattr(instance, "_prefetched_objects_cache", {}))
+        #: Its keys, whether it was new, and its database, if it has been saved or deleted since.
+        self.identity = None
+        #: The attributes that have been loaded since.
+        self.loaded = set()
+
+
 def _remember(instance):
+    return _attempt.remember(_restore, instance._state, lambda: _Before(instance))
+
+
+def _remember_keys(instance):
     fields = instance._meta.concrete_fields
     names = [it.attname for it in fields if it.primary_key or (it.remote_field and it.remote_field.parent_link)]
     keys = {name: vars(instance)[name] for name in names if name in vars(instance)}
-    state = instance._state
-    _attempt.remember(_restore, state, (weakref.ref(instance), keys, state.adding, state.db))
+    for before in _remember(instance):
+        before.identity = before.identity or (keys, instance._state.adding, instance._state.db)
+
+
+def _remember_missing(instance, names):
+    for before in _remember(instance):
+        before.loaded.update(name for name in names if name not in vars(instance))
 
 
 def _restore(attempt, remembered):
-    restored = []
-    for reference, keys, adding, alias in remembered.values():
-        if (instance := reference()) is not None and _is_rolled_back(instance._state.db):
+    alive = [(before.instance(), before) for before in list(remembered.values())]
+    restored = [(it, before) for it, before in alive if it is not None and _is_rolled_back(it._state.db)]
+    for instance, before in restored:
+        if before.identity:
+            keys, instance._state.adding, instance._state.db = before.identity
             # An assignment would also forget the related objects.
             vars(instance).update(keys)
-            instance._state.adding, instance._state.db = adding, alias
-            restored.append(instance)
-    # A child has copied its new parent's id. Django copies it again only if the child has none.
-    for instance in restored:
+    for instance, before in restored:
+        # A child has copied its new parent's id. Django copies it again only if the child has none.
         for field in instance._meta.concrete_fields:
             parent = field.get_cached_value(instance, None) if field.is_relation else None
             if parent is not None and vars(parent).get(field.target_field.attname, "deferred") is None:
                 vars(instance)[field.attname] = None
+        _forget_loaded(instance, before)
+
+
+def _forget_loaded(instance, before):
+    own = {it.name for it in instance._meta.get_fields() if not isinstance(it, ForeignObjectRel)}
+    cache = instance._state.fields_cache
+    for name, relative in list(cache.items()):
+        if name in before.relatives and (before.relatives[name] is relative or name not in own):
+            cache[name] = before.relatives[name]
+        # What the program has assigned stays assigned, and an unsaved parent could not be loaded again.
+        elif not (name in own and relative is not None and relative._state.adding):
+            del cache[name]
+    if hasattr(instance, "_prefetched_objects_cache"):
+        now = instance._prefetched_objects_cache.items()
+        instance._prefetched_objects_cache = {name: rows for name, rows in now if before.prefetched.get(name) is rows}
+    for name in before.loaded:
+        vars(instance).pop(name, None)
+
+
+def _forget_rows(attempt, remembered):
+    for rows in list(remembered):
+        rows._result_cache, rows._prefetch_done = None, False
 
 
 def _is_rolled_back(alias):
@@ -49,20 +95,58 @@ def _is_rolled_back(alias):
     return not wrapper.in_atomic_block and (isinstance(wrapper, DatabaseWrapper) or is_listed())
 
 
-def _watch(owner, name, instances_of):
-    plain = getattr(owner, name)
+def _comes_before(owner, name):
+    def watch(note):
+        plain = getattr(owner, name)
 
-    @functools.wraps(plain)
-    def watched(it, *arguments, **options):
-        if _attempt.repeatable_functions():
-            for instance in instances_of(it):
-                _remember(instance)
-        return plain(it, *arguments, **options)
+        @functools.wraps(plain)
+        def watched(*arguments, **options):
+            if _attempt.repeatable_functions():
+                note(*arguments, **options)
+            return plain(*arguments, **options)
 
-    setattr(owner, name, watched)
+        setattr(owner, name, watched)
+        return note
+
+    return watch
 
 
 # `bulk_create` sends no signal, and a receiver of `pre_delete` would make Django fetch every row that it deletes.
-_watch(Model, "_prepare_related_fields_for_save", lambda it: [it])
-_watch(Model, "save_base", lambda it: [it])
-_watch(Collector, "delete", lambda it: [instance for instances in it.data.values() for instance in instances])
+@_comes_before(Model, "_prepare_related_fields_for_save")
+@_comes_before(Model, "save_base")
+def _before_save(instance, *_, **__):
+    _remember_keys(instance)
+
+
+@_comes_before(Collector, "delete")
+def _before_delete(collector):
+    for instances in collector.data.values():
+        for instance in instances:
+            _remember_keys(instance)
+
+
+@_comes_before(FieldCacheMixin, "set_cached_value")
+def _before_relative(field, instance, value):
+    if isinstance(instance, Model):
+        _remember(instance)
+
+
+@_comes_before(Model, "refresh_from_db")
+def _before_deferred_field(instance, using=None, fields=None, *_, **__):
+    if isinstance(fields, list):
+        _remember_missing(instance, fields)
+
+
+@_comes_before(query, "prefetch_one_level")
+def _before_prefetch(instances, prefetcher, lookup, level):
+    name, is_attribute = lookup.get_current_to_attr(level)
+    for instance in instances:
+        if isinstance(instance, Model):
+            _remember_missing(instance, [name] if is_attribute else [])
+
+
+@_comes_before(query.QuerySet, "_fetch_all")
+@_comes_before(query.RawQuerySet, "_fetch_all")
+def _before_fetch(rows):
+    if rows._result_cache is None:
+        _attempt.remember(_forget_rows, rows, None)
