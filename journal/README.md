@@ -296,6 +296,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`gc` on a machine whose date is ahead collected history inside the window](bugs/vouching-eats-the-window.md)
 - [Waiters and idle connections used up the memory that a holder needed](bugs/waiters-use-up-memory.md)
 - [A waiting commit used loose ids after they had been made exact](bugs/waiting-commit-uses-loose-ids.md)
+- [Opens that waited for a dead store kept a tenant's healthy databases from being opened](bugs/waiting-opens-shut-tenant-out.md)
 - [`journal_mode=WAL` left the journal off](bugs/wal-leaves-journal-off.md)
 - [A write beside a long migration failed with `SQLITE_SCHEMA`](bugs/write-beside-migration-gives-schema-error.md)
 - [Beside a migration, a write to an attached database starved, and others were busy early](bugs/write-beside-migration-starves.md)

@@ -8,6 +8,7 @@ mod actions;
 mod authorization;
 mod budget;
 mod catalog;
+mod chores;
 mod dropped;
 mod groups;
 mod inquiry;

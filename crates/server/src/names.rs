@@ -50,6 +50,12 @@ impl Node {
         self.groups.all().into_iter().max_by_key(|group| rank(name, group)).expect("there is a first group")
     }
 
+    /// The number of the group that opening a name will ask first.
+    pub fn likely_group(&self, name: &Name) -> u16 {
+        let remembered = self.recent.0.get(name).and_then(|(database, ..)| self.groups.known(database));
+        remembered.unwrap_or_else(|| self.group_for(name)).number
+    }
+
     /// Where a name's signpost is. If it picks the first group, a fork or a recovery may yet put its database in another.
     fn signpost_group(&self, name: &Name) -> Arc<Group> {
         let groups = self.groups.all().into_iter();

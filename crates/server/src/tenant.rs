@@ -8,9 +8,10 @@ use std::task::Poll;
 use std::time::Duration;
 
 use pagefold_access::Scope;
-use tokio::sync::{Mutex, MutexGuard, Semaphore};
+use tokio::sync::{Mutex, MutexGuard};
 
 use crate::budget::Budget;
+use crate::chores::Chores;
 use crate::throttle::{Stopwatch, Throttle};
 
 /// The most threads that read sockets.
@@ -21,13 +22,12 @@ const TENANT_BYTES: usize = SERVER_BYTES / 4;
 const UNAUTHENTICATED_BYTES: usize = 128 << 10;
 /// After a tenant has kept a reactor busy for this long, over all its connections, the reactor's other work goes first.
 pub const TIME_SLICE: Duration = Duration::from_millis(1);
-/// How many of a tenant's requests to find, list or look after databases are carried out at once.
-const CHORES_AT_ONCE: usize = 64;
 
 /// What all of a tenant's connections to one server share.
 pub struct Tenant {
     pub budget: Arc<Budget>,
-    pub chores: Semaphore,
+    /// The cluster's own token waits in no line.
+    pub chores: Option<Arc<Chores>>,
     /// Held while it adds a database to the catalog.
     pub creating: Mutex<()>,
     /// For each reactor, how much of the time slice it has used. The cluster's own token has no slices.
@@ -47,7 +47,7 @@ impl Tenant {
     fn new(budget: Arc<Budget>) -> Self {
         Self {
             budget,
-            chores: Semaphore::new(CHORES_AT_ONCE),
+            chores: Some(Arc::default()),
             creating: Mutex::default(),
             slices: Some(Default::default()),
             throttle: None,
@@ -129,7 +129,7 @@ pub struct Tenants {
 impl Default for Tenants {
     fn default() -> Self {
         let everything = Tenant::with_readers(Budget::for_writers(SERVER_BYTES, None), |budget| Tenant {
-            chores: Semaphore::new(Semaphore::MAX_PERMITS),
+            chores: None,
             slices: None,
             ..Tenant::new(budget)
         });

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::{Node, OwnerEntry};
 use crate::authorization::{Authorization, Requester, Security, allow, needed_to_manage, needed_to_transact};
+use crate::chores::{Kind, LineId};
 use crate::overload::{AdmissionQueue, Arrival, may_wait_for_writers};
 use crate::owner::Owner;
 use crate::reply::{Caller, Peer, PeerId, Reply};
@@ -88,6 +89,7 @@ impl ClientSession {
             Ok(owner_entry) => owner_entry,
             Err(refusal) => return reply.refuse(refusal),
         };
+        let line = self.line_for(&request);
         match (request, owner_entry) {
             (Request::Authenticate(token), _) => self.authorization.show(token, &self.node.tenants),
             (Request::Transaction(_, handle, request), Some(owner_entry)) => {
@@ -121,7 +123,7 @@ impl ClientSession {
             }
             (Request::Manage(_, request), Some(owner_entry)) => {
                 let owner = owner_entry.owner.clone();
-                self.start_chore(reply, async move |node, requester| {
+                self.start_chore(line, reply, async move |node, requester| {
                     let work = node.manage(&requester, &owner, request);
                     requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))
                 });
@@ -133,13 +135,14 @@ impl ClientSession {
                     "this `recover` is too old to tell a database's histories apart; upgrade the command";
                 reply.refuse(Refusal::Invalid(why.into()));
             }
-            (Request::Cluster(request), _) => self.start_chore(reply, async move |node, requester| {
+            (Request::Cluster(request), _) => self.start_chore(line, reply, async move |node, requester| {
                 node.answer(&requester, request).await.map(Answer::from)
             }),
-            (Request::Manage(database, request), None) => self
-                .start_chore(reply, async move |node, requester| {
+            (Request::Manage(database, request), None) => {
+                self.start_chore(line, reply, async move |node, requester| {
                     node.manage_unopened(&requester, database, &request).await
-                }),
+                })
+            }
             (Request::Transaction(database, ..) | Request::Pin(database, ..), None) => {
                 let refusal = |requester: Requester| self.node.quarantine.refusal(&requester.grant, database);
                 reply.refuse(self.authorization.requester().map_or_else(|denial| denial, refusal));
@@ -214,9 +217,26 @@ impl ClientSession {
         Ok(Request::Transaction(database, handle, step))
     }
 
+    /// The line in which a request waits, if it is a chore.
+    fn line_for(&self, request: &Request) -> LineId {
+        let group_of = |database: &DatabaseId| self.node.groups.known(*database).map(|group| group.number);
+        match request {
+            Request::Cluster(Cluster::Open { name, .. }) => {
+                (Kind::Finding, Some(self.node.likely_group(name)))
+            }
+            Request::Cluster(Cluster::Route { database, .. }) => (Kind::Finding, group_of(database)),
+            Request::Manage(database, _) => (Kind::Other, group_of(database)),
+            _ => (Kind::Other, None),
+        }
+    }
+
     /// Answers from a task of its own, once few enough of the tenant's other such requests are under way.
-    fn start_chore<F>(&self, reply: Reply, work: impl FnOnce(Arc<Node>, Requester) -> F + Send + 'static)
-    where
+    fn start_chore<F>(
+        &self,
+        line: LineId,
+        reply: Reply,
+        work: impl FnOnce(Arc<Node>, Requester) -> F + Send + 'static,
+    ) where
         F: Future<Output = Result<Answer, Refusal>> + Send + 'static,
     {
         let (node, requester) = match self.authorization.requester() {
@@ -225,9 +245,12 @@ impl ClientSession {
         };
         tokio::spawn(async move {
             let tenant = requester.tenant.clone();
-            let _permit = tenant.chores.acquire().await;
             // Boxed, so that a task is small for as long as it waits.
-            reply.send(Box::pin(work(node, requester)).await);
+            let work = async move { Box::pin(work(node, requester)).await };
+            reply.send(match tenant.chores.clone() {
+                Some(chores) => chores.run(line, work).await,
+                None => work.await,
+            });
         });
     }
 

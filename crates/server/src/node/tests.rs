@@ -1,12 +1,15 @@
 //! A server without its sockets, on one thread. Nothing else runs until a test waits, so requests pile up at will.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use pagefold_access::{Access, Scope};
 use pagefold_format::{CommitId, Delta, Epoch, Label, PageNo, Timestamp};
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::frame::{self, Decoder, Frame};
 use pagefold_protocol::transaction::{self, Commit, Footprint, Request as Step};
 use pagefold_protocol::{Answer, At, Handle, Request, Response};
-use pagefold_store::{CommitStore, Memory, Objects};
+use pagefold_store::{CommitStore, Memory, Objects, PackEntry, PackError};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -21,13 +24,52 @@ use crate::reply::Peer;
 /// What servers share. Its clock is the runtime's.
 struct Stores {
     commits: Arc<Memory>,
-    packs: Arc<Objects>,
+    packs: Arc<Packs>,
     made: Instant,
 }
 
 impl Stores {
     fn new() -> Arc<Self> {
-        Arc::new(Self { commits: Arc::default(), packs: Objects::memory().into(), made: Instant::now() })
+        let packs = Packs { objects: Objects::memory(), is_hung: false.into() }.into();
+        Arc::new(Self { commits: Arc::default(), packs, made: Instant::now() })
+    }
+}
+
+/// A pack store that can hang.
+struct Packs {
+    objects: Objects,
+    is_hung: AtomicBool,
+}
+
+impl Packs {
+    async fn once_up(&self) -> &Objects {
+        while self.is_hung.load(Relaxed) {
+            sleep(Duration::from_millis(100)).await;
+        }
+        &self.objects
+    }
+}
+
+#[async_trait::async_trait]
+impl PackStore for Packs {
+    async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        self.once_up().await.put(name, content).await
+    }
+
+    async fn get(&self, name: &str) -> Result<Bytes, PackError> {
+        self.once_up().await.get(name).await
+    }
+
+    async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
+        self.once_up().await.get_range(name, range).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        self.once_up().await.list(folder).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), PackError> {
+        self.once_up().await.delete(name).await
     }
 }
 
@@ -382,4 +424,39 @@ async fn a_server_that_started_with_only_an_empty_group_asks_the_others_before_i
     let first = node.groups.first();
     node.reserve(&"shop".parse().unwrap(), &first, first.database_id(1)).await.unwrap();
     assert!(node.upgrade.is_complete(ProtocolVersion::CURRENT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn opens_that_wait_for_the_pack_store_keep_none_of_their_tenants_other_databases_from_being_opened() {
+    let stores = Stores::new();
+    let node = start_on(&stores, "here").await;
+    let [mut waiting, mut other] = [(); 2].map(|()| {
+        let mut client = Client::connect(&node, Arc::default()).joining(&node, "acme/*");
+        client.session.authorization.tenant = node.tenants.of(&Scope("acme/*".into()));
+        client
+    });
+    let open = |name: &str| {
+        Request::Cluster(Cluster::Open { name: name.parse().unwrap(), create: false, may_recall: false })
+    };
+    let warm = other.create("acme/warm").await;
+    let cold: Vec<_> = (0..100).map(|number| format!("acme/{number}")).collect();
+    for name in &cold {
+        let database = other.create(name).await;
+        node.owner(database).unwrap().history().verify(Version(1)).await.unwrap();
+        node.evict(database);
+    }
+    stores.packs.is_hung.store(true, Relaxed);
+    cold.iter().cycle().take(1000).for_each(|name| waiting.send(open(name)));
+    sleep(Duration::from_millis(100)).await;
+
+    let route = Request::Cluster(Cluster::Route { database: warm, suspects: Vec::new(), chosen: false });
+    for request in [open("acme/warm"), route] {
+        other.send(request);
+        timeout(Duration::from_millis(100), other.receive()).await.expect("it had to wait").unwrap();
+    }
+    assert!(waiting.frames.is_empty(), "the others did not need the pack store");
+    stores.packs.is_hung.store(false, Relaxed);
+    for _ in 0..1000 {
+        waiting.receive().await.unwrap();
+    }
 }

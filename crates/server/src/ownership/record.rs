@@ -20,6 +20,7 @@ use super::lease::Verdict;
 use super::standby::Standby;
 use super::{LeaseId, release_requests};
 use crate::authorization::{Requester, allow, needed_to_manage};
+use crate::chores::AwaitingTakeover;
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::node::Node;
@@ -188,7 +189,9 @@ impl Node {
             if let Some(other) = candidate.filter(|candidate| *candidate != self.address) {
                 return Ok(Destination::Candidate(other));
             }
-            if self.takeovers.share(database, self.acquire_ownership(&group, ownership)).await? {
+            let waiting = AwaitingTakeover::in_group(group.number)?;
+            let takeover = waiting.lead(Box::pin(self.acquire_ownership(&group, ownership)));
+            if self.takeovers.share(database, takeover).await? {
                 return Ok(Destination::Owner(self.address.clone()));
             }
         }
