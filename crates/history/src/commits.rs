@@ -76,6 +76,11 @@ impl History {
         .await
     }
 
+    /// Whether [`changed_lately`](Self::changed_lately) has an answer.
+    pub fn has_changes_after(&self, version: Version) -> bool {
+        self.state.read().memtable.covers(version)
+    }
+
     /// What [`changed`](Self::changed) would say, exactly, if that takes no I/O.
     pub fn changed_lately(&self, from: Version, to: Version) -> Option<PageSet> {
         let state = self.state.read();

@@ -61,6 +61,17 @@ pub enum Request<C = ()> {
 }
 
 impl<C> Request<C> {
+    /// The snapshot of the transaction that wants to go on with this request.
+    pub fn running_snapshot(&self) -> Option<Version> {
+        match self {
+            Self::AdvisoryLock { advisory_lock, .. } => Some(advisory_lock.snapshot),
+            Self::Acquire(acquisition) => Some(acquisition.position.snapshot),
+            Self::PredicateLock(wanted) => Some(wanted.snapshot),
+            Self::Lock(position) => position.as_ref().map(|position| position.snapshot),
+            Self::Begin(_) | Self::ConvertLock | Self::Commit(..) => None,
+        }
+    }
+
     fn is_for_reservation(&self) -> bool {
         matches!(self, Self::Lock(_) | Self::PredicateLock(_))
     }

@@ -129,6 +129,11 @@ impl Validator {
         self.recent.head()
     }
 
+    /// The last version of which it has to ask the [`Past`] what has changed.
+    pub fn horizon(&self) -> Version {
+        self.recent.horizon()
+    }
+
     /// The database's dimensions at the head.
     pub fn shape(&self) -> Shape {
         self.space.shape()

@@ -460,3 +460,56 @@ async fn opens_that_wait_for_the_pack_store_keep_none_of_their_tenants_other_dat
         waiting.receive().await.unwrap();
     }
 }
+
+/// A commit that reads these pages, and rewrites the last of them.
+fn rewrite(snapshot: u64, epoch: u64, reads: &[u32], before: u8, after: u8) -> Commit {
+    let mut commit = resize(snapshot, 6);
+    (commit.epoch, commit.footprint.reads) = (Epoch(epoch), reads.iter().collect());
+    (commit.footprint.reshapes, commit.footprint.exact) = (false, false);
+    commit.writes.push((PageNo(*reads.last().unwrap()), Delta::between(&[before; 4096], &[after; 4096])));
+    commit
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_is_open_while_its_database_is_folded_and_moved_loses_only_for_a_conflict() {
+    // Version 2 has six pages. Versions 3 and 4 change pages 2 and 3, and the next owner's first changes page 4.
+    for (snapshot, also_read, is_saved) in
+        [(2, 5, true), (2, 2, false), (2, 3, false), (2, 4, false), (3, 2, true), (3, 3, false), (4, 3, true)]
+    {
+        for (asks_for_lock, folds_between) in [(false, false), (false, true), (true, false)] {
+            let (first, second, owner) = start_two().await;
+            let (mut client, database) =
+                (Client::connect(&first, Arc::default()), owner.ownership().listing.id);
+            let mut grow = resize(1, 6);
+            grow.footprint.allocated.extend(2..=6);
+            grow.writes.extend((2..=6).map(|page| (PageNo(page), Delta::image(&[1; 4096]))));
+            client.commit(database, grow).await;
+            client.commit(database, rewrite(2, 1, &[1, 2], 1, 7)).await;
+            if folds_between {
+                owner.history().verify(Version(3)).await.unwrap();
+            }
+            client.commit(database, rewrite(3, 1, &[1, 3], 1, 7)).await;
+            owner.history().verify(Version(4)).await.unwrap();
+            assert!(first.release(&owner, OwnershipState::Vacant { successor: None }).await.unwrap());
+            second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
+            assert!(
+                second.owner(database).unwrap().history().changed_lately(Version(3), Version(4)).is_none()
+            );
+            let mut client = Client::connect(&second, Arc::default());
+            client.commit(database, rewrite(4, 2, &[1, 4], 1, 7)).await;
+
+            let commit = rewrite(snapshot, 2, &[1, also_read, 6], 1, 8);
+            let step = if asks_for_lock {
+                let Footprint { snapshot, reads, .. } = commit.footprint;
+                let position = Some(transaction::Position { snapshot, reads, ceiling: 6, losses: 0 });
+                Step::Lock { seen: None, position, is_reclaimable: false }
+            } else {
+                Step::Commit(commit)
+            };
+            client.send(Request::Transaction(database, Handle(0), step));
+            let Ok(Answer::Transaction(answer)) = client.receive().await else { panic!() };
+            let is_lost = matches!(answer, transaction::Answer::Lost(_));
+            assert_eq!(is_lost, !is_saved, "at {snapshot}, with page {also_read}: {answer:?}");
+        }
+    }
+}

@@ -301,7 +301,7 @@ impl Owner {
     /// Gives a caller what it had over an older link, or the exclusive lock that it had from the last owner. Says
     /// whether there was either.
     fn give_back(&self, state: &mut State, caller: Caller, name: LockName) -> Result<bool, Refusal> {
-        let (State { sequencer, lock_recovery, .. }, past) = (state, InMemory(&self.history));
+        let (State { sequencer, lock_recovery, .. }, past) = (state, InMemory(self));
         if let Some(old) = lock_recovery.earlier_self(caller, name, sequencer) {
             sequencer.transfer_reservation(old, caller.into(), &past, now());
             if let Some(Grace { restored, .. }) = &mut lock_recovery.grace
@@ -405,7 +405,7 @@ impl Owner {
         };
         restored.retain(|holder, _| sequencer.has_reservation(*holder));
         loop {
-            match sequencer.restore_predicate_lock(caller.into(), wanted, &InMemory(&self.history), now()) {
+            match sequencer.restore_predicate_lock(caller.into(), wanted, &InMemory(self), now()) {
                 Ok(()) => break,
                 Err(Rejection::Reserved(other))
                     if restored.get(&other).is_some_and(|theirs| *theirs + SURELY_HELD < claim.confirmed) =>

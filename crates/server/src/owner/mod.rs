@@ -10,6 +10,7 @@ mod cost;
 mod kept;
 mod lock_recovery;
 mod lookup;
+mod older_changes;
 mod past_rows;
 mod prefetch;
 mod prepare;
@@ -42,6 +43,7 @@ use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
 use self::kept::KeptMemory;
 use self::lock_recovery::LockRecovery;
+use self::older_changes::OlderChanges;
 use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
 use self::settings::{LOOSE_IN_EVERY_TABLE, SettingsCache};
@@ -69,6 +71,7 @@ pub struct Owner {
     ownership: OwnershipRecord,
     history: Arc<History>,
     change_feed: ChangeFeed,
+    older_changes: OlderChanges,
     lease: Arc<Lease>,
     log: Log,
     settings: SettingsCache,
@@ -187,6 +190,7 @@ impl Owner {
             ownership,
             history,
             change_feed: ChangeFeed::after(&head),
+            older_changes: OlderChanges::default(),
             lease,
             log,
             settings,
@@ -357,6 +361,7 @@ impl Owner {
         // A change whose write had no known outcome may have been made since.
         self.settings.refresh(&self.history);
         self.sweep_submissions();
+        self.older_changes.tick();
         let mut state = self.state.lock();
         self.tick_lock_recovery(&mut state);
         state.unsaved_uploads.tick();
@@ -379,7 +384,7 @@ impl Owner {
 
     /// Whose memory it uses, and about how much of that its last commits and its barred ids take.
     pub fn remembered_bytes(&self) -> (Option<usize>, usize) {
-        let (in_feed, state) = (self.change_feed.bytes(), self.state.lock());
+        let (in_feed, state) = (self.change_feed.bytes() + self.older_changes.bytes(), self.state.lock());
         let barred = state.barred.capacity() * size_of::<CommitId>();
         (state.kept.tenant(), in_feed + state.sequencer.validator().recent_bytes() + barred)
     }
@@ -387,6 +392,7 @@ impl Owner {
     /// Forgets the oldest quarter of those commits. Only the next epoch can do without the barred ids.
     pub fn forget_some(&self) {
         self.change_feed.forget_some();
+        self.older_changes.clear();
         let mut state = self.state.lock();
         state.sequencer.forget_some();
         if state.barred.len() > FEW_BARRED {

@@ -81,6 +81,7 @@ impl Owner {
         let context = Context { rows, is_exclusive, room, ..Context::default() };
         let is_large = bytes > LARGE_BYTES;
         if (commit.batches, pause, is_large) == (0, None, false)
+            && self.forgotten_since(snapshot).is_none()
             && let Some(bases) = replaced(&commit).map(|page| self.history.cached(page, snapshot)).collect()
         {
             return self.propose(caller, limits, commit, Context { bases, ..context }, reply);
@@ -183,7 +184,8 @@ impl Owner {
         };
         context.bases = read(replaced(commit).collect(), snapshot).await?;
         // Validation does no I/O, so what it will compare is brought into memory first.
-        let stale = self.state.lock().sequencer.validator().stale(snapshot, reads, &InMemory(&self.history));
+        self.load_older_changes(snapshot).await;
+        let stale = self.state.lock().sequencer.validator().stale(snapshot, reads, &InMemory(self));
         if stale.len() <= MOST_TO_RECONCILE {
             for version in [snapshot, self.history.head().version] {
                 read(stale.clone(), version).await?;
@@ -207,12 +209,8 @@ impl Owner {
             Ok(mut proposal) => {
                 proposal.is_exclusive = is_exclusive;
                 let head = self.history.head();
-                proposal.precheck = Precheck::new(
-                    &proposal.rows,
-                    head.version,
-                    head.shape.page_size,
-                    &InMemory(&self.history),
-                );
+                proposal.precheck =
+                    Precheck::new(&proposal.rows, head.version, head.shape.page_size, &InMemory(self));
                 let waiter = Waiter { room, ..Waiter::new(caller, reply, seen) };
                 self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form }), waiter);
             }

@@ -168,15 +168,19 @@ struct GrantedTurn {
 }
 
 /// The history, as far as it is in memory.
-pub struct InMemory<'a>(pub &'a History);
+pub struct InMemory<'a>(pub &'a Owner);
 
 impl Past for InMemory<'_> {
     fn page(&self, number: PageNo, version: Version) -> Option<Page> {
-        Some(self.0.cached(number, version)??.page)
+        Some(self.0.history.cached(number, version)??.page)
     }
 
     fn changed(&self, from: Version, to: Version) -> Option<PageSet> {
-        self.0.changed_lately(from, to)
+        let Owner { history, older_changes, .. } = self.0;
+        history.changed_lately(from, to).or_else(|| {
+            let (until, pages) = older_changes.after(from)?;
+            Some(if until < to { pages | history.changed_lately(until, to)? } else { pages })
+        })
     }
 }
 
@@ -251,8 +255,17 @@ impl Owner {
 
     /// Hands a request to the sequencer, on this thread or on the one that is at it already.
     pub(super) fn submit(self: &Arc<Self>, request: Request<Cargo>, waiter: Waiter) {
-        self.submissions.push((request, waiter));
-        self.lead();
+        let snapshot = request.running_snapshot().filter(|it| self.unknown_since(*it).is_some());
+        let Some(snapshot) = snapshot else {
+            self.submissions.push((request, waiter));
+            return self.lead();
+        };
+        let owner = self.clone();
+        tokio::spawn(async move {
+            owner.load_older_changes(snapshot).await;
+            owner.submissions.push((request, waiter));
+            owner.lead();
+        });
     }
 
     /// Judges and answers what has been submitted, unless another thread will.
@@ -359,7 +372,7 @@ impl Owner {
         self.follow_history(state);
         state.note_seen(waiter.caller, waiter.seen);
         state.throttle.clone_from(&waiter.reply.throttle);
-        state.sequencer.submit(waiter.caller.into(), request, waiter, &InMemory(&self.history), now());
+        state.sequencer.submit(waiter.caller.into(), request, waiter, &InMemory(self), now());
     }
 
     /// Tells the sequencer how far the history has come. Commits are appended to it without the lock, so a
@@ -385,7 +398,7 @@ impl Owner {
         let now = now();
         decided.throttle.clone_from(&state.throttle);
         while let Some((mut waiter, decision)) = measure(decided.throttle.as_deref(), || {
-            let (past, has_time) = (InMemory(&self.history), || decided.has_time());
+            let (past, has_time) = (InMemory(self), || decided.has_time());
             state.sequencer.poll_while(&past, now, has_time, |it| it.take_room(&self.history))
         }) {
             if matches!(decision, Decision::Locked | Decision::PredicateLocked) {
@@ -428,7 +441,7 @@ impl Owner {
                                 waiter.caller.into(),
                                 request,
                                 waiter,
-                                &InMemory(&self.history),
+                                &InMemory(self),
                                 now,
                             );
                             continue;
