@@ -160,6 +160,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A failed write to an R-tree kept its snapshot](bugs/known-kept-snapshot.md)
 - [A crash left an attached local file corrupt](bugs/known-local-file-traps.md)
 - [A row that RETURNING had given was lost while the owner was sound](bugs/known-returning-row-is-lost.md)
+- [Rebalancing gave databases away while the pack store was down](bugs/rebalancing-in-pack-outage.md)
 - [A cache that could not be lowered let `RETURNING` give a row far past the size limit](bugs/returning-row-passes-size-limit.md)
 - [A predicate lock that had lapsed was given back after a failover](bugs/lapsed-predicate-lock-is-reclaimed.md)
 - [A large commit took its tenant down](bugs/large-commit-takes-tenant-down.md)

@@ -26,6 +26,7 @@ use crate::{actions, members, refusal};
 const REPORTS_AT_ONCE: usize = 32;
 /// How much longer than expected a collection waits for pins to lapse.
 const PINS_LATENESS: std::time::Duration = std::time::Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const ONLY_FOR_ALL: &str = "backup and recovery need an admin's token for all databases, *";
 
 impl Node {
@@ -284,7 +285,7 @@ impl Node {
         let groups = self.groups.all();
         let (backup, packs, server_pools, nodes) = tokio::join!(
             self.backup_status(),
-            pack_store_trouble(self.archive.pack_store(), &groups),
+            pack_store_trouble(self.archive.pack_store(), &groups, PROBE_TIMEOUT),
             join_all(groups.iter().map(|group| members::all(group))),
             join_all(groups.iter().map(|group| health(group)))
         );
@@ -386,18 +387,21 @@ async fn describe(history: &History, commit: Commit) -> Result<LogEntry, Refusal
 }
 
 /// A store that can be read may still be full or read-only, so something is put there.
-async fn pack_store_trouble(store: &dyn PackStore, groups: &[Arc<Group>]) -> Option<NodeStatus> {
+pub async fn pack_store_trouble(
+    store: &dyn PackStore,
+    groups: &[Arc<Group>],
+    limit: Duration,
+) -> Option<NodeStatus> {
     const PROBE: &str = "status-probe";
-    const LIMIT: Duration = Duration::from_secs(5);
     // What is in a folder named after an id goes to that group's cell.
     let names = match groups.iter().all(|group| store.is_in_first_cell(group.number)) {
         true => vec![PROBE.to_owned()],
         false => groups.iter().map(|group| format!("{PROBE}/{}/probe", group.database_id(0))).collect(),
     };
     let probe = futures::future::try_join_all(names.iter().map(|name| put_and_delete(store, name)));
-    let detail = match tokio::time::timeout(LIMIT, probe).await {
+    let detail = match tokio::time::timeout(limit, probe).await {
         Ok(stored) => stored.err()?.to_string(),
-        Err(_) => format!("has stored nothing in {LIMIT:?}"),
+        Err(_) => format!("has stored nothing in {limit:?}"),
     };
     Some(NodeStatus { name: "packs".into(), role: "pack store".into(), healthy: false, detail })
 }

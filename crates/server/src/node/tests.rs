@@ -513,3 +513,17 @@ async fn a_transaction_that_is_open_while_its_database_is_folded_and_moved_loses
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_database_is_handed_over_unasked_while_the_pack_store_is_down() {
+    let stores = Stores::new();
+    let first = start_on(&stores, "first").await;
+    let database = Client::connect(&first, Arc::default()).create("shop").await;
+    let (owner, second) = (first.owner(database).unwrap(), start_on(&stores, "second").await);
+    stores.packs.is_hung.store(true, Relaxed);
+    keep_house_late(&first, 200);
+    keep_house_late(&second, 0);
+    assert!(stays_for(&owner, 120).await);
+    stores.packs.is_hung.store(false, Relaxed);
+    assert!(!stays_for(&owner, 60).await);
+}

@@ -17,12 +17,15 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::OwnershipState;
 use super::lag::Lag;
+use crate::manage::pack_store_trouble;
 use crate::members::Member;
 use crate::node::Node;
 use crate::owner::{Owner, Suspension};
 
 /// How long one round waits for reservations in all. The server's next report to the cluster waits too.
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long it waits for the pack store to show that it is up.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A gap smaller than this, in requests a second, is not worth a cold cache.
 const MIN_GAP: u64 = 2000;
 const MAX_MOVES: usize = 8;
@@ -108,7 +111,14 @@ impl Node {
 
     /// Hands a database over, unless a reservation on it lasts past `deadline`. Says whether to go on with others.
     async fn hand_over_by(&self, deadline: Instant, owner: &Arc<Owner>, successor: &str) -> bool {
-        let (database, suspension) = (&owner.ownership().listing.name, Suspension::of(owner));
+        let database = &owner.ownership().listing.name;
+        // It may be served from memory here, while a takeover needs the pack store.
+        let Some(group) = self.groups.known(owner.ownership().listing.id) else { return true };
+        if let Some(trouble) = pack_store_trouble(self.archive.pack_store(), &[group], PROBE_TIMEOUT).await {
+            tracing::info!(%database, why = trouble.detail, "not handed over, since the pack store is unwell");
+            return false;
+        }
+        let suspension = Suspension::of(owner);
         if !suspension.outlasts_holders(deadline.saturating_duration_since(Instant::now())).await {
             tracing::info!(%database, "not handed over, since a transaction keeps its lock");
             return true;
