@@ -139,6 +139,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [An admin could have a held database come back with another history](bugs/forged-packs-replace-held.md)
 - [A fork could take the id of a neighbour's packs](bugs/fork-overwrites-neighbours-packs.md)
 - [A forked child hung on a mutex of its parent](bugs/forked-child-deadlocks.md)
+- [Forked children drew the same random numbers](bugs/forked-children-draw-same-numbers.md)
 - [A lock that was dated ahead never ran out](bugs/future-lock-hangs-backup.md)
 - [A frozen waiter woke to a lock that it had already lost](bugs/grant-lapses-in-freeze.md)
 - [Under gevent, conflicting transactions stall their process (open)](bugs/greenlets-stall.md)

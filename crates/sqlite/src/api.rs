@@ -64,6 +64,7 @@ routines! {
     135 fn open_v2(name: *const c_char, db: *mut *mut Db, flags: c_int, vfs: *const c_char) -> c_int;
     141 fn vfs_find(name: *const c_char) -> *mut Vfs;
     142 fn vfs_register(vfs: *mut Vfs, make_default: c_int) -> c_int;
+    148 fn randomness(length: c_int, bytes: *mut c_void) -> ();
     151 fn limit(db: *mut Db, kind: c_int, new: c_int) -> c_int;
     152 fn next_stmt(db: *mut Db, previous: *mut Stmt) -> *mut Stmt;
     153 fn sql(statement: *mut Stmt) -> *const c_char;

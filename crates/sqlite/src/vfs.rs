@@ -4,6 +4,7 @@ use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::ptr;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use pagefold_callbacks::Failure;
@@ -27,6 +28,8 @@ struct Pagefold {
     local: *mut Vfs,
     /// If there are any, this VFS is given files' names rather than databases'.
     files: Option<Files>,
+    /// The process that has last opened a file.
+    process: AtomicU32,
 }
 
 /// Its address tells our VFS from that of another copy of the extension.
@@ -60,7 +63,7 @@ pub fn register(api: Api, files: Option<Files>) -> Result<(), &'static str> {
                 sleep,
                 ..*local
             };
-            vfs = Box::into_raw(Box::new(Pagefold { base, api, local, files })).cast();
+            vfs = Box::into_raw(Box::new(Pagefold { base, api, local, files, process: 0.into() })).cast();
         }
         // `sqlite3_shutdown` makes the unix VFS the default again, so even an old one is registered.
         match api.vfs_register(vfs, default) {
@@ -133,6 +136,11 @@ unsafe extern "C" fn open(
     unsafe {
         (*file).methods = ptr::null();
         enter(vfs, |api, local, files| {
+            // As the unix VFS does. Or all children of one parent would draw the same random numbers.
+            let process = std::process::id();
+            if (*vfs.cast::<Pagefold>()).process.swap(process, Relaxed) != process {
+                api.randomness(0, ptr::null_mut());
+            }
             let open_locally = || Ok(((*local).open)(local, path, file, flags, granted));
             let Some(name) = optional(path) else { return open_locally() };
             if flags & ffi::OPEN_MAIN_DB != 0 {

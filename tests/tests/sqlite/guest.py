@@ -117,6 +117,22 @@ def fork_and_keep_no_socket():
     assert in_child(lambda: min(taken) in sockets())
 
 
+def fork_and_draw_random_numbers():
+    inherited = connect()
+    inherited.execute("CREATE TABLE drawn AS SELECT random() AS x")
+    for get_connection in [connect] * 3 + [lambda: inherited] * 3:
+        child = os.fork()
+        if not child:
+            db = get_connection()
+            if db is inherited:
+                # As with a local file, it is the opening of the journal that counts.
+                db.execute("UPDATE counter SET n = n + 1")
+            db.execute("INSERT INTO drawn VALUES (random())")
+            os._exit(0)
+        assert os.waitpid(child, 0)[1] == 0
+    assert inherited.execute("SELECT count(DISTINCT x) FROM drawn").fetchall() == [(7,)]
+
+
 def fork_beside_threads():
     def work():
         db = connect()

@@ -67,6 +67,11 @@ fn a_forked_child_keeps_none_of_its_parents_sockets() {
 }
 
 #[test]
+fn forked_children_do_not_draw_the_same_random_numbers() {
+    run_guest(&counter().0, "fork_and_draw_random_numbers", "20s");
+}
+
+#[test]
 fn a_signal_that_the_program_has_blocked_waits_for_it() {
     let (pagefold, db, _) = counter();
     run_guest(&pagefold, "block_a_signal", "20s");
