@@ -6,11 +6,13 @@ usage: cases.py EXTENSION PROXY_PORT SERVER_PORT CASE
 import itertools
 import sqlite3
 import sys
+import threading
 from contextlib import ExitStack, closing, contextmanager, suppress
 from sqlite3 import SQLITE_ABORT, SQLITE_BUSY, SQLITE_CONSTRAINT, SQLITE_ERROR, SQLITE_INTERRUPT
 from sqlite3 import SQLITE_IOERR, SQLITE_IOERR_FSYNC
 
 import scenarios
+from proxy import COMMIT, COMMIT_LOCKED, COMMIT_ROWS, NOT_SAVED, Link, kind_of
 from proxy import DENIED, DROPPED, OVERLOADED, PREDICATE_LOCK, STALE, UNAVAILABLE, VICTIM, Fault, Proxy
 from scenarios import ALL_ORDERS, FIRST_HALF, HALVES, SCENARIOS, Kind, copy
 from trial import SERIAL_NUMBERS, authorize, connect, load, use_extended_codes
@@ -571,6 +573,27 @@ def a_blob_reads_on_after_a_write_that_has_not_failed():
         with clients(template, Kind.TRACED) as (db, _), db.blobopen("counter", "n", 1, readonly=True) as blob:
             assert failure_of(db, *work) == 0
             assert blob.read() == b"text"
+
+
+def an_upload_that_is_repeated_for_a_new_owner_does_not_use_up_the_time_for_retries():
+    """Each new owner takes 2 s to say that it is one, as after a long upload. That is more than the timeout in all."""
+    # The last epoch is the server's own.
+    epochs, send_answer, decide = [*range(2, 15), 1], Link.answer, proxy.decide
+
+    def answer_slowly(link, request, body):
+        if body.startswith(NOT_SAVED) and epochs:
+            return threading.Timer(2, send_answer, [link, request, body]).start()
+        send_answer(link, request, body)
+
+    def move_at_commit(body):
+        is_commit = kind_of(body) in (COMMIT, COMMIT_ROWS, COMMIT_LOCKED)
+        return (False, NOT_SAVED + bytes([epochs.pop(0)])) if is_commit and epochs else decide(body)
+
+    with clients(scenarios.in_memory("CREATE TABLE t(x)")) as (db, other):
+        db.execute("PRAGMA busy_timeout = 600000")
+        Link.answer, proxy.decide = answer_slowly, move_at_commit
+        db.execute("INSERT INTO t VALUES (randomblob(3000000))")
+        assert not epochs and other.execute("SELECT length(x) FROM t").fetchall() == [(3000000,)]
 
 
 if __name__ == "__main__":

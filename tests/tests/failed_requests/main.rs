@@ -108,6 +108,7 @@ macro_rules! cases {
 cases! {
     cases:
     failed_reads_never_say_that_the_schema_has_changed,
+    an_upload_that_is_repeated_for_a_new_owner_does_not_use_up_the_time_for_retries,
     a_failed_read_beside_a_real_change_of_the_schema_is_only_an_outage,
     half_of_a_statement_that_was_busy_is_never_seen,
     a_commit_that_finds_the_server_overloaded_is_sent_again_and_saved_once,

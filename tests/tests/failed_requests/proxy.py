@@ -21,6 +21,8 @@ RECLAIM_LOCK = 22
 CAN_LOSE = (ADVISORY_LOCK, COMMIT, ACQUIRE, COMMIT_ROWS, PREDICATE_LOCK, LOCK, COMMIT_LOCKED)
 NO_PAGES = bytes([0, 1, 2, 0])
 STALE = bytes([0, 1, 7, 0, 2])
+#: An epoch follows.
+NOT_SAVED = bytes([0, 1, 8])
 ABANDONED = bytes([1, 3])
 UNAVAILABLE = bytes([1, 4, 6]) + b"outage"
 DROPPED = bytes([1, 5])

@@ -150,7 +150,9 @@ impl TransactionContext<'_> {
         let Some(parcel) = plan.pack(transaction, self)? else { return Ok(None) };
         // The clock starts at the first failure, since a large commit can take any time.
         let (network, mut retries) = (self.session.process.network.clone(), None);
-        let mut retry = |reason: &str| retries.get_or_insert_with(|| network.deadline()).retry(reason);
+        let retry = |retries: &mut Option<Deadline>, reason: &str| {
+            retries.get_or_insert_with(|| network.deadline()).retry(reason)
+        };
         let mut wait_for_room = WaitForRoom::default();
         loop {
             let may_retry =
@@ -166,8 +168,12 @@ impl TransactionContext<'_> {
                         return Err(transaction.file().refusal(loss, self));
                     }
                     Outcome::Answered(Answer::NotSaved(epoch)) => {
+                        // A new owner says so only after the whole upload, which was no time without service.
+                        if epoch > self.session.epoch && !parcel.staged.is_empty() {
+                            retries.iter_mut().for_each(Deadline::skip);
+                        }
                         self.session.epoch = epoch;
-                        retry("the commit was interrupted")
+                        retry(&mut retries, "the commit was interrupted")
                     }
                     Outcome::Answered(_) => {
                         return Err(Error::Unknown(Error::unexpected_answer().to_string()));
@@ -178,7 +184,7 @@ impl TransactionContext<'_> {
                     Outcome::Failed(Error::Busy(reason)) if reason == Refusal::Overloaded.to_string() => {
                         wait_for_room.pause(busy_handler).ok_or(Error::Busy(reason))
                     }
-                    Outcome::Again(reason) | Outcome::Lost(reason) => retry(&reason),
+                    Outcome::Again(reason) | Outcome::Lost(reason) => retry(&mut retries, &reason),
                     Outcome::Failed(error) => Err(error),
                 };
             may_retry.or_else(|error| self.session.remote.wait_out(error))?;
