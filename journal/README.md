@@ -140,6 +140,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A fork could take the id of a neighbour's packs](bugs/fork-overwrites-neighbours-packs.md)
 - [A forked child hung on a mutex of its parent](bugs/forked-child-deadlocks.md)
 - [Forked children drew the same random numbers](bugs/forked-children-draw-same-numbers.md)
+- [A lone server whose disk is full of history does not collect it](bugs/full-disk-is-never-collected.md)
 - [A lock that was dated ahead never ran out](bugs/future-lock-hangs-backup.md)
 - [A frozen waiter woke to a lock that it had already lost](bugs/grant-lapses-in-freeze.md)
 - [Under gevent, conflicting transactions stall their process (open)](bugs/greenlets-stall.md)
@@ -182,6 +183,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Django's `@never_retry` was ignored on a method](bugs/never-retry-is-ignored.md)
 - [A new ext4 disk never joined](bugs/new-ext4-disk-never-joins.md)
 - [Sound OSDs were formatted](bugs/new-monitors-erase-every-osd.md)
+- [A reader that is paused as it begins loses its snapshot after 8 s](bugs/new-snapshot-lapses-early.md)
 - [`CREATE TABLE` was busy beside other writers, as if it were a rollback](bugs/new-table-is-taken-for-a-rollback.md)
 - [`pagefold.load` returned, and the program wrote a local file](bugs/node-load-writes-local-file.md)
 - [A Node request met another's transaction, with one writer or under Knex](bugs/node-request-meets-anothers-transaction.md)
