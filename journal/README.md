@@ -86,8 +86,6 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Ignoring `auto_vacuum` emptied a cache, and made a loop endless](bugs/auto-vacuum-is-not-harmless.md)
 - [Many large commits of one tenant undid each other for minutes](bugs/large-commits-undo-each-other.md)
 - [A commit that was refused as overloaded ignored its busy timeout](bugs/paced-commit-ignores-busy-timeout.md)
-- [After a commit store had gone back, a parent's collection deleted its fork's packs](bugs/cold-copy-destroys-fork.md)
-- [After a commit store had gone back, `recover` left names wrong](bugs/cold-copy-has-wrong-names.md)
 - [`PRAGMA "main".page_count` counts the free pages (open)](bugs/quoted-page-count.md)
 - [An open count made `sqlite3_serialize` give a short image](bugs/open-count-shortens-image.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
@@ -104,6 +102,8 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [The extension closed one of a daemon's files](bugs/closed-descriptors-are-reused.md)
 - [`diff` exited with 0 once nobody read it](bugs/closed-output-hides-failed-diff.md)
 - [A closed output made a failure exit 0](bugs/closed-output-hides-failure.md)
+- [After a cold copy was put back, a parent deleted a later fork's packs](bugs/cold-copy-destroys-fork.md)
+- [After a cold copy was put back, names were wrong before and after `recover`](bugs/cold-copy-has-wrong-names.md)
 - [A commit was refused after another file had committed](bugs/commit-check-comes-too-late.md)
 - [A request was repeated after a thread or a queue had committed for it](bugs/commit-for-a-request-is-repeated.md)
 - [A large commit ignored its busy timeout](bugs/commit-ignores-busy-timeout.md)

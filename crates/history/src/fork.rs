@@ -41,11 +41,8 @@ impl History {
             return Err(Error::Invalid(format!("the id {child} has been used before")));
         }
         drop(settled);
-        // A commit store that goes back to before those references must be noticed, or a sweep would delete their layers.
-        self.publish(|_| ()).await?;
-        if let Err(error) = self.checkpoint_again().await {
-            tracing::warn!(%error, "could not store the checkpoint of a new fork's parent yet");
-        }
+        // A commit store that went back to before the references would let this database delete the fork's layers.
+        self.outdate_earlier_copies().await?;
         Ok(commit)
     }
 }

@@ -89,14 +89,7 @@ impl Archive {
         let manifest = manifest.unwrap_or(Manifest::new(now));
         let found = Folder::list(self.pack_store(), id).await?.read(self.pack_store()).await?;
         let until = found.checkpoints.iter().map(Checkpoint::hold).fold(manifest.extras.hold, Option::max);
-        self.unless_held(until)?;
-        match self.presence(id).await {
-            // A commit store that has gone back does not know which forks use its packs. A fence keeps them until they are released.
-            Ok(Presence::Stale) => Folder::fence(self.pack_store(), id).await?,
-            Ok(_) | Err(Error::Damaged(_)) => {}
-            Err(error) => return Err(error),
-        }
-        Ok(self.drop_at(now, &manifest))
+        self.unless_held(until).map(|()| self.drop_at(now, &manifest))
     }
 
     /// A drop whose window begins at the latest time that any clock here knows of.

@@ -18,7 +18,7 @@ use crate::keys::{self, Fence, Keys, only};
 use crate::layer::LayerId;
 use crate::layer_refs::PackCount;
 use crate::manifest::Manifest;
-use crate::{Archive, Checkpoint, DatabaseLabel, Error, Folder, History};
+use crate::{Archive, Checkpoint, DatabaseLabel, Error, Folder, History, Presence};
 
 const PARALLEL_DELETES: usize = 8;
 /// More forks of one database than this would make its sweep wrong, so it stops instead.
@@ -75,6 +75,12 @@ impl Archive {
         // An emptied manifest stays until the end, to say who the lenders are and what the tombstone must say.
         let mut emptied = Manifest::new(self.options.clock.wall());
         let fence = store.get(keys.fence.clone()).await?;
+        // A commit store that has gone back may have forgotten forks, so the packs stay until they are released.
+        match self.presence(id).await {
+            Ok(Presence::Stale) => Folder::fence(&*self.packs.store, id).await?,
+            Ok(_) | Err(Error::Damaged(_)) => {}
+            Err(error) => return Err(error),
+        }
         let old = match Manifest::get(&*store, &keys).await {
             // Its references to other databases' packs are then left, which costs only space.
             Err(Error::Damaged(_)) => None,

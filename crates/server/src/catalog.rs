@@ -15,7 +15,7 @@ use pagefold_protocol::recovery::{Condition, State};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::authorization::Requester;
 use crate::groups::{self, Group};
@@ -31,6 +31,9 @@ const RACES: usize = 16;
 const PARALLEL_NAMES: usize = 32;
 /// Less than it takes for a new name to vanish from one replica, and for that to fill both the others.
 const OWNED_NAMES_LAST: Duration = Duration::from_secs(10);
+/// A folder that is empty and no database's, so that listing it asks every cell for nothing.
+const IN_ALL_CELLS: &str = "nothing";
+const TO_HEAR_FROM_ALL_CELLS: Duration = Duration::from_secs(2);
 
 /// The names in the first group's ownership records, and when they were read. Not every creation need read them all.
 #[derive(Default)]
@@ -174,7 +177,7 @@ impl Node {
     pub async fn reserve(&self, name: &Name, group: &Group, id: DatabaseId) -> Result<Listing, Refusal> {
         group.check_number().await?;
         group.records.catch_up().await?;
-        self.seeding.share((), self.seed()).await?;
+        self.seed_if_due(id).await?;
         let listing = Listing { name: name.clone(), id, group: group.number, created: self.clock.wall() };
         let ownership = OwnershipRecord { listing, state: OwnershipState::Unnamed };
         if !OwnershipRecord::key(group, id).swap(None, Some(&ownership)).await? {
@@ -216,18 +219,46 @@ impl Node {
         Ok(is_ours)
     }
 
-    /// Before a new catalog gives out its first name, it takes those that the pack store has. Otherwise an
-    /// application would create an empty database in place of its own, if it came before the recovery.
-    async fn seed(&self) -> Result<(), Refusal> {
+    /// Before the catalog gives out a name, it takes those that the pack store has. Otherwise an application would
+    /// create an empty database in place of its own, if it came before the recovery.
+    ///
+    /// An old copy of a catalog says that this has been done. So a server does it again under each of its leases, none of
+    /// which lasts while a copy is put back.
+    async fn seed_if_due(&self, new: DatabaseId) -> Result<(), Refusal> {
         let first = self.groups.first();
         if !self.upgrade.is_complete(ProtocolVersion::V3) && key(&first, "").following(1).await?.is_empty() {
             // The marker of the upgrade may have been lost with the names, and be in a group that has been silent.
             self.groups.learn_stage().await?;
         }
-        let seeded = Key::new(&first.records, "catalog".into());
-        if !self.upgrade.is_complete(ProtocolVersion::V3) || seeded.get().await?.is_some() {
+        if !self.upgrade.is_complete(ProtocolVersion::V3) {
             return Ok(());
         }
+        let (seeded, lease) = (Key::new(&first.records, "catalog".into()), first.leases.take().await?.id);
+        if seeded.get().await?.is_some()
+            && (*self.seeded_under.lock() == Some(lease) || self.is_another_cell_down(new).await?)
+        {
+            return Ok(());
+        }
+        let seed = async {
+            self.seed().await?;
+            seeded.set(Some(&())).await?;
+            *self.seeded_under.lock() = Some(lease);
+            Ok(())
+        };
+        self.seeding.share(lease, seed).await
+    }
+
+    /// Whether the pack store answers for this id, but not in every cell. That must not stop the other cells.
+    async fn is_another_cell_down(&self, id: DatabaseId) -> Result<bool, Refusal> {
+        let store = self.archive.pack_store();
+        if self.groups.numbers().len() == 1 {
+            return Ok(false);
+        }
+        Folder::list(store, id).await.map_err(crate::refusal::of)?;
+        Ok(!matches!(timeout(TO_HEAR_FROM_ALL_CELLS, store.list(IN_ALL_CELLS)).await, Ok(Ok(_))))
+    }
+
+    async fn seed(&self) -> Result<(), Refusal> {
         let mut newest = BTreeMap::<DatabaseId, Checkpoint>::new();
         let folders = Folder::read_all(self.archive.pack_store()).await.map_err(crate::refusal::of)?;
         let mut all: Vec<_> = folders.into_values().flat_map(|(_, found)| found.checkpoints).collect();
@@ -240,8 +271,7 @@ impl Node {
         };
         let takes: Vec<_> =
             newest.into_values().filter(|it| it.dropped().is_none()).filter_map(take).collect();
-        stream::iter(takes).buffer_unordered(PARALLEL_NAMES).try_collect::<()>().await?;
-        seeded.set(Some(&())).await
+        stream::iter(takes).buffer_unordered(PARALLEL_NAMES).try_collect().await
     }
 
     async fn seed_name(&self, listing: &Listing) -> Result<(), Refusal> {
@@ -250,8 +280,11 @@ impl Node {
             return Ok(());
         }
         let is_due = match self.ownership(listing.id).await? {
+            // It can't have gone back without its name. One that has vanished is left to `is_used`, which asks every replica.
+            Some(_) if listing.group == 0 => false,
             Some(ownership) => {
-                matches!(ownership.state, OwnershipState::Vacant { .. } | OwnershipState::Held { .. })
+                ownership.listing.name == listing.name
+                    && matches!(ownership.state, OwnershipState::Vacant { .. } | OwnershipState::Held { .. })
             }
             None => self.examine(listing.id).await? == Condition::Lost,
         };
@@ -269,6 +302,17 @@ impl Node {
         match key.get().await?.filter(|named| named.id == listing.id) {
             Some(named) => _ = done.create_and_remove(&(), &key, &named).await?,
             None => done.set(Some(&())).await?,
+        }
+        Ok(())
+    }
+
+    /// Frees a name if it still stands for this id.
+    pub async fn free_name_of(&self, name: &Name, id: DatabaseId) -> Result<(), Refusal> {
+        let first = self.groups.first();
+        let key = key(&first, name.as_str());
+        if let Some(named) = key.get().await?.filter(|named| named.id == id) {
+            self.post(name, None).await;
+            key.swap(Some(&named), None).await?;
         }
         Ok(())
     }
@@ -354,13 +398,9 @@ impl Node {
 
     /// Deletes a database that is being dropped, or will never be named. Whoever finds such an ownership record calls this.
     pub async fn finish_drop(&self, listing: &Listing) -> Result<(), Refusal> {
-        let (first, group) = (self.groups.first(), self.groups.of(listing.id).await?);
+        let group = self.groups.of(listing.id).await?;
         self.archive.destroy(listing.id, Some(label(listing))).await.map_err(crate::refusal::of)?;
-        let key = key(&first, listing.name.as_str());
-        if let Some(named) = key.get().await?.filter(|named| named.id == listing.id) {
-            self.post(&listing.name, None).await;
-            key.swap(Some(&named), None).await?;
-        }
+        self.free_name_of(&listing.name, listing.id).await?;
         let ownership =
             OwnershipRecord { listing: listing.clone(), state: OwnershipState::Dropped(self.clock.wall()) };
         OwnershipRecord::key(&group, listing.id).set(Some(&ownership)).await

@@ -3,6 +3,7 @@
 
 mod backup;
 mod clocks;
+mod cold_copies;
 mod damage;
 mod drill;
 mod drops;

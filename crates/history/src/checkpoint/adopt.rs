@@ -185,7 +185,7 @@ impl Archive {
     /// Gives a checkpoint the hold that the pack store knows for any of its ids, since whoever hands it in may have left
     /// that out. It fails if it calls a database dropped that was held instead, or lacks some of a held history.
     async fn keep_hold(&self, checkpoint: &mut Checkpoint) -> Result<(), Error> {
-        let mut stored = self.stored_kin(checkpoint).await?;
+        let mut stored = self.stored_kin([checkpoint.ancestors(), &[checkpoint.id]].concat()).await?;
         checkpoint.hold_until(stored.iter().filter_map(Checkpoint::hold).max());
         // It may call any lost or dropped database its ancestor, and one of those does not speak for another.
         stored.sort_by_key(Checkpoint::sequence);
@@ -219,10 +219,16 @@ impl Archive {
         )))
     }
 
-    /// The pack store's checkpoints of the ids that a checkpoint names, and of those that recoveries have given them.
-    async fn stored_kin(&self, checkpoint: &Checkpoint) -> Result<Vec<Checkpoint>, Error> {
+    /// The pack store's last word on the database that has or had this id.
+    pub async fn last_checkpoint(&self, id: DatabaseId) -> Result<Option<Checkpoint>, Error> {
+        let kin = self.stored_kin(vec![id]).await?.into_iter();
+        Ok(kin.filter(|it| it.id == id || it.ancestors().contains(&id)).max_by_key(Checkpoint::sequence))
+    }
+
+    /// The pack store's checkpoints of some ids, and of those that recoveries have given them.
+    async fn stored_kin(&self, mut to_read: Vec<DatabaseId>) -> Result<Vec<Checkpoint>, Error> {
         let (store, mut stored) = (self.pack_store(), Vec::new());
-        let (mut to_read, mut read) = ([checkpoint.ancestors(), &[checkpoint.id]].concat(), BTreeSet::new());
+        let mut read = BTreeSet::new();
         while let Some(id) = to_read.pop() {
             if read.insert(id) {
                 let mut folder = Folder::list(store, id).await?;

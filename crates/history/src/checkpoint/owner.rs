@@ -83,6 +83,21 @@ impl Checkpointer {
 impl History {
     /// Stores a checkpoint, unless the last one says all that the manifest does.
     pub async fn checkpoint(&self) -> Result<(), Error> {
+        self.store_checkpoint(false).await
+    }
+
+    /// Lets the pack store tell the commit store as it is now from any earlier copy of it. Call it after a change that
+    /// is not in the manifest.
+    pub(crate) async fn outdate_earlier_copies(&self) -> Result<(), Error> {
+        if self.checkpointer.is_some() {
+            // First, or a commit store that has gone back already could catch up with the pack store's number.
+            self.list_checkpoints().await?;
+            self.publish(|_| ()).await?;
+        }
+        self.store_checkpoint(true).await
+    }
+
+    async fn store_checkpoint(&self, even_if_same: bool) -> Result<(), Error> {
         let Some(checkpointer) = &self.checkpointer else { return Ok(()) };
         self.list_checkpoints().await?;
         self.unless_superseded()?;
@@ -93,7 +108,7 @@ impl History {
             checkpoint.through = checkpoint.through.max(dropped.at);
         }
         let (outline, stored) = (Outline::of(&checkpoint.manifest), checkpointer.stored.lock().clone());
-        if stored.as_ref() == Some(&outline) {
+        if stored.as_ref() == Some(&outline) && !even_if_same {
             return Ok(());
         }
         let copies = if stored.is_some_and(|stored| outline.extends(&stored)) { 1 } else { 2 };
@@ -102,15 +117,6 @@ impl History {
         *checkpointer.stored.lock() = Some(outline);
         *checkpointer.covered.lock() = (checkpoint.head().time, checkpoint.head().version);
         folder.trim(store).await
-    }
-
-    /// Stores one even if only the sequence number has changed. If this fails, the next checkpoint makes up for it.
-    pub(crate) async fn checkpoint_again(&self) -> Result<(), Error> {
-        if let Some(checkpointer) = &self.checkpointer {
-            let _not_storing = checkpointer.folder.lock().await;
-            *checkpointer.stored.lock() = None;
-        }
-        self.checkpoint().await
     }
 
     /// Makes up for a takeover that did not wait for the pack store. No pack is folded or deleted before this.

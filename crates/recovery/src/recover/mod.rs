@@ -103,6 +103,8 @@ struct Recovery<'a> {
     report: RefCell<Report>,
     /// When a cluster that may be alive will have stopped serving what is recovered here.
     alone_from: Cell<Option<Instant>>,
+    /// The names and ids of the databases of which nothing is to come back.
+    gone: RefCell<BTreeSet<(String, DatabaseId)>>,
 }
 
 /// The sources' tips of one database.
@@ -182,9 +184,9 @@ async fn survey_and_recover(
     let own = Source { store: &own_store, survey: &own_survey, is_own: true };
     let other = from.map(|store| Source { store, survey: &other_survey, is_own: false });
     let now = cluster.now().await?;
-    let (report, alone_from) = Default::default();
+    let (report, alone_from, gone) = Default::default();
     let recovery =
-        Recovery { cluster, options, own, inventory, down, outage, now, progress, report, alone_from };
+        Recovery { cluster, options, own, inventory, down, outage, now, progress, report, alone_from, gone };
     recovery.note_outage();
 
     let mut databases = BTreeMap::<DatabaseId, Tips>::new();
@@ -212,6 +214,9 @@ async fn survey_and_recover(
         recovery.restore_names(&named).await;
     }
     recovery.bring_back(&databases).await?;
+    if !options.dry_run {
+        recovery.forget_the_gone(&databases, &named).await;
+    }
     if let Some(from) = from.filter(|_| !options.dry_run && options.only.is_empty()) {
         recovery.attempt("some of the cluster's log", copy_shared(&**from, cluster)).await;
     }
@@ -276,6 +281,35 @@ impl Recovery<'_> {
         nameless.for_each_concurrent(PARALLEL_DATABASES, restore).await;
     }
 
+    /// Takes out of the cluster what a commit store that has gone back still has of databases that are gone for good.
+    async fn forget_the_gone(
+        &self,
+        databases: &BTreeMap<DatabaseId, Tips<'_>>,
+        named: &BTreeMap<DatabaseId, Name>,
+    ) {
+        // A name stays taken for a later database that is still lost.
+        let is_awaited = |name: &Name| {
+            databases.values().flatten().any(|(source, it)| {
+                source.is_own
+                    && it.label.name == name.as_str()
+                    && it.dropped().is_none()
+                    && !self.inventory.contains_key(&it.id)
+            }) && !self.report.borrow().recovered.iter().any(|it| it.name == *name && !it.is_dropped)
+        };
+        for (name, id) in self.gone.take() {
+            let is_known = named.contains_key(&id) || self.inventory.contains_key(&id);
+            if is_known && !named.get(&id).is_some_and(is_awaited) {
+                let fence = async {
+                    if self.examine(id).await? == Condition::Lost {
+                        self.cluster.step(Request::Fence(id)).await?;
+                    }
+                    Ok(())
+                };
+                self.attempt(&name, fence).await;
+            }
+        }
+    }
+
     async fn bring_back(&self, databases: &BTreeMap<DatabaseId, Tips<'_>>) -> Result<(), Error> {
         let plan = async |tips| self.attempt(&name_in(tips), self.plan(tips)).await.unwrap_or_default();
         let plans: Vec<_> =
@@ -307,7 +341,11 @@ impl Recovery<'_> {
         } else {
             READ_OF_EACH.min(READ_IN_ALL / rescues.len().max(1) as u64)
         };
-        let is_first = |it: &Rescue| newest.get(&it.latest.label.name) <= Some(&it.latest.label.created);
+        // One that is dropped may free the name, so it waits for any that is to have it.
+        let is_first = |it: &Rescue| {
+            let label = &it.latest.label;
+            newest.get(&label.name).is_none_or(|newest| it.dropped.is_none() && *newest <= label.created)
+        };
         let (first, second): (Vec<_>, Vec<_>) = rescues.into_iter().partition(is_first);
         for rescues in [first, second] {
             let start =

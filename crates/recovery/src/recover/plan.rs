@@ -11,7 +11,7 @@ use pagefold_history::{Checkpoint, Folder, Supply};
 use pagefold_protocol::recovery::{Condition, Request, State};
 use tokio::time::Instant;
 
-use super::{Choose, Recovery, TO_HEAR_OF_A_FENCE, Tips, ids};
+use super::{Choose, Recovery, TO_HEAR_OF_A_FENCE, Tips, ids, name_in};
 use crate::Error;
 use crate::histories::{History, Tip, describe, histories};
 use crate::rescue::{Rescue, latest, rebuild};
@@ -88,11 +88,8 @@ impl Recovery<'_> {
             )));
         }
         let Some((mut rescue, history)) = rescues.pop() else {
-            // Nothing comes back, but a commit store that has gone back still lists what was destroyed since.
-            let is_destroyed =
-                |id: &DatabaseId| self.own.survey.newest_of(*id).is_some_and(|it| it.is_tombstone());
-            for id in to_fence.into_iter().filter(|id| !self.options.dry_run && is_destroyed(id)) {
-                self.cluster.step(Request::Fence(id)).await?;
+            if tips.iter().any(|(source, tip)| source.is_own && tip.dropped().is_some()) {
+                self.gone.borrow_mut().extend(ids(&tips).map(|id| (name_in(&tips), id)));
             }
             return Ok(Vec::new());
         };

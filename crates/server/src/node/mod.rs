@@ -31,7 +31,7 @@ use crate::members::{HEARTBEAT, Members, QUICK_BEAT, STARVED_LOAD};
 use crate::names::Recent;
 use crate::overload::{Backlog, DatabaseQuota};
 use crate::owner::{Owner, TurnSettings};
-use crate::ownership::{Quarantine, Standbys, Strain, keep_answering_release_requests};
+use crate::ownership::{LeaseId, Quarantine, Standbys, Strain, keep_answering_release_requests};
 use crate::recovery::Borrowers;
 use crate::single_flight::SingleFlight;
 use crate::tenant::Tenants;
@@ -61,7 +61,9 @@ pub struct Node {
     pub standbys: Standbys,
     pub backlog: Arc<Backlog>,
     pub takeovers: SingleFlight<DatabaseId, Result<bool, Refusal>>,
-    pub seeding: SingleFlight<(), Result<(), Refusal>>,
+    pub seeding: SingleFlight<LeaseId, Result<(), Refusal>>,
+    /// The lease in the first group under which this server last gave the catalog the pack store's names.
+    pub seeded_under: Mutex<Option<LeaseId>>,
     gaps: Gaps,
     oldest_running: OldestRunning,
     table: Mutex<Table>,
@@ -161,6 +163,7 @@ impl Node {
             backlog: Arc::default(),
             takeovers: SingleFlight::default(),
             seeding: SingleFlight::default(),
+            seeded_under: None.into(),
             gaps: Gaps::default(),
             oldest_running: OldestRunning::default(),
             table: Mutex::default(),

@@ -146,7 +146,20 @@ impl Node {
         })
     }
 
+    /// Fences a lost id. If the pack store says that it is gone for good, no later step would free its name.
     async fn fence(&self, database: DatabaseId) -> Result<(), Refusal> {
+        self.fence_lost(database).await?;
+        let now = self.archive.trusted_clock().now();
+        if let Some(last) = self.archive.last_checkpoint(database).await.map_err(refusal::of)?
+            && last.dropped().is_some_and(|dropped| dropped.until <= now)
+            && let Ok(name) = last.label.name.parse()
+        {
+            self.free_name_of(&name, database).await?;
+        }
+        Ok(())
+    }
+
+    async fn fence_lost(&self, database: DatabaseId) -> Result<(), Refusal> {
         if database == DatabaseId(0) {
             return Err(Refusal::Invalid("only a backup has a fence under that id".into()));
         }
@@ -155,7 +168,6 @@ impl Node {
             Condition::Destroyed => Ok(()),
             Condition::Lost => {
                 Folder::fence(self.archive.pack_store(), database).await.map_err(refusal::of)?;
-                self.free_name_if_dropped(database).await?;
                 if let Some(group) = self.groups.known(database) {
                     OwnershipRecord::key(&group, database).set(None).await?;
                 }
@@ -165,18 +177,6 @@ impl Node {
                 self.evict(database);
                 Ok(())
             }
-        }
-    }
-
-    /// A catalog that has gone back may still have the name of a lost database that was dropped later.
-    async fn free_name_if_dropped(&self, lost: DatabaseId) -> Result<(), Refusal> {
-        let Some(ownership) = self.ownership(lost).await? else { return Ok(()) };
-        let store = self.archive.pack_store();
-        let found =
-            async { Folder::list(store, lost).await?.read(store).await }.await.map_err(refusal::of)?;
-        match found.checkpoints.first().and_then(Checkpoint::dropped) {
-            Some(dropped) => self.free_name_once(&ownership.listing, dropped.at).await,
-            None => Ok(()),
         }
     }
 
@@ -351,6 +351,15 @@ impl Node {
         let Some(named) = self.listed(&listing.name).await? else {
             return self.register_again(listing).await;
         };
+        // A catalog that has gone back has missed that drop.
+        if self.examine(named).await? == Condition::Lost
+            && let Some(last) = self.archive.last_checkpoint(named).await.map_err(refusal::of)?
+            && last.dropped().is_some()
+        {
+            self.fence_lost(named).await?;
+            self.take_from_lost(&listing.name, Some(listing)).await?;
+            return self.register_again(listing).await;
+        }
         Ok(self.ownership(named).await?.is_some()
             && self.look_up(&listing.name).await?.is_none()
             && self.register_again(listing).await?)

@@ -1,0 +1,98 @@
+//! An old copy of the commit store is put back, beside a pack store that has gone on.
+
+use crate::*;
+
+/// A server that has databases of one row, and a copy of its commit store.
+fn copied(names: &[&str]) -> Pagefold {
+    let mut pagefold = Pagefold::serve();
+    names.iter().for_each(|name| add_row(&pagefold, name));
+    copy_commits(&mut pagefold);
+    pagefold
+}
+
+fn copy_commits(pagefold: &mut Pagefold) {
+    pagefold.stop();
+    output(Command::new("cp").arg("-a").args([pagefold.data().join("commits"), pagefold.path("copy")]));
+    pagefold.start();
+}
+
+fn put_copy_back(pagefold: &mut Pagefold) {
+    pagefold.stop();
+    fs::remove_dir_all(pagefold.data().join("commits")).unwrap();
+    output(Command::new("cp").arg("-a").args([pagefold.path("copy"), pagefold.data().join("commits")]));
+    pagefold.start();
+}
+
+fn add_row(pagefold: &Pagefold, name: &str) {
+    try_shell(pagefold, name, "CREATE TABLE IF NOT EXISTS t(x); INSERT INTO t VALUES (randomblob(50000))")
+        .unwrap();
+    pagefold.command(&["gc", name]);
+}
+
+fn rows(pagefold: &Pagefold, name: &str) -> String {
+    try_shell(pagefold, name, "SELECT count(hex(x)) FROM t").unwrap()
+}
+
+fn with_a_lost_fork() -> Pagefold {
+    let mut pagefold = copied(&["shop"]);
+    pagefold.command(&["fork", "shop", "trial"]);
+    add_row(&pagefold, "trial");
+    put_copy_back(&mut pagefold);
+    pagefold
+}
+
+#[test]
+fn a_parent_whose_fork_was_forgotten_is_not_served_until_both_are_recovered() {
+    let pagefold = with_a_lost_fork();
+    assert!(complaint(&pagefold, &["gc", "shop"]).contains("has gone back"));
+    recover(&pagefold, &[]);
+    assert_eq!(["shop", "trial"].map(|name| rows(&pagefold, name)), ["1", "2"]);
+}
+
+#[test]
+fn a_fork_that_was_forgotten_outlives_its_parents_drop() {
+    let pagefold = with_a_lost_fork();
+    pagefold.command(&["drop", "shop", "--forever", "--yes"]);
+    recover(&pagefold, &[]);
+    assert_eq!(names(&pagefold, &[]), ["trial"]);
+    assert_eq!(rows(&pagefold, "trial"), "2");
+}
+
+#[test]
+fn a_name_that_was_forgotten_cannot_be_created_before_the_recovery() {
+    let mut pagefold = copied(&["shop"]);
+    add_row(&pagefold, "new");
+    put_copy_back(&mut pagefold);
+    assert_eq!(shell(&pagefold, "new", "CREATE TABLE other(x)"), None);
+    add_row(&pagefold, "newer");
+    assert!(recover(&pagefold, &[]).keys().eq(["new"]));
+    assert_eq!(rows(&pagefold, "new"), "1");
+}
+
+#[test]
+fn a_name_goes_to_the_database_that_had_it_last() {
+    let mut pagefold = copied(&["again", "anew"]);
+    pagefold.command(&["drop", "again"]);
+    pagefold.command(&["drop", "anew", "--forever", "--yes"]);
+    ["again", "again", "anew", "anew"].iter().for_each(|name| add_row(&pagefold, name));
+    put_copy_back(&mut pagefold);
+    recover(&pagefold, &[]);
+    assert_eq!(names(&pagefold, &[]), ["again", "anew"]);
+    assert_eq!(["again", "anew"].map(|name| rows(&pagefold, name)), ["2", "2"]);
+    pagefold.command(&["undrop", "again", "--replace"]);
+    assert_eq!(rows(&pagefold, "again"), "1");
+}
+
+#[test]
+fn a_database_that_was_dropped_for_good_is_gone_after_the_recovery() {
+    let mut pagefold = Pagefold::serve();
+    ["gone", "dropped"].iter().for_each(|name| add_row(&pagefold, name));
+    pagefold.command(&["drop", "dropped"]);
+    copy_commits(&mut pagefold);
+    ["gone", "dropped"].iter().for_each(|name| _ = pagefold.command(&["drop", name, "--forever", "--yes"]));
+    put_copy_back(&mut pagefold);
+    assert!(recover(&pagefold, &[]).is_empty());
+    assert!(names(&pagefold, &[]).is_empty() && names(&pagefold, &["--dropped"]).is_empty());
+    add_row(&pagefold, "gone");
+    assert_eq!(rows(&pagefold, "gone"), "1");
+}
