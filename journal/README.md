@@ -75,7 +75,7 @@ Each says how the bug showed, its cause, its fix, its test and what the fix cost
 reported. Those of the bugs that are [still open](../README.md#known-issues) are in `tests/known-bugs`.
 
 - [Adding a cell hid packs that had been recovered in place](bugs/added-cell-hides-recovered-packs.md)
-- [An admin could grow the log of actions without limit](bugs/admin-grows-action-log.md)
+- [An admin can grow the log of actions without limit (open)](bugs/admin-grows-action-log.md)
 - [An adopted checkpoint could claim a held database's next layer](bugs/admin-token-destroys-held-history.md)
 - [A forged checkpoint made a backup delete what it had](bugs/admin-token-empties-backup.md)
 - [One ATTACH sent the token to any host](bugs/attach-leaks-token.md)
@@ -211,7 +211,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A query in a profile callback was an I/O error](bugs/profile-callback-meets-our-pragma.md)
 - [A query in a trace callback keeps `ALTER TABLE` busy](bugs/query-in-trace-callback-keeps-alter-busy.md)
 - [A read token could keep moving its database](bugs/read-token-moves-database.md)
-- [A read token could stop its database's writers by keeping a snapshot open](bugs/read-token-pins-history.md)
+- [A read token can stop its database's writers by keeping a snapshot open (open)](bugs/read-token-pins-history.md)
 - [With `writers=one`, a transaction that only read kept the writers out](bugs/reader-takes-the-lock.md)
 - [What owners remember of their last commits was charged to nobody](bugs/recent-changes-are-charged-to-nobody.md)
 - [`recover --verify` did not read a database that the backup lacked](bugs/recover-verify-skips-unbacked.md)

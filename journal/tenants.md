@@ -177,5 +177,5 @@ The price: each database of an owner that really is cut off needs its own client
 thread, where resigning took only the lease's, so a server on which both reactors and workers hang keeps its databases for the
 5 s after which it stops renewing.
 
-What is left: the threads that read packs are not shared out, and large commits are prepared on threads of their own with no
-throttle. An admin's token could also add to the log of actions without limit, which has [since been fixed](bugs/admin-grows-action-log.md).
+What is left: the threads that read packs are not shared out, large commits are prepared on threads of their own with no
+throttle, and an admin's token can add to the log of actions without limit.

@@ -18,8 +18,7 @@ const WASTE: f64 = 1.2;
 impl History {
     /// The oldest layers, as far as neither the window nor a reader needs any version in them but the last.
     pub(crate) fn expired<'a>(&self, manifest: &'a Manifest) -> &'a [Layer] {
-        let (horizon, pinned) =
-            (self.horizon(), self.pins.oldest(self.weakest_pin()).unwrap_or(Version(u64::MAX)));
+        let (horizon, pinned) = (self.horizon(), self.pins.oldest().unwrap_or(Version(u64::MAX)));
         let layers = &manifest.layers;
         let count = layers.partition_point(|layer| layer.last_time <= horizon && layer.last <= pinned);
         &layers[..manifest.whole_commits(count)]
@@ -50,7 +49,7 @@ impl History {
     /// Replaces the oldest layers with a base of their last version, unless a reader has come for an older one.
     pub(crate) async fn flatten(&self, layers: Vec<Layer>) -> Result<(), Error> {
         let gc_horizon = self.commit(layers[layers.len() - 1].last).await?;
-        if self.hold().is_some() || !self.pins.raise_gc_horizon(gc_horizon.version, self.weakest_pin()) {
+        if self.hold().is_some() || !self.pins.raise_gc_horizon(gc_horizon.version) {
             return Ok(());
         }
         let mut writer = LayerWriter::new(self);

@@ -18,7 +18,7 @@ use crate::layer_refs::LayerRefs;
 use crate::maintenance::Maintenance;
 use crate::manifest::{Manifest, Publisher};
 use crate::memtable::Memtable;
-use crate::pins::{Pins, Strength};
+use crate::pins::Pins;
 use crate::proof::Prover;
 use crate::record::{CommitMetadata, Runs, flip};
 use crate::revision::{Built, Revision};
@@ -109,12 +109,7 @@ impl History {
 
     /// Keeps a version from being collected, if it has not been yet.
     pub fn pin(&self, version: Version) -> Result<Pin, Error> {
-        self.pin_with(version, Strength::Strong)
-    }
-
-    /// The same, with a pin that may be weaker.
-    pub fn pin_with(&self, version: Version, strength: Strength) -> Result<Pin, Error> {
-        self.pins.pin(version, strength).ok_or_else(|| self.no_such_version(version))
+        self.pins.pin(version).ok_or_else(|| self.no_such_version(version))
     }
 
     /// How to treat the next commit.

@@ -61,7 +61,7 @@ pub use extras::{Dropped, Gap, Settings};
 pub use follower::Follower;
 pub use history::{History, Usage};
 pub use offload::offload;
-pub use pins::{Pin, Strength};
+pub use pins::Pin;
 pub use record::{Change, Commit, MAX_INLINE_BYTES, Record, Stored, Summary};
 pub use spin_then_park::SpinThenPark;
 pub use stage::{Staged, Staging};

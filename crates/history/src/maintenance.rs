@@ -18,7 +18,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::clock::micros;
 use crate::layer::{Layer, LayerId};
 use crate::manifest::Manifest;
-use crate::pins::Strength;
 use crate::{Error, History, merge};
 
 /// How often the loops look for work, when they are busy and when they are idle.
@@ -42,7 +41,7 @@ const PROOF_DELAY: Duration = Duration::from_millis(20);
 /// How long after meeting damage a database is read again, to start its chain of digests anew.
 const RESTART_INTERVAL: Duration = Duration::from_secs(3600);
 
-/// For how long a commit that was refused for the history's size counts against weak pins. The limit may be raised.
+/// For how long a commit that was refused for the history's size makes collection less thrifty. The limit may be raised.
 const OVER_LIMIT_LASTS: Duration = Duration::from_secs(600);
 
 /// What keeps one history's background jobs out of each other's way.
@@ -118,18 +117,6 @@ impl History {
 
     fn needs_room(&self) -> bool {
         self.passed_limit().is_some()
-    }
-
-    /// The weakest pin that collection has to respect. No pin is in anyone's way if the window alone is over the limit.
-    pub(crate) fn weakest_pin(&self) -> Strength {
-        let Some(limit) = self.passed_limit() else { return Strength::Weak };
-        let (manifest, horizon) = (self.manifest(), self.horizon());
-        let in_window = manifest.layers.iter().filter(|layer| layer.last_time > horizon);
-        if in_window.map(|layer| layer.bytes).sum::<u64>() > limit {
-            Strength::Weak
-        } else {
-            Strength::Strong
-        }
     }
 
     /// Folds, collects and sweeps all that can be now, and waits for it.

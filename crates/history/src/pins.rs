@@ -10,17 +10,8 @@ use parking_lot::Mutex;
 /// Settles the race between readers and collection: a version is pinned or given up, never both.
 pub(crate) struct Pins(Mutex<Inner>);
 
-/// What a pin holds out against.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Strength {
-    /// It does not keep what has left the window while commits are refused for the history's size.
-    Weak,
-    /// It keeps its version whatever that costs.
-    Strong,
-}
-
 struct Inner {
-    readers: BTreeMap<(Version, Strength), u32>,
+    readers: BTreeMap<Version, u32>,
     /// Collection may have begun on anything older.
     gc_horizon: Version,
 }
@@ -29,15 +20,6 @@ struct Inner {
 pub struct Pin {
     pins: Arc<Pins>,
     version: Version,
-    strength: Strength,
-}
-
-impl Inner {
-    /// A weak pin that collection has passed keeps nothing any more.
-    fn oldest(&self, at_least: Strength) -> Option<Version> {
-        let mut pins = self.readers.range((self.gc_horizon, Strength::Weak)..);
-        pins.find(|((_, strength), _)| *strength >= at_least).map(|((version, _), _)| *version)
-    }
 }
 
 impl Pins {
@@ -45,11 +27,11 @@ impl Pins {
         Arc::new(Self(Mutex::new(Inner { readers: BTreeMap::new(), gc_horizon })))
     }
 
-    pub fn pin(self: &Arc<Self>, version: Version, strength: Strength) -> Option<Pin> {
+    pub fn pin(self: &Arc<Self>, version: Version) -> Option<Pin> {
         let mut inner = self.0.lock();
         (version >= inner.gc_horizon).then(|| {
-            *inner.readers.entry((version, strength)).or_default() += 1;
-            Pin { pins: self.clone(), version, strength }
+            *inner.readers.entry(version).or_default() += 1;
+            Pin { pins: self.clone(), version }
         })
     }
 
@@ -57,14 +39,14 @@ impl Pins {
         self.0.lock().gc_horizon
     }
 
-    pub fn oldest(&self, at_least: Strength) -> Option<Version> {
-        self.0.lock().oldest(at_least)
+    pub fn oldest(&self) -> Option<Version> {
+        self.0.lock().readers.keys().next().copied()
     }
 
-    /// Gives up every version before `gc_horizon`, unless one has a pin of at least this strength.
-    pub fn raise_gc_horizon(&self, gc_horizon: Version, at_least: Strength) -> bool {
+    /// Gives up every version before `gc_horizon`, unless one is pinned.
+    pub fn raise_gc_horizon(&self, gc_horizon: Version) -> bool {
         let mut inner = self.0.lock();
-        let unread = inner.oldest(at_least).is_none_or(|pinned| pinned >= gc_horizon);
+        let unread = inner.readers.range(..gc_horizon).next().is_none();
         if unread {
             inner.gc_horizon = inner.gc_horizon.max(gc_horizon);
         }
@@ -86,8 +68,7 @@ impl Pin {
 
 impl Drop for Pin {
     fn drop(&mut self) {
-        if let Entry::Occupied(mut readers) = self.pins.0.lock().readers.entry((self.version, self.strength))
-        {
+        if let Entry::Occupied(mut readers) = self.pins.0.lock().readers.entry(self.version) {
             *readers.get_mut() -= 1;
             if *readers.get() == 0 {
                 readers.remove();

@@ -4,19 +4,16 @@
 //! outcome afterwards. It starts in the commit store, which works while the pack store is down or full, and soon
 //! moves to the pack store, which has room for ever and outlives the cluster. There it is chained.
 //!
-//! What a tenant adds counts against its token's limits. Past them its actions are refused, and so still none goes unrecorded.
-//!
 //! A recovery brings entries from elsewhere, which its operator could have made up. They are kept apart for good.
 
 mod batches;
-mod usage;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pagefold_access::Scope;
+use pagefold_access::{Grant, Scope};
 use pagefold_format::proof::{Digest, digest_of_batch};
 use pagefold_format::{Label, Timestamp};
 use pagefold_history::Clock;
@@ -28,8 +25,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use self::batches::{Batches, FOLDER};
-use self::usage::Usage;
-use crate::authorization::{Requester, subject_of};
+use crate::authorization::subject_of;
 use crate::groups::Groups;
 use crate::keys::{Key, Records};
 
@@ -50,7 +46,6 @@ pub struct Actions {
     records: Records,
     groups: Arc<Groups>,
     batches: Batches,
-    usage: Usage,
     clock: Arc<dyn Clock>,
     /// How many entries each tenant has made here since they were last archived.
     gathered: Mutex<HashMap<Scope, u32>>,
@@ -64,30 +59,19 @@ impl Actions {
         let records = groups.first().records.clone();
         let (batches, (gathered, recovering, recorded)) =
             (Batches::new(records.clone(), packs), Default::default());
-        Self {
-            usage: Usage::new(records.clone()),
-            records,
-            groups,
-            batches,
-            clock,
-            gathered,
-            recovering,
-            recorded,
-        }
+        Self { records, groups, batches, clock, gathered, recovering, recorded }
     }
 
     /// Logs an action, and then carries it out. It is refused if it cannot be logged.
     pub async fn record<T>(
         &self,
-        requester: &Requester,
+        grant: &Grant,
         database: &Name,
         verb: &str,
         detail: String,
         work: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
-        let Some(mut action) = self.announce(requester, database, verb, detail).await? else {
-            return work.await;
-        };
+        let Some(mut action) = self.announce(grant, database, verb, detail).await? else { return work.await };
         let result = work.await;
         action.outcome = match &result {
             Ok(_) => Outcome::Done,
@@ -97,7 +81,7 @@ impl Actions {
             // A write that timed out may have been made all the same.
             Err(_) => return result,
         };
-        if let Err(refusal) = self.store(&requester.grant.databases, &action).await {
+        if let Err(refusal) = self.store(&action).await {
             tracing::warn!(%refusal, "an action stays in the cluster's log without its outcome");
         }
         result
@@ -106,19 +90,17 @@ impl Actions {
     /// Logs an action whose outcome this server will not learn. Before the cluster's upgrade it logs nothing.
     pub async fn announce(
         &self,
-        requester: &Requester,
+        grant: &Grant,
         database: &Name,
         verb: &str,
         detail: String,
     ) -> Result<Option<Action>, Refusal> {
-        let grant = &*requester.grant;
         let (subject, detail) = (subject_of(grant), bounded(&detail));
         tracing::info!(%database, ?subject, verb, detail, "an admin's request");
         if !self.groups.upgrade().is_complete(ProtocolVersion::V3) {
             return Ok(None);
         }
         if !grant.databases.is_everything() {
-            requester.limits.check_log(&grant.databases, self.usage.of(&grant.databases).await?)?;
             let mut gathered = self.gathered.lock();
             let count = gathered.entry(grant.databases.clone()).or_default();
             if *count >= MOST_GATHERED {
@@ -135,20 +117,20 @@ impl Actions {
             detail,
             outcome: Outcome::Requested,
         };
-        self.store(&requester.grant.databases, &action).await.map(|()| Some(action))
+        self.store(&action).await.map(|()| Some(action))
     }
 
     /// Takes in an object of another log, such as a backup's. That is logged, once for all that come together.
-    pub async fn recover(&self, requester: &Requester, name: &str, content: &[u8]) -> Result<(), Refusal> {
+    pub async fn recover(&self, grant: &Grant, name: &str, content: &[u8]) -> Result<(), Refusal> {
         let Some(batch) = self.batches.if_new(name, content).await? else { return Ok(()) };
-        let (subject, put) = (subject_of(&requester.grant), self.batches.put_recovered(&batch));
+        let (subject, put) = (subject_of(grant), self.batches.put_recovered(&batch));
         let is_logged = self.recovering.lock().contains(&subject);
         if is_logged {
             put.await?;
         } else {
             let (database, detail) =
                 (NO_DATABASE.parse().expect("it is a name"), "entries of another log".into());
-            self.record(requester, &database, "recover", detail, put).await?;
+            self.record(grant, &database, "recover", detail, put).await?;
         }
         self.recovering.lock().insert(subject);
         self.recorded.notify_one();
@@ -198,9 +180,6 @@ impl Actions {
     pub async fn keep_archiving(&self) {
         loop {
             tokio::time::sleep(ARCHIVE_AFTER).await;
-            if let Err(refusal) = self.usage.store().await {
-                tracing::debug!(%refusal, "could not store how much of the cluster's log tenants have made");
-            }
             match self.archive().await {
                 Ok(()) => {
                     self.gathered.lock().clear();
@@ -245,13 +224,8 @@ impl Actions {
         }
     }
 
-    /// An entry counts again when it gets its outcome, since both forms may be archived.
-    async fn store(&self, scope: &Scope, action: &Action) -> Result<(), Refusal> {
+    async fn store(&self, action: &Action) -> Result<(), Refusal> {
         let stored = self.key(action.time, action.nonce).set(Some(action)).await;
-        if stored.is_ok() && !scope.is_everything() {
-            let bytes = postcard::to_stdvec(action).expect("plain data can be encoded").len();
-            self.usage.add(scope, bytes as u64);
-        }
         self.recorded.notify_one();
         stored
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use pagefold_access::tls::Identity;
 use pagefold_access::{Access, Grant, Keyring, Quota, Scope};
 use pagefold_format::Label;
-use pagefold_history::{Clock, Strength, SystemClock};
+use pagefold_history::{Clock, SystemClock};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::{Name, Refusal, Token, transaction};
 use tokio::sync::watch;
@@ -120,14 +120,6 @@ impl Authorization {
             (self.budget, self.limits) = (self.tenant.budget.clone(), self.limits.for_grant(grant));
         }
         Ok(grant)
-    }
-
-    /// A tenant's reader must not keep its writers out. Nor may a tenant end the snapshot of one who reads all databases.
-    pub fn strength_of_pins(&self) -> Strength {
-        match self.grant.as_ref().ok().or(self.expired.as_ref()) {
-            Some(grant) if grant.access > Access::Read || grant.databases.is_everything() => Strength::Strong,
-            _ => Strength::Weak,
-        }
     }
 
     /// The grant that has just expired, as of the last call of [`Authorization::grant`].

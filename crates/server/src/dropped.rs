@@ -67,13 +67,13 @@ impl Node {
                     self.undrop(requester, self.settle_drop(&group, ownership.clone()).await?).await
                 };
                 self.actions
-                    .record(requester, &ownership.listing.name, "undrop", format!("id {database}"), undo)
+                    .record(grant, &ownership.listing.name, "undrop", format!("id {database}"), undo)
                     .await?;
             }
             recovery::Dropped::Purge(database) => {
                 let (group, ownership) = find(database).await?;
                 let (detail, purge) = (format!("id {database}, for good"), self.purge(&group, &ownership));
-                self.actions.record(requester, &ownership.listing.name, "drop", detail, purge).await?;
+                self.actions.record(grant, &ownership.listing.name, "drop", detail, purge).await?;
             }
             recovery::Dropped::Forget(name) => {
                 allow(grant, &name, Access::Admin)?;
@@ -85,7 +85,7 @@ impl Node {
                     }
                     self.take_from_lost(&name, None).await
                 };
-                self.actions.record(requester, &name, "drop", "which was lost".into(), forget).await?;
+                self.actions.record(grant, &name, "drop", "which was lost".into(), forget).await?;
             }
         }
         Ok(Answer::Done)

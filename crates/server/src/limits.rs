@@ -48,21 +48,6 @@ impl Limits {
             ByteSize(self.history_size)
         )))
     }
-
-    /// Fails if a scope whose entries in the cluster's log take this many bytes may not add to them. They may take as
-    /// much as the histories of all the databases that it may have.
-    pub(crate) fn check_log(self, scope: &Scope, logged: u64) -> Result<(), Refusal> {
-        let limit = self.history_size.saturating_mul(self.databases.unwrap_or(u64::MAX).max(1));
-        if logged <= limit {
-            return Ok(());
-        }
-        Err(Refusal::Denied(format!(
-            "the actions of {} are over their limit of {} in the cluster's log, so nothing was done; raise \
-             --max-history-size or --max-databases",
-            scope.0,
-            ByteSize(limit)
-        )))
-    }
 }
 
 /// The refusal for a commit that would grow a file past `limit`.

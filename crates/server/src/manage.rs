@@ -105,7 +105,7 @@ impl Node {
                 return Err(denied(ONLY_FOR_ALL));
             }
             Cluster::Recovery(request) => {
-                admin::Answer::Recovery(self.answer_for_recovery(requester, request).await?)
+                admin::Answer::Recovery(self.answer_for_recovery(grant, request).await?)
             }
         })
     }
@@ -122,7 +122,7 @@ impl Node {
             (&owner.ownership().listing.name, action_of(&request, &requester.grant, owner.history()));
         let work = Box::pin(self.carry_out(requester, owner, request));
         match action {
-            Some((verb, detail)) => self.actions.record(requester, name, verb, detail, work).await,
+            Some((verb, detail)) => self.actions.record(&requester.grant, name, verb, detail, work).await,
             None => work.await,
         }
     }
@@ -183,7 +183,7 @@ impl Node {
             Manage::Differences { from, to } => {
                 // The client makes the commit itself, so the outcome is in the database's own log.
                 let detail = format!("to version {from}, from version {to}");
-                self.actions.announce(requester, &listing.name, "restore", detail).await?;
+                self.actions.announce(&requester.grant, &listing.name, "restore", detail).await?;
                 admin::Answer::Pages(inquiry::changed(history, from, to).await?).into()
             }
             Manage::Inquire(inquiry) => {

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""A read token keeps a snapshot open past the window, until the history is over its limit. A commit is refused for that.
+"""A read token keeps a snapshot open past the window, until the history is over its limit. Commits are refused for as long.
 
-In the control nobody reads. Commits go on once the history has been collected, which is checked too.
-Cause: a read token's pin gives way only after a commit has been refused (`weakest_pin` in crates/history/src/maintenance.rs).
+In the control nobody reads. Commits go on once the snapshot is closed, which is checked too.
+Cause: collection respects every pin (`expired` in crates/history/src/collect.rs), and what that keeps counts against the limit.
 """
 from lib import *
 
@@ -29,6 +29,7 @@ def commits_after_collection(name):
 
 
 need(commits_after_collection('control'), 'the control was refused')
-is_refused = not commits_after_collection('pinned')
-need(any(commits_after_collection('pinned') for _ in range(3)), 'commits did not go on')
-verdict(is_refused, 'a commit beside the snapshot was %s' % ('refused' if is_refused else 'saved'))
+is_refused = not any(commits_after_collection('pinned') for _ in range(3))
+reader.close()
+need(any(commits_after_collection('pinned') or time.sleep(2) for _ in range(40)), 'commits did not go on')
+verdict(is_refused, 'commits beside the snapshot were %s' % ('refused' if is_refused else 'saved'))

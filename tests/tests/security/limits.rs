@@ -1,7 +1,6 @@
 //! Limits on what a token may store. The server enforces them, so they hold for any client.
 
-use std::path::PathBuf;
-use std::{fs, thread};
+use std::thread;
 
 use pagefold_protocol::admin::Cluster;
 use pagefold_protocol::rows::{PredicateLock, Rows};
@@ -254,79 +253,23 @@ fn and_takes_them_again_once_its_history_has_expired_however_little_that_frees()
 }
 
 #[test]
-fn a_read_tokens_snapshot_outlives_the_window_only_until_it_keeps_writers_out() {
-    let server = Guarded::start();
-    let token = token_with(&server.keys, "--max-history-size=1MB");
-    let collect = || server.command(&token, "gc ours/shop").unwrap();
-    let db = server.open("ours/shop", &token).unwrap();
-    db.run("CREATE TABLE early(a); CREATE TABLE late(a); INSERT INTO early VALUES (1); INSERT INTO late VALUES (1)");
-    collect();
-    let reader = server.open("ours/shop", &server.keys.token("ours/*", "read")).unwrap();
-    reader.run("BEGIN; SELECT count(*) FROM sqlite_schema");
-    server.command(&token, "retention ours/shop 1s").unwrap();
-    let unlimited = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
-    unlimited.run("UPDATE early SET a = 2; UPDATE late SET a = 2");
-    unlimited.run(&"UPDATE t SET a = randomblob(400000);".repeat(4));
-    (0..2).for_each(|_| drop(collect()));
-    assert_eq!(reader.number("SELECT a FROM early"), 1);
-
-    assert!(complaint(&db, "UPDATE t SET a = 1").contains("history is over its limit"));
-    eventually(|| {
+fn a_history_that_is_over_its_limit_ends_no_readers_snapshot() {
+    for scope in ["*", "ours/*"] {
+        let server = Guarded::start();
+        let token = server.keys.token("ours/*", "admin");
+        let collect = || server.command(&token, "gc ours/shop").unwrap();
+        let db = server.open("ours/shop", &token).unwrap();
+        db.run("CREATE TABLE big AS SELECT randomblob(300000) AS a");
         collect();
-        db.execute_batch("UPDATE t SET a = 1").is_ok()
-    });
-    assert_ne!(reader.query_row("SELECT a FROM late", [], |row| row.get(0)).ok(), Some(2));
-}
-
-#[test]
-fn a_tenant_that_is_over_its_limit_does_not_end_an_auditors_snapshot() {
-    let server = Guarded::start();
-    let token = server.keys.token("ours/*", "admin");
-    let collect = || server.command(&token, "gc ours/shop").unwrap();
-    let db = server.open("ours/shop", &token).unwrap();
-    db.run("CREATE TABLE big AS SELECT randomblob(300000) AS a");
-    collect();
-    let auditor = server.open("ours/shop", &server.keys.token("*", "read")).unwrap();
-    auditor.run("BEGIN; SELECT count(*) FROM sqlite_schema");
-    server.command(&token, "retention ours/shop 1s").unwrap();
-    db.run("UPDATE t SET a = 2; UPDATE big SET a = randomblob(300001)");
-    let tight = server.open("ours/shop", &token_with(&server.keys, "--max-history-size=100KB")).unwrap();
-    assert!(complaint(&tight, "UPDATE t SET a = 3").contains("history is over its limit"));
-    (0..2).for_each(|_| drop(collect()));
-    assert_eq!(auditor.number("SELECT length(hex(big.a)) + t.a FROM big, t"), 600_001);
-}
-
-#[test]
-fn a_scopes_actions_are_refused_once_their_log_is_as_large_as_all_its_history_may_be() {
-    let mut server = Guarded::start();
-    let sign = |scope, databases| {
-        let limits = ["--max-history-size=1KiB", databases];
-        server.keys.sign("first", &[&["--database", scope, "--access", "admin"], &limits[..]].concat())
-    };
-    let [tight, wider] = ["--max-databases=1", "--max-databases=4000"].map(|it| sign("ours/*", it));
-    let [theirs, operator] = ["theirs/*", "*"].map(|scope| sign(scope, "--max-databases=1"));
-    let retain = |server: &Guarded, token| server.command(token, "retention ours/shop 30d");
-    let accepted = (0..100).take_while(|_| retain(&server, &tight).is_ok()).count();
-    assert!((1..100).contains(&accepted), "{accepted} were accepted");
-    assert!(server.command(&tight, "drop ours/shop").unwrap_err().contains("log"));
-    let log = server.command(&tight, "log --cluster").unwrap();
-    assert_eq!(log.matches("ours/shop").count(), accepted);
-
-    // The count is stored before each round of archiving. The second of these is in a round that began after the refusal.
-    for window in ["41d", "43d"] {
-        server.command(&operator, &format!("retention theirs/shop {window}")).unwrap();
-        let has_it = |path: &PathBuf| {
-            String::from_utf8_lossy(&fs::read(path).unwrap_or_default())
-                .contains(&format!("to {}", &window[..2]))
-        };
-        eventually(|| files_in(&server.pagefold.data().join("packs/actions")).iter().any(has_it));
+        let auditor = server.open("ours/shop", &server.keys.token(scope, "read")).unwrap();
+        auditor.run("BEGIN; SELECT count(*) FROM sqlite_schema");
+        server.command(&token, "retention ours/shop 1s").unwrap();
+        db.run("UPDATE t SET a = 2; UPDATE big SET a = randomblob(300001)");
+        let tight = server.open("ours/shop", &token_with(&server.keys, "--max-history-size=100KB")).unwrap();
+        assert!(complaint(&tight, "UPDATE t SET a = 3").contains("history is over its limit"));
+        (0..2).for_each(|_| drop(collect()));
+        assert_eq!(auditor.number("SELECT length(hex(big.a)) + t.a FROM big, t"), 600_001);
     }
-    server.pagefold.kill();
-    server.pagefold.start();
-    assert!(retain(&server, &tight).unwrap_err().contains("--max-history-size"));
-    retain(&server, &wider).unwrap();
-    retain(&server, &operator).unwrap();
-    server.command(&theirs, "retention theirs/shop 30d").unwrap();
 }
 
 #[test]

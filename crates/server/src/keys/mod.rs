@@ -10,7 +10,6 @@
 //! | `clock` | the first group | a time that has certainly come |
 //! | `action/<time>-<nonce>` | the first group | an entry of the log of admins' actions, until it is archived |
 //! | `actions-head` | the first group | the digest of that log's newest batch |
-//! | `logged/<scope>` | the first group | how many bytes a token's scope has added to that log |
 //! | `number` | every group | the group's own number |
 //! | `group/release` | every group | how far the upgrade to this release has come |
 //! | `catalog` | the first group | that the names in the pack store have been looked for |

@@ -109,7 +109,6 @@ impl ClientSession {
                 let held = owner_entry.owner.pin_snapshot(
                     Caller { peer, handle },
                     snapshot,
-                    self.authorization.strength_of_pins(),
                     &self.authorization.budget,
                 );
                 reply.send(held.and(owner_entry.owner.lease().check()).map(|()| Answer::Done));
@@ -140,7 +139,7 @@ impl ClientSession {
             }),
             (Request::Manage(database, request), None) => {
                 self.start_chore(line, reply, async move |node, requester| {
-                    node.manage_unopened(&requester, database, &request).await
+                    node.manage_unopened(&requester.grant, database, &request).await
                 })
             }
             (Request::Transaction(database, ..) | Request::Pin(database, ..), None) => {

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pagefold_format::{CommitId, PageSet, Version};
-use pagefold_history::{Commit, History, SpinThenPark, Strength};
+use pagefold_history::{Commit, History, SpinThenPark};
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{Request, Snapshot};
@@ -327,10 +327,9 @@ impl Owner {
         &self,
         caller: Caller,
         snapshot: Version,
-        strength: Strength,
         budget: &Arc<Budget>,
     ) -> Result<(), Refusal> {
-        let pin = self.history.pin_with(snapshot, strength).map_err(refusal::of)?;
+        let pin = self.history.pin(snapshot).map_err(refusal::of)?;
         self.pins_while_serving()?.pin_snapshot(caller, pin, budget)
     }
 

@@ -125,7 +125,7 @@ impl Owner {
         self.history.check_disk().map_err(|why| Refusal::Unavailable(format!("nothing was saved: {why}")))
     }
 
-    /// Fails if the history is over its limit. Neither read tokens nor a little garbage then keep it so.
+    /// Fails if the history is over its limit. A little garbage then no longer keeps it so.
     pub(super) fn check_history(&self, limits: Limits) -> Result<(), Refusal> {
         let checked = limits.check_history(self.history.usage().pack_bytes);
         checked.inspect_err(|_| self.history.note_over_limit(limits.history_size))

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pagefold_format::{PageNo, PageSet, Version};
-use pagefold_history::{Commit, Stored, Strength};
+use pagefold_history::{Commit, Stored};
 use pagefold_protocol::transaction::{Answer, Changes, Fetched, LockHints, Lookup, WriterHints};
 use pagefold_protocol::{At, Refusal};
 use pagefold_sequencer::Request;
@@ -44,8 +44,7 @@ impl Owner {
                     // Only the owner may say that a version is in the future.
                     owner.lease.check()?;
                     let commit = locate(&owner.history, at).await?;
-                    // It is in the window. To keep it for long, the caller has to pin it again.
-                    owner.pin_snapshot(caller, commit.version, Strength::Strong, &budget)?;
+                    owner.pin_snapshot(caller, commit.version, &budget)?;
                     owner.begun(&commit, seen, None, lookups).await
                 })
             }

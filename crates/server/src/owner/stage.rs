@@ -1,7 +1,7 @@
 //! Commits that are too large for one record of the log. Their pages go to the pack store first.
 
 use pagefold_format::{CommitId, PageSize, Version};
-use pagefold_history::{Staged, Staging, Strength};
+use pagefold_history::{Staged, Staging};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Footprint, RESERVED_MARGIN_BYTES};
 
@@ -101,7 +101,7 @@ impl Owner {
             return Err(too_large(limits.database_size));
         }
         self.serving()?.sequencer.renew(caller.into(), now());
-        self.pin_snapshot(caller, snapshot, Strength::Strong, charge.budget())?;
+        self.pin_snapshot(caller, snapshot, charge.budget())?;
         let progress = Progress { attempt, batches: number, snapshot, page_size };
         let mut upload = match self.take_upload(caller, &progress) {
             Some(upload) => upload,

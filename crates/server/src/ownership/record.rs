@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use pagefold_access::Access;
+use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, PageSet, Timestamp};
 use pagefold_history::{DatabaseLabel, Dropped, Error, Follower, History};
 use pagefold_protocol::admin::{Destination, Listing, Manage};
@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::lease::Verdict;
 use super::standby::Standby;
 use super::{LeaseId, release_requests};
-use crate::authorization::{Requester, allow, needed_to_manage};
+use crate::authorization::{allow, needed_to_manage};
 use crate::chores::AwaitingTakeover;
 use crate::groups::Group;
 use crate::keys::Key;
@@ -316,16 +316,16 @@ impl Node {
     /// Does the one thing that can be done for a database that is set aside, which is to drop it.
     pub async fn manage_unopened(
         &self,
-        requester: &Requester,
+        grant: &Grant,
         database: DatabaseId,
         request: &Manage,
     ) -> Result<Answer, Refusal> {
         let (Some(unopened), Manage::Drop | Manage::Discard) = (self.quarantine.get(database), request)
         else {
-            return Err(self.quarantine.refusal(&requester.grant, database));
+            return Err(self.quarantine.refusal(grant, database));
         };
         let (ownership, group) = (&unopened.ownership, self.groups.of(database).await?);
-        allow(&requester.grant, &ownership.listing.name, needed_to_manage(request))?;
+        allow(grant, &ownership.listing.name, needed_to_manage(request))?;
         let drop = async {
             let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
             let state = match request {
@@ -349,7 +349,7 @@ impl Node {
             Ok(Answer::Done)
         };
         self.actions
-            .record(requester, &ownership.listing.name, "drop", "which could not be opened".into(), drop)
+            .record(grant, &ownership.listing.name, "drop", "which could not be opened".into(), drop)
             .await
     }
 

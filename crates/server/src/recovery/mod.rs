@@ -8,6 +8,7 @@ mod packs;
 mod watch;
 
 use bytes::Bytes;
+use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, words};
 use pagefold_history::{Checkpoint, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
@@ -17,7 +18,6 @@ use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 pub use self::borrowers::Borrowers;
 use self::lock::Lock;
 pub use self::watch::{announce, go_on_after_watermarks};
-use crate::authorization::Requester;
 use crate::groups::{self, Group};
 use crate::keys::Key;
 use crate::node::Node;
@@ -30,11 +30,7 @@ fn successor(first: &Group, lost: DatabaseId) -> Key<'_, DatabaseId> {
 }
 
 impl Node {
-    pub async fn answer_for_recovery(
-        &self,
-        requester: &Requester,
-        request: Request,
-    ) -> Result<Answer, Refusal> {
+    pub async fn answer_for_recovery(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
         self.require_upgrade(ProtocolVersion::V3, "backup and recovery").await?;
         let store = self.archive.pack_store();
         match request {
@@ -57,7 +53,7 @@ impl Node {
             Request::Fence(database) => self.fence(database).await?,
             Request::Announce => announce(store).await?,
             Request::Upload { name, content, .. } if actions::is_object(&name) => {
-                self.actions.recover(requester, &name, &content).await?;
+                self.actions.recover(grant, &name, &content).await?;
             }
             Request::Upload { name, part, is_last, content } => {
                 self.check_upload(&name).await?;
@@ -66,7 +62,7 @@ impl Node {
             Request::Adopt { database, checkpoint, copied_to } => {
                 let checkpoint =
                     Checkpoint::decode(&checkpoint).map_err(|it| Refusal::Invalid(it.to_string()))?;
-                self.adopt(requester, database, checkpoint, copied_to).await?;
+                self.adopt(grant, database, checkpoint, copied_to).await?;
             }
             Request::Release(database) => self.release_packs(database).await?,
             Request::NoteBackup { destination, age } => self.note_backup(destination, age).await?,
@@ -85,7 +81,7 @@ impl Node {
                 let home = name.split('/').next().and_then(|home| home.parse::<DatabaseId>().ok());
                 home.ok_or(Refusal::Invalid("that is not the name of a pack".into()))?;
                 if let Some(pack) = packs::assemble(store, &name, (part, is_last), content).await? {
-                    let mended = self.mend(requester, &name, pack).await;
+                    let mended = self.mend(grant, &name, pack).await;
                     packs::delete_parts(store, &name, part).await.and(mended)?;
                 }
             }
@@ -224,7 +220,7 @@ impl Node {
 
     async fn adopt(
         &self,
-        requester: &Requester,
+        grant: &Grant,
         database: DatabaseId,
         mut checkpoint: Checkpoint,
         copied_to: Option<DatabaseId>,
@@ -247,7 +243,7 @@ impl Node {
         let (version, through) = (checkpoint.head().version, words::time(checkpoint.complete_through()));
         let detail = format!("from id {}, up to version {version} at {through}", checkpoint.id);
         let adopt = async { self.archive.adopt(database, checkpoint, copied_to).await.map_err(refusal::of) };
-        self.actions.record(requester, &ownership.listing.name, "recover", detail, adopt).await?;
+        self.actions.record(grant, &ownership.listing.name, "recover", detail, adopt).await?;
         // A hold may have set it back, which a restart must not undo.
         self.keep_tally().await
     }
@@ -289,15 +285,13 @@ impl Node {
         Ok(())
     }
 
-    async fn mend(&self, requester: &Requester, name: &str, content: Bytes) -> Result<(), Refusal> {
+    async fn mend(&self, grant: &Grant, name: &str, content: Bytes) -> Result<(), Refusal> {
         let store = self.archive.pack_store();
         let folders = Folder::read_all(store).await.map_err(refusal::of)?;
         let all: Vec<_> = folders.into_values().flat_map(|(_, found)| found.checkpoints).collect();
         let mended = Checkpoint::mend_pack(store, &all, name, content).await.map_err(refusal::of)?;
         let Some(database) = mended.and_then(|name| name.parse().ok()) else { return Ok(()) };
-        self.actions
-            .record(requester, &database, "repair", format!("the pack {name}"), async { Ok(()) })
-            .await
+        self.actions.record(grant, &database, "repair", format!("the pack {name}"), async { Ok(()) }).await
     }
 
     async fn publish(&self, database: DatabaseId) -> Result<Name, Refusal> {
