@@ -24,8 +24,8 @@ impl History {
         &layers[..manifest.whole_commits(count)]
     }
 
-    /// Whether flattening these layers would free enough to pay for itself, or may free anything if the database `needs_room`.
-    pub(crate) async fn is_wasteful(&self, layers: &[Layer], needs_room: bool) -> Result<bool, Error> {
+    /// Whether flattening these layers would free enough to pay for itself, or may bring the packs within a `limit` that they are over.
+    pub(crate) async fn is_wasteful(&self, layers: &[Layer], limit: Option<u64>) -> Result<bool, Error> {
         let Some(last) = layers.last() else { return Ok(false) };
         if self.has_damage_in(layers) {
             return Ok(true);
@@ -36,14 +36,20 @@ impl History {
         let root = self.archive.packs.root(largest).await?;
         let mut needed = &root.pages - &root.freed;
         let stored = needed.len();
-        truncate_set(&mut needed, self.commit(last.last).await?.shape.page_count);
+        let shape = self.commit(last.last).await?.shape;
+        truncate_set(&mut needed, shape.page_count);
         for layer in &layers[at + 1..] {
             needed -= &self.archive.packs.root(layer).await?.replaced;
         }
         let needed_bytes = largest.bytes as f64 * needed.len() as f64 / stored.max(1) as f64;
         let total: u64 = layers.iter().map(|layer| layer.bytes).sum();
+        // The pages that are gone may have been those that compress least. What a staged layer takes as a base is not known.
+        let gone = (stored - needed.len()) * shape.page_size.bytes() as u64;
+        let stays = if largest.kind == Kind::Base { largest.bytes.saturating_sub(gone) } else { 0 };
+        let may_fit =
+            limit.is_some_and(|limit| self.usage().pack_bytes + stays <= limit.saturating_add(total));
         Ok((layers.len() > 1 || largest.kind != Kind::Base)
-            && (needs_room || total as f64 >= WASTE * needed_bytes))
+            && (may_fit || total as f64 >= WASTE * needed_bytes))
     }
 
     /// Replaces the oldest layers with a base of their last version, unless a reader has come for an older one.

@@ -48,9 +48,9 @@ const OVER_LIMIT_LASTS: Duration = Duration::from_secs(600);
 pub(crate) struct Maintenance {
     /// Held to fold or to merge small layers. It guards the newest layer that the other loop is rewriting.
     pub folding: tokio::sync::Mutex<Option<LayerId>>,
-    /// Held for a large rewrite. It guards the last expired version that was not worth collecting, and whether room was
-    /// needed then.
-    rewriting: tokio::sync::Mutex<Option<(Version, bool)>>,
+    /// Held for a large rewrite. It guards the last expired version that was not worth collecting, and any limit
+    /// that the packs were over then.
+    rewriting: tokio::sync::Mutex<Option<(Version, Option<u64>)>>,
     pub sweeping: tokio::sync::Mutex<()>,
     /// The last version of a merge that met a damaged pack. Later layers must go on being merged.
     damaged: Mutex<Option<Version>>,
@@ -101,10 +101,13 @@ impl Maintenance {
 }
 
 impl History {
-    /// Notes that a commit was refused because the packs take more than `limit` bytes.
+    /// Notes that a commit was refused because the packs take more than `limit` bytes. Of several limits, the highest counts.
     pub fn note_over_limit(&self, limit: u64) {
-        let last = self.maintenance.over_limit.lock().replace((limit, Instant::now()));
-        if last.is_none_or(|(_, when)| when.elapsed() >= OVER_LIMIT_LASTS) {
+        let passed = self.passed_limit();
+        if passed <= Some(limit) {
+            *self.maintenance.over_limit.lock() = Some((limit, Instant::now()));
+        }
+        if passed < Some(limit) {
             self.maintenance.tidy_soon();
         }
     }
@@ -113,10 +116,6 @@ impl History {
     fn passed_limit(&self) -> Option<u64> {
         let (limit, when) = (*self.maintenance.over_limit.lock())?;
         (when.elapsed() < OVER_LIMIT_LASTS && self.usage().pack_bytes > limit).then_some(limit)
-    }
-
-    fn needs_room(&self) -> bool {
-        self.passed_limit().is_some()
     }
 
     /// Folds, collects and sweeps all that can be now, and waits for it.
@@ -192,15 +191,15 @@ impl History {
     /// Collects, or else merges, if either is worthwhile. Says whether it was.
     async fn rewrite(&self) -> Result<bool, Error> {
         let mut judged = self.maintenance.rewriting.lock().await;
-        let needs_room = self.needs_room();
+        let limit = self.passed_limit();
         let (layers, collect) = {
             let mut reserved = self.maintenance.folding.lock().await;
             *reserved = None;
             let manifest = self.settled().await.map(|_| self.manifest())?;
             let expired =
                 if Instant::now() < self.maintenance.grace_ends { &[] } else { self.expired(&manifest) };
-            let last = expired.last().map(|layer| (layer.last, needs_room));
-            let collect = last != *judged && self.reread(|| self.is_wasteful(expired, needs_room)).await?;
+            let last = expired.last().map(|layer| (layer.last, limit));
+            let collect = last != *judged && self.reread(|| self.is_wasteful(expired, limit)).await?;
             let layers = if collect {
                 Some(expired.to_vec())
             } else {
@@ -212,7 +211,7 @@ impl History {
             (layers, collect)
         };
         let _permit = self.archive.cell(self.id).rewrites.acquire().await;
-        let last = layers.last().map(|layer| (layer.last, needs_room));
+        let last = layers.last().map(|layer| (layer.last, limit));
         if !collect {
             self.merge_unless_damaged(layers).await?;
         } else if let Err(error) = self.flatten(layers).await {

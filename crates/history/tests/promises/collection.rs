@@ -49,6 +49,33 @@ async fn a_little_churn_does_not_rewrite_a_large_database() {
 }
 
 #[tokio::test]
+async fn nor_does_a_refusal_for_a_limit_that_no_collection_can_meet() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.history.close();
+    // The second load makes the first garbage, so that there is a base.
+    db.load(2000).await;
+    db.load(2000).await;
+    world.clock.pass(40 * DAY);
+    db.history.collect_now().await.unwrap();
+    let (loaded, live) = (world.stores.bytes_put.load(SeqCst), db.history.usage().pack_bytes);
+    for page in 1..20 {
+        db.history.note_over_limit(live / 10 * 9);
+        db.edit([page]).await;
+        world.clock.pass(40 * DAY);
+        db.history.collect_now().await.unwrap();
+    }
+    assert!(world.stores.bytes_put.load(SeqCst) - loaded < live / 2);
+
+    // A limit that can be met is, whatever lower one is noted after it.
+    let limit = db.history.usage().pack_bytes - 1;
+    db.history.note_over_limit(limit);
+    db.history.note_over_limit(1);
+    db.history.collect_now().await.unwrap();
+    assert!(db.history.usage().pack_bytes <= limit);
+}
+
+#[tokio::test]
 async fn a_pinned_version_outlives_the_window_and_then_gives_an_error() {
     let world = World::new();
     let mut db = world.create(1).await;
