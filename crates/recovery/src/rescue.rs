@@ -1,6 +1,7 @@
 //! Choosing what to bring one history back from.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pagefold_format::{DatabaseId, Version};
@@ -107,16 +108,32 @@ impl<'a> Rescue<'a> {
         self.sources.iter().map(|(_, id, _)| *id).chain([self.latest.id])
     }
 
-    /// The newest checkpoint of each of its ids in the cluster's own pack store.
-    pub fn own_tips(&self) -> Vec<Tip<'_>> {
-        let own = self.sources.iter().filter(|(source, ..)| source.is_own);
-        own.filter_map(|(source, _, found)| Some((*source, found.checkpoints.first()?))).collect()
+    /// The checkpoints in the cluster's own pack store that may have what `damaged` lacks: the newest of each of its ids,
+    /// and then of the databases with which it may share layers, as a fork does with its parent.
+    pub fn own_tips<'b>(&'b self, own: Source<'b>, (source, damaged): Tip<'_>) -> Vec<Tip<'b>> {
+        let ours = self.sources.iter().filter(|(source, ..)| source.is_own);
+        let mut tips: Vec<_> = ours.filter_map(|(_, _, found)| found.checkpoints.first()).collect();
+        let homes: BTreeSet<_> = damaged.layers().map(|layer| layer.home()).collect();
+        let lenders = homes.iter().filter_map(|home| source.survey.newest_of(*home));
+        let origins: BTreeSet<_> = lenders.map(Checkpoint::origin).chain(homes.iter().copied()).collect();
+        let is_related = |it: &&Checkpoint| {
+            it.origin() != damaged.origin()
+                && (origins.contains(&it.origin()) || it.layers().any(|layer| homes.contains(&layer.home())))
+        };
+        let all = own.survey.origins().flat_map(|origin| own.survey.ids_of(origin));
+        tips.extend(all.filter_map(|id| own.survey.newest_of(id)).filter(is_related));
+        tips.into_iter().map(|tip| (own, tip)).collect()
     }
 
     /// Whether the cluster's own pack store has what each of these damaged layers lacks: a sound copy, or its versions
     /// in other layers. Nothing is stored.
-    async fn can_mend(&self, (source, damaged): Tip<'_>, damage: &[Damage]) -> Result<bool, Error> {
-        let own = self.own_tips();
+    async fn can_mend(
+        &self,
+        own: Source<'_>,
+        (source, damaged): Tip<'_>,
+        damage: &[Damage],
+    ) -> Result<bool, Error> {
+        let own = self.own_tips(own, (source, damaged));
         for each in damage {
             if let Some((source, tip)) = own.iter().find(|(_, tip)| tip.is_unaware_of(each)) {
                 let nothing = Supply { store: &**source.store, checkpoints: &[], copied: &|_| () };
@@ -151,6 +168,7 @@ impl<'a> Rescue<'a> {
     /// says why there is nothing to be had.
     pub async fn choose(
         &self,
+        own: Source<'_>,
         budget: u64,
         mender: Option<&Cluster>,
     ) -> Result<Result<Choice<'a>, String>, Error> {
@@ -188,10 +206,12 @@ impl<'a> Rescue<'a> {
                 filled = candidate.inspect(mender, budget, supply).await.unwrap_or(filled);
             }
             let known = filled.damage.len();
-            if !source.is_own && known > 0 && self.can_mend((source, candidate), &filled.damage).await? {
+            if !source.is_own && known > 0 && self.can_mend(own, (source, candidate), &filled.damage).await? {
                 // The copy will be mended. If it has other damage too, it would then be too late to choose another.
                 filled = candidate.inspect(&**source.store, u64::MAX, None).await?;
-                if filled.damage.len() == known || self.can_mend((source, candidate), &filled.damage).await? {
+                if filled.damage.len() == known
+                    || self.can_mend(own, (source, candidate), &filled.damage).await?
+                {
                     filled.damage.clear();
                 }
             }

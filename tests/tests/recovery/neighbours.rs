@@ -473,6 +473,52 @@ fn and_from_one_that_lacks_a_pack_whose_versions_the_pack_store_has_in_other_lay
 }
 
 #[test]
+fn a_fork_is_made_whole_from_what_the_pack_store_has_of_its_parent() {
+    recover_a_fork_without_a_shared_pack(false, false);
+}
+
+#[test]
+fn and_if_that_is_the_very_same_layer() {
+    recover_a_fork_without_a_shared_pack(true, false);
+}
+
+#[test]
+fn and_if_the_parent_has_come_back_before_it() {
+    recover_a_fork_without_a_shared_pack(false, true);
+}
+
+fn recover_a_fork_without_a_shared_pack(is_same: bool, is_apart: bool) {
+    let (mut pagefold, folder) = (Pagefold::serve(), tempfile::tempdir().unwrap());
+    for sql in ["CREATE TABLE big AS SELECT randomblob(150000) x", "UPDATE big SET x = randomblob(150000)"] {
+        pagefold.open("shop").run(sql);
+        pagefold.command(&["gc", "shop"]);
+    }
+    let before = (!is_same).then(|| copy_disk(&mut pagefold));
+    collect_all(&pagefold, "shop");
+    pagefold.command(&["retention", "shop", "30d"]);
+    let earlier = before.unwrap_or_else(|| copy_disk(&mut pagefold));
+    pagefold.command(&["fork", "shop", "kid"]);
+    for name in ["shop", "kid"] {
+        pagefold.open(name).run(&format!("CREATE TABLE {name} AS SELECT 7 x"));
+    }
+    pagefold.command(&["backup", "--to", text(folder.path())]);
+    let packs = packs_in(folder.path());
+    fs::remove_file(packs.iter().max_by_key(|pack| fs::metadata(pack).unwrap().len()).unwrap()).unwrap();
+    let new = serve_on(&earlier.path().join("packs"));
+    if is_apart {
+        recover(&new, &["--from", text(folder.path()), "--only", "shop"]);
+    }
+    recover(&new, &["--from", text(folder.path())]);
+    for name in ["shop", "kid"] {
+        assert_eq!(
+            new.open(name).number(&format!("SELECT length(big.x) + {name}.x FROM big, {name}")),
+            150_007
+        );
+        new.command(&["verify", name]);
+    }
+}
+
+#[test]
 fn nor_as_it_was_earlier_on_a_new_machine_whose_date_is_past_the_hold() {
     let old = Pagefold::serve();
     let record = Record::new(&old, &["held"]);

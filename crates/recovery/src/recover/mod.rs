@@ -400,7 +400,7 @@ impl Recovery<'_> {
             if !rescue.look_again().await? {
                 return Ok(None);
             }
-            let choice = rescue.choose(budget, mender.as_ref()).await?.map_err(nothing_left)?;
+            let choice = rescue.choose(self.own, budget, mender.as_ref()).await?.map_err(nothing_left)?;
             choice
                 .mended
                 .iter()
@@ -470,7 +470,7 @@ impl Recovery<'_> {
         damage: &Damage,
         home: DatabaseId,
     ) -> Result<bool, Error> {
-        let (own, moved) = (rescue.own_tips(), checkpoint.moved_to(home));
+        let (own, moved) = (rescue.own_tips(self.own, (source, checkpoint)), checkpoint.moved_to(home));
         let checkpoints: Vec<_> = own.iter().map(|(_, tip)| *tip).collect();
         let supply = Supply { store: self.cluster, checkpoints: &checkpoints, copied: &|_| () };
         Ok(!own.is_empty()
