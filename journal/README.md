@@ -141,6 +141,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A forked child hung on a mutex of its parent](bugs/forked-child-deadlocks.md)
 - [Forked children drew the same random numbers](bugs/forked-children-draw-same-numbers.md)
 - [A lone server whose disk is full of history does not collect it](bugs/full-disk-is-never-collected.md)
+- [A commit that finds the log full ignores its busy timeout (open)](bugs/full-log-ignores-busy-timeout.md)
 - [A lock that was dated ahead never ran out](bugs/future-lock-hangs-backup.md)
 - [A frozen waiter woke to a lock that it had already lost](bugs/grant-lapses-in-freeze.md)
 - [Under gevent, conflicting transactions stall their process (open)](bugs/greenlets-stall.md)
@@ -286,6 +287,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A Node transaction stalls while it awaits a job that is in `retry` (open)](bugs/transaction-waits-for-its-own-job.md)
 - [A transaction over a Pagefold database and a local file is saved by half](bugs/two-files-commit-by-half.md)
 - [`ROLLBACK TO` after a lost commit over two files gives `SQLITE_DONE` (open)](bugs/rollback-to-gives-done.md)
+- [Two cells whose pack stores hang can have a healthy cell's commits refused (open)](bugs/two-hung-cells-refuse-a-third.md)
 - [The one writer was busy for the padding of its file](bugs/one-writer-is-busy-for-padding.md)
 - [A forked child kept a dead holder's lock for 3 s](bugs/child-keeps-dead-holders-lock.md)
 - [Our errors made TypeORM lose count of its transactions](bugs/typeorm-loses-count.md)
