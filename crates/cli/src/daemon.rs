@@ -10,6 +10,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::field::MakeExt;
 use tracing_subscriber::fmt::format::debug_fn;
 
+use crate::log_queue;
 use crate::output::harmless;
 
 // Gains that a killed benchmark leaves no servers behind, which was not measured. Off because a real server
@@ -27,8 +28,9 @@ pub fn run(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()>
 /// `PAGEFOLD_LOG_FORMAT=json` makes each line an object.
 pub fn prepare() -> anyhow::Result<()> {
     let filter = EnvFilter::try_from_env("PAGEFOLD_LOG").unwrap_or_else(|_| "warn,pagefold=info".into());
-    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    // It would report a full disk on standard error too, and that panics in whichever task was logging.
+    log_queue::start().context("cannot start the log")?;
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| log_queue::Writer);
+    // It would report its own errors straight to standard error, which may be full or stalled.
     let log = log.log_internal_errors(false);
     if std::env::var("PAGEFOLD_LOG_FORMAT").is_ok_and(|format| format == "json") {
         log.json().init();

@@ -6,6 +6,7 @@ mod each;
 mod inherited;
 mod integrity;
 mod local_copy;
+mod log_queue;
 mod options;
 mod output;
 mod rig;
@@ -32,7 +33,10 @@ struct Cli {
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    match Cli::parse().command.run() {
+    let last_lines = log_queue::LastLines;
+    let outcome = Cli::parse().command.run();
+    drop(last_lines);
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
         // As in `pagefold log shop | head`: the reader has what it wanted.
         Err(error) if error.is::<output::Closed>() => ExitCode::SUCCESS,

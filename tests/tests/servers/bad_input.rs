@@ -3,7 +3,10 @@
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
+use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
@@ -96,6 +99,36 @@ fn a_cluster_whose_log_is_on_a_full_disk_carries_on() {
     kill_process(Pid::from_child(&cluster), Signal::TERM).unwrap();
     assert!(cluster.wait().unwrap().success());
     written.unwrap();
+}
+
+#[test]
+fn a_server_whose_log_is_not_read_carries_on_and_writes_it_before_it_ends() {
+    let (mut reader, mut log) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b"\n").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let data = tempfile::tempdir().unwrap();
+    let mut server = Command::new(pagefold_tests::binary())
+        .args(["serve", "--listen", "127.0.0.1:0", "--data"])
+        .arg(data.path())
+        .env("PAGEFOLD_LOG", "info")
+        .stdout(Stdio::piped())
+        .stderr(OwnedFd::from(log))
+        .spawn()
+        .unwrap();
+    let (mut output, (done, written)) = (BufReader::new(server.stdout.take().unwrap()), mpsc::channel());
+    thread::spawn(move || {
+        let mut line = String::new();
+        output.read_line(&mut line).unwrap();
+        let url = line.trim().strip_prefix("PAGEFOLD_URL=").unwrap_or("none/");
+        done.send(connect(&uri("shop", url)).and_then(|db| db.execute_batch("CREATE TABLE t(x)")))
+    });
+    let written = written.recv_timeout(Duration::from_secs(60));
+    let reading = thread::spawn(move || std::io::read_to_string(&mut reader).unwrap());
+    kill_process(Pid::from_child(&server), Signal::TERM).unwrap();
+    assert!(server.wait().unwrap().success());
+    written.unwrap().unwrap();
+    assert!(reading.join().unwrap().contains("shop"));
 }
 
 #[test]
