@@ -248,6 +248,21 @@ fn a_connection_that_sleeps_through_a_restore_does_not_keep_the_abandoned_schema
 }
 
 #[test]
+fn a_connection_that_sleeps_through_a_restore_does_not_keep_an_abandoned_full_text_setting() {
+    let pagefold = Pagefold::serve();
+    let (db, sleeper) = (pagefold.open("shop"), pagefold.open("shop"));
+    db.run("CREATE VIRTUAL TABLE ft USING fts5(title, body)");
+    db.run("INSERT INTO ft VALUES ('boat', 'x'), ('x', 'boat'), ('y', 'y'), ('y', 'y'), ('y', 'y')");
+    let version = db.version().to_string();
+    let best = "SELECT rowid FROM ft WHERE ft MATCH 'boat' ORDER BY rank LIMIT 1";
+    db.run("INSERT INTO ft(ft, rank) VALUES ('rank', 'bm25(1, 10)')");
+    assert_eq!(sleeper.number(best), 2);
+    pagefold.command(&["restore", "shop", "--version", &version]);
+    pagefold.open("shop").run("INSERT INTO ft(ft, rank) VALUES ('rank', 'bm25(10, 1)')");
+    assert_eq!(sleeper.number(best), 1);
+}
+
+#[test]
 fn a_damaged_pack_gives_an_error() {
     let mut pagefold = Pagefold::serve();
     pagefold.open("shop").run(FILL);

@@ -106,12 +106,11 @@ pub fn unstamp(page: &mut [u8]) {
     stamp(page, 0, &Shape::default());
 }
 
-/// Makes an old page 1 fit to follow the `present` one. If the schema goes back, its cookie must still go
-/// forward: a connection takes a cookie that it has seen before for the schema that it saw then.
+/// Makes an old page 1 fit to follow the `present` one. The schema's cookie always goes forward, as with SQLite's backup API.
+/// A connection takes a cookie that it has seen before for the schema that it saw then, and keeps its virtual tables, whose
+/// own counters may have gone back.
 pub fn supersede_schema(old: &mut [u8], present: &[u8; LENGTH]) {
     let (cookie, present) = (&mut old[SCHEMA_COOKIE..][..4], &present[SCHEMA_COOKIE..][..4]);
-    if cookie != present {
-        let next = u32::from_be_bytes([present[0], present[1], present[2], present[3]]).wrapping_add(1);
-        cookie.copy_from_slice(&next.to_be_bytes());
-    }
+    let next = u32::from_be_bytes([present[0], present[1], present[2], present[3]]).wrapping_add(1);
+    cookie.copy_from_slice(&next.to_be_bytes());
 }
