@@ -9,7 +9,7 @@ in their statements, far past their `busy_timeout`. Twelve at a time took 17 s i
 to the room as the others. Only those pauses counted against the busy handler.
 
 **Fix.** An upload that is thrown away gives its place to nobody: there are then only as many places as uploads were left, and one more with each second. An upload may not grow into
-the last eighth of the memory, so one that has its 32 MB finds room for every further batch. The holder of a lock needs no place, and may use that eighth.
+the last eighth of the memory, so one that has its 32 MB finds room for every further batch. Holders of locks were exempt [at first](holders-large-commits-undo-each-other.md).
 A client that has been put off asks again with a batch of one page, and counts the time of an upload that was in vain against its busy handler.
 
 A fixed number of places was rejected. Nobody knows an upload's size as it begins, so it would have held back a hundred commits of 1 MB, which fit.

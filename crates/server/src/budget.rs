@@ -23,6 +23,7 @@ pub struct Budget {
     used: AtomicUsize,
     parent: Option<Arc<Budget>>,
     writers: Option<ForWriters>,
+    uploads: Arc<Uploads>,
 }
 
 /// What a budget needs besides if its clients can wait for each other.
@@ -33,12 +34,11 @@ struct ForWriters {
     reserve: Arc<Budget>,
     /// For what owners keep between their requests: locks, ids, and what is known of the writers and their trees.
     kept: Arc<Budget>,
-    uploads: Arc<Uploads>,
 }
 
 impl Budget {
     pub fn new(limit: usize, parent: Option<Arc<Self>>) -> Arc<Self> {
-        Arc::new(Self { limit, used: AtomicUsize::new(0), parent, writers: None })
+        Arc::new(Self { limit, used: AtomicUsize::new(0), parent, writers: None, uploads: Arc::default() })
     }
 
     /// A budget of `limit` bytes in all, part of which is its reserve.
@@ -46,9 +46,8 @@ impl Budget {
         let reserve = Self::new(limit / RESERVE_PARTS, parent.as_ref().and_then(|it| it.reserve()).cloned());
         let kept = Self::new(limit / KEPT_PARTS, parent.as_ref().and_then(|it| it.kept()).cloned());
         let limit = limit - reserve.limit;
-        let writers =
-            Some(ForWriters { waiting: Self::new(limit / 2, None), reserve, kept, uploads: Arc::default() });
-        Arc::new(Self { limit, used: AtomicUsize::new(0), parent, writers })
+        let writers = Some(ForWriters { waiting: Self::new(limit / 2, None), reserve, kept });
+        Arc::new(Self { limit, used: AtomicUsize::new(0), parent, writers, uploads: Arc::default() })
     }
 
     pub fn reserve(&self) -> Option<&Arc<Self>> {
@@ -59,12 +58,13 @@ impl Budget {
         self.writers.as_ref().map(|it| &it.kept)
     }
 
-    pub fn uploads(&self) -> Option<&Arc<Uploads>> {
-        self.writers.as_ref().map(|it| &it.uploads)
+    /// Holders of locks have the reserve's places, so that they wait only for each other.
+    pub fn uploads(&self, is_holder: bool) -> &Arc<Uploads> {
+        self.reserve().filter(|_| is_holder).map_or(&self.uploads, |reserve| &reserve.uploads)
     }
 
     /// Whether what is left should go to requests that soon give it back.
-    pub fn is_nearly_full(&self) -> bool {
+    fn is_nearly_full(&self) -> bool {
         let (spare, mut in_part) = (self.limit / SPARE_PARTS, 0);
         self.and_parents().any(|budget| {
             let used = budget.used.load(Relaxed) + spare;
@@ -113,6 +113,14 @@ impl Charge {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    /// Makes it a charge that may be kept for long, if there is room for one. A holder's may move to the reserve.
+    pub fn for_long(self, is_holder: bool) -> Option<Charge> {
+        if !self.budget.is_nearly_full() {
+            return Some(self);
+        }
+        self.budget.reserve().filter(|_| is_holder)?.charge(self.bytes)?.for_long(false)
     }
 
     /// Counts it among those that wait as well, if they have room for it.

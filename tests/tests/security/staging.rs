@@ -12,7 +12,7 @@ use pagefold_protocol::{Answer, At, Handle, Refusal, Request};
 use pagefold_tests::{Pagefold, Sql};
 
 use crate::guarded::Guarded;
-use crate::lines::Writers;
+use crate::lines::{Writers, lock};
 use crate::raw::Raw;
 
 /// Stages one page of a file of five, has `meanwhile` committed, and then commits with a footprint that `forge` alters.
@@ -83,9 +83,18 @@ fn uploads_that_are_never_committed_count_against_the_limits_on_size() {
 
 #[test]
 fn uploads_that_together_want_too_much_memory_do_not_undo_each_other() {
+    upload_side_by_side(Guarded::start(), false);
+}
+
+#[test]
+fn uploads_by_holders_of_locks_do_not_undo_each_other() {
+    upload_side_by_side(Guarded::start_with(&["--turn-lease=60s"]), true);
+}
+
+fn upload_side_by_side(server: Guarded, hold_locks: bool) {
     const UPLOADS: usize = 100;
     const BATCHES: u32 = 20;
-    let server = Guarded::start();
+    let in_each = if hold_locks { 1 } else { 4 };
     let token = server.keys.token("ours/*", "write");
     let mut client = Raw::connect(&server.pagefold, Some(&token));
     let mut create = |number| {
@@ -93,7 +102,11 @@ fn uploads_that_together_want_too_much_memory_do_not_undo_each_other() {
         server.open(&name, &token).unwrap().run("CREATE TABLE t(a)");
         client.id_of(&name)
     };
-    let databases: Vec<_> = (0..UPLOADS / 4).map(&mut create).collect();
+    let databases: Vec<_> = (0..UPLOADS / in_each).map(&mut create).collect();
+    for (writer, database) in databases.iter().enumerate().filter(|_| hold_locks) {
+        let locked = client.ask(&Request::Transaction(*database, Handle(writer as u32 + 1), lock()));
+        assert!(matches!(locked, Ok(Answer::Transaction(Reply::Locked { .. }))), "{locked:?}");
+    }
     let (page_size, snapshot) = (PageSize::new(4096).unwrap(), Version(1));
     let (content, count) = (Page::from(vec![7; page_size.bytes()]), (BATCH_BYTES / page_size.bytes()) as u32);
 
@@ -101,7 +114,8 @@ fn uploads_that_together_want_too_much_memory_do_not_undo_each_other() {
     let (mut sent, mut wasted, began) = ([0; UPLOADS], 0, Instant::now());
     while sent != [BATCHES; UPLOADS] {
         for (writer, number) in sent.iter_mut().enumerate().filter(|(_, number)| **number < BATCHES) {
-            let request = |step| Request::Transaction(databases[writer / 4], Handle(writer as u32 + 1), step);
+            let request =
+                |step| Request::Transaction(databases[writer / in_each], Handle(writer as u32 + 1), step);
             let pages = (0..if *number == 0 { 1 } else { count })
                 .map(|page| (PageNo(3 + *number * count + page), Some(content.clone())));
             let batch =

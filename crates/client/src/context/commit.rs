@@ -153,7 +153,7 @@ impl TransactionContext<'_> {
         let retry = |retries: &mut Option<Deadline>, reason: &str| {
             retries.get_or_insert_with(|| network.deadline()).retry(reason)
         };
-        let mut wait_for_room = WaitForRoom::default();
+        let (mut wait_for_room, mut holders_wait) = (WaitForRoom::default(), None);
         loop {
             let may_retry =
                 match self.attempt(transaction.file(), plan, &parcel, &mut wait_for_room, busy_handler)? {
@@ -180,6 +180,12 @@ impl TransactionContext<'_> {
                     }
                     Outcome::Again(reason) if self.session.must_wait_for_room(&reason) => {
                         wait_for_room.pause(busy_handler).ok_or(Error::Busy(reason))
+                    }
+                    // A holder goes on for as long as in an outage, and then for as long as any other writer.
+                    Outcome::Again(reason) if reason == Refusal::NO_ROOM => {
+                        wait_for_room.has_paused = true;
+                        retry(&mut holders_wait, &reason)
+                            .or_else(|error| wait_for_room.pause(busy_handler).ok_or(error))
                     }
                     Outcome::Failed(Error::Busy(reason)) if reason == Refusal::Overloaded.to_string() => {
                         wait_for_room.pause(busy_handler).ok_or(Error::Busy(reason))

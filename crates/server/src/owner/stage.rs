@@ -29,14 +29,13 @@ pub struct Upload {
     bytes: u64,
     /// Those of its first batches, which stand for the pages that wait in memory to be packed.
     charges: Vec<Charge>,
-    /// The holder of a reservation needs none.
-    place: Option<Place>,
+    place: Place,
 }
 
 impl Upload {
     /// Throws it away for lack of memory.
     fn abandon(self) {
-        self.place.into_iter().for_each(|place| place.forfeit(now()));
+        self.place.forfeit(now());
     }
 }
 
@@ -103,15 +102,15 @@ impl Owner {
         self.serving()?.sequencer.renew(caller.into(), now());
         self.pin_snapshot(caller, snapshot, charge.budget())?;
         let progress = Progress { attempt, batches: number, snapshot, page_size };
+        let is_holder = self.has_reservation(caller);
         let mut upload = match self.take_upload(caller, &progress) {
             Some(upload) => upload,
             None if number > 0 => return Ok(Answer::NotSaved(self.history.epoch())),
-            None if self.count_uploads() >= MAX_UPLOADS && !self.has_reservation(caller) => {
+            None if self.count_uploads() >= MAX_UPLOADS && !is_holder => {
                 return Err(Refusal::Later("too many large commits are under way".into()));
             }
             None => {
-                let uploads = charge.budget().uploads().filter(|_| !self.has_reservation(caller));
-                let place = uploads.map(|uploads| uploads.admit(now()).ok_or_else(exhausted)).transpose()?;
+                let place = charge.budget().uploads(is_holder).admit(now()).ok_or_else(exhausted)?;
                 let staging =
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
                 Upload { staging, progress, bytes: 0, charges: Vec::new(), place }
@@ -119,10 +118,10 @@ impl Owner {
         };
         let is_growing = upload.charges.iter().map(Charge::bytes).sum::<usize>() < MOST_BUFFERED;
         // One that has all that it will ever keep must find room for each further batch, however long it goes on.
-        if is_growing && !self.has_reservation(caller) && charge.budget().is_nearly_full() {
+        let Some(charge) = (if is_growing { charge.for_long(is_holder) } else { Some(charge) }) else {
             upload.abandon();
             return Err(exhausted());
-        }
+        };
         let bytes =
             (pages.iter().filter(|(_, content)| content.is_some()).count() * page_size.bytes()) as u64;
         upload.bytes += bytes;
