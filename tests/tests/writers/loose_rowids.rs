@@ -209,6 +209,16 @@ fn a_loose_rowid_commits_in_a_transaction_that_goes_on_as_pages() {
 }
 
 #[test]
+fn a_row_that_is_too_long_to_list_is_saved_with_its_loose_rowid() {
+    let (_pagefold, db, other) = two_writers(KEYED);
+    leave_gap(&db);
+    db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES ('long', zeroblob(6000000)); COMMIT");
+    assert_eq!(other.number("SELECT count(*) FROM t"), 2);
+    assert_eq!(other.number("SELECT rowid FROM t WHERE length(v) = 6000000"), db.last_insert_rowid());
+    other.check();
+}
+
+#[test]
 fn a_writer_of_pages_does_not_keep_taking_the_ids_of_others() {
     let (_pagefold, db, mut other) = two_writers(KEYED);
     other.stay_deaf();

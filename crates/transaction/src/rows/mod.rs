@@ -389,7 +389,7 @@ impl RowTransaction {
         context: &mut dyn Context,
         steps: Option<u32>,
     ) -> Result<(), FallbackReason> {
-        let is_oversized = self.is_oversized(file);
+        let is_oversized = self.is_oversized(file) || self.has_overlong_row(file, context);
         self.running.iter_mut().filter(|_| is_oversized).for_each(|scope| scope.forget_rows());
         let Some(scope) = &self.running else { return Ok(()) };
         let is_as_foretold =
@@ -449,6 +449,17 @@ impl RowTransaction {
         let kept = self.base.count() + self.log.image_count() + written;
         let most = MOST_KEPT_PAGES.min(MOST_KEPT_BYTES / file.write_set.block_size.bytes());
         !self.is_predicate_locked && (kept > most || self.has_dropped_pages)
+    }
+
+    /// Whether the running statement has written enough for a row that is too long to list, and its rows can't be listed.
+    fn has_overlong_row(&mut self, file: &mut FileState, context: &mut dyn Context) -> bool {
+        let (highest, longest_row, page_size) =
+            (file.highest_page(), self.longest_row(), file.write_set.block_size.bytes());
+        let Some(scope) = self.running.as_ref().filter(|_| !self.is_predicate_locked) else { return false };
+        (scope.pages.written_count() * page_size) as u64 > longest_row && {
+            let source = Source::new(file, context, &mut self.base, Layer::Own, OnMiss::Fetch);
+            scope.effect(source, highest, longest_row).is_none()
+        }
     }
 
     /// Rule 3. Ranges speak only for the pages that the dry run went through.
