@@ -23,7 +23,7 @@ pub struct Budget {
     used: AtomicUsize,
     parent: Option<Arc<Budget>>,
     writers: Option<ForWriters>,
-    uploads: Arc<Uploads>,
+    uploads: Uploads,
 }
 
 /// What a budget needs besides if its clients can wait for each other.
@@ -38,7 +38,13 @@ struct ForWriters {
 
 impl Budget {
     pub fn new(limit: usize, parent: Option<Arc<Self>>) -> Arc<Self> {
-        Arc::new(Self { limit, used: AtomicUsize::new(0), parent, writers: None, uploads: Arc::default() })
+        Arc::new(Self {
+            limit,
+            used: AtomicUsize::new(0),
+            parent,
+            writers: None,
+            uploads: Uploads::default(),
+        })
     }
 
     /// A budget of `limit` bytes in all, part of which is its reserve.
@@ -47,7 +53,7 @@ impl Budget {
         let kept = Self::new(limit / KEPT_PARTS, parent.as_ref().and_then(|it| it.kept()).cloned());
         let limit = limit - reserve.limit;
         let writers = Some(ForWriters { waiting: Self::new(limit / 2, None), reserve, kept });
-        Arc::new(Self { limit, used: AtomicUsize::new(0), parent, writers, uploads: Arc::default() })
+        Arc::new(Self { limit, used: AtomicUsize::new(0), parent, writers, uploads: Uploads::default() })
     }
 
     pub fn reserve(&self) -> Option<&Arc<Self>> {
@@ -59,7 +65,7 @@ impl Budget {
     }
 
     /// Holders of locks have the reserve's places, so that they wait only for each other.
-    pub fn uploads(&self, is_holder: bool) -> &Arc<Uploads> {
+    pub fn uploads(&self, is_holder: bool) -> &Uploads {
         self.reserve().filter(|_| is_holder).map_or(&self.uploads, |reserve| &reserve.uploads)
     }
 

@@ -4,14 +4,15 @@
 //! If that one began again at once, it would take the room that the others need, and none would finish. So from then on
 //! there are only as many places as uploads were left, and one more with each second.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
 use parking_lot::Mutex;
 
-/// One tenant's places.
+/// One tenant's places, for each group of databases. Uploads to a cell that hangs keep theirs.
 #[derive(Default)]
-pub struct Uploads(Mutex<Places>);
+pub struct Uploads(Mutex<HashMap<u16, Arc<Mutex<Places>>>>);
 
 #[derive(Default)]
 struct Places {
@@ -21,15 +22,16 @@ struct Places {
 }
 
 /// One upload's place, until it is dropped.
-pub struct Place(Arc<Uploads>);
+pub struct Place(Arc<Mutex<Places>>);
 
 impl Uploads {
-    pub fn admit(self: &Arc<Self>, now: Instant) -> Option<Place> {
-        let mut places = self.0.lock();
+    pub fn admit(&self, group: u16, now: Instant) -> Option<Place> {
+        let of_group = self.0.lock().entry(group).or_default().clone();
+        let mut places = of_group.lock();
         let most = places.shortage.map(|(left, since)| left.max(1) + now.duration_since(since).as_secs());
         most.is_none_or(|most| places.taken < most).then(|| {
             places.taken += 1;
-            Place(self.clone())
+            Place(of_group.clone())
         })
     }
 }
@@ -37,14 +39,14 @@ impl Uploads {
 impl Place {
     /// Ends an upload for lack of memory. No other gets its place.
     pub fn forfeit(self, now: Instant) {
-        let mut places = self.0.0.lock();
+        let mut places = self.0.lock();
         places.shortage = Some((places.taken - 1, now));
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.0.0.lock().taken -= 1;
+        self.0.lock().taken -= 1;
     }
 }
 
@@ -56,14 +58,23 @@ mod tests {
 
     #[test]
     fn a_place_that_is_forfeited_comes_back_only_with_time() {
-        let (uploads, now) = (Arc::new(Uploads::default()), Instant::now());
-        let [first, second, third] = [(); 3].map(|()| uploads.admit(now).unwrap());
+        let (uploads, now) = (Uploads::default(), Instant::now());
+        let [first, second, third] = [(); 3].map(|()| uploads.admit(0, now).unwrap());
         first.forfeit(now);
-        assert!(uploads.admit(now).is_none());
-        assert!(uploads.admit(now + Duration::from_secs(1)).is_some());
+        assert!(uploads.admit(0, now).is_none());
+        assert!(uploads.admit(0, now + Duration::from_secs(1)).is_some());
         drop(second);
-        uploads.admit(now).unwrap().forfeit(now);
+        uploads.admit(0, now).unwrap().forfeit(now);
         third.forfeit(now);
-        assert!(uploads.admit(now).is_some(), "one may always try");
+        assert!(uploads.admit(0, now).is_some(), "one may always try");
+    }
+
+    #[test]
+    fn uploads_that_hang_in_one_group_take_no_place_of_anothers() {
+        let (uploads, now) = (Uploads::default(), Instant::now());
+        let [first, _hung] = [(); 2].map(|()| uploads.admit(1, now).unwrap());
+        first.forfeit(now);
+        assert!(uploads.admit(1, now).is_none());
+        assert!(uploads.admit(0, now).is_some());
     }
 }

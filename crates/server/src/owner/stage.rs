@@ -110,7 +110,8 @@ impl Owner {
                 return Err(Refusal::Later("too many large commits are under way".into()));
             }
             None => {
-                let place = charge.budget().uploads(is_holder).admit(now()).ok_or_else(exhausted)?;
+                let group = self.ownership.listing.group;
+                let place = charge.budget().uploads(is_holder).admit(group, now()).ok_or_else(exhausted)?;
                 let staging =
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
                 Upload { staging, progress, bytes: 0, charges: Vec::new(), place }
