@@ -26,10 +26,6 @@ class Attempt {
   isOver = false;
   // The type of each of its timers, sockets and other requests of the system, by id.
   resources = new Map();
-  // Those of them that are timers.
-  timers = new Map();
-  // Other code has seen rows that it has yet to commit, and a repeat would save different ones.
-  wasRead = false;
   // The connections on which it has begun a transaction that may still commit.
   transactions = new Set();
 
@@ -38,11 +34,10 @@ class Attempt {
   // It was kept from having an effect, since one of its transactions could still have lost.
   needsLock = false;
   began = performance.now();
-  // Functions that take back what an ORM has put into the program's objects, oldest first.
-  undo = [];
 
-  constructor({ hasAnswered, deadline }, takesLock) {
-    Object.assign(this, { hasAnswered, deadline, takesLock });
+  constructor(isAllowedAgain, takesLock) {
+    this.isAllowedAgain = isAllowedAgain;
+    this.takesLock = takesLock;
   }
 
   run(work) {
@@ -55,24 +50,8 @@ class Attempt {
     return this.hasEffects || [...this.connections].some((connection) => connection.lastStrayCommit >= this.began);
   }
 
-  // Whether an error would leave nothing half done.
-  canFailWhole() {
-    return !this.mayHaveSaved() && !this.hasAnswered();
-  }
-
   canRepeat() {
-    return this.canFailWhole() && !this.wasRead && performance.now() < this.deadline;
-  }
-
-  // Whether all that stands in the way of a repeat is a write outside any attempt, which was probably not for this one.
-  isOnlyInDoubt() {
-    return this.mayHaveSaved() && !this.hasEffects && !this.hasAnswered();
-  }
-
-  // Whether it has started something that would outlast it, so that `abandon` would fail. Node keeps the socket of a `fetch`.
-  hasLastingResources() {
-    const isSocket = (type) => /^(TCP|TLS|UDP)/.test(type);
-    return [...this.resources.values()].some(isSocket) || [...this.timers.values()].some((it) => it._repeat || !it.hasRef());
+    return !this.mayHaveSaved() && this.isAllowedAgain();
   }
 
   // Gives a failed attempt up for another, if that is safe. What it has started may be shared, as a timer that saves
@@ -137,35 +116,20 @@ let areRefusalsCaught = false;
 
 // The error that stops what is left of an abandoned attempt.
 function refusal() {
-  catchRefusals();
+  if (!areRefusalsCaught) catchRefusals();
+  areRefusalsCaught = true;
   const message = "pagefold.retry has given up the attempt that this belongs to, and begun another";
   return Object.assign(new Error(message), { code: ABANDONED });
 }
 
-// The error for each statement of an attempt that we have rolled back. It fails as a whole, whether or not all of those are awaited.
-function eviction(message) {
-  catchRefusals();
-  return Object.assign(busy(message), { isForRetry: true });
-}
-
-// It is now the caller's, and as fatal as any other.
-function passOn(error) {
-  delete withCode(error, "SQLITE_BUSY")?.isForRetry;
-  return error;
-}
-
 // Nobody may be waiting for that code, and our own error must not end the process. A listener would change what all others do.
 function catchRefusals() {
-  if (areRefusalsCaught) return;
-  areRefusalsCaught = true;
   const { emit } = process;
   process.emit = function (...args) {
     const [event, error] = args;
     const isUncaught = event === "uncaughtException" || event === "unhandledRejection";
-    const isOurs = () => withCode(error, ABANDONED) || withCode(error, "SQLITE_BUSY")?.isForRetry;
-    if (!(isUncaught && isOurs())) return emit.apply(this, args);
-    // The first warning opens standard error, which must not count as an attempt's own.
-    current.run([], () => process.emitWarning(error));
+    if (!(isUncaught && withCode(error, ABANDONED))) return emit.apply(this, args);
+    process.emitWarning(error);
     return true;
   };
 }
@@ -182,13 +146,9 @@ const resourceHook = createHook({
     if (!attempts.length || isPoolTimer(type, resource)) return;
     starters.set(id, attempts);
     for (const attempt of attempts) attempt.resources.set(id, type);
-    if (type === "Timeout") for (const attempt of attempts) attempt.timers.set(id, resource);
   },
   destroy(id) {
-    for (const attempt of starters.get(id) ?? []) {
-      attempt.resources.delete(id);
-      attempt.timers.delete(id);
-    }
+    for (const attempt of starters.get(id) ?? []) attempt.resources.delete(id);
     starters.delete(id);
   },
 });
@@ -196,14 +156,12 @@ const resourceHook = createHook({
 module.exports = {
   Attempt,
   busy,
-  eviction,
   isBusy,
   isLeftOver,
   isUnwatched,
   lineage,
   markEffects,
   party,
-  passOn,
   prepareEffect,
   refusal,
   resourceHook,

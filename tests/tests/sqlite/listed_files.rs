@@ -187,6 +187,20 @@ fn so_does_one_that_has_yet_to_make_the_files_folder() {
 }
 
 #[test]
+fn a_note_that_no_program_has_opened_does_not_hide_a_wrong_pattern() {
+    let pagefold = Pagefold::serve();
+    output(pagefold.client("sh").args(["-ec", "mkdir var; sqlite3 var/app.db 'CREATE TABLE t(n)'"]));
+    pagefold.command(&["import", "var/app.db", "shop"]);
+    let order = "sqlite3 var/app.db 'INSERT INTO t VALUES (1)'";
+    for _ in 0..2 {
+        assert!(complaint(&mut shell(&pagefold, "app.db=shop", order)).contains("=DATABASE"));
+    }
+    // Once the listed file is in use, the other is just another file.
+    output(&mut shell(&pagefold, "app.db=shop", &format!("sqlite3 app.db 'SELECT * FROM t'; {order}")));
+    assert_eq!(rows(&pagefold, "shop"), 0);
+}
+
+#[test]
 fn the_connection_that_loaded_the_extension_cannot_write_a_listed_file_locally() {
     let pagefold = Pagefold::serve();
     for sql in ["ATTACH 'shop.db' AS shop; CREATE TABLE shop.t(n)", "VACUUM INTO 'shop.db'"] {

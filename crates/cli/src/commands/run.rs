@@ -119,7 +119,7 @@ fn note_existing_database(patterns: &Files, file: &Path) -> anyhow::Result<()> {
 /// Makes the file's folder too, which the program may have meant to do.
 fn leave_note(file: &Path, name: &str) -> anyhow::Result<()> {
     let made = file.parent().map_or(Ok(()), fs::create_dir_all);
-    let Err(error) = made.and_then(|()| note::leave(file, name)) else { return Ok(()) };
+    let Err(error) = made.and_then(|()| note::leave_unopened(file, name)) else { return Ok(()) };
     let file = file.display();
     let doubt = format!(
         "{name} has data, but {file} is missing and cannot be made: {error}. Run `echo moved >{file}`, \

@@ -200,7 +200,7 @@ impl Files {
 
     /// For a file that has a pattern's name, in another folder than the home.
     ///
-    /// It is just another file if the home has the note, unless a deployment may have led the program to it.
+    /// It is just another file if the home has the note of an import or an open, unless a deployment may have led the program to it.
     /// Otherwise the pattern may well be meant for it.
     fn as_namesake(&self, path: &Path) -> Option<Place> {
         let deciding = self.rules.iter().position(|rule| rule.matched(path).is_some());
@@ -213,7 +213,8 @@ impl Files {
         let released = earlier.iter().find_map(|rule| rule.file_in_own_release(path, &is_listed));
         let listed = released.clone().or_else(|| namesakes.clone().next())?;
         let is_text = |file: &Path| Contents::at(file) == Contents::Text;
-        let is_another = released.is_none() && namesakes.any(|file| is_text(&file)) && !is_text(path);
+        let is_in_use = |file: PathBuf| is_text(&file) && !note::is_unopened(&file);
+        let is_another = released.is_none() && namesakes.any(is_in_use) && !is_text(path);
         (!is_another).then(|| {
             Place::Refused(format!(
                 "PAGEFOLD_FILES lists {0}, and not {1}; if that is the database, list it as {1}=DATABASE, \

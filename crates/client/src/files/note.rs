@@ -1,7 +1,7 @@
 //! The line of text that lies in a listed file's place, so that a SQLite without Pagefold refuses the file.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -11,8 +11,11 @@ const START: &str = "This SQLite database has moved to Pagefold";
 /// What `pagefold import --retire` adds to the old file's name.
 pub const RETIRED: &str = ".imported";
 
-/// An empty file with this after the name shows that [`leave`] has written a note, as the retired file does for an import.
+/// A file with this after the name shows that [`leave`] has written a note, as the retired file does for an import.
 pub const NOTED: &str = ".noted";
+
+/// What that file holds until a program has opened the database by this path. From then on it is empty.
+const UNOPENED: &str = "No program has opened this file yet.\n";
 
 pub(super) const LOG: &str = "-wal";
 
@@ -113,11 +116,29 @@ pub(super) fn has_sign(file: &Path) -> bool {
 
 /// Writes a note if the file is missing or empty. From then on the program finds its file, as it would without Pagefold.
 pub fn leave(file: &Path, name: &str) -> io::Result<()> {
+    if is_unopened(file) {
+        _ = File::create(with_suffix(file, NOTED));
+    }
+    leave_with_sign(file, name, "")
+}
+
+/// The same before any program has opened the file, so the note is no proof that the pattern is right.
+pub fn leave_unopened(file: &Path, name: &str) -> io::Result<()> {
+    leave_with_sign(file, name, UNOPENED)
+}
+
+/// Whether the note is from [`leave_unopened`], and [`leave`] has not come since.
+pub(super) fn is_unopened(file: &Path) -> bool {
+    let sign = with_suffix(file, NOTED).symlink_metadata();
+    sign.is_ok_and(|it| it.is_file() && it.len() == UNOPENED.len() as u64)
+}
+
+fn leave_with_sign(file: &Path, name: &str, sign: &str) -> io::Result<()> {
     if Contents::at(file) == Contents::Nothing {
         let note = File::options().write(true).create(true).truncate(false).open(file)?;
         note.write_all_at(text(name, "Open it under `pagefold run`.").as_bytes(), 0)?;
         note.sync_all()?;
-        _ = File::create_new(with_suffix(file, NOTED));
+        _ = File::create_new(with_suffix(file, NOTED)).and_then(|mut it| it.write_all(sign.as_bytes()));
     } else if is_of_other_kind(file) {
         // Whatever it looks like, it now serves as a note.
         _ = File::create_new(with_suffix(file, NOTED));
