@@ -17,9 +17,12 @@ To do so for every object with children was tried: 214 of 400 orders then failed
 A second independent tester found what that fix (8b11bf1) had missed. Django and TypeORM kept the relatives that a lost attempt had loaded or made, so 5 of 200 invoices were never saved, and a stale row
 was saved over the winner's. Those are now dropped, with deferred fields, prefetched rows and a `QuerySet`'s. SQLAlchemy's `bulk_save_objects` kept its ids, and a deleted object stayed in its closed session.
 The fix had also expired detached objects, which now get back the values that they came with, and had stopped the repeat for a parent with a `dynamic` collection.
+A third independent tester found, on bd96986, that Django's `refresh_from_db` kept the lost attempt's values, so that a child was saved under the winner's parent. What it replaces is now put back.
+In SQLAlchemy a function that changed a detached object and then added it was no longer repeated, and a child that a lost attempt had made but not added was saved beside the next one's.
+A detached object is now remembered before its first change. If it came with none it is put back as it came, and children that were never added leave its collections.
 What the program's own code has put into an object stays, as in any loop that retries.
 
 **Test.** `tests/tests/clients/objects.py`. In `package.js`: "an object that TypeORM has saved in a lost attempt", "a repeat loads TypeORM's lazy relations again" and "each attempt gets the request's body as it came".
 
-**Cost.** From the first `retry`, the Python package wraps eight functions of Django's, and one of SQLAlchemy's. It listens as SQLAlchemy makes, loads and flushes objects, and uses its private state.
+**Cost.** From the first `retry`, the Python package wraps eight functions of Django's, and two of SQLAlchemy's. It listens as SQLAlchemy makes, loads and flushes objects, and uses its private state.
 The Node package wraps three more of TypeORM's, and copies each request's body. Speed was not measured. A function that attaches a changed object after it has been overtaken can fail with a busy error.

@@ -12,7 +12,7 @@ import weakref
 from collections.abc import Hashable
 
 from sqlalchemy import event, inspect
-from sqlalchemy.orm import Mapper, Session, make_transient
+from sqlalchemy.orm import InstanceState, Mapper, Session, make_transient
 from sqlalchemy.orm.attributes import set_committed_value
 from sqlalchemy.orm.collections import collection_adapter
 
@@ -42,9 +42,54 @@ def _before_attach(session, state):
         # `merge` makes one without `__init__`.
         _made.setdefault(state, time.monotonic())
     elif state.key is not None:
-        # A rollback would forget its changes, and we can't tell whether the next attempt would make them again.
-        _lock_if_older(state, [it for it in _attempt.repeatable_functions() if not _has_only_new_children(state, it)])
+        attempts = _attempt.repeatable_functions()
+        # A rollback would forget its changes, and the next attempt makes only its own again.
+        _lock_if_older(state, [it for it in attempts if not _has_only_own_changes(state, it)])
+        for attempt in attempts:
+            if unchanged := _unchanged(state, attempt):
+                attempt.remembered.setdefault(_make_detached, weakref.WeakKeyDictionary()).setdefault(state, unchanged)
         _attempt.remember(_make_detached, state, lambda: (state.key, *_loaded(state)))
+
+
+def _watch_changes(plain):
+    """It comes before each change to an object, also by a backref, and has no event."""
+
+    @functools.wraps(plain)
+    def _modified_event(state, *arguments, **options):
+        if state.detached:
+            _attempt.remember(_forget_unadded_children, state, lambda: None if state.modified else (state.key, *_loaded(state)))
+        return plain(state, *arguments, **options)
+
+    return _modified_event
+
+
+InstanceState._modified_event = _watch_changes(InstanceState._modified_event)
+
+
+def _unchanged(state, attempt):
+    """A detached object as it was before its first change, if it came to the attempt with none."""
+    return attempt.remembered.get(_forget_unadded_children, {}).get(state)
+
+
+def _forget_unadded_children(attempt, remembered):
+    """`Order(customer=customer)` has joined the customer's collection, even if neither has reached a session."""
+    is_unadded = lambda it: inspect(it).transient and not _is_older(inspect(it), attempt)
+    for state in list(remembered):
+        if not state.detached or state in attempt.remembered.get(_make_detached, ()):
+            continue
+        for relation in state.mapper.relationships:
+            if pending := _pending(state, relation):
+                for child in list(filter(is_unadded, pending.added_items)):
+                    pending.added_items.remove(child)
+            elif relation.uselist and relation.lazy not in _UNLOADED and relation.key in state.dict:
+                members = collection_adapter(state.dict[relation.key])
+                for child in list(filter(is_unadded, members)):
+                    members.remove_without_event(child)
+
+
+def _pending(state, relation):
+    """The changes to a collection that is not loaded."""
+    return (state.committed_state if relation.lazy in _UNLOADED else state._pending_mutations).get(relation.key)
 
 
 def _loaded(state):
@@ -60,17 +105,22 @@ def _loaded(state):
     return columns, relatives
 
 
-def _has_only_new_children(state, attempt):
-    """Whether its only change is that objects of this attempt have joined its collections, as by `Order(customer=customer)`."""
+def _has_only_own_changes(state, attempt):
+    """Whether the attempt has made all of its changes, and none of them concerns an older object.
+
+    That objects of this attempt have joined its collections, as by `Order(customer=customer)`, shows even if it came with a change.
+    """
     for key in list(state.committed_state):
         relation = state.mapper.relationships.get(key)
-        if relation is None or not relation.uselist:
+        if not (_unchanged(state, attempt) or (relation is not None and relation.uselist)):
             return False
-        if pending := (state.committed_state if relation.lazy in _UNLOADED else state._pending_mutations).get(key):
+        if relation is None:
+            continue
+        if pending := _pending(state, relation):
             added, deleted = pending.added_items, pending.deleted_items
         else:
             added, _, deleted = state.attrs[key].history
-        if deleted or any(_is_older(inspect(it), attempt) for it in added or ()):
+        if any(it is not None for it in deleted or ()) or any(it is None or _is_older(inspect(it), attempt) for it in added or ()):
             return False
     return True
 

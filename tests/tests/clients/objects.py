@@ -127,6 +127,19 @@ class ObjectsFromOutside(unittest.TestCase):
             self.assert_sold("me")
             self.assertEqual(Item.objects.get().sale.who, "me")
 
+    def test_nor_one_that_it_has_refreshed(self):
+        for options in {}, {"fields": ["sale"]}, {"fields": ("sale_id",)}:
+            self.setUp()
+            item = Item(sale=(sale := Sale(who="me")))
+            self.lose_once(lambda: (sale.save(), item.save(), item.refresh_from_db(**options)))
+            self.assertEqual(Item.objects.get().sale.who, "me")
+
+    def test_a_refresh_does_not_turn_an_expression_into_the_lost_attempts_value(self):
+        sale, seen = Sale.objects.create(who="me"), []
+        sale.who = expression = models.F("who")
+        self.lose_once(lambda: (seen.append(sale.who), sale.save(), sale.refresh_from_db()))
+        self.assertEqual(seen, [expression] * 2)
+
     def test_django_deletes_an_object_again(self):
         sale = Sale.objects.create(who="me")
         self.lose_once(lambda: sale.delete())
@@ -236,6 +249,45 @@ class ObjectsFromOutside(unittest.TestCase):
 
     def test_and_a_change_that_each_attempt_makes(self):
         self.in_each_kind_of_session(self.detached, lambda session, sale: (session.add(sale), setattr(sale, "who", "me")))
+
+    def test_even_before_it_adds_the_object(self):
+        save = lambda session, sale: (setattr(sale, "who", sale.who + "e"), session.add(sale))
+        self.in_each_kind_of_session(lambda: self.detached("m"), save)
+
+    def test_a_child_that_the_lost_attempt_had_yet_to_add_is_not_saved(self):
+        @pagefold.retry
+        def place(sale, model):
+            with Session(self.engine) as session, session.begin():
+                item = model(sale=sale)
+                session.execute(sqlalchemy.text("UPDATE counter SET n = n + 1"))
+                self.overtake()
+                pagefold.note_effects()
+                session.add(item)
+
+        def big():
+            with Session(self.engine) as session:
+                return session.get(BigSale, self.detached().id)
+
+        for make, model in (self.detached, MappedItem), (lambda: self.detached(items=[]), MappedItem), (big, BigItem):
+            self.setUp()
+            place(make(), model)
+            self.assertEqual((Item.objects.count(), self.attempts), (1, 2))
+
+    def test_however_often_it_loses(self):
+        @pagefold.retry
+        def place(sale):
+            item = MappedItem(sale=sale)
+            with Session(self.engine) as session, session.begin():
+                if self.rivals < 2:
+                    session.execute(sqlalchemy.text("SELECT n FROM counter")).all()
+                    session.execute(sqlalchemy.text("UPDATE counter SET n = 0"))
+                    self.attempts = 0
+                    self.overtake()
+                else:
+                    session.add(item)
+
+        place(self.detached(items=[]))
+        self.assertEqual((Item.objects.count(), self.rivals), (1, 2))
 
     def test_what_could_not_be_put_back_is_saved_under_the_lock(self):
         self.in_each_kind_of_session(lambda: (sale := self.detached(), setattr(sale, "who", "me"))[0], is_repeated=False)

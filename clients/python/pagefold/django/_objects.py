@@ -29,6 +29,8 @@ class _Before:
         self.identity = None
         #: The attributes that have been loaded since.
         self.loaded = set()
+        #: The values and the relatives that a refresh has replaced since.
+        self.replaced_values, self.replaced_relatives = {}, {}
 
 
 def _remember(instance):
@@ -52,6 +54,8 @@ def _restore(attempt, remembered):
     alive = [(before.instance(), before) for before in list(remembered.values())]
     restored = [(it, before) for it, before in alive if it is not None and _is_rolled_back(it._state.db)]
     for instance, before in restored:
+        vars(instance).update(before.replaced_values)
+        instance._state.fields_cache.update(before.replaced_relatives)
         if before.identity:
             keys, instance._state.adding, instance._state.db = before.identity
             # An assignment would also forget the related objects.
@@ -132,9 +136,17 @@ def _before_relative(field, instance, value):
 
 
 @_comes_before(Model, "refresh_from_db")
-def _before_deferred_field(instance, using=None, fields=None, *_, **__):
-    if isinstance(fields, list):
-        _remember_missing(instance, fields)
+def _before_refresh(instance, using=None, fields=None, *_, **__):
+    is_all = not isinstance(fields, (list, tuple, set, frozenset))
+    refreshed = [it for it in instance._meta.concrete_fields if is_all or it.name in fields or it.attname in fields]
+    if not is_all:
+        _remember_missing(instance, [it.attname for it in refreshed])
+    for before in _remember(instance):
+        for field in refreshed:
+            if field.attname in vars(instance) and field.attname not in before.replaced_values:
+                before.replaced_values[field.attname] = vars(instance)[field.attname]
+                if field.is_relation and field.is_cached(instance):
+                    before.replaced_relatives[field.name] = field.get_cached_value(instance)
 
 
 @_comes_before(query, "prefetch_one_level")
