@@ -34,10 +34,11 @@ class Attempt {
   // It was kept from having an effect, since one of its transactions could still have lost.
   needsLock = false;
   began = performance.now();
+  // Functions that take back what an ORM has put into the program's objects, oldest first.
+  undo = [];
 
-  constructor(isAllowedAgain, takesLock) {
-    this.isAllowedAgain = isAllowedAgain;
-    this.takesLock = takesLock;
+  constructor({ hasAnswered, deadline }, takesLock) {
+    Object.assign(this, { hasAnswered, deadline, takesLock });
   }
 
   run(work) {
@@ -50,8 +51,18 @@ class Attempt {
     return this.hasEffects || [...this.connections].some((connection) => connection.lastStrayCommit >= this.began);
   }
 
+  // Whether an error would leave nothing half done.
+  canFailWhole() {
+    return !this.mayHaveSaved() && !this.hasAnswered();
+  }
+
   canRepeat() {
-    return !this.mayHaveSaved() && this.isAllowedAgain();
+    return this.canFailWhole() && performance.now() < this.deadline;
+  }
+
+  // Whether all that stands in the way of a repeat is a write outside any attempt, which was probably not for this one.
+  isOnlyInDoubt() {
+    return this.mayHaveSaved() && !this.hasEffects && !this.hasAnswered();
   }
 
   // Gives a failed attempt up for another, if that is safe. What it has started may be shared, as a timer that saves
@@ -89,9 +100,11 @@ function markEffects(attempts) {
 // The lock would keep the work from writing the same database through another connection, so it goes on if the effect is in `database`.
 function prepareEffect(database) {
   const isAtRisk = (connection) => connection.canLose() && connection.db.name !== database;
+  const isEvicted = ({ db, transaction }) => transaction.isEvicted && !transaction.hasEnded && db.name !== database;
   for (const attempt of underWay()) {
-    const atRisk = [...attempt.transactions].filter((it) => isAtRisk(it) && it.transaction.attempts[0] === attempt);
-    const unlocked = atRisk.filter((it) => !it.takeLock());
+    const own = [...attempt.transactions].filter((it) => it.transaction.attempts[0] === attempt);
+    if (own.some(isEvicted)) throw busy("the transaction has been overtaken, so the rest of the work must not be done");
+    const unlocked = own.filter(isAtRisk).filter((it) => !it.takeLock());
     const isDoomed = unlocked.some(({ transaction }) => transaction.isStale && transaction.hasWritten);
     if (!(isDoomed || (unlocked.length && attempt.canRepeat()))) continue;
     attempt.hasLost = attempt.needsLock = true;
@@ -129,7 +142,8 @@ function catchRefusals() {
     const [event, error] = args;
     const isUncaught = event === "uncaughtException" || event === "unhandledRejection";
     if (!(isUncaught && withCode(error, ABANDONED))) return emit.apply(this, args);
-    process.emitWarning(error);
+    // The first warning opens standard error, which must not count as an attempt's own.
+    current.run([], () => process.emitWarning(error));
     return true;
   };
 }

@@ -2,7 +2,7 @@
 
 const { createHook, executionAsyncId } = require("node:async_hooks");
 const Database = require("better-sqlite3");
-const { busy, eviction, isBusy, isLeftOver, lineage, markEffects, party, prepareEffect, refusal, underWay } = require("./attempt");
+const { busy, isBusy, isLeftOver, lineage, markEffects, party, prepareEffect, refusal, underWay } = require("./attempt");
 const { watchTypeORM } = require("./typeorm");
 
 // The first that matches is a statement's kind. Several statements in one text are a `script`.
@@ -92,8 +92,7 @@ class Connection {
     if (this.transaction?.isEvicted && this.concernsEvicted(kind)) return this.endEvicted(kind, run);
     if (this.isOwedRollback(kind) && !this.isOwn()) return run("SELECT 1");
     if (SAVING.includes(kind) || LOCKS.test(sql)) this.clearWay();
-    if (kind === "read") this.admitRead();
-    else this.admit(kind);
+    if (kind !== "read") this.admit(kind);
     if (!this.transaction) return this.open(kind, sql, run);
     // A first read that is expected to lead to a write would wait for the lock.
     if (kind === "read" && this.otherHolders().length) this.ask("PRAGMA schema_version");
@@ -286,32 +285,6 @@ class Connection {
     this.turnedAway.delete(underWay()[0]);
   }
 
-  // A stranger sees the transaction's rows, as on a local file. But a repeat would then save others, with other ids, and give no error.
-  // A read is never refused. The transaction takes the lock, or begins again under it, or else goes on and is not repeated.
-  admitRead() {
-    const { attempts, hasWritten, isEvicted, isLost } = this.transaction ?? {};
-    if (!hasWritten || isEvicted || isLost || !this.isStranger() || !this.canLose()) return;
-    const owner = attempts.find((it) => !it.isOver && it.canRepeat());
-    if (!owner || this.takeLock()) return;
-    if (owner.hasLastingResources() || !this.canEvict()) {
-      for (const attempt of attempts) attempt.wasRead = true;
-      return;
-    }
-    owner.hasLost = owner.needsLock = true;
-    this.evict();
-    Object.assign(this.transaction, { hasWritten: false, isEvictedByRead: true });
-  }
-
-  canEvict() {
-    try {
-      exec.call(this.db, "");
-    } catch {
-      // The driver can't roll back in the middle of a query.
-      return false;
-    }
-    return !this.otherHolders().length;
-  }
-
   // Whether the running request would be turned away if it began a transaction now, and could then not be repeated.
   mustWait() {
     const [attempt] = underWay();
@@ -378,13 +351,15 @@ class Connection {
 
   // It can only be rolled back, and that saves what others have written in its place.
   endEvicted(kind, run) {
-    const isForRetry = this.transaction.isEvictedByRead && underWay().length;
-    if (kind !== "rollback" && kind !== "rollbackTo") throw isForRetry ? eviction(OVERTAKEN) : busy(OVERTAKEN);
+    // No ROLLBACK need follow a busy COMMIT. With a savepoint, another's transaction may have joined, and the ORM ends both.
+    if (kind === "commit" && this.isOwn() && !this.transaction.savepoints.size) {
+      this.report("commit", "COMMIT", run);
+      this.owedRollbacks.add(lineage()[0]);
+      throw busy(OVERTAKEN);
+    }
+    if (kind !== "rollback" && kind !== "rollbackTo") throw busy(OVERTAKEN);
     this.transaction.hasEnded = true;
-    if (kind !== "rollback") return run("SELECT 1");
-    // If they have only read, nothing is saved, and the attempt can be repeated.
-    const isEmpty = this.transaction.isEvictedByRead && !this.transaction.hasWritten;
-    return isEmpty ? this.report("rollback", "ROLLBACK", run) : this.report("commit", "COMMIT", run);
+    return kind === "rollback" ? this.report("commit", "COMMIT", run) : run("SELECT 1");
   }
 
   report(kind, sql, run) {

@@ -1,7 +1,7 @@
 // Running work again after a busy error, for as long as none of it has been saved.
 
 const { setTimeout: sleep } = require("node:timers/promises");
-const { Attempt, isBusy, isLeftOver, isUnwatched, lineage, markEffects, passOn, prepareEffect, refusal, resourceHook } = require("./attempt");
+const { Attempt, isBusy, isLeftOver, isUnwatched, lineage, markEffects, prepareEffect, refusal, resourceHook } = require("./attempt");
 const { keepRequests } = require("./body");
 const { watchDriver } = require("./driver");
 
@@ -38,7 +38,7 @@ async function repeat(work, limits, history, rewind) {
       return await attempt.run(work);
     } catch (error) {
       if (isUnwatched(error)) throw error;
-      if (!((attempt.hasLost || isBusy(error)) && (await attempt.abandon()))) throw passOn(error);
+      if (!((attempt.hasLost || isBusy(error)) && (await attempt.abandon()))) throw error;
       while (attempt.undo.length) attempt.undo.pop()();
       rewind();
     } finally {

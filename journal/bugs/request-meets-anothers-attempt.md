@@ -8,18 +8,23 @@ payment was saved for somebody else's order. And after the server had been pause
 **Cause.** Only writes were kept out of another's transaction. A request whose time was up counted as code that can't be repeated, which joins it.
 
 **Fix.** A request that is known to have done nothing is turned away, and fails with the busy error if its time is up. If a write outside `retry` may have been for it, it can't come back,
-so its TypeORM transaction waits for the other to end. A read is never refused. If the transaction has written and can still lose, that takes the lock, or else is rolled back and repeated under it.
-If it has a socket or a lasting timer, it goes on and is not repeated. As on a local file, a reader can still see rows of a transaction that then fails with an error.
+so its TypeORM transaction waits for the other to end. A read is never refused.
 
 The first fix (ea86fe1) turned readers away too. A second independent tester found that this failed handlers which catch errors or have called `fetch`, and ended the process if one had started two queries.
 It also rolled back transactions that could not be repeated, and let a request join another after any write outside `retry`.
 
-**Still open.** Both have a test that is expected to fail.
+The second (0db0ae3) had a read make the transaction take the lock, or else roll it back to be repeated. A third independent tester found, on bd96986, that its request could then go on to an effect and be left half done,
+or leave the lock held after a busy `COMMIT`, so that later writes were acknowledged and lost. That was worse than the bug, so **all that a read did to a transaction is undone**.
+Both could also follow a write outside `retry`, even on bcdbedd. A transaction that has given way to one now refuses its request's effects, and ends at its `COMMIT` unless it has had a savepoint.
 
+**Still open.** Each has a test that is expected to fail.
+
+- A request can read the ids of an attempt that is then repeated (`programs/request_reads_lost_attempt`). Refusing the read and rolling the transaction back have both failed, as above.
+  Not to repeat a transaction that has been read would make an error of each conflict beside a reader, which under TypeORM is ordinary use.
+- A transaction that has given way to a write keeps the lock if its next statement throws and the program never rolls back (`programs/evicted_transaction_keeps_lock`). Ending it with its attempt was not tried: a later `ROLLBACK` could end another's.
 - After a write outside `retry`, a write that has no transaction of its own still joins (`programs/bare_write_joins_anothers_transaction`). Refusing it would fail ordinary requests wherever a timer saves
   a log. It can't wait in the driver, which is synchronous, and TypeORM's `save` has by then decided to begin no transaction.
-- A request that opens its socket only after it has been rolled back fails (`programs/read_fails_anothers_request`). We can't know that beforehand, and never to roll back would make an error of each conflict beside a reader.
 
 **Test.** In `tests/tests/clients/package.js`: from "so does one whose time is up" to "a write outside any request does not make a request's transaction join another's".
 
-**Cost.** It falls only on transactions that await after a write. A read on their connection makes them take the lock, which holds up other writers: three processes, each with a reader and two such writers, saved 337 orders for 532 in one run on a busy machine.
+**Cost.** A request whose time is up gets a busy error where it used to join.

@@ -319,31 +319,6 @@ test("so does one whose time is up: it fails, and does not join", async () => {
   await source.destroy();
 });
 
-test("nobody reads the rows of an attempt that is then repeated", async () => {
-  const inRequest = (work) => pagefold.retry(work, { timeout: 60_000 })();
-  for (const [run, isOvertaken] of [[inRequest, true], [outside, true], [outside, false]]) {
-    db.exec("DELETE FROM log");
-    attempts = 0;
-    const source = await openTypeORM({ timeout: 60_000 });
-    const [written, tried] = [gate(), gate()];
-    const first = inRequest(() =>
-      source.transaction(async (it) => {
-        await it.query("SELECT n FROM counter");
-        await log(it, ++attempts);
-        written.open();
-        await tried;
-      }),
-    );
-    await written;
-    if (isOvertaken) interfere();
-    const read = run(() => source.query("SELECT line FROM log").finally(tried.open));
-    const [seen] = await Promise.all([read, first]);
-    assert.deepEqual(linesOf(), [attempts]);
-    assert.deepEqual(seen.filter(({ line }) => line !== attempts), []);
-    await source.destroy();
-  }
-});
-
 // Has a request read while another's transaction has written, and waits for that read.
 async function readBeside({ before, after, isOvertaken }) {
   const source = await openTypeORM({ timeout: 60_000 });
@@ -368,28 +343,60 @@ test("nor does it roll back one that could not be repeated", async () => {
   assert.equal(attempts, 1);
 });
 
-test("one that it has rolled back is repeated, whatever that does with its errors", async () => {
-  const program = `
-    const pagefold = require("pagefold"), Database = require("better-sqlite3");
-    pagefold.load();
-    const [db, rival] = [0, 1].map(() => new Database("counter.db", { timeout: 60000 }));
-    const query = async (sql) => db.exec(sql);
-    pagefold.retry(async () => {
-      db.exec("BEGIN").exec("INSERT INTO log VALUES (1)");
-      await null;
-      const [first, second] = [query("SELECT 1"), query("SELECT 2")];
-      try {
-        await first, await second, db.exec("COMMIT");
-      } catch {
-        db.exec("ROLLBACK");
-        throw new Error("500");
-      }
-    }, { timeout: 60000 })();
-    rival.exec("UPDATE counter SET n = 1");
-    db.exec("SELECT * FROM log");`;
-  await promisify(execFile)(process.execPath, ["-e", program]);
-  assert.equal(lines(), 1);
+test("nor does it let one that has been overtaken go on to its effect", async () => {
+  let charges = 0;
+  await readBeside({ after: () => (pagefold.noteEffects(), charges++), isOvertaken: true });
+  assert.equal(charges, 1);
 });
+
+test("nor leave one open whose busy COMMIT gets no ROLLBACK", async () => {
+  const work = async () => {
+    db.exec("BEGIN").prepare("UPDATE counter SET n = ?").run(count(db) + 1);
+    await null;
+    if (++attempts === 1) interfere(), outside(() => count(db));
+    db.exec("COMMIT");
+  };
+  await pagefold.retry(work, { timeout: 60_000 })();
+  assert.deepEqual([count(), attempts, db.inTransaction], [11, 2, false]);
+});
+
+// A write outside any request makes this one's transaction give way, and then it goes on with `rest`.
+async function giveWay(rest) {
+  const own = new Database("counter.db", { timeout: 60_000 });
+  const work = async () => {
+    own.exec("BEGIN").exec("INSERT INTO log VALUES (1)");
+    await null;
+    interfere(), outside(() => own.exec("INSERT INTO log VALUES (2)"));
+    rest(own);
+  };
+  try {
+    await assert.rejects(pagefold.retry(work)(), pagefold.isBusy);
+    assert.deepEqual([own.inTransaction, linesOf()], [false, [2]]);
+  } finally {
+    own.close();
+  }
+}
+
+test("a transaction that has given way ends at its busy COMMIT, with or without a ROLLBACK", async () => {
+  await giveWay((own) => own.exec("COMMIT"));
+  db.exec("DELETE FROM log");
+  await giveWay((own) => {
+    try {
+      own.exec("COMMIT");
+    } finally {
+      own.exec("ROLLBACK");
+    }
+  });
+});
+
+test("a transaction that has given way keeps its request from its effect", () =>
+  giveWay((own) => {
+    try {
+      pagefold.noteEffects();
+    } finally {
+      own.exec("ROLLBACK");
+    }
+  }));
 
 test("a write outside any request does not make a request's transaction join another's", async () => {
   const source = await openTypeORM({ timeout: 60_000 });
