@@ -84,6 +84,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A database that was attached to `:memory:` ignored its busy timeout](bugs/attached-to-memory-ignores-busy-timeout.md)
 - [A lost commit with nothing to save was interrupted in an attached database](bugs/attached-unchanged-write-is-interrupted.md)
 - [Ignoring `auto_vacuum` emptied a cache, and made a loop endless](bugs/auto-vacuum-is-not-harmless.md)
+- [A transaction that had ended could be given the lock after a move](bugs/ended-transaction-gets-lock.md)
 - [A large commit makes the open transactions of other tables busy (open)](bugs/large-commit-makes-others-busy.md)
 - [Many large commits of one tenant undid each other for minutes](bugs/large-commits-undo-each-other.md)
 - [Large commits to a hung cell shut out the tenant's large commits in a healthy one](bugs/hung-cell-takes-upload-memory.md)

@@ -527,3 +527,44 @@ async fn no_database_is_handed_over_unasked_while_the_pack_store_is_down() {
     stores.packs.is_hung.store(false, Relaxed);
     assert!(!stays_for(&owner, 60).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_for_the_lock_that_waits_for_the_layers_ends_with_its_transaction_or_its_process() {
+    for dies in [true, false] {
+        let (first, second, owner) = start_two().await;
+        let (mut client, database) = (Client::connect(&first, Arc::default()), owner.ownership().listing.id);
+        let mut grow = resize(1, 6);
+        grow.footprint.allocated.extend(2..=6);
+        grow.writes.extend((2..=6).map(|page| (PageNo(page), Delta::image(&[1; 4096]))));
+        client.commit(database, grow).await;
+        client.commit(database, rewrite(2, 1, &[1, 2], 1, 7)).await;
+        owner.history().verify(Version(3)).await.unwrap();
+        assert!(first.release(&owner, OwnershipState::Vacant { successor: None }).await.unwrap());
+        second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
+        let lock = |position| {
+            let step = Step::Lock { seen: None, position, is_reclaimable: false };
+            Request::Transaction(database, Handle(0), step)
+        };
+
+        let [mut leaving, mut next] = [(); 2].map(|()| Client::connect(&second, Arc::default()));
+        let reads = [1, 6].into_iter().collect();
+        leaving.send(lock(Some(transaction::Position {
+            snapshot: Version(2),
+            reads,
+            ceiling: 6,
+            losses: 0,
+        })));
+        assert!(leaving.frames.is_empty(), "it did not need the layers");
+        if dies {
+            leaving.session.has_closed = true;
+            drop(leaving);
+        } else {
+            leaving.send(Request::Transaction(database, Handle(0), Step::End { blamed: None }));
+        }
+        sleep(Duration::from_millis(100)).await;
+
+        next.send(lock(None));
+        let answer = timeout(Duration::from_millis(100), next.receive()).await.expect("the lock was held");
+        assert!(matches!(answer, Ok(Answer::Transaction(transaction::Answer::Locked { .. }))), "{answer:?}");
+    }
+}

@@ -80,6 +80,8 @@ pub struct Owner {
     state: SpinThenPark<Mutex<State>>,
     /// They are taken only under the lock of the state, so that none is between here and the sequencer.
     submissions: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
+    /// Those that first wait for [`OlderChanges`]. They too are taken only under the lock of the state.
+    deferred: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
     /// Every snapshot that is handed out comes here, so this has a lock of its own. It is taken after that of the state.
     pins: SpinThenPark<Mutex<Pins>>,
     settled: Notify,
@@ -198,6 +200,7 @@ impl Owner {
             upgrade,
             state,
             submissions: Submissions::default(),
+            deferred: Submissions::default(),
             pins: SpinThenPark::new(Mutex::default()),
             settled: Notify::new(),
             resubmitting: Default::default(),
@@ -312,6 +315,7 @@ impl Owner {
                 self.proceed(state);
             }
             Request::End { blamed } => {
+                self.withdraw_deferred(caller);
                 let mut state = self.state_after_request_of(caller);
                 self.pins.lock().release(&caller);
                 state.uploads.remove(&caller);
@@ -344,7 +348,8 @@ impl Owner {
     pub fn disconnected(self: &Arc<Self>, peer: PeerId, has_closed: bool) {
         let mut state = self.state.lock();
         // A client whose grant has ended still listens, and could not ask what became of an abandoned commit.
-        let unjudged = self.submissions.remove(|(_, waiter)| waiter.caller.peer == peer);
+        let mut unjudged = self.submissions.remove(|(_, waiter)| waiter.caller.peer == peer);
+        unjudged.extend(self.deferred.remove(|(_, waiter)| waiter.caller.peer == peer));
         let refusal = Refusal::Later("the connection is being closed".into());
         unjudged.into_iter().for_each(|(_, waiter)| waiter.reply.refuse(refusal.clone()));
         state.uploads.retain(|caller, _| caller.peer != peer);
@@ -376,6 +381,7 @@ impl Owner {
             sequencer.shrink();
             self.change_feed.shrink();
             self.submissions.shrink();
+            self.deferred.shrink();
         }
         kept.settle(sequencer, pins.is_empty() && sequencer.is_idle());
         uploads.retain(|caller, _| pins.holds(caller));

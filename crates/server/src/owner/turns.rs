@@ -260,12 +260,29 @@ impl Owner {
             self.submissions.push((request, waiter));
             return self.lead();
         };
-        let owner = self.clone();
+        let (owner, caller) = (self.clone(), waiter.caller);
+        self.deferred.push((request, waiter));
         tokio::spawn(async move {
             owner.load_older_changes(snapshot).await;
-            owner.submissions.push((request, waiter));
+            let state = owner.state.lock();
+            let ready = owner.deferred.remove(|(request, waiter)| {
+                waiter.caller == caller && request.running_snapshot() == Some(snapshot)
+            });
+            ready.into_iter().for_each(|submission| owner.submissions.push(submission));
+            drop(state);
             owner.lead();
         });
+    }
+
+    /// Turns away the request of a transaction that has ended, if it is still waiting for the layers.
+    pub(super) fn withdraw_deferred(&self, caller: Caller) {
+        if self.deferred.is_empty() {
+            return;
+        }
+        let state = self.state.lock();
+        let withdrawn = self.deferred.remove(|(_, waiter)| waiter.caller == caller);
+        drop(state);
+        withdrawn.into_iter().for_each(|(_, waiter)| waiter.reply.answer(Answer::Lost(AbortReason::NoTurn)));
     }
 
     /// Judges and answers what has been submitted, unless another thread will.
