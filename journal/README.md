@@ -96,6 +96,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`PRAGMA "main".page_count` counts the free pages (open)](bugs/quoted-page-count.md)
 - [An open count made `sqlite3_serialize` give a short image](bugs/open-count-shortens-image.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
+- [A server whose pack mount was missing folded into the bare mount point](bugs/bare-mount-swallows-commits.md)
 - [A backup passed over the log of a database that was dropped unopened](bugs/backup-omits-log-of-dropped.md)
 - [`blame` named an innocent commit across a lost interval](bugs/blame-names-wrong-author-after-gap.md)
 - [What a deterministic function read through a blob was not validated](bugs/blob-in-function-not-validated.md)
@@ -147,6 +148,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A fork could take the id of a neighbour's packs](bugs/fork-overwrites-neighbours-packs.md)
 - [A forked child hung on a mutex of its parent](bugs/forked-child-deadlocks.md)
 - [Forked children drew the same random numbers](bugs/forked-children-draw-same-numbers.md)
+- [While Ceph is full, a gateway that is restarted does not come up (open)](bugs/full-ceph-is-unreadable-after-restart.md)
 - [A lone server whose disk is full of history does not collect it](bugs/full-disk-is-never-collected.md)
 - [A commit that finds the log full ignores its busy timeout (open)](bugs/full-log-ignores-busy-timeout.md)
 - [A lock that was dated ahead never ran out](bugs/future-lock-hangs-backup.md)
@@ -222,6 +224,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A read token can stop its database's writers by keeping a snapshot open (open)](bugs/read-token-pins-history.md)
 - [With `writers=one`, a transaction that only read kept the writers out](bugs/reader-takes-the-lock.md)
 - [What owners remember of their last commits was charged to nobody](bugs/recent-changes-are-charged-to-nobody.md)
+- [`undrop --replace` dropped one database and could bring back neither](bugs/replace-over-limit-leaves-none.md)
 - [`recover --verify` did not read a database that the backup lacked](bugs/recover-verify-skips-unbacked.md)
 - [A refused blob kept `ALTER TABLE` failing](bugs/refused-blob-keeps-alter-failing.md)
 - [A claim that was refused after a failover stops every writer](bugs/refused-claim-stops-all-writers.md)
@@ -307,6 +310,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A name that had vanished from one store and its copy was created anew](bugs/vanished-name-is-created-anew.md)
 - [A record that vanished from one store spread to a second, and the sound one was erased](bugs/vanished-record-spreads.md)
 - [`verify --all` failed on a busy database that was older than its window](bugs/verify-all-never-passes.md)
+- [`recover --verify` passed a database whose checkpoints were lost with its packs](bugs/verify-passes-lost-packs.md)
 - [A container's uptime could end a window in a backup](bugs/virtual-uptime-ends-backup-window.md)
 - [`gc` on a machine whose date is ahead collected history inside the window](bugs/vouching-eats-the-window.md)
 - [Waiters and idle connections used up the memory that a holder needed](bugs/waiters-use-up-memory.md)

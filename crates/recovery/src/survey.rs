@@ -60,6 +60,12 @@ impl Survey {
         Ok(survey)
     }
 
+    /// Whether a store looks like a backup or a pack store, at a glance.
+    pub async fn is_source(store: &dyn PackStore) -> Result<bool, Error> {
+        let is_ours = |folder: &String| [BACKUP_FOLDER, "checkpoints"].contains(&folder.as_str());
+        Ok(store.folders().await?.iter().any(is_ours))
+    }
+
     /// See [`Checkpoint::doubt_beyond`].
     pub fn doubt_beyond(&mut self, limit: Timestamp) {
         let all = self.folders.values_mut().flat_map(|(_, found)| &mut found.checkpoints);

@@ -362,6 +362,17 @@ impl Node {
         Ok(Err(Refusal::Later("many of the token's databases are being created at once".into())))
     }
 
+    /// Fails if a scope would have no room for a database even after a drop of one.
+    pub async fn check_room_to_replace(&self, requester: &Requester) -> Result<(), Refusal> {
+        let scope = &requester.grant.databases;
+        match requester.limits.databases {
+            Some(limit) if self.count(scope, limit.saturating_add(1)).await? > limit => {
+                Err(too_many(scope, limit))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// How many databases a scope has, if that is fewer than `enough`.
     async fn count(&self, scope: &Scope, enough: u64) -> Result<u64, Refusal> {
         let (mut count, mut last) = (0, None);

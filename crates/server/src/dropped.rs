@@ -136,6 +136,7 @@ impl Node {
         if self.look_up(name).await? != Some(ownership.listing.id)
             && !self.register(&ownership.listing, requester).await??
         {
+            self.check_room_to_replace(requester).await?;
             return Err(Refusal::Invalid(format!(
                 "another database is named {name} now; --replace drops that one first, which can be undone too"
             )));

@@ -16,6 +16,7 @@ mod keys;
 mod limits;
 mod log;
 mod manage;
+mod marks;
 mod members;
 mod monitor;
 mod names;

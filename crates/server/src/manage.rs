@@ -96,7 +96,10 @@ impl Node {
                         "{name} was recovered elsewhere, and is fenced here"
                     )));
                 }
-                None => admin::Answer::Described(self.describe()?),
+                None => {
+                    self.marked.get().map_or(Ok(()), |packs| packs.health())?;
+                    admin::Answer::Described(self.describe()?)
+                }
             },
             Cluster::Dropped(request) => {
                 admin::Answer::Recovery(self.answer_for_dropped(requester, request).await?)

@@ -10,10 +10,11 @@ use pagefold_protocol::Refusal;
 use pagefold_store::PackStore;
 use tokio::net::{TcpListener, UnixListener};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::authorization::Security;
 use crate::groups::{CommitStores, Groups, Host};
+use crate::marks::Marked;
 use crate::node::Node;
 use crate::owner::TurnSettings;
 use crate::{monitor, net};
@@ -23,6 +24,9 @@ const START_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// After this long without the first group or its home, a server starts with any group that answers.
 const START_WITHOUT_AFTER: Duration = Duration::from_secs(3);
+
+/// A server starts without its pack store after this long. It stores nothing there until it has checked it.
+const FIRST_CHECK_OF_PACKS: Duration = Duration::from_secs(1);
 
 /// What a server needs to run.
 pub struct Config {
@@ -81,6 +85,10 @@ impl Server {
         groups.mark_cells(|number| !config.packs.is_in_first_cell(number));
         let Config { supervisor, packs, options, turn_lease, forces_rows, schedules_at_random, .. } = config;
         let turns = TurnSettings { lease: turn_lease, forces_rows, schedules_at_random };
+        // Supervisors give all their servers one bucket, and that of their own Ceph may be founded anew.
+        let may_be_wrong = supervisor.is_none() || packs.may_be_unmounted();
+        let marked = may_be_wrong.then(|| Marked::new(packs.clone(), groups.clone(), home.number));
+        let packs = marked.clone().map_or(packs, |marked| marked as _);
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
         node.compare_clocks().await;
@@ -99,6 +107,10 @@ impl Server {
             sleep(Duration::from_millis(100)).await;
         }
         let mut tasks = JoinSet::new();
+        if let Some(marked) = marked {
+            let _ = timeout(FIRST_CHECK_OF_PACKS, marked.check_all()).await;
+            tasks.spawn(node.marked.get_or_init(|| marked).clone().keep_checking());
+        }
         tasks.spawn(node.clone().keep_house());
         let reactors = net::Reactors::default();
         let threads = reactors.threads();

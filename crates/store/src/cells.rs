@@ -187,6 +187,10 @@ impl PackStore for Cells {
         }
     }
 
+    fn may_be_unmounted(&self) -> bool {
+        self.cells.iter().any(|cell| !cell.location.starts_with("s3:"))
+    }
+
     fn cell_count(&self) -> usize {
         self.cells.len()
     }

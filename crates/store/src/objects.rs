@@ -197,6 +197,10 @@ impl PackStore for Objects {
             _ => Ok(()),
         }
     }
+
+    fn may_be_unmounted(&self) -> bool {
+        self.folder.is_some()
+    }
 }
 
 fn unavailable(error: impl Display) -> PackError {

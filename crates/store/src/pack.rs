@@ -71,6 +71,11 @@ pub trait PackStore: Send + Sync + 'static {
     /// Removes a pack, if it exists.
     async fn delete(&self, name: &str) -> Result<(), PackError>;
 
+    /// Whether another store can take its place while it is open, as when a folder's mount goes.
+    fn may_be_unmounted(&self) -> bool {
+        false
+    }
+
     /// How many parts it has that can fail on their own.
     fn cell_count(&self) -> usize {
         1

@@ -263,6 +263,34 @@ fn a_database_whose_checkpoints_are_lost_with_its_packs_is_repaired() {
 }
 
 #[test]
+fn a_repair_names_a_database_whose_packs_and_checkpoints_neither_store_has() {
+    for has_gone_back in [false, true] {
+        let mut pagefold = Pagefold::serve();
+        let (packs, old) = (packs_of(&pagefold), pagefold.path("old"));
+        Record::new(&pagefold, &["shop"]);
+        pagefold.command(&["backup", "--to", "backup"]);
+        let record = Record::new(&pagefold, &["late"]);
+        pagefold.command(&["gc", "late"]);
+        pagefold.stop();
+        output(Command::new("cp").arg("-a").args([&packs, &old]));
+        pagefold.start();
+        record.add(&pagefold, "late");
+        pagefold.command(&["gc", "late"]);
+        pagefold.stop();
+        fs::remove_dir_all(&packs).unwrap();
+        if has_gone_back {
+            fs::rename(&old, &packs).unwrap();
+        }
+        pagefold.start();
+        let complaint = complaint(&pagefold, &["recover", "--from", "backup", "--verify"]);
+        assert!(
+            complaint.contains("late is not repaired") && !complaint.contains("shop is not"),
+            "{complaint}"
+        );
+    }
+}
+
+#[test]
 fn a_backup_fails_while_a_dropped_database_has_commits_that_are_in_no_pack() {
     let mut pagefold = Pagefold::serve();
     let (record, back_up) = (Record::new(&pagefold, &["shop"]), ["backup", "--to", "backup"]);

@@ -10,6 +10,7 @@ mod drops;
 mod groups;
 mod histories;
 mod mixed;
+mod mounts;
 mod neighbours;
 mod pack_store;
 mod record;

@@ -290,6 +290,18 @@ fn a_token_adds_databases_only_up_to_its_limit() {
 }
 
 #[test]
+fn undrop_replaces_nothing_unless_that_makes_room_under_the_limit() {
+    let server = Guarded::start_with(&["--max-databases=1"]);
+    let [tight, roomy] = [1, 2].map(|most| token_with(&server.keys, &format!("--max-databases={most}")));
+    server.open("ours/second", &roomy).unwrap();
+    server.command(&roomy, "drop ours/second").unwrap();
+    server.command(&roomy, "fork ours/shop ours/second").unwrap();
+    assert!(server.command(&tight, "undrop ours/second --replace").unwrap_err().contains("limit of 1"));
+    server.command(&tight, "info ours/second").unwrap();
+    server.command(&roomy, "undrop ours/second --replace").unwrap();
+}
+
+#[test]
 fn racing_through_several_servers_does_not_pass_that_limit() {
     const LIMIT: usize = 300;
     let (keys, packs) = (Keys::new(), tempfile::tempdir().unwrap());

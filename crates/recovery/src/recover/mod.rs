@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_client::{Listing, Name, Partial};
 use pagefold_format::{DatabaseId, Timestamp, Version};
 use pagefold_history::{Checkpoint, Damage, Now, Supply};
-use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, Request, State};
+use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, MARKS, Request, State};
 use pagefold_store::PackStore;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -124,6 +124,13 @@ pub async fn recover(
     if options.dry_run {
         return work(None).await;
     }
+    if let Some(from) = &from
+        && Survey::is_source(&**from).await?
+    {
+        // The pack store may be a new one. If no server takes it, whatever is then stored says why.
+        let mend = Request::Mend { name: MARKS.into(), part: 0, is_last: true, content: Default::default() };
+        let _ = cluster.step(mend).await;
+    }
     match cluster.step(Request::Lock).await {
         Err(error) if error.is_too_old() => return work(None).await,
         // The lock needs every cell, and no database's safety rests on it.
@@ -207,6 +214,7 @@ async fn survey_and_recover(
     if other.is_some() && options.release {
         recovery.note_unreadable(own.survey, &databases, &BTreeMap::new()).await?;
     }
+    let described: BTreeSet<_> = databases.values().flat_map(ids).collect();
     databases.retain(|_, tips| tips.iter().any(|(_, tip)| options.includes(&tip.label.name)));
     options.check_choices(&databases).map_err(|error| recovery.outage.clone().unwrap_or(error))?;
     databases.retain(|origin, tips| recovery.is_in_reach(*origin, tips));
@@ -216,6 +224,9 @@ async fn survey_and_recover(
     recovery.bring_back(&databases).await?;
     if !options.dry_run {
         recovery.forget_the_gone(&databases, &named).await;
+    }
+    if options.verify || !options.only.is_empty() {
+        recovery.repair_undescribed(named.keys().filter(|id| !described.contains(id))).await;
     }
     if let Some(from) = from.filter(|_| !options.dry_run && options.only.is_empty()) {
         recovery.attempt("some of the cluster's log", copy_shared(&**from, cluster)).await;
@@ -308,6 +319,26 @@ impl Recovery<'_> {
                 self.attempt(&name, fence).await;
             }
         }
+    }
+
+    /// Checks the databases that the cluster has, but of which no source has a checkpoint.
+    async fn repair_undescribed(&self, ids: impl Iterator<Item = &DatabaseId>) {
+        let listings = ids.filter_map(|id| self.inventory.get(id)).filter(|(it, state)| {
+            *state == State::Live
+                && !self.down.contains_key(&it.group)
+                && self.options.includes(it.name.as_str())
+        });
+        let repair = async |(listing, _): &(Listing, State)| {
+            let repair = async {
+                if self.examine(listing.id).await? == Condition::Present {
+                    self.report.borrow_mut().present += 1;
+                    self.plan_beside(listing, &Vec::new()).await?;
+                }
+                Ok(())
+            };
+            self.attempt(listing.name.as_str(), repair).await;
+        };
+        stream::iter(listings).for_each_concurrent(PARALLEL_DATABASES, repair).await;
     }
 
     async fn bring_back(&self, databases: &BTreeMap<DatabaseId, Tips<'_>>) -> Result<(), Error> {

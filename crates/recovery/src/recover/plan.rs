@@ -168,10 +168,16 @@ impl Recovery<'_> {
     }
 
     /// For a database that the cluster has: repairs it if asked to, and sees whether `others` have what it lacks.
-    async fn plan_beside<'a>(&self, listing: &Listing, others: &Tips<'a>) -> Result<Vec<Plan<'a>>, Error> {
+    pub(super) async fn plan_beside<'a>(
+        &self,
+        listing: &Listing,
+        others: &Tips<'a>,
+    ) -> Result<Vec<Plan<'a>>, Error> {
         let is_repair = self.options.verify || !self.options.only.is_empty();
         if others.is_empty() {
             if is_repair {
+                // A pack store that is new or has gone back has no checkpoint that names the packs it lacks.
+                self.current(listing.id).await?;
                 self.repair(listing, others).await?;
             }
             return Ok(Vec::new());

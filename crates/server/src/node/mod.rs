@@ -8,8 +8,8 @@ pub mod tests;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -27,6 +27,7 @@ use crate::actions::Actions;
 use crate::catalog::OwnedNames;
 use crate::groups::{Group, Groups};
 use crate::keys::{Marker, Upgrade};
+use crate::marks::Marked;
 use crate::members::{HEARTBEAT, Members, QUICK_BEAT, STARVED_LOAD};
 use crate::names::Recent;
 use crate::overload::{Backlog, DatabaseQuota};
@@ -64,6 +65,8 @@ pub struct Node {
     pub seeding: SingleFlight<LeaseId, Result<(), Refusal>>,
     /// The lease in the first group under which this server last gave the catalog the pack store's names.
     pub seeded_under: Mutex<Option<LeaseId>>,
+    /// Its pack store, if that is checked for being the cluster's.
+    pub marked: OnceLock<Arc<Marked>>,
     gaps: Gaps,
     oldest_running: OldestRunning,
     table: Mutex<Table>,
@@ -162,6 +165,7 @@ impl Node {
             standbys: Standbys::default(),
             backlog: Arc::default(),
             takeovers: SingleFlight::default(),
+            marked: OnceLock::new(),
             seeding: SingleFlight::default(),
             seeded_under: None.into(),
             gaps: Gaps::default(),

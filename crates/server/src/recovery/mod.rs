@@ -12,7 +12,7 @@ use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, words};
 use pagefold_history::{Checkpoint, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
-use pagefold_protocol::recovery::{Answer, Condition, Request, State};
+use pagefold_protocol::recovery::{Answer, Condition, MARKS, Request, State};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 
 pub use self::borrowers::Borrowers;
@@ -77,6 +77,11 @@ impl Node {
             Request::Lock | Request::Unlock if !self.upgrade.is_complete(ProtocolVersion::V4) => {}
             Request::Lock => Lock::of(&self.groups, store).await?.take().await?,
             Request::Unlock => Lock::of(&self.groups, store).await?.release().await?,
+            Request::Mend { name, .. } if name == MARKS => {
+                if let Some(packs) = self.marked.get() {
+                    packs.replace_lost().await;
+                }
+            }
             Request::Mend { name, part, is_last, content } => {
                 let home = name.split('/').next().and_then(|home| home.parse::<DatabaseId>().ok());
                 home.ok_or(Refusal::Invalid("that is not the name of a pack".into()))?;

@@ -1,0 +1,316 @@
+//! Telling the cluster's pack store from a wrong one, such as the bare mount point of a shared folder.
+//!
+//! Each commit group notes the name of a *mark*, an object with a random name that is put in the group's cell once. A
+//! server that does not find it stores nothing there, as if the pack store were down. So its commits stay in the log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use pagefold_format::DatabaseId;
+use pagefold_history::{Archive, Error, Options};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::recovery::MARKS;
+use pagefold_store::{PackEntry, PackError, PackStore};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::groups::{Group, Groups};
+use crate::keys::Key;
+use crate::ownership::OwnershipRecord;
+use crate::single_flight::SingleFlight;
+
+const CHECK_EVERY: Duration = Duration::from_secs(3);
+/// How long a server that finds a mark has to say so, before that counts as lost.
+const TO_OBJECT: Duration = Duration::from_secs(7);
+/// How many of a group's databases are looked for in a pack store that is to get its first mark.
+const SAMPLE: usize = 256;
+
+/// What a group knows of its pack store.
+#[derive(Clone, Serialize, Deserialize)]
+struct Note {
+    mark: String,
+    /// A repair is about to replace the mark, unless a server that finds it clears this.
+    is_doubted: bool,
+}
+
+#[derive(Clone)]
+enum Finding {
+    Present(String),
+    /// The name of an object that would make the store pass.
+    Absent(String),
+}
+
+/// A pack store that takes nothing unless it is the cluster's.
+pub struct Marked {
+    store: Arc<dyn PackStore>,
+    groups: Arc<Groups>,
+    home: u16,
+    /// The last for each group.
+    findings: Mutex<BTreeMap<u16, Finding>>,
+    checks: SingleFlight<u16, Result<Finding, PackError>>,
+}
+
+impl Marked {
+    pub fn new(store: Arc<dyn PackStore>, groups: Arc<Groups>, home: u16) -> Arc<Self> {
+        Arc::new(Self { store, groups, home, findings: Mutex::default(), checks: SingleFlight::default() })
+    }
+
+    /// Checks the groups of this server's cell, and any other that it has used.
+    pub async fn check_all(&self) {
+        let mut numbers: BTreeSet<_> = self.findings.lock().keys().copied().collect();
+        numbers.extend(self.in_cell_of(self.home).iter().map(|group| group.number));
+        if self.groups.are_private() {
+            // No other server can doubt or replace a mark.
+            numbers.retain(|number| !matches!(self.findings.lock().get(number), Some(Finding::Present(_))));
+        }
+        join_all(numbers.into_iter().map(|number| timeout(10 * CHECK_EVERY, self.check(number)))).await;
+    }
+
+    pub async fn keep_checking(self: Arc<Self>) {
+        loop {
+            self.check_all().await;
+            sleep(CHECK_EVERY).await;
+        }
+    }
+
+    /// Fails if any cell was last found to be a wrong one.
+    pub fn health(&self) -> Result<(), Refusal> {
+        let passed = self.findings.lock().values().try_for_each(|it| it.clone().mark().map(drop));
+        passed.map_err(|error| Refusal::Unavailable(error.to_string()))
+    }
+
+    /// For a repair from a backup: marks anew each cell whose mark no server finds.
+    pub async fn replace_lost(&self) {
+        let replace = async |group: Arc<Group>| {
+            let Ok(Ok(Finding::Absent(_))) = timeout(CHECK_EVERY, self.check(group.number)).await else {
+                return Ok(());
+            };
+            let key = key(&group);
+            let mut old = key.get().await.map_err(unavailable)?;
+            if let Some(old) = old.as_mut().filter(|_| !self.groups.are_private()) {
+                let doubted = Note { is_doubted: true, ..old.clone() };
+                key.swap(Some(old), Some(&doubted)).await.map_err(unavailable)?;
+                *old = doubted;
+                sleep(TO_OBJECT).await;
+            }
+            if self.mark(&group, old.as_ref()).await? {
+                tracing::warn!(group = group.number, "took a new pack store in place of a lost one");
+            }
+            // The first may join one that began before the change.
+            self.check(group.number).await?;
+            self.check(group.number).await.map(drop)
+        };
+        let replacements = self.groups.all().into_iter().map(replace);
+        for error in join_all(replacements).await.into_iter().filter_map(Result::err) {
+            tracing::warn!(%error, "could not mark the pack store");
+        }
+    }
+
+    fn in_cell_of(&self, number: u16) -> Vec<Arc<Group>> {
+        let mut groups = self.groups.all();
+        groups.retain(|group| self.cell_of_group(group.number) == self.cell_of_group(number));
+        groups
+    }
+
+    /// The group that speaks for an object's cell, and what is known of it. One that misses its mark comes first.
+    fn witness(&self, name: &str) -> (u16, Option<Finding>) {
+        let id = name.rsplit('/').skip(1).filter_map(|part| part.parse::<DatabaseId>().ok()).last();
+        let own = id.and_then(|id| self.groups.known(id)).map_or(self.home, |group| group.number);
+        let findings = self.findings.lock();
+        let in_cell = findings.iter().filter(|(it, _)| self.cell_of_group(**it) == self.cell_of_group(own));
+        let worst = in_cell.min_by_key(|(_, finding)| matches!(finding, Finding::Present(_)));
+        worst.map_or((own, None), |(number, finding)| (*number, Some(finding.clone())))
+    }
+
+    /// Fails if an object's cell was last found to be a wrong one, and still is.
+    async fn unless_wrong(&self, name: &str) -> Result<(), PackError> {
+        while let (number, Some(Finding::Absent(_))) = self.witness(name) {
+            self.check(number).await?.mark()?;
+        }
+        Ok(())
+    }
+
+    /// Does a put. It counts only if the mark was there before and after it, since a mount can come or go at any time.
+    async fn guard(
+        &self,
+        name: &str,
+        put: impl Future<Output = Result<(), PackError>>,
+    ) -> Result<(), PackError> {
+        self.unless_wrong(name).await?;
+        let (number, finding) = self.witness(name);
+        let mark = match finding {
+            Some(Finding::Present(mark)) if self.still_has(&mark).await? => mark,
+            _ => self.check(number).await?.mark()?,
+        };
+        put.await?;
+        if self.still_has(&mark).await? { Ok(()) } else { Err(wrong_store(&mark)) }
+    }
+
+    async fn still_has(&self, mark: &str) -> Result<bool, PackError> {
+        Ok(!self.may_be_unmounted() || self.has(mark).await?)
+    }
+
+    async fn has(&self, mark: &str) -> Result<bool, PackError> {
+        match self.store.get(mark).await {
+            Err(PackError::Missing(_)) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
+    async fn check(&self, number: u16) -> Result<Finding, PackError> {
+        let check = async {
+            let finding = self.find(&self.groups.numbered(number).expect("no group is forgotten")).await?;
+            let last = self.findings.lock().insert(number, finding.clone());
+            if let (Finding::Absent(mark), None | Some(Finding::Present(_))) = (&finding, last) {
+                tracing::error!(error = %wrong_store(mark), "stores no packs");
+            }
+            Ok(finding)
+        };
+        self.checks.share(number, check).await
+    }
+
+    async fn find(&self, group: &Arc<Group>) -> Result<Finding, PackError> {
+        let key = key(group);
+        loop {
+            if let Some(note) = key.get().await.map_err(unavailable)? {
+                if !self.has(&note.mark).await? {
+                    return Ok(Finding::Absent(note.mark));
+                } else if note.is_doubted {
+                    let found = Note { is_doubted: false, ..note.clone() };
+                    key.swap(Some(&note), Some(&found)).await.map_err(unavailable)?;
+                }
+                return Ok(Finding::Present(note.mark));
+            }
+            // A server that has the groups in another order would put the mark in another's cell.
+            group.check_number().await.map_err(unavailable)?;
+            if let Some(mark) = self.lacks(group).await? {
+                return Ok(Finding::Absent(mark));
+            }
+            self.mark(group, None).await?;
+        }
+    }
+
+    /// What speaks against a group's first mark: the store lacks another group's, or the packs of an earlier release.
+    async fn lacks(&self, group: &Arc<Group>) -> Result<Option<String>, PackError> {
+        let cell = self.in_cell_of(group.number);
+        let notes = join_all(cell.iter().map(async |other| key(other).get().await)).await;
+        for note in notes.into_iter().flatten().flatten() {
+            if !self.has(&note.mark).await? {
+                return Ok(Some(note.mark));
+            }
+        }
+        let (commits, options) =
+            (group.store.clone(), Options { cache_bytes: 1 << 20, ..Options::default() });
+        let archive = Archive::new(Arc::new(move |_| commits.clone()), self.store.clone(), options);
+        let records = OwnershipRecord::key(group, group.database_id(0)).following(SAMPLE).await;
+        let mut has_packs = false;
+        for record in records.map_err(unavailable)? {
+            let home = match archive.current_checkpoint(record.listing.id, record.label()).await {
+                Err(Error::Unavailable(why)) => return Err(unavailable(why)),
+                found => found.ok().and_then(|it| it.layers().next().map(|layer| layer.home())),
+            };
+            if let Some(home) = home {
+                if !self.store.list(&home.to_string()).await?.is_empty() {
+                    return Ok(None);
+                }
+                has_packs = true;
+            }
+        }
+        let by_hand = format!("{MARKS}/{}/accepted", group.database_id(0));
+        Ok((has_packs && !self.has(&by_hand).await?).then_some(by_hand))
+    }
+
+    /// Puts a new mark, and says whether the group took it. Of several servers at once, it takes one's.
+    async fn mark(&self, group: &Group, old: Option<&Note>) -> Result<bool, PackError> {
+        let mark = format!("{MARKS}/{}/{:032x}", group.database_id(0), fastrand::u128(..));
+        self.store.put(&mark, "A Pagefold cluster knows its pack store by this.\n".into()).await?;
+        let note = Note { mark, is_doubted: false };
+        let is_taken = key(group).swap(old, Some(&note)).await.map_err(unavailable)?;
+        if !is_taken {
+            self.store.delete(&note.mark).await?;
+        }
+        Ok(is_taken)
+    }
+
+    /// A pack that a wrong store lacks is not lost.
+    async fn read(&self, name: &str, read: Result<Bytes, PackError>) -> Result<Bytes, PackError> {
+        if matches!(read, Err(PackError::Missing(_))) {
+            self.unless_wrong(name).await?;
+        }
+        read
+    }
+}
+
+impl Finding {
+    fn mark(self) -> Result<String, PackError> {
+        match self {
+            Self::Present(mark) => Ok(mark),
+            Self::Absent(mark) => Err(wrong_store(&mark)),
+        }
+    }
+}
+
+#[async_trait]
+impl PackStore for Marked {
+    async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        self.guard(name, self.store.put(name, content)).await
+    }
+
+    async fn put_back(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        self.guard(name, self.store.put_back(name, content)).await
+    }
+
+    async fn get(&self, name: &str) -> Result<Bytes, PackError> {
+        self.read(name, self.store.get(name).await).await
+    }
+
+    async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
+        self.read(name, self.store.get_range(name, range).await).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        self.store.list(folder).await
+    }
+
+    async fn folders(&self) -> Result<Vec<String>, PackError> {
+        self.store.folders().await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), PackError> {
+        self.unless_wrong(name).await?;
+        self.store.delete(name).await
+    }
+
+    fn may_be_unmounted(&self) -> bool {
+        self.store.may_be_unmounted()
+    }
+
+    fn cell_count(&self) -> usize {
+        self.store.cell_count()
+    }
+
+    fn cell_of_group(&self, group: u16) -> usize {
+        self.store.cell_of_group(group)
+    }
+}
+
+fn key(group: &Group) -> Key<'_, Note> {
+    Key::new(&group.records, "pack-store".into())
+}
+
+fn wrong_store(mark: &str) -> PackError {
+    unavailable(format!(
+        "it is not this cluster's, since it lacks {mark}. Check this server's mount and --packs. If the real one is \
+         lost, run `pagefold recover --from BACKUP --verify`"
+    ))
+}
+
+fn unavailable(why: impl ToString) -> PackError {
+    PackError::Unavailable(why.to_string())
+}
