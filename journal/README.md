@@ -130,7 +130,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`diff` said that nothing differed, and `blame` that a row had never existed](bugs/diff-misses-changes.md)
 - [`diff --sql` stored extreme reals one bit off](bugs/diff-sql-changes-reals.md)
 - [A dropped database came back live from a backup](bugs/dropped-comes-back-live.md)
-- [`diff` showed every row as updated when one column was renamed and another added](bugs/diff-wrong-around-added-columns.md)
+- [`diff` has to guess whether a column was renamed (open)](bugs/diff-wrong-around-added-columns.md)
 - [A power cut brought deleted packs back for good](bugs/dropped-fork-leaves-packs-for-ever.md)
 - [The embedded store hid a failing disk, and queued without bound for a stalled one](bugs/embedded-store-hides-failed-syncs.md)
 - [Huge empty files took a megabyte of memory each](bugs/empty-files-exhaust-server-memory.md)

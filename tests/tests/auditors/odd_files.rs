@@ -78,19 +78,6 @@ fn an_added_column_of_text_has_its_default_as_it_was_written() {
 }
 
 #[test]
-fn renaming_one_column_and_adding_another_changes_no_row() {
-    let pagefold = Pagefold::serve();
-    let db = pagefold.open("shop");
-    db.run("CREATE TABLE t(id INTEGER PRIMARY KEY, a); INSERT INTO t VALUES (1, 'x'), (2, 'y')");
-    assert_eq!(rows_shown(&pagefold, &db, "shop", "ALTER TABLE t RENAME a TO b; ALTER TABLE t ADD c"), 0);
-    let with_update = "ALTER TABLE t RENAME b TO d; ALTER TABLE t ADD e; UPDATE t SET d = 'z' WHERE id = 1";
-    assert_eq!(rows_shown(&pagefold, &db, "shop", with_update), 1);
-    let replaced = "ALTER TABLE t DROP d; ALTER TABLE t DROP c; ALTER TABLE t DROP e;
-        ALTER TABLE t ADD f; ALTER TABLE t ADD g; ALTER TABLE t ADD h; ALTER TABLE t ADD i";
-    assert_eq!(rows_shown(&pagefold, &db, "shop", replaced), 2);
-}
-
-#[test]
 fn a_script_has_no_extreme_number_for_sqlite_to_parse() {
     let pagefold = Pagefold::serve();
     let db = pagefold.open("shop");
@@ -127,4 +114,13 @@ fn a_search_that_is_given_up_among_many_tables_hides_no_change() {
     let rows: String = (0..800).map(|it| format!("INSERT INTO t{it} VALUES (1);")).collect();
     db.run(&format!("BEGIN; {rows} COMMIT"));
     assert_eq!(each(&json(&pagefold, &format!("diff shop --from {from}"))["rows"], "key").len(), 800);
+}
+
+#[test]
+fn a_dropped_column_is_not_taken_for_one_of_two_that_were_added() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(id INTEGER PRIMARY KEY, is_admin); INSERT INTO t VALUES (1, 1)");
+    let migration = "ALTER TABLE t DROP is_admin; ALTER TABLE t ADD active DEFAULT 1; ALTER TABLE t ADD note";
+    assert_eq!(rows_shown(&pagefold, &db, "shop", migration), 1);
 }

@@ -173,15 +173,14 @@ impl Side {
 }
 
 impl TableDiff {
-    /// Columns are matched by name. One that has a new name in the same place counts as renamed, unless there are
-    /// fewer columns now, so that it may have moved there.
+    /// Columns are matched by name. One that has a new name in the same place counts as renamed.
     fn new(before: Option<Table>, after: Option<Table>) -> Self {
         let [old, new] =
             [&before, &after].map(|table| table.iter().flat_map(Table::column_names).collect::<Vec<_>>());
         let find =
             |names: &[&str], name: &str| names.iter().position(|other| other.eq_ignore_ascii_case(name));
         let renamed =
-            |index: usize| (old.len() <= new.len() && find(&new, old.get(index)?).is_none()).then_some(index);
+            |index: usize| (old.len() == new.len() && find(&new, old[index]).is_none()).then_some(index);
         let mut columns: Vec<_> =
             (0..new.len()).map(|at| [find(&old, new[at]).or_else(|| renamed(at)), Some(at)]).collect();
         let dropped: Vec<_> =
