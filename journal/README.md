@@ -159,7 +159,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`--history` turned off the check for missing commits](bugs/history-option-hides-missing-commits.md)
 - [A pattern with no folder missed the next release, and a child took a copy for the database](bugs/home-of-a-pattern-is-lost.md)
 - [One cell's hung pack store stopped the folds and commits of the others](bugs/hung-cell-stops-all-folds.md)
-- [`import` called sound files damaged](bugs/import-calls-sound-files-damaged.md)
+- [`import` calls some sound files damaged (partly open)](bugs/import-calls-sound-files-damaged.md)
 - [`import` made a private file readable in `/tmp`](bugs/import-exposes-private-file.md)
 - [`import` gave new rowids to a file with `auto_vacuum`](bugs/import-renumbers-rowids.md)
 - [`import` failed for a UTF-16 file with `auto_vacuum`, and left a copy that anyone could read](bugs/import-utf16-leaks-copy.md)

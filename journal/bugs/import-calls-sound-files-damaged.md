@@ -1,15 +1,19 @@
-# `import` called sound files damaged
+# `import` calls some sound files damaged (partly open)
 
-**Found by** an independent tester of the operator's tools, on bcdbedd.
+**Found by** an independent tester of the operator's tools, on bcdbedd. Another broke the first fix, 9dde361.
 
-**How it showed.** It refused files with the application's own tokenizer, a `WITHOUT ROWID` key with its own collation, a generated column from its own function, an index on `round(x, 2)`,
-or a full-text table that lags behind its content. There was no other way to import them.
+**How it showed.** It refused files with an index on `round(x, 2)`, the application's own tokenizer, a `WITHOUT ROWID` key with its own collation, a generated column from its own function,
+or a full-text table that lags behind its content.
 
 **Cause.** `integrity_check` and `quick_check` compute stored values again. The built-in SQLite lacks the application's code, and rounds otherwise than older releases.
 
-**Fix.** If the check fails, it is run again with stand-ins for what is missing, and without the full-text modules. Findings about computed values are passed over, and any other still refuses the file:
-a broken tree or record, an index with too few entries, a plain index that differs from its table. That last check used to be skipped in a file with an unknown function.
+**Tried.** 9dde361 passed over each finding about a value that might be computed. True damage gives the same findings, so it imported files with a wrong key in a partial index, or
+with an unreadable full-text index. That was worse, and is undone.
 
-**Test.** `import_tells_what_only_the_application_can_compute_from_damage`.
+**Fix.** If the only findings are about index keys, the system's SQLite checks the whole file too, and must say `ok`.
 
-**Cost.** A wrong key in an index on an expression, or wrong words in a full-text index, are imported as they are, at most with a warning.
+**Tests.** `import_refuses_a_wrong_key_in_any_index_but_takes_those_that_the_systems_sqlite_computes`, `import_refuses_a_damaged_full_text_index`.
+
+**Cost.** Such a file is checked twice more.
+
+**Still open.** The other forms (`backups/import_refuses_sound_file`). The system's SQLite lacks the application's code too, and 3.40 does not check full-text indexes, so its `ok` proves nothing there.

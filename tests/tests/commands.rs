@@ -162,51 +162,38 @@ fn import_takes_a_file_in_utf16_with_auto_vacuum_and_leaves_no_copy() {
 }
 
 #[test]
-fn import_tells_what_only_the_application_can_compute_from_damage() {
+fn import_refuses_a_wrong_key_in_any_index_but_takes_those_that_the_systems_sqlite_computes() {
     let pagefold = Pagefold::serve();
-    // Each is written with the first word, and then claims the second.
-    let sound = [
-        ("CREATE TABLE u(a); CREATE INDEX i ON u(round(a, 2)); INSERT INTO u VALUES (2.675)", "a, 2", "a, 1"),
-        ("CREATE TABLE u(a); CREATE INDEX i ON u(a) WHERE abs(a); INSERT INTO u VALUES (1)", "abs", "mine"),
-        (
-            "CREATE TABLE u(a); INSERT INTO u VALUES (1); ALTER TABLE u ADD b TEXT DEFAULT '0.00'; CREATE INDEX i ON u(b)",
-            "'0.00'",
-            "0.00",
-        ),
-        (
-            "CREATE TABLE u(a PRIMARY KEY COLLATE nocase) WITHOUT ROWID; INSERT INTO u VALUES ('a'), ('B')",
-            "nocase",
-            "mine",
-        ),
-        ("CREATE TABLE u(a, b INT AS (abs(a)) NOT NULL); INSERT INTO u VALUES (1)", "abs", "mine"),
-        (
-            "CREATE VIRTUAL TABLE f USING fts5(a, tokenize=porter); INSERT INTO f VALUES ('x')",
-            "porter",
-            "mine",
-        ),
-        (
-            "CREATE VIRTUAL TABLE f USING fts4(a, tokenize=porter); INSERT INTO f VALUES ('x')",
-            "porter",
-            "mine",
-        ),
-        ("CREATE VIRTUAL TABLE f USING fts4(body, content=t)", "", ""),
-    ];
-    let claim = |db: &Connection, old: &str, new: &str| {
-        db.run("PRAGMA writable_schema = ON");
-        db.execute("UPDATE sqlite_schema SET sql = replace(sql, ?, ?)", [old, new]).unwrap();
-    };
-    for (number, (sql, old, new)) in sound.into_iter().enumerate() {
+    let indexes = ["(k, made)", "(k) WHERE gone IS NULL", "(lower(k))", "(k, round(x, 2))", "(k, fee)"];
+    for (number, index) in indexes.into_iter().enumerate() {
         let name = format!("file{number}");
-        let db = local(&pagefold, &name, "");
-        db.run(sql);
-        claim(&db, old, new);
+        let sql = format!(
+            "CREATE TABLE t(k TEXT, x, gone, made DEFAULT CURRENT_TIMESTAMP);
+            INSERT INTO t(k, x) VALUES ('key1', 2.675), ('key2', 1);
+            ALTER TABLE t ADD fee TEXT DEFAULT 0.00; CREATE INDEX i ON t{index}"
+        );
+        output(pagefold.client("sqlite3").args([&name, &sql]));
         pagefold.command(&["import", &name, &name]);
 
-        let good = fs::read(pagefold.path(&name)).unwrap();
-        fs::write(pagefold.path("holed"), [&good[..8192], &[7; 4096], &good[12288..]].concat()).unwrap();
-        assert_refused(pagefold.client(binary()).args(["import", "holed", "shop"]), "it is damaged");
-        claim(&db, "t(body)", "t(id)");
-        assert_refused(pagefold.client(binary()).args(["import", &name, "shop"]), "it is damaged");
+        let mut bytes = fs::read(pagefold.path(&name)).unwrap();
+        let key = bytes.windows(4).position(|it| it == b"key2").unwrap();
+        bytes[key + 3] = b'9';
+        fs::write(pagefold.path("damaged"), bytes).unwrap();
+        assert_refused(pagefold.client(binary()).args(["import", "damaged", "shop"]), "it is damaged");
+    }
+}
+
+#[test]
+fn import_refuses_a_damaged_full_text_index() {
+    let pagefold = Pagefold::serve();
+    let damage = [
+        ("fts4", "UPDATE f_segdir SET root = zeroblob(length(root))"),
+        ("fts5", "UPDATE f_config SET v = 68 WHERE k = 'version'"),
+    ];
+    for (module, damage) in damage {
+        let sql = format!("CREATE VIRTUAL TABLE f USING {module}(a); INSERT INTO f VALUES ('x'); {damage}");
+        local(&pagefold, module, "").run(&sql);
+        assert_refused(pagefold.client(binary()).args(["import", module, "shop"]), "it is damaged");
     }
 }
 

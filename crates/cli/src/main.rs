@@ -4,7 +4,8 @@ mod commands;
 mod daemon;
 mod each;
 mod inherited;
-mod integrity;
+#[allow(unsafe_code)]
+mod library;
 mod local_copy;
 mod log_queue;
 mod options;

@@ -20,7 +20,7 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::process::geteuid;
 use tempfile::TempDir;
 
-use crate::{integrity, output};
+use crate::library::Library;
 
 /// Files in which SQLite keeps a part of the truth about the file that they are named after.
 pub const SIDE_FILES: [&str; 2] = ["-wal", "-journal"];
@@ -63,11 +63,7 @@ impl Source {
         let checked = source.settle().and_then(|()| check(&source.path));
         // A file that is being written to may look damaged, and this is the better explanation.
         source.ensure_unchanged()?;
-        let doubt;
-        (source.shape, doubt) = checked?;
-        if let Some(doubt) = doubt {
-            output::complain(format!("{}: {DOUBTFUL}: {doubt}", file.display()));
-        }
+        source.shape = checked?;
         Ok(source)
     }
 
@@ -143,13 +139,23 @@ impl Source {
 }
 
 const DAMAGED: &str = "it is damaged; restore it from a backup, or try sqlite3's .recover";
-const DOUBTFUL: &str =
-    "run PRAGMA integrity_check in your application, since only its SQLite can tell whether this is damage";
 
-/// Checks the file, and returns the database's shape, and any finding that may be no damage.
-fn check(path: &Path) -> anyhow::Result<(Shape, Option<String>)> {
+/// Checks the file's structure, and returns the database's shape.
+fn check(path: &Path) -> anyhow::Result<Shape> {
     let db = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-    let doubt = integrity::check(path).context(DAMAGED)?;
+    db.execute_batch("PRAGMA ignore_check_constraints = ON")?;
+    let verdict = |pragma| db.query_row(pragma, [], |row| row.get::<_, String>(0));
+    let verdict = match verdict("PRAGMA integrity_check(1)") {
+        // Comparing indexes with their tables takes the application's own functions and collations.
+        Err(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::Unknown) => {
+            stand_in_for_collations(&db)?;
+            verdict("PRAGMA quick_check(1)")
+        }
+        verdict => verdict,
+    };
+    let verdict = verdict.context(DAMAGED)?;
+    let is_sound = verdict == "ok" || is_sound_for_the_system(&db, path).unwrap_or(false);
+    ensure!(is_sound, "{DAMAGED}: {}", verdict.replace('\n', " "));
     let header = Header::parse(&start_of(path)?).context(DAMAGED)?;
     let shape = Shape {
         page_size: header.page_size,
@@ -159,7 +165,26 @@ fn check(path: &Path) -> anyhow::Result<(Shape, Option<String>)> {
         first_free: header.first_trunk,
     };
     ensure!(fs::metadata(path)?.len() >= shape.file_size(), "{DAMAGED}: its last page is cut short");
-    Ok((shape, doubt))
+    Ok(shape)
+}
+
+/// Whether all that the built-in SQLite finds is index keys that it computes otherwise, as for `round(2.675, 2)`, and the
+/// system's finds nothing. Only that one kind of finding is left to it, since an older release checks less of the rest.
+fn is_sound_for_the_system(db: &Connection, path: &Path) -> anyhow::Result<bool> {
+    let mut check = db.prepare(&format!("PRAGMA integrity_check({})", i32::MAX))?;
+    for finding in check.query_map([], |row| row.get::<_, String>(0))? {
+        let finding = finding?;
+        let is_of_a_key = (finding.starts_with("row ") && finding.contains(" missing from index "))
+            || (finding.starts_with("index ")
+                && finding.contains(" stores an imprecise floating-point value "));
+        if !is_of_a_key {
+            return Ok(false);
+        }
+    }
+    let library = Library::choose(None)?;
+    let db = library.read(path)?;
+    db.execute("PRAGMA ignore_check_constraints = ON")?;
+    Ok(db.text("PRAGMA integrity_check(1)")? == "ok")
 }
 
 /// Whether the file begins as a SQLite database does.
@@ -172,6 +197,11 @@ pub fn start_of(path: &Path) -> io::Result<Vec<u8>> {
     let mut start = Vec::new();
     File::open(path)?.take(header::LENGTH as u64).read_to_end(&mut start)?;
     Ok(start)
+}
+
+/// `quick_check` opens every index, which takes a collation of the right name, but compares no keys.
+fn stand_in_for_collations(db: &Connection) -> rusqlite::Result<()> {
+    db.collation_needed(|db, name| db.create_collation(name, |a: &str, b: &str| a.cmp(b)))
 }
 
 /// A private folder for the working copy. It is locked for as long as its import lives.

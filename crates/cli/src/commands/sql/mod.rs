@@ -1,5 +1,3 @@
-#[allow(unsafe_code)]
-mod library;
 mod process;
 mod transactions;
 
@@ -14,9 +12,9 @@ use pagefold_format::Label;
 use rusqlite::ffi::{SQLITE_AUTH, SQLITE_BUSY, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
 
 use crate::each::{Each, UnknownOutcome};
+use crate::library::{self, Connection, Library};
 use crate::options::admin;
 use crate::output;
-use library::{Connection, Library};
 use transactions::{Heard, Transactions};
 
 /// How long one database's other writers are waited for.
@@ -50,6 +48,9 @@ pub struct Args {
     /// Let each database take any time and memory. Otherwise it has 15 s of CPU time and 1 GB, and more as it is larger
     #[arg(long)]
     no_limits: bool,
+    // Gains indexes and defaults that are right for applications which bring their own SQLite. No speed was measured.
+    // Off because only the operator knows which library that is, and most use the system's. Use it if yours don't, or if
+    // the file's SQL is too new for the system's. See journal/bugs/sql-uses-another-sqlite.md.
     /// The SQLite that the applications use: the path of its shared library, or built-in. An index on an expression that one
     /// release fills can be corrupt for another [default: the system's libsqlite3.so.0 if that is 3.40 or newer, else built-in]
     #[arg(long, value_name = "LIBRARY")]

@@ -7,7 +7,7 @@ use std::ffi::c_int;
 use anyhow::{Context, ensure};
 use rusqlite::ffi::{self, SQLITE_DENY, SQLITE_IGNORE, SQLITE_OK};
 
-use super::library::Connection;
+use crate::library::Connection;
 
 /// What the authorizer has learned of a statement.
 #[derive(Default)]

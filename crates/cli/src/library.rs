@@ -1,10 +1,11 @@
-//! The SQLite that runs a script, which should be the applications' own.
+//! The SQLite that runs a script or judges an index, which should be the applications' own.
 //!
 //! Releases differ in what they compute, as for `round(2.675, 2)`, so an index that one has filled can be corrupt for
 //! another. rusqlite can only call the one that is built in, so this calls the few functions that a script needs.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::mem::transmute;
+use std::path::Path;
 use std::ptr::{null, null_mut};
 
 use anyhow::{Context, ensure};
@@ -115,14 +116,22 @@ impl Library {
     }
 
     pub fn open(&self, uri: &str) -> anyhow::Result<Connection<'_>> {
-        let (uri, mut db) =
-            (CString::new(uri)?, Connection { library: self, handle: null_mut(), asked: None });
-        let flags = ffi::SQLITE_OPEN_READWRITE
-            | ffi::SQLITE_OPEN_CREATE
-            | ffi::SQLITE_OPEN_URI
-            | ffi::SQLITE_OPEN_NOMUTEX;
+        self.open_with(
+            uri.as_bytes(),
+            ffi::SQLITE_OPEN_READWRITE | ffi::SQLITE_OPEN_CREATE | ffi::SQLITE_OPEN_URI,
+        )
+    }
+
+    /// Opens a local file, and changes nothing in it.
+    pub fn read(&self, path: &Path) -> anyhow::Result<Connection<'_>> {
+        self.open_with(path.as_os_str().as_encoded_bytes(), ffi::SQLITE_OPEN_READONLY)
+    }
+
+    fn open_with(&self, name: &[u8], flags: c_int) -> anyhow::Result<Connection<'_>> {
+        let (name, flags) = (CString::new(name)?, flags | ffi::SQLITE_OPEN_NOMUTEX);
+        let mut db = Connection { library: self, handle: null_mut(), asked: None };
         // SAFETY: the pointers are valid, and the handle is closed even if this fails.
-        let code = unsafe { (self.sqlite3_open_v2)(uri.as_ptr(), &mut db.handle, flags, null()) };
+        let code = unsafe { (self.sqlite3_open_v2)(name.as_ptr(), &mut db.handle, flags, null()) };
         db.check(code)?;
         // Debian's build lets SQL give the address of a tokenizer, and a tenant's schema runs here.
         let (option, off): (c_int, c_int) = (ffi::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, 0);
