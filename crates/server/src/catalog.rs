@@ -3,7 +3,7 @@
 //! A database's ownership record is made before its name and removed after it, so a name always leads somewhere. One that
 //! does not belongs to a database that was lost with its group, and stays taken until that is recovered.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -18,6 +18,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::authorization::Requester;
+use crate::chores::AwaitingTakeover;
 use crate::groups::{self, Group};
 use crate::keys::Key;
 use crate::limits::too_many;
@@ -234,9 +235,13 @@ impl Node {
             return Ok(());
         }
         let (seeded, lease) = (Key::new(&first.records, "catalog".into()), first.leases.take().await?.id);
-        if seeded.get().await?.is_some()
-            && (*self.seeded_under.lock() == Some(lease) || self.is_another_cell_down(new).await?)
-        {
+        let was_seeded = seeded.get().await?.is_some();
+        if was_seeded && *self.seeded_under.lock() == Some(lease) {
+            return Ok(());
+        }
+        // Like a takeover it waits for the pack store, which must not hold up the tenant's other opens.
+        let _waiting = AwaitingTakeover::in_group(groups::number_of(new))?;
+        if was_seeded && self.is_another_cell_down(new).await? {
             return Ok(());
         }
         let seed = async {
@@ -259,19 +264,59 @@ impl Node {
     }
 
     async fn seed(&self) -> Result<(), Refusal> {
-        let mut newest = BTreeMap::<DatabaseId, Checkpoint>::new();
-        let folders = Folder::read_all(self.archive.pack_store()).await.map_err(crate::refusal::of)?;
+        // As a rule no name is missing, and the checkpoints of the databases that have one need not be read.
+        let named = self.read_catalog().await?;
+        let names: BTreeSet<_> = named.iter().map(|it| &it.name).collect();
+        let others = self.live_in_pack_store(&named.iter().map(|it| it.id).collect()).await?;
+        if others.iter().all(|it| names.contains(&it.name)) {
+            return Ok(());
+        }
+        // One that was left out may be what a recovery has made of one of those.
+        let live = if named.is_empty() { others } else { self.live_in_pack_store(&BTreeSet::new()).await? };
+        let take = |listing: Listing| {
+            async move {
+                match self.seed_name(&listing).await {
+                    // One damaged record must not stop all creation.
+                    Err(Refusal::Damaged(_)) => Ok(()),
+                    taken => taken,
+                }
+            }
+            .boxed()
+        };
+        let takes: Vec<_> = live.into_iter().filter(|it| !names.contains(&it.name)).map(take).collect();
+        stream::iter(takes).buffer_unordered(PARALLEL_NAMES).try_collect().await
+    }
+
+    /// The catalog's names, as far as the first that is damaged.
+    async fn read_catalog(&self) -> Result<Vec<Listing>, Refusal> {
+        let (first, mut all) = (self.groups.first(), Vec::<Listing>::new());
+        loop {
+            let after = key(&first, all.last().map_or("", |it| it.name.as_str()));
+            match after.following(MAX_ENTRIES).await {
+                Ok(more) if !more.is_empty() => all.extend(more),
+                Ok(_) | Err(Refusal::Damaged(_)) => return Ok(all),
+                Err(refusal) => return Err(refusal),
+            }
+        }
+    }
+
+    /// The databases that are not dropped, by the checkpoints of all ids but some.
+    async fn live_in_pack_store(&self, left_out: &BTreeSet<DatabaseId>) -> Result<Vec<Listing>, Refusal> {
+        let folders =
+            Folder::read_all_but(self.archive.pack_store(), left_out).await.map_err(crate::refusal::of)?;
         let mut all: Vec<_> = folders.into_values().flat_map(|(_, found)| found.checkpoints).collect();
         all.sort_by_key(Checkpoint::sequence);
+        let mut newest = BTreeMap::<DatabaseId, Checkpoint>::new();
         newest.extend(all.into_iter().map(|checkpoint| (checkpoint.origin(), checkpoint)));
-        let take = |Checkpoint { id, label, .. }: Checkpoint| {
-            let (name, group) = (label.name.parse().ok()?, groups::number_of(id));
-            let listing = Listing { name, id, group, created: label.created };
-            Some(async move { self.seed_name(&listing).await }.boxed())
+        let listing = |Checkpoint { id, label, .. }: Checkpoint| {
+            Some(Listing {
+                name: label.name.parse().ok()?,
+                id,
+                group: groups::number_of(id),
+                created: label.created,
+            })
         };
-        let takes: Vec<_> =
-            newest.into_values().filter(|it| it.dropped().is_none()).filter_map(take).collect();
-        stream::iter(takes).buffer_unordered(PARALLEL_NAMES).try_collect().await
+        Ok(newest.into_values().filter(|it| it.dropped().is_none()).filter_map(listing).collect())
     }
 
     async fn seed_name(&self, listing: &Listing) -> Result<(), Refusal> {

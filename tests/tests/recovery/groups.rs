@@ -316,3 +316,25 @@ fn a_cell_that_is_down_keeps_no_other_from_being_listed_backed_up_or_recovered()
     });
     assert!(!packs_in(&first.join(id_of(&pagefold, spared))).is_empty());
 }
+
+#[test]
+fn a_damaged_name_does_not_stop_the_creation_of_others() {
+    let mut pagefold = Pagefold::cluster(&["--servers", "1", "--groups", "1"]);
+    for name in ["shop", "other"] {
+        try_shell(&pagefold, name, "CREATE TABLE t(x)").unwrap();
+        pagefold.command(&["gc", name]);
+    }
+    let member = pagefold.nodes().into_iter().find(|node| node["role"] == "etcd").unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let etcd = Etcd::new(&format!("http://{}", member["address"].as_str().unwrap())).unwrap();
+        let mut record = etcd.get("name/other".into()).await.unwrap().unwrap().to_vec();
+        *record.last_mut().unwrap() ^= 1;
+        let ops = vec![Op::Put("name/other".into(), record.into())];
+        etcd.write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
+    });
+    pagefold.stop();
+    pagefold.start();
+    try_shell(&pagefold, "new", "CREATE TABLE t(x)").unwrap();
+    pagefold.command(&["fork", "shop", "trial"]);
+    assert_eq!(shell(&pagefold, "other", "CREATE TABLE u(x)"), None);
+}

@@ -1,6 +1,6 @@
 //! Where checkpoints are kept: `checkpoints/<id>/<sequence>-<hash>.<copy>`, beside any fence and claims.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -76,10 +76,20 @@ impl Folder {
 
     /// Lists and reads every database's.
     pub async fn read_all(store: &dyn PackStore) -> Result<BTreeMap<DatabaseId, (Self, Found)>, Error> {
+        Self::read_all_but(store, &BTreeSet::new()).await
+    }
+
+    /// The same without some databases.
+    pub async fn read_all_but(
+        store: &dyn PackStore,
+        left_out: &BTreeSet<DatabaseId>,
+    ) -> Result<BTreeMap<DatabaseId, (Self, Found)>, Error> {
         let read = |(id, mut folder): (DatabaseId, Self)| {
             async move { folder.read(store).await.map(|found| (id, (folder, found))) }.boxed()
         };
-        let reads: Vec<_> = Self::sort(store.list(ROOT).await?).into_iter().map(read).collect();
+        let mut folders = Self::sort(store.list(ROOT).await?);
+        folders.retain(|id, _| !left_out.contains(id));
+        let reads: Vec<_> = folders.into_iter().map(read).collect();
         stream::iter(reads).buffer_unordered(PARALLEL_READS).try_collect().await
     }
 
