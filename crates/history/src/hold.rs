@@ -92,6 +92,19 @@ impl Archive {
         self.unless_held(until).map(|()| self.drop_at(now, &manifest))
     }
 
+    /// Whether the commit store has gone back to a drop, after which the pack store has heard more of the database.
+    pub async fn has_gone_back_to_drop(&self, id: DatabaseId) -> Result<bool, Error> {
+        let ask = async {
+            let manifest = Manifest::get(&*(self.placement)(id), &Keys::of(id)).await?;
+            let is_dropped = manifest.is_some_and(|it| it.extras.dropped.is_some());
+            Ok(is_dropped && self.presence(id).await? == Presence::Stale)
+        };
+        match ask.await {
+            Err(Error::Damaged(_)) => Ok(false),
+            answer => answer,
+        }
+    }
+
     /// A drop whose window begins at the latest time that any clock here knows of.
     fn drop_at(&self, at: Timestamp, manifest: &Manifest) -> Dropped {
         let known = [manifest.believed.time(), manifest.folded.time, manifest.closed_time];

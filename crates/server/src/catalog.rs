@@ -325,6 +325,15 @@ impl Node {
             return Ok(());
         }
         let is_due = match self.ownership(listing.id).await? {
+            // The drop was undone after the copy. With its name it is live again, and refused until it is recovered.
+            Some(OwnershipRecord { state: OwnershipState::Discarded(dropped), listing: known }) => {
+                let is_back = known.name == listing.name
+                    && self.archive.has_gone_back_to_drop(listing.id).await.map_err(crate::refusal::of)?;
+                if is_back {
+                    self.free_name_once(&known, dropped.at).await?;
+                }
+                is_back
+            }
             // It can't have gone back without its name. One that has vanished is left to `is_used`, which asks every replica.
             Some(_) if listing.group == 0 => false,
             Some(ownership) => {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Dropped, Error};
+use pagefold_history::{Dropped, Error, Presence};
 use pagefold_protocol::recovery::{self, Answer, State};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 
@@ -165,6 +165,11 @@ impl Node {
     async fn purge(&self, group: &Group, ownership: &OwnershipRecord) -> Result<(), Refusal> {
         match ownership.state {
             OwnershipState::Discarding(_) | OwnershipState::Discarded(_) => {
+                let id = ownership.listing.id;
+                if self.archive.has_gone_back_to_drop(id).await.map_err(refusal::of)? {
+                    // This fails if it has been held since.
+                    self.archive.drop_unopened(id).await.map_err(refusal::of)?;
+                }
                 if !OwnershipRecord::key(group, ownership.listing.id)
                     .swap(Some(ownership), Some(&ownership.with(OwnershipState::Dropping)))
                     .await?
@@ -188,7 +193,12 @@ impl Node {
         match ownership.state {
             OwnershipState::Discarding(_) => self.settle_drop(group, ownership.clone()).await.map(drop),
             OwnershipState::Discarded(dropped) if dropped.until <= Some(now) => {
-                self.purge(group, ownership).await
+                // If the commit store has gone back, the drop may have been undone since. A recovery finds out.
+                match self.archive.presence(ownership.listing.id).await {
+                    Ok(Presence::Stale) => Ok(()),
+                    Ok(_) | Err(Error::Damaged(_)) => self.purge(group, ownership).await,
+                    Err(error) => Err(refusal::of(error)),
+                }
             }
             _ => Ok(()),
         }

@@ -96,3 +96,56 @@ fn a_database_that_was_dropped_for_good_is_gone_after_the_recovery() {
     add_row(&pagefold, "gone");
     assert_eq!(rows(&pagefold, "gone"), "1");
 }
+
+/// A server whose commit store has gone back to when `shop`, which has two rows, was dropped.
+fn with_a_forgotten_undrop(since: &[&str]) -> Pagefold {
+    let mut pagefold = Pagefold::serve();
+    add_row(&pagefold, "shop");
+    pagefold.command(&["drop", "shop"]);
+    copy_commits(&mut pagefold);
+    pagefold.command(&["undrop", "shop"]);
+    add_row(&pagefold, "shop");
+    pagefold.command(since);
+    put_copy_back(&mut pagefold);
+    pagefold
+}
+
+#[test]
+fn a_database_whose_undrop_was_forgotten_cannot_be_created_anew() {
+    let pagefold = with_a_forgotten_undrop(&["gc", "shop"]);
+    for _ in 0..2 {
+        assert_eq!(shell(&pagefold, "shop", "CREATE TABLE other(x)"), None);
+    }
+    recover(&pagefold, &[]);
+    assert_eq!(names(&pagefold, &[]), ["shop"]);
+    assert_eq!(rows(&pagefold, "shop"), "2");
+}
+
+#[test]
+fn a_database_whose_undrop_was_forgotten_is_still_held() {
+    let pagefold = with_a_forgotten_undrop(&["hold", "shop", "--until", &in_seconds(3600)]);
+    assert!(complaint(&pagefold, &["drop", "shop", "--forever", "--yes"]).contains("held"));
+    recover(&pagefold, &[]);
+    assert_eq!(rows(&pagefold, "shop"), "2");
+}
+
+#[test]
+fn a_database_whose_undrop_was_forgotten_outlives_the_window_of_its_drop() {
+    let mut pagefold = Pagefold::serve();
+    for name in ["shop", "witness"] {
+        add_row(&pagefold, name);
+        pagefold.command(&["retention", name, "60s"]);
+    }
+    let witness = packs_of(&pagefold).join(id_of(&pagefold, "witness"));
+    ["shop", "witness"].iter().for_each(|name| _ = pagefold.command(&["drop", name]));
+    copy_commits(&mut pagefold);
+    pagefold.command(&["undrop", "shop"]);
+    pagefold.command(&["retention", "shop", "30d"]);
+    add_row(&pagefold, "shop");
+    put_copy_back(&mut pagefold);
+    // The scan that purges the later drop has looked at the earlier one too.
+    eventually("the other drop became final", || packs_in(&witness).is_empty());
+    sleep(Duration::from_secs(1));
+    recover(&pagefold, &[]);
+    assert_eq!(rows(&pagefold, "shop"), "2");
+}
