@@ -30,7 +30,8 @@ struct Stores {
 
 impl Stores {
     fn new() -> Arc<Self> {
-        let packs = Packs { objects: Objects::memory(), is_hung: false.into() }.into();
+        let packs =
+            Packs { objects: Objects::memory(), is_hung: false.into(), refuses_reads: false.into() }.into();
         Arc::new(Self { commits: Arc::default(), packs, made: Instant::now() })
     }
 }
@@ -39,6 +40,7 @@ impl Stores {
 struct Packs {
     objects: Objects,
     is_hung: AtomicBool,
+    refuses_reads: AtomicBool,
 }
 
 impl Packs {
@@ -61,6 +63,9 @@ impl PackStore for Packs {
     }
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
+        if self.refuses_reads.load(Relaxed) {
+            return Err(PackError::Missing(name.into()));
+        }
         self.once_up().await.get_range(name, range).await
     }
 
@@ -566,5 +571,45 @@ async fn a_request_for_the_lock_that_waits_for_the_layers_ends_with_its_transact
         next.send(lock(None));
         let answer = timeout(Duration::from_millis(100), next.receive()).await.expect("the lock was held");
         assert!(matches!(answer, Ok(Answer::Transaction(transaction::Answer::Locked { .. }))), "{answer:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_creation_under_a_lease_reads_no_checkpoint_of_a_database_that_has_its_name() {
+    let stores = Stores::new();
+    let node = start_on(&stores, "here").await;
+    let mut client = Client::connect(&node, Arc::default()).joining(&node, "*");
+    let shop = client.create("shop").await;
+    node.owner(shop).unwrap().history().checkpoint().await.unwrap();
+    assert!(node.seeded_under.lock().take().is_some());
+    stores.packs.refuses_reads.store(true, Relaxed);
+    let first = node.groups.first();
+    node.reserve(&"new".parse().unwrap(), &first, first.database_id(1)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn creations_that_wait_for_the_pack_store_keep_none_of_their_tenants_databases_from_being_opened() {
+    let stores = Stores::new();
+    let node = start_on(&stores, "here").await;
+    let [mut waiting, mut other] = [(); 2].map(|()| {
+        let mut client = Client::connect(&node, Arc::default()).joining(&node, "acme/*");
+        client.session.authorization.tenant = node.tenants.of(&Scope("acme/*".into()));
+        client
+    });
+    let open = |name: &str| {
+        Request::Cluster(Cluster::Open { name: name.parse().unwrap(), create: true, may_recall: false })
+    };
+    other.create("acme/warm").await;
+    assert!(node.seeded_under.lock().take().is_some());
+    stores.packs.is_hung.store(true, Relaxed);
+    (0..300).for_each(|number| waiting.send(open(&format!("acme/{number}"))));
+    sleep(Duration::from_millis(100)).await;
+
+    other.send(open("acme/warm"));
+    timeout(Duration::from_millis(100), other.receive()).await.expect("it had to wait").unwrap();
+    assert!(waiting.frames.is_empty(), "the others did not need the pack store");
+    stores.packs.is_hung.store(false, Relaxed);
+    for _ in 0..300 {
+        waiting.receive().await.unwrap();
     }
 }
