@@ -319,7 +319,9 @@ fn a_cell_that_is_down_keeps_no_other_from_being_listed_backed_up_or_recovered()
 
 #[test]
 fn a_damaged_name_does_not_stop_the_creation_of_others() {
-    let mut pagefold = Pagefold::cluster(&["--servers", "1", "--groups", "1"]);
+    let folder = tempfile::tempdir().unwrap();
+    let mut pagefold =
+        Pagefold::cluster(&["--servers", "1", "--groups", "1", "--packs", text(folder.path())]);
     for name in ["shop", "other"] {
         try_shell(&pagefold, name, "CREATE TABLE t(x)").unwrap();
         pagefold.command(&["gc", name]);
