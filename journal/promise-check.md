@@ -33,6 +33,11 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | 31d5812, at a load of 20 to 60 | all 12 | 700712 | 342 | 295,431 | Held. X10 and X43: 0. One lock was lost by a holder that was frozen or cut off, as documented. |
 | 31d5812, from version 3 | `upgrade` | 331275 | 56 | 37,397 | Held. X10 and X43: 0. |
 | 1c80c4c, at a load of up to 90 or so | all 12 | 507666 | 334 | 263,238 | Held. X10 and X43: 0. But other runs [broke D19](#mixed-connections-replayed) on this commit. |
+| bcdbedd, at a load of 50 to 120 | all 12 at 0.8 of their length, and `upgrade` from version 2 | 61001 | 322 | 118,199 | **Failed**: D7 and D9 13 times, all by the extension of version 2, and not looked into. **The harness failed** in `doctor` (8). |
+| bcdbedd | `lock`, `everything`, `doctor`, `big`, and `upgrade` from version 3 | 61002 | 183 | 77,253 | Every promise held, but **the harness failed** in `doctor` (8). |
+| bcdbedd | all faults and outages with two groups; an upgrade of the servers from 0f4ad6b; the lock with no faults | 61003 to 61005 | 130 | 56,573 | Held. |
+| bd96986, at a load of 50 to 100 | all 12 | 453970 | 334 | 125,515 | Held. |
+| 9f678a3 | `everything`, `lock`, `disks`, `merges`, `outages`, `moves` | 430128 | 268 | 107,437 | **Failed** once in `everything`, under B2, B4, B8, B11 and D20 (10). The other five held. |
 
 D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
 and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
@@ -53,12 +58,14 @@ and locks lost near a reset connection (X43). No run lost a commit, or gave a wr
 8. One of 57 spoiled records was missed. `doctor` sets an answer to 1, and this one was 1 already. With another value the same record is caught, under B2.
 9. One of 57 ways to spoil the record had nothing to spoil. It needs a probe of the database `ids`, and in its 30 s the probe had asked only three others. With a probe of `merge` the same record is caught.
    On 120c7ca it had again not asked `ids`, and the same record is caught with each of the four others.
+10. On SQLite 3.44.0, in a transaction under `writers=one` that another had overtaken, `integrity_check` [gave a busy error as a finding](bugs/integrity-check-gives-busy-as-row.md). So do 0f4ad6b and a local file
+    in WAL mode. The rows were right. The replay of that one fork stopped there. It is a known issue, and the round was not run again.
 
 The runs of 5c1d331 and ad9076c had no read beside a long hold with no fault, so they did not test D19 and D30. That of 633c495 had 108. Staged on ad9076c, none of 894 reads waited for a holder who had written 40 MB.
 The lock was free 0.02 s after its holder's death, and 2.94 s after a freeze.
 
 `doctor` spoils a good record to test the checkers. On fef59dd, 633c495, f29a7b6, 31d5812 and 1c80c4c they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
-The 3 GB index build was last run on f29a7b6.
+The 3 GB index build was last run on bcdbedd.
 The check says nothing of B16, D11, D15, D17, D32, D36, D38, D39, D41, D43, D44, D48 to D54, D57 to D59, D61 and D62.
 
 ## Crowds under TLS and tokens
@@ -198,6 +205,59 @@ On 1c80c4c three lone writes were also staged beside each of these migrations, w
 | 200 | 0.15 s | | 60 s | main | One saved, and two **busy early**, after 24 s. |
 | 200 | 0.15 s | 0.3 s | 300 s | main | Saved after 90 s, though the steps took 31 s. |
 | 500 | 0.5 s | | 600 s | main | **`SQLITE_SCHEMA`** after 231 s. |
+
+## Long and large transactions, and restarts
+
+Three servers and one etcd, each its own process, with TLS and a scoped token. Workers fork, and the children use their parents' connections. Plain SQLite replays every commit in order, and every failed attempt at its version.
+At the end the servers are killed, their disks emptied, and each database is read again. Planned faults are folds, moves and SIGTERMs. Hard ones add kills and pauses. Long transactions stay open for up to 7 s, and large commits have 2 to 15 MB.
+
+| commit | seed | load | faults | commits | verdict |
+| --- | --- | --- | ---: | ---: | --- |
+| bd96986 | 101 | long and large, planned | 35 | 1,988 | Answers right. **Needless busy errors** (3 below). In five of them the reason was that the transaction could no longer be checked; a large commit had come between, and why the reason differed was not traced. |
+| bd96986 | 102 | long and large, hard | 33 | 1,865 | Answers right. **A panic** (2 below). |
+| bd96986 | 103 | long and large, planned | 40 | 2,556 | Answers right. **A panic**, and **needless busy errors**. |
+| bd96986 | 104 | long and large, hard | 41 | 1,964 | Held. |
+| bd96986 | 105 | long and large, pauses | 13 | 1,748 | Held. |
+| bd96986 | 106 | 18 large writers, planned | 27 | 2,568 | Held, with 224 large commits. |
+| bd96986 | 107 | long, planned | 55 | 4,280 | Held. All 69 transactions without a conflict that spanned a move or a SIGTERM were saved. |
+| bd96986 | 108 | long, hard, SQLite 3.55.0 | 34 | 2,432 | Held. |
+| bd96986 | 110 | long, pauses | 7 | 868 | Answers right. It was run to confirm the harness's SIGHUP, below. |
+| 9f678a3 | 109 | 18 large writers under `BEGIN EXCLUSIVE`, planned | 26 | 2,726 | Held. All 366 large commits were saved. |
+| 9f678a3 | 111 | long, planned, SQLite 3.44.0 | 55 | 4,516 | Held. All 73 such transactions were saved. |
+| 9f678a3 | 112 | 18 large writers under `BEGIN EXCLUSIVE`, hard | 27 | 1,525 | Held. All 289 large commits were saved. |
+| 87646f5 | 113 | long, planned | 32 | 2,448 | Held. All 39 transactions without a conflict that spanned a move or a SIGTERM were saved. |
+
+Three complaints of seeds 101 and 102 were the harness's own. Two failed attempts did not fit their first snapshot; it had moved, and each fits one later version. Children that use an inherited connection drew their parent's random numbers, as
+documented, and that check was removed. A paused server died with no message. Its exit status was not kept, but the launching shell ended just then, and doing that on purpose in seed 110 killed one in the same way, by SIGHUP.
+
+| commit | what was tried, without TLS | verdict |
+| --- | --- | --- |
+| bd96986 | Seed 201: creations, forks, drops and undrops through 26 SIGTERMs. 1,527 commits, 535 creations. | Held. |
+| bd96986 | Seed 202: the same with two groups, through 43 kills and SIGTERMs. 1,864 commits, 629 creations. | **Failed** twice (1 below), and the check of those two of ten clients stopped there. No creation was refused. |
+| 87646f5 | Seed 203: the same with two groups, through 33 SIGTERMs. 2,794 commits, 940 creations. | Held. |
+| bd96986 | A clock an hour behind, a commit, and a kill before the fold: small, of 8 MB, and with two more restarts. | Held: the version before it still opened late in its window. bcdbedd refused it in 2 of 2. Three earlier forms of the test passed on both builds, and so prove nothing. |
+
+These were found, and all are also in bcdbedd or 0f4ad6b:
+
+1. `drop --forever`, within 10 s of a `drop` and while the last owner dies, says "Dropped for good" and deletes nothing.
+2. A thread of a server with TLS clients sometimes panics as it ends after SIGTERM (D13). The exit status is 0, and nothing is lost.
+3. A commit of over 896 kB makes every write transaction that is open beside it busy, whatever its table, and blames "the schema or the file's header".
+
+## Testers
+
+Five testers who wrote none of the code each took a part of bcdbedd or a commit soon after it, with loads and checkers of their own. Others then tried to break each fix.
+Each bug's entry says who found it. They all found new bugs, so more are likely, most of all in the retry packages.
+
+| part | what held | new bugs |
+| --- | --- | --- |
+| The commit path | About 128,000 commits on random schemas, replayed on plain SQLite, with 125 faults of a cluster and 2,183 restarts. | 3 of rank 3 |
+| Servers and storage | About 203,000 commits under TLS, scoped tokens and windows of 6 to 60 s, with 205 faults, 41 of them of disks. 4,000 databases with 200 writers. | 3 hangs, and 7 of rank 3 |
+| Clients | About 425,000 commits by Django, SQLAlchemy, Knex, TypeORM and `run`, with 759 faults of one server and its clients. | 5 of rank 1, and 2 more |
+| Operators' tools | About 1,600 restores, 1,400 backups and 1,000 recoveries, with 1,100 kills and 160 lost groups. Upgrades from three releases. | 1 of rank 1, and 8 more |
+| Machines and Ceph | 92,000 commits through 48 partitions and power cuts. Frozen disks, old OSDs, a full Ceph, rotated keys, and backups on S3 with cells. | 1 of rank 1, and 5 more |
+
+Two failures are **not explained**. One TypeORM run ended with a wrong counter, probably from a request that joined another's transaction, which has been fixed. In one run of partitions with Ceph
+(11 faults, 15,856 commits) a last read failed after `status` had passed. Neither the error nor the data was kept, and two runs with the same seed passed.
 
 ## The other checks
 

@@ -17,3 +17,5 @@ fixed, a write that changes nothing is validated, and this one lost.
 **With `writers=one`** that `INSERT` also waited for the lock, and gave the same row if another writer kept it. Outside a transaction it now takes none
 (`a_full_text_index_that_checks_itself_does_not_wait_for_the_one_writer`). Inside one it must, since SQLite tells of no later write. A local file in WAL mode gives that row
 in both cases: beside three writers it did so in 14,437 checks of 15,095.
+
+**Still open:** that case inside a transaction (`client/check_in_transaction_gives_busy_row`, which is expected to fail). The [independent check](../promise-check.md) met it once, on 9f678a3.
