@@ -131,6 +131,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`diff` showed a default that no query gave](bugs/diff-invents-default-value.md)
 - [`diff` said that nothing differed, and `blame` that a row had never existed](bugs/diff-misses-changes.md)
 - [`diff --sql` stored extreme reals one bit off](bugs/diff-sql-changes-reals.md)
+- [`drop --forever` said "Dropped for good" and deleted nothing](bugs/drop-forever-deletes-nothing.md)
 - [A dropped database came back live from a backup](bugs/dropped-comes-back-live.md)
 - [`diff` has to guess whether a column was renamed (open)](bugs/diff-wrong-around-added-columns.md)
 - [A power cut brought deleted packs back for good](bugs/dropped-fork-leaves-packs-for-ever.md)
@@ -191,6 +192,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Merges starved a slow writer that retried on new connections](bugs/merges-starve-reader.md)
 - [A backup that lacked a pack lost its later commits, though the pack store had those versions](bugs/missing-pack-is-not-rebuilt.md)
 - [With a short timeout, a move failed a large commit](bugs/move-fails-large-commit.md)
+- [A thread could panic as a server ended](bugs/sigterm-panics.md)
 - [SIGTERM or a move failed an open transaction that had no conflict](bugs/move-fails-open-transaction.md)
 - [Django's `@never_retry` was ignored on a method](bugs/never-retry-is-ignored.md)
 - [A new ext4 disk never joined](bugs/new-ext4-disk-never-joins.md)

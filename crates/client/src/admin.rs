@@ -226,7 +226,7 @@ impl Admin {
         request: Manage,
     ) -> Result<(DatabaseId, Answer), Error> {
         let network = &self.client.process()?.network;
-        Remote::open(network, &name.parse()?, false, |mut remote, _| {
+        let ask = |mut remote: Remote| {
             let (mut retries, mut lost) = (network.deadline(), false);
             loop {
                 let outcome = remote.manage(request.clone(), &mut retries, Deadline::after(LONGEST_WORK));
@@ -244,7 +244,12 @@ impl Admin {
                     (Outcome::Again(reason), _) => retries.retry(&reason)?,
                 }
             }
-        })
+        };
+        match request {
+            // A remembered database may have been gone already, which would pass for the work of a lost request.
+            Manage::Drop | Manage::Discard => ask(Remote::open_afresh(network, &name.parse()?)?),
+            _ => Remote::open(network, &name.parse()?, false, |remote, _| ask(remote)),
+        }
     }
 }
 

@@ -28,6 +28,9 @@ const START_WITHOUT_AFTER: Duration = Duration::from_secs(3);
 /// A server starts without its pack store after this long. It stores nothing there until it has checked it.
 const FIRST_CHECK_OF_PACKS: Duration = Duration::from_secs(1);
 
+/// How long a server that stops waits for a reactor that is stuck.
+const REACTORS_STOP_WITHIN: Duration = Duration::from_secs(5);
+
 /// What a server needs to run.
 pub struct Config {
     /// Where to accept clients. Port 0 picks a free one.
@@ -145,6 +148,8 @@ impl Server {
     pub async fn shutdown(mut self) {
         self.node.drain().await;
         self.tasks.shutdown().await;
+        // Their tasks use this runtime's timers, and would panic if it ended first.
+        let _ = timeout(REACTORS_STOP_WITHIN, self.reactors.stopped()).await;
     }
 }
 
@@ -161,4 +166,46 @@ fn own_address(listener: &TcpListener) -> io::Result<String> {
         return Ok(address.to_string());
     }
     Ok(format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), address.port()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use pagefold_store::{Embedded, Objects};
+    use tokio::net::TcpStream;
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_server_that_stops_waits_for_a_busy_reactor_but_not_for_ever() {
+        let folder = tempfile::tempdir().unwrap();
+        let commits = Embedded::open(&folder.path().join("commits")).unwrap();
+        let config = Config {
+            listen: ([127, 0, 0, 1], 0).into(),
+            advertise: None,
+            supervisor: None,
+            commits: CommitStores::Given(vec![Arc::new(commits)]),
+            home: 0,
+            packs: Arc::new(Objects::folder(&folder.path().join("packs")).unwrap()),
+            options: Options::default(),
+            turn_lease: Duration::from_millis(50),
+            forces_rows: false,
+            schedules_at_random: false,
+            security: Security::default(),
+        };
+        let server = Server::start(config).await.unwrap();
+        let _client = TcpStream::connect(server.address()).await.unwrap();
+        while server.reactors.first().is_none() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        let ((stuck, is_stuck), (_release, released)) = (oneshot::channel(), mpsc::channel::<()>());
+        server.reactors.first().unwrap().spawn(async move { (stuck.send(()), released.recv()) });
+        is_stuck.await.unwrap();
+
+        let began = Instant::now();
+        timeout(Duration::from_secs(120), server.shutdown()).await.expect("it stops all the same");
+        assert!(began.elapsed() >= REACTORS_STOP_WITHIN, "it left a reactor running");
+    }
 }

@@ -5,11 +5,12 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
 
-use pagefold_tests::Pagefold;
+use pagefold_client::Error;
+use pagefold_tests::{Pagefold, Sql};
 
-use crate::eventually;
 use crate::failover::Cluster;
 use crate::ledger::Ledger;
+use crate::{admin, eventually};
 
 static CUTS: AtomicU64 = AtomicU64::new(0);
 
@@ -43,6 +44,40 @@ fn a_commit_whose_answer_is_lost_is_saved_once_and_never_called_busy() {
         }
     });
     Ledger::run(&pagefold.uri("shop"), 3, |_| eventually("many were cut", || CUTS.load(SeqCst) >= 500));
+}
+
+/// Forwards bytes. If `cut` is set, it clears that and closes both sockets instead.
+fn forward_until(cut: &AtomicBool, mut from: TcpStream, mut to: TcpStream) {
+    let mut buffer = vec![0; 1 << 16];
+    while let Ok(count @ 1..) = from.read(&mut buffer)
+        && !cut.swap(false, SeqCst)
+        && to.write_all(&buffer[..count]).is_ok()
+    {}
+    let _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both));
+}
+
+#[test]
+fn a_drop_whose_request_is_lost_takes_no_credit_for_an_earlier_drop() {
+    let cut: &AtomicBool = Box::leak(Box::default());
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = relay.local_addr().unwrap().to_string();
+    let pagefold = Pagefold::serve_with(&["--advertise", &address]);
+    let real = ("127.0.0.1", pagefold.port());
+    thread::spawn(move || {
+        for client in relay.incoming().map_while(Result::ok) {
+            let Ok(server) = TcpStream::connect(real) else { return };
+            let back = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            thread::spawn(move || forward_until(cut, client, server));
+            thread::spawn(|| forward_until(&AtomicBool::new(false), back.0, back.1));
+        }
+    });
+    pagefold.open("shop").run("CREATE TABLE t(x)");
+    let remembers = admin(&address);
+    remembers.activity("shop").unwrap();
+    pagefold.command(&["drop", "shop"]);
+    cut.store(true, SeqCst);
+    let outcome = remembers.drop("shop");
+    assert!(matches!(outcome, Err(Error::NotFound(_))), "nothing was deleted, but it gave {outcome:?}");
 }
 
 /// Forwards bytes. While `mute` is set it swallows them, and then closes the connection if it `hangs_up`.

@@ -107,6 +107,11 @@ impl Remote {
         }
     }
 
+    /// A line to the database that has the name now, whatever this process or a server remembers.
+    pub fn open_afresh(network: &Arc<Network>, name: &Name) -> Result<Self, Error> {
+        Ok(Self::new(network.clone(), network.look_up(name, false, false)?.0, network.handle()))
+    }
+
     /// Turns to whichever database has the name now.
     pub fn find_or_create(&mut self) -> Result<(), Error> {
         self.traffic.round_trips += 1;

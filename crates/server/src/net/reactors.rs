@@ -4,7 +4,7 @@
 //! more than the request does. A reactor polls its own sockets and answers them itself. Whatever takes longer, it
 //! spawns on the shared runtime, where it holds up nobody.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::io;
 use std::num::NonZero;
 use std::pin::pin;
@@ -47,6 +47,17 @@ impl ReactorThreads {
     pub async fn visit_all(&self) {
         let visits: Vec<_> = self.0.lock().iter().map(|runtime| runtime.spawn(async {})).collect();
         join_all(visits).await;
+    }
+
+    /// Returns once each has stopped for good, which cancels a task that would never end.
+    pub async fn stopped(&self) {
+        let waits: Vec<_> = self.0.lock().iter().map(|runtime| runtime.spawn(pending::<()>())).collect();
+        join_all(waits).await;
+    }
+
+    #[cfg(test)]
+    pub fn first(&self) -> Option<Handle> {
+        self.0.lock().first().cloned()
     }
 }
 
