@@ -100,11 +100,9 @@ function markEffects(attempts) {
 // The lock would keep the work from writing the same database through another connection, so it goes on if the effect is in `database`.
 function prepareEffect(database) {
   const isAtRisk = (connection) => connection.canLose() && connection.db.name !== database;
-  const isEvicted = ({ db, transaction }) => transaction.isEvicted && !transaction.hasEnded && db.name !== database;
   for (const attempt of underWay()) {
-    const own = [...attempt.transactions].filter((it) => it.transaction.attempts[0] === attempt);
-    if (own.some(isEvicted)) throw busy("the transaction has been overtaken, so the rest of the work must not be done");
-    const unlocked = own.filter(isAtRisk).filter((it) => !it.takeLock());
+    const atRisk = [...attempt.transactions].filter((it) => isAtRisk(it) && it.transaction.attempts[0] === attempt);
+    const unlocked = atRisk.filter((it) => !it.takeLock());
     const isDoomed = unlocked.some(({ transaction }) => transaction.isStale && transaction.hasWritten);
     if (!(isDoomed || (unlocked.length && attempt.canRepeat()))) continue;
     attempt.hasLost = attempt.needsLock = true;

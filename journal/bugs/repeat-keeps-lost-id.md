@@ -20,9 +20,12 @@ The fix had also expired detached objects, which now get back the values that th
 A third independent tester found, on bd96986, that Django's `refresh_from_db` kept the lost attempt's values, so that a child was saved under the winner's parent. What it replaces is now put back.
 In SQLAlchemy a function that changed a detached object and then added it was no longer repeated, and a child that a lost attempt had made but not added was saved beside the next one's.
 A detached object is now remembered before its first change. If it came with none it is put back as it came, and children that were never added leave its collections.
+Another independent tester found that this (89659d0) also put back an `F()` that the lost attempt had itself assigned, so that the repeat raised `TypeError`, or applied it twice.
+An expression now carries the time at which it was made. One of the attempt's own is not put back: the field is read again or, in a new object, keeps its refreshed value.
+The third had also found that a new object behind a `SimpleLazyObject` kept its id, which was put back into the wrapper. That is now unwrapped, as is a child's parent.
 What the program's own code has put into an object stays, as in any loop that retries.
 
 **Test.** `tests/tests/clients/objects.py`. In `package.js`: "an object that TypeORM has saved in a lost attempt", "a repeat loads TypeORM's lazy relations again" and "each attempt gets the request's body as it came".
 
-**Cost.** From the first `retry`, the Python package wraps eight functions of Django's, and two of SQLAlchemy's. It listens as SQLAlchemy makes, loads and flushes objects, and uses its private state.
+**Cost.** From the first `retry`, the Python package wraps ten functions of Django's, and two of SQLAlchemy's. It listens as SQLAlchemy makes, loads and flushes objects, and uses its private state.
 The Node package wraps three more of TypeORM's, and copies each request's body. Speed was not measured. A function that attaches a changed object after it has been overtaken can fail with a busy error.

@@ -15,16 +15,21 @@ It also rolled back transactions that could not be repeated, and let a request j
 
 The second (0db0ae3) had a read make the transaction take the lock, or else roll it back to be repeated. A third independent tester found, on bd96986, that its request could then go on to an effect and be left half done,
 or leave the lock held after a busy `COMMIT`, so that later writes were acknowledged and lost. That was worse than the bug, so **all that a read did to a transaction is undone**.
-Both could also follow a write outside `retry`, even on bcdbedd. A transaction that has given way to one now refuses its request's effects, and ends at its `COMMIT` unless it has had a savepoint.
+Both could also follow a write outside `retry`, even on bcdbedd. A transaction that has given way to one now ends at its `COMMIT` unless it has had a savepoint.
+7fa8562 also had it refuse its request's effects. Another independent tester found that this kept a `catch` which logs to a second database from its `ROLLBACK`, so that the lock stayed held
+and later writes were acknowledged and lost. That was worse than the bug, so **that refusal is undone** too.
 
 **Still open.** Each has a test that is expected to fail.
 
 - A request can read the ids of an attempt that is then repeated (`programs/request_reads_lost_attempt`). Refusing the read and rolling the transaction back have both failed, as above.
   Not to repeat a transaction that has been read would make an error of each conflict beside a reader, which under TypeORM is ordinary use.
+- A request whose transaction has given way to a write goes on to its effect (`programs/evicted_request_has_its_effect`). Refusing the effect has failed, as above.
+- The busy error that comes in place of an effect can keep a `catch` from its `ROLLBACK`, even on bcdbedd (`programs/log_before_rollback_leaves_transaction_open`). A draft that ended such a transaction with its attempt
+  passed this script and kept the refusal above. It was left out: it skipped those with savepoints, and nobody else had tested it.
 - A transaction that has given way to a write keeps the lock if its next statement throws and the program never rolls back (`programs/evicted_transaction_keeps_lock`). Ending it with its attempt was not tried: a later `ROLLBACK` could end another's.
 - After a write outside `retry`, a write that has no transaction of its own still joins (`programs/bare_write_joins_anothers_transaction`). Refusing it would fail ordinary requests wherever a timer saves
   a log. It can't wait in the driver, which is synchronous, and TypeORM's `save` has by then decided to begin no transaction.
 
-**Test.** In `tests/tests/clients/package.js`: from "so does one whose time is up" to "a write outside any request does not make a request's transaction join another's".
+**Test.** In `tests/tests/clients/package.js`: from "so does one whose time is up" to "a write outside any request does not make a request's transaction join another's". Among them is "a transaction that has given way does not keep its request from logging the error and rolling back".
 
 **Cost.** A request whose time is up gets a busy error where it used to join.

@@ -9,6 +9,7 @@ import django
 import sqlalchemy
 from django.conf import settings
 from django.db import connection, connections, models, transaction
+from django.utils.functional import SimpleLazyObject
 from sqlalchemy.orm import DeclarativeBase, Session, mapped_column, relationship
 
 import pagefold
@@ -38,6 +39,13 @@ class Gift(Sale):
 
 class Item(models.Model):
     sale = models.ForeignKey(Sale, models.CASCADE)
+
+    class Meta:
+        app_label = "shop"
+
+
+class Receipt(models.Model):
+    sale = models.OneToOneField(Sale, models.DO_NOTHING, db_constraint=False)
 
     class Meta:
         app_label = "shop"
@@ -76,7 +84,7 @@ class ObjectsFromOutside(unittest.TestCase):
     def setUpClass(cls):
         for alias in connections:
             with connections[alias].schema_editor() as editor:
-                for model in Sale, Gift, Item:
+                for model in Sale, Gift, Item, Receipt:
                     editor.create_model(model)
         cls.engine = sqlalchemy.create_engine("sqlite+pagefold:///counter")
 
@@ -139,6 +147,30 @@ class ObjectsFromOutside(unittest.TestCase):
         sale.who = expression = models.F("who")
         self.lose_once(lambda: (seen.append(sale.who), sale.save(), sale.refresh_from_db()))
         self.assertEqual(seen, [expression] * 2)
+
+    def test_nor_does_it_bring_back_one_that_the_lost_attempt_has_assigned(self):
+        def rename():
+            seen.append(sale.who)
+            sale.save()
+            sale.who = make()
+            sale.save()
+            sale.refresh_from_db()
+
+        exclaimed = lambda: models.functions.Concat("who", models.Value("!"), output_field=models.TextField())
+        for make, who in (exclaimed, "me!"), (lambda: models.F("who"), "me"):
+            self.setUp()
+            sale, seen = Sale.objects.create(who="me"), []
+            self.lose_once(rename)
+            self.assertEqual(seen, ["me"] * 2)
+            self.assert_sold(who)
+
+    def test_a_lazy_object_loses_its_id_and_so_do_its_children(self):
+        real = Sale(who="me")
+        sale = SimpleLazyObject(lambda: real)
+        item, receipt = Item(sale=sale), Receipt()
+        self.lose_once(lambda: (setattr(receipt, "sale", sale), sale.save(), receipt.save(), item.save()))
+        self.assert_sold("me")
+        self.assertEqual([Item.objects.get().sale.who, Receipt.objects.get().sale.who], ["me"] * 2)
 
     def test_django_deletes_an_object_again(self):
         sale = Sale.objects.create(who="me")

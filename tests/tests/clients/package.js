@@ -389,12 +389,14 @@ test("a transaction that has given way ends at its busy COMMIT, with or without 
   });
 });
 
-test("a transaction that has given way keeps its request from its effect", () =>
+test("a transaction that has given way does not keep its request from logging the error and rolling back", () =>
   giveWay((own) => {
     try {
+      own.exec("INSERT INTO log VALUES (3)");
+    } catch (error) {
       pagefold.noteEffects();
-    } finally {
       own.exec("ROLLBACK");
+      throw error;
     }
   }));
 

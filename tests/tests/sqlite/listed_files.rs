@@ -187,6 +187,32 @@ fn so_does_one_that_has_yet_to_make_the_files_folder() {
 }
 
 #[test]
+fn what_root_makes_for_a_note_belongs_to_the_owner_of_the_folder_and_nothing_else_does() {
+    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
+
+    let pagefold = Pagefold::serve();
+    output(&mut shell(&pagefold, "shop.db=shop", "sqlite3 shop.db 'CREATE TABLE t(n)'"));
+    let site = pagefold.path("site");
+    fs::create_dir(&site).unwrap();
+    // Only root can give a folder away.
+    if chown(&site, Some(54321), Some(54322)).is_err() {
+        return;
+    }
+    fs::set_permissions(site.parent().unwrap(), fs::Permissions::from_mode(0o755)).unwrap();
+    let owner = |name| site.join(name).metadata().map(|it| (it.uid(), it.gid())).unwrap();
+    let run =
+        |name, script| output(&mut shell(&pagefold, &format!("{}/{name}=shop", site.display()), script));
+    run("data/app.db", "touch site/by-program");
+    for name in ["data", "data/app.db", "data/app.db.noted"] {
+        assert_eq!(owner(name), (54321, 54322), "{name}");
+    }
+    assert_eq!(owner("by-program").0, 0);
+    symlink("by-program", site.join("planted.db")).unwrap();
+    run("planted.db", "true");
+    assert_eq!(owner("by-program").0, 0);
+}
+
+#[test]
 fn a_note_that_no_program_has_opened_does_not_hide_a_wrong_pattern() {
     let pagefold = Pagefold::serve();
     output(pagefold.client("sh").args(["-ec", "mkdir var; sqlite3 var/app.db 'CREATE TABLE t(n)'"]));

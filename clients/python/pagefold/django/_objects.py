@@ -6,12 +6,15 @@ So would a row that the attempt has loaded into an older object, since the next 
 
 import functools
 import sqlite3
+import time
 import weakref
 
 from django.db import connections
-from django.db.models import ForeignObjectRel, Model, query
+from django.db.models import F, ForeignObjectRel, Model, query
 from django.db.models.deletion import Collector
+from django.db.models.expressions import BaseExpression
 from django.db.models.fields.mixins import FieldCacheMixin
+from django.utils.functional import LazyObject, empty
 
 from pagefold import _attempt, _connection
 
@@ -22,7 +25,7 @@ class _Before:
     """An object as it was before Django changed it in an attempt."""
 
     def __init__(self, instance):
-        self.instance = weakref.ref(instance)
+        self.instance = weakref.ref(_unwrapped(instance))
         self.relatives = dict(instance._state.fields_cache)
         self.prefetched = dict(getattr(instance, "_prefetched_objects_cache", {}))
         #: Its keys, whether it was new, and its database, if it has been saved or deleted since.
@@ -31,6 +34,13 @@ class _Before:
         self.loaded = set()
         #: The values and the relatives that a refresh has replaced since.
         self.replaced_values, self.replaced_relatives = {}, {}
+
+
+def _unwrapped(instance):
+    """A lazy object, such as `request.user`, passes on all but `vars`."""
+    while isinstance(instance, LazyObject) and instance._wrapped is not empty:
+        instance = instance._wrapped
+    return instance
 
 
 def _remember(instance):
@@ -63,7 +73,7 @@ def _restore(attempt, remembered):
     for instance, before in restored:
         # A child has copied its new parent's id. Django copies it again only if the child has none.
         for field in instance._meta.concrete_fields:
-            parent = field.get_cached_value(instance, None) if field.is_relation else None
+            parent = _unwrapped(field.get_cached_value(instance, None)) if field.is_relation else None
             if parent is not None and vars(parent).get(field.target_field.attname, "deferred") is None:
                 vars(instance)[field.attname] = None
         _forget_loaded(instance, before)
@@ -135,15 +145,31 @@ def _before_relative(field, instance, value):
         _remember(instance)
 
 
+@_comes_before(BaseExpression, "__init__")
+@_comes_before(F, "__init__")
+def _before_expression(expression, /, *_, **__):
+    expression._pagefold_made = time.monotonic()
+
+
+def _is_made_in(attempt, value):
+    return isinstance(value, (BaseExpression, F)) and getattr(value, "_pagefold_made", -1) >= attempt.began
+
+
 @_comes_before(Model, "refresh_from_db")
 def _before_refresh(instance, using=None, fields=None, *_, **__):
     is_all = not isinstance(fields, (list, tuple, set, frozenset))
     refreshed = [it for it in instance._meta.concrete_fields if is_all or it.name in fields or it.attname in fields]
     if not is_all:
         _remember_missing(instance, [it.attname for it in refreshed])
-    for before in _remember(instance):
+    for attempt, before in zip(_attempt.repeatable_functions(), _remember(instance)):
         for field in refreshed:
-            if field.attname in vars(instance) and field.attname not in before.replaced_values:
+            if field.attname not in vars(instance) or field.attname in before.replaced_values:
+                continue
+            if _is_made_in(attempt, vars(instance)[field.attname]):
+                # The next attempt assigns its own. Until then the field is read again, unless the row is new.
+                if not (before.identity and before.identity[1]):
+                    before.loaded.add(field.attname)
+            else:
                 before.replaced_values[field.attname] = vars(instance)[field.attname]
                 if field.is_relation and field.is_cached(instance):
                     before.replaced_relatives[field.name] = field.get_cached_value(instance)

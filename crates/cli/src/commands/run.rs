@@ -1,18 +1,20 @@
-use std::env;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
+use std::{env, thread};
 
 use anyhow::{Context, anyhow, ensure};
 use elf::ElfStream;
 use elf::abi::PT_INTERP;
 use elf::endian::AnyEndian;
 use pagefold_client::{Admin, Client, Error, Files, Place, Resolved, Settings, note, record};
+use rustix::process::{Gid, Uid, geteuid};
+use rustix::thread::{set_thread_gid, set_thread_uid};
 
 use crate::{inherited, local_copy, output};
 
@@ -118,8 +120,11 @@ fn note_existing_database(patterns: &Files, file: &Path) -> anyhow::Result<()> {
 
 /// Makes the file's folder too, which the program may have meant to do.
 fn leave_note(file: &Path, name: &str) -> anyhow::Result<()> {
-    let made = file.parent().map_or(Ok(()), fs::create_dir_all);
-    let Err(error) = made.and_then(|()| note::leave_unopened(file, name)) else { return Ok(()) };
+    let leave = || {
+        file.parent().map_or(Ok(()), fs::create_dir_all)?;
+        note::leave_unopened(file, name)
+    };
+    let Err(error) = as_owner_of_folder(file, leave).or_else(|_| leave()) else { return Ok(()) };
     let file = file.display();
     let doubt = format!(
         "{name} has data, but {file} is missing and cannot be made: {error}. Run `echo moved >{file}`, \
@@ -129,6 +134,22 @@ fn leave_note(file: &Path, name: &str) -> anyhow::Result<()> {
     ensure!(matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem), doubt);
     output::warn(&[doubt]);
     Ok(())
+}
+
+/// Has root do `work` as the owner of the nearest folder above `file`, since the program may go on as that user. Fails for anybody else.
+///
+/// A `chown` afterwards could be led to another file by a link. This only gives rights up, in a thread that then ends.
+fn as_owner_of_folder(file: &Path, work: impl FnOnce() -> io::Result<()> + Send) -> io::Result<()> {
+    let nearest = file.ancestors().skip(1).find_map(|folder| folder.metadata().ok());
+    let folder = nearest.filter(|it| geteuid().is_root() && it.uid() != 0).ok_or(ErrorKind::Unsupported)?;
+    let as_owner = || {
+        set_thread_gid(Gid::from_raw(folder.gid()))?;
+        set_thread_uid(Uid::from_raw(folder.uid()))?;
+        work()
+    };
+    thread::scope(|scope| {
+        thread::Builder::new().spawn_scoped(scope, as_owner)?.join().map_err(|_| ErrorKind::Other)?
+    })
 }
 
 /// The path by which the shell came here, if that has a link in it. A supervisor does not say, so the usual link is tried too.
