@@ -9,7 +9,8 @@
 **Fix.** While commits are being refused for that limit, collection takes whatever has expired. The window and holds are as they were.
 
 At first that was so even if the rows alone were over the limit. An independent tester of the fix found that after one refusal of a token with a low limit, twelve one-row commits of another had
-375 MB written in place of 2. Now what is sure to stay, which is the window and the base less a whole page for each that is gone, must be within the limit. Of several tokens' limits the highest counts.
+375 MB written in place of 2. Now what is sure to stay, which is the window and the base less a whole page for each that has changed, must be within the limit. Of several tokens' limits the highest counts.
+A second tester found that counting only the pages that were replaced whole left a thinned-out table refused (`and_once_its_rows_have_been_thinned_out_to_fit`).
 
 **Test.** `nor_does_a_refusal_for_a_limit_that_no_collection_can_meet`, in `crates/history/tests/promises/collection.rs`, and `and_takes_them_again_once_its_history_has_expired_however_little_that_frees`, in `tests/tests/security/limits.rs`.
 

@@ -12,3 +12,4 @@ only if the schema had changed.
 **Test.** `a_connection_that_sleeps_through_a_restore_does_not_keep_an_abandoned_full_text_setting`.
 
 **Cost.** Statements are prepared again after every restore. `PRAGMA schema_version` always differs from the restored version's, and a restore to the present makes a commit too.
+Write transactions that are open across a restore are busy more often: 32 of 352 in one run, against 1 of 398.

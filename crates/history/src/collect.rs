@@ -38,13 +38,16 @@ impl History {
         let stored = needed.len();
         let shape = self.commit(last.last).await?.shape;
         truncate_set(&mut needed, shape.page_count);
+        let mut untouched = needed.clone();
         for layer in &layers[at + 1..] {
-            needed -= &self.archive.packs.root(layer).await?.replaced;
+            let root = self.archive.packs.root(layer).await?;
+            needed -= &root.replaced;
+            untouched -= &root.pages;
         }
         let needed_bytes = largest.bytes as f64 * needed.len() as f64 / stored.max(1) as f64;
         let total: u64 = layers.iter().map(|layer| layer.bytes).sum();
-        // The pages that are gone may have been those that compress least. What a staged layer takes as a base is not known.
-        let gone = (stored - needed.len()) * shape.page_size.bytes() as u64;
+        // A page that has changed may have shrunk to nothing. What a staged layer takes as a base is not known.
+        let gone = (stored - untouched.len()) * shape.page_size.bytes() as u64;
         let stays = if largest.kind == Kind::Base { largest.bytes.saturating_sub(gone) } else { 0 };
         let may_fit =
             limit.is_some_and(|limit| self.usage().pack_bytes + stays <= limit.saturating_add(total));

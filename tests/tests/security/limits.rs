@@ -253,6 +253,30 @@ fn and_takes_them_again_once_its_history_has_expired_however_little_that_frees()
 }
 
 #[test]
+fn and_once_its_rows_have_been_thinned_out_to_fit() {
+    let server = Guarded::start();
+    let token = server.keys.token("ours/*", "admin");
+    let db = server.open("ours/shop", &token).unwrap();
+    db.run(
+        "PRAGMA secure_delete = ON; CREATE TABLE big AS WITH RECURSIVE c(i) AS
+            (SELECT 1 UNION ALL SELECT i + 1 FROM c WHERE i < 3000) SELECT randomblob(1000) AS a FROM c;
+        UPDATE big SET a = randomblob(1000)",
+    );
+    server.command(&token, "retention ours/shop 1s").unwrap();
+    let collect = || server.command(&token, "gc ours/shop").unwrap();
+    // The first load is garbage, so a base takes its place.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    (0..2).for_each(|_| drop(collect()));
+    let tight = server.open("ours/shop", &token_with(&server.keys, "--max-history-size=2850KB")).unwrap();
+    assert!(complaint(&tight, "UPDATE t SET a = 3").contains("history is over its limit"));
+    db.run("DELETE FROM big WHERE rowid % 6 = 0");
+    eventually(|| {
+        collect();
+        tight.execute_batch("UPDATE t SET a = 3").is_ok()
+    });
+}
+
+#[test]
 fn a_history_that_is_over_its_limit_ends_no_readers_snapshot() {
     for scope in ["*", "ours/*"] {
         let server = Guarded::start();
