@@ -97,6 +97,10 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [An open count made `sqlite3_serialize` give a short image](bugs/open-count-shortens-image.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
 - [A server whose pack mount was missing folded into the bare mount point](bugs/bare-mount-swallows-commits.md)
+- [A group without packs marked a bare mount point](bugs/empty-group-marks-bare-mount.md)
+- [A cold copy from before the marks refused its own pack store](bugs/cold-copy-refuses-own-store.md)
+- [`recover --from` takes a bare mount point for a new pack store (open)](bugs/repair-marks-bare-mount.md)
+- [A cluster with no database refuses any pack store but its first (open)](bugs/first-start-fixes-the-store.md)
 - [A backup passed over the log of a database that was dropped unopened](bugs/backup-omits-log-of-dropped.md)
 - [`blame` named an innocent commit across a lost interval](bugs/blame-names-wrong-author-after-gap.md)
 - [What a deterministic function read through a blob was not validated](bugs/blob-in-function-not-validated.md)

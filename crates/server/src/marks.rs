@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use pagefold_format::DatabaseId;
-use pagefold_history::{Archive, Error, Options};
+use pagefold_history::{Archive, Checkpoint, Error, Folder, Options};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::recovery::MARKS;
 use pagefold_store::{PackEntry, PackError, PackStore};
@@ -44,6 +44,14 @@ enum Finding {
     Present(String),
     /// The name of an object that would make the store pass.
     Absent(String),
+}
+
+/// What a group's databases say of a pack store that has no mark.
+enum Sample {
+    NoPacks,
+    Found,
+    /// The name of an object that would make the store pass.
+    Lacks(String),
 }
 
 /// A pack store that takes nothing unless it is the cluster's.
@@ -200,11 +208,25 @@ impl Marked {
     async fn lacks(&self, group: &Arc<Group>) -> Result<Option<String>, PackError> {
         let cell = self.in_cell_of(group.number);
         let notes = join_all(cell.iter().map(async |other| key(other).get().await)).await;
-        for note in notes.into_iter().flatten().flatten() {
+        for note in notes.iter().flatten().flatten() {
             if !self.has(&note.mark).await? {
-                return Ok(Some(note.mark));
+                return Ok(Some(note.mark.clone()));
             }
         }
+        let mut verdict = self.sample(group).await?;
+        if !notes.iter().flatten().any(Option::is_some) {
+            // A group with no packs can't tell by itself. One that is down must not stop the others' folds.
+            for (other, note) in cell.iter().zip(notes) {
+                if matches!(verdict, Sample::NoPacks) && note.is_ok() && other.number != group.number {
+                    verdict = self.sample(other).await?;
+                }
+            }
+        }
+        Ok(if let Sample::Lacks(name) = verdict { Some(name) } else { None })
+    }
+
+    /// Looks for the packs of some of a group's databases.
+    async fn sample(&self, group: &Arc<Group>) -> Result<Sample, PackError> {
         let (commits, options) =
             (group.store.clone(), Options { cache_bytes: 1 << 20, ..Options::default() });
         let archive = Archive::new(Arc::new(move |_| commits.clone()), self.store.clone(), options);
@@ -216,14 +238,26 @@ impl Marked {
                 found => found.ok().and_then(|it| it.layers().next().map(|layer| layer.home())),
             };
             if let Some(home) = home {
-                if !self.store.list(&home.to_string()).await?.is_empty() {
-                    return Ok(None);
+                if !self.store.list(&home.to_string()).await?.is_empty()
+                    || self.has_tombstone(record.listing.id).await?
+                {
+                    return Ok(Sample::Found);
                 }
                 has_packs = true;
             }
         }
         let by_hand = format!("{MARKS}/{}/accepted", group.database_id(0));
-        Ok((has_packs && !self.has(&by_hand).await?).then_some(by_hand))
+        if !has_packs {
+            return Ok(Sample::NoPacks);
+        }
+        Ok(if self.has(&by_hand).await? { Sample::Found } else { Sample::Lacks(by_hand) })
+    }
+
+    /// A commit store that has gone back names packs that have since been purged.
+    async fn has_tombstone(&self, id: DatabaseId) -> Result<bool, PackError> {
+        let mut folder = Folder::list(&*self.store, id).await.map_err(unavailable)?;
+        let found = folder.read(&*self.store).await.map_err(unavailable)?;
+        Ok(found.checkpoints.iter().any(Checkpoint::is_tombstone))
     }
 
     /// Puts a new mark, and says whether the group took it. Of several servers at once, it takes one's.

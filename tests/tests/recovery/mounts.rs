@@ -1,5 +1,6 @@
 //! A server that finds another folder where its pack store should be.
 
+use pagefold_store::{CommitStore, Embedded, Etcd, Op, Write};
 use pagefold_tests::Sql;
 
 use crate::*;
@@ -53,10 +54,8 @@ fn a_bare_mount_point_does_not_get_the_first_mark_of_a_cluster_that_has_packs() 
     // As an earlier release leaves it.
     fs::remove_dir_all(packs_of(&pagefold).join("marks")).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        use pagefold_store::{CommitStore, Embedded, Op, Write};
-        let ops = vec![Op::Delete("pack-store".into().."pack-storf".into())];
         let store = Embedded::open(&pagefold.data().join("commits")).unwrap();
-        store.write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
+        store.write(forget_mark()).await.unwrap();
     });
     unmount(&pagefold);
     pagefold.start();
@@ -65,4 +64,63 @@ fn a_bare_mount_point_does_not_get_the_first_mark_of_a_cluster_that_has_packs() 
     mount(&mut pagefold);
     pagefold.command(&["gc", "new"]);
     pagefold.command(&["verify", "shop"]);
+}
+
+#[test]
+fn a_group_without_packs_does_not_mark_a_bare_mount_point() {
+    let folder = tempfile::tempdir().unwrap();
+    let (packs, real) = (folder.path().join("packs"), folder.path().join("real"));
+    fs::create_dir(&packs).unwrap();
+    let mut pagefold = Pagefold::cluster(&["--servers", "1", "--groups", "2", "--packs", text(&packs)]);
+    pagefold.open("shop").run("CREATE TABLE t AS SELECT 7");
+    pagefold.command(&["gc", "shop"]);
+    let used = json(&pagefold, &["info", "shop"])["group"].as_u64().unwrap() as usize;
+    pagefold.stop();
+    fs::rename(&packs, &real).unwrap();
+    fs::create_dir(&packs).unwrap();
+    pagefold.start();
+    // As an earlier release leaves the groups.
+    let members: Vec<_> = pagefold.nodes().into_iter().filter(|node| node["role"] == "etcd").collect();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for group in [used, 1 - used] {
+        let url = format!("http://{}", members[3 * group]["address"].as_str().unwrap());
+        let forget = async || Etcd::new(&url).unwrap().write(forget_mark()).await;
+        eventually("the group forgot its mark", || runtime.block_on(forget()).is_ok());
+    }
+    pagefold.stop();
+    pagefold.start();
+    pagefold.stop();
+    fs::remove_dir_all(&packs).unwrap();
+    fs::rename(&real, &packs).unwrap();
+    pagefold.start();
+    pagefold.open("shop").run("INSERT INTO t VALUES (8)");
+    pagefold.command(&["gc", "shop"]);
+}
+
+fn forget_mark() -> Vec<Write> {
+    vec![Write { guards: Vec::new(), ops: vec![Op::Delete("pack-store".into().."pack-storf".into())] }]
+}
+
+#[test]
+fn a_cold_copy_without_a_mark_takes_its_store_though_its_databases_have_been_purged() {
+    let mut pagefold = Pagefold::serve();
+    let (commits, cold) = (pagefold.data().join("commits"), pagefold.path("cold"));
+    pagefold.open("old").run("CREATE TABLE t AS SELECT 7");
+    pagefold.command(&["gc", "old"]);
+    let old = packs_of(&pagefold).join(id_of(&pagefold, "old"));
+    pagefold.stop();
+    output(Command::new("cp").arg("-a").args([&commits, &cold]));
+    pagefold.start();
+    pagefold.open("new").run("CREATE TABLE t AS SELECT 8");
+    pagefold.command(&["gc", "new"]);
+    pagefold.command(&["drop", "old", "--forever", "--yes"]);
+    eventually("its packs were deleted", || fs::read_dir(&old).map_or(true, |mut it| it.next().is_none()));
+    pagefold.stop();
+    fs::remove_dir_all(&commits).unwrap();
+    fs::rename(&cold, &commits).unwrap();
+    let forget = async { Embedded::open(&commits).unwrap().write(forget_mark()).await };
+    tokio::runtime::Runtime::new().unwrap().block_on(forget).unwrap();
+    pagefold.start();
+    try_to_recover(&pagefold, &["--yes"]);
+    assert_eq!(pagefold.open("new").number("SELECT * FROM t"), 8);
 }
