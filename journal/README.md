@@ -118,6 +118,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [After a cold copy was put back, an undropped database was destroyed, or opened empty](bugs/cold-copy-forgets-undrop.md)
 - [After a cold copy was put back, names were wrong before and after `recover`](bugs/cold-copy-has-wrong-names.md)
 - [A server's first creation failed for one damaged name, and held up other opens](bugs/first-creation-reads-too-much.md)
+- [A server's first creation failed while the pack store was down](bugs/creation-fails-in-pack-outage.md)
 - [A commit was refused after another file had committed](bugs/commit-check-comes-too-late.md)
 - [A request was repeated after a thread or a queue had committed for it](bugs/commit-for-a-request-is-repeated.md)
 - [A large commit ignored its busy timeout](bugs/commit-ignores-busy-timeout.md)
@@ -319,6 +320,8 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A record that vanished from one store spread to a second, and the sound one was erased](bugs/vanished-record-spreads.md)
 - [`verify --all` failed on a busy database that was older than its window](bugs/verify-all-never-passes.md)
 - [`recover --verify` passed a database whose checkpoints were lost with its packs](bugs/verify-passes-lost-packs.md)
+- [`recover --verify` undid a drop](bugs/verify-undoes-drop.md)
+- [A dry run called a new database damaged](bugs/dry-run-calls-new-database-damaged.md)
 - [A container's uptime could end a window in a backup](bugs/virtual-uptime-ends-backup-window.md)
 - [`gc` on a machine whose date is ahead collected history inside the window](bugs/vouching-eats-the-window.md)
 - [Waiters and idle connections used up the memory that a holder needed](bugs/waiters-use-up-memory.md)

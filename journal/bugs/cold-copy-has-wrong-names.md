@@ -16,8 +16,8 @@ one whose last checkpoint says that it was dropped, and comes back before that o
 **Tests.** `a_name_that_was_forgotten_cannot_be_created_before_the_recovery`, `a_name_goes_to_the_database_that_had_it_last`,
 `a_database_that_was_dropped_for_good_is_gone_after_the_recovery`, `a_recovery_frees_the_names_that_were_dropped_after_the_state_that_a_commit_store_has_gone_back_to`.
 
-**Cost.** That first creation, or fork, lists every checkpoint, reads those that have no name in the catalog, and waits if the pack store is down. Until then, while another cell hangs, each creation there takes 2 s longer.
+**Cost.** That first creation, or fork, lists every checkpoint, reads those that have no name in the catalog, and waits [up to 5 s](creation-fails-in-pack-outage.md) if the pack store is down. Until then, while another cell hangs, each creation there takes 2 s longer.
 
-**Still open.** The names can be read only from all cells at once. While another cell's pack store is down, a server goes on creating without them, so the first form can
+**Still open.** The names can be read only from all cells at once. While the pack store or any cell of it is down, a server goes on creating without them, so the first form can
 still happen (`backups/cold_copy_and_cell_down`). Refusing would let one cell stop creation in all. Reading only the cells that are up would narrow it, and was not tried. It
 would not close it, since a fork is in its parent's cell, whatever its name.

@@ -11,4 +11,4 @@
 **Tests.** `a_damaged_name_does_not_stop_the_creation_of_others`, `the_first_creation_under_a_lease_reads_no_checkpoint_of_a_database_that_has_its_name`,
 `creations_that_wait_for_the_pack_store_keep_none_of_their_tenants_databases_from_being_opened`.
 
-**Cost.** The catalog is read in pages once for each lease. That first creation still needs the pack store, and the checkpoints of dropped databases.
+**Cost.** The catalog is read in pages once for each lease. That first creation still reads the checkpoints of dropped databases.

@@ -15,7 +15,7 @@ use pagefold_protocol::recovery::{Condition, State};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::authorization::Requester;
 use crate::chores::AwaitingTakeover;
@@ -35,6 +35,11 @@ const OWNED_NAMES_LAST: Duration = Duration::from_secs(10);
 /// A folder that is empty and no database's, so that listing it asks every cell for nothing.
 const IN_ALL_CELLS: &str = "nothing";
 const TO_HEAR_FROM_ALL_CELLS: Duration = Duration::from_secs(2);
+/// A pack store that gives only errors, or no answer, for this long is down.
+const TO_HEAR_FROM_PACK_STORE: Duration = Duration::from_secs(5);
+const BETWEEN_PROBES: Duration = Duration::from_secs(1);
+/// For how long creations then don't ask it again.
+const OUTAGE_LASTS: Duration = Duration::from_secs(10);
 
 /// The names in the first group's ownership records, and when they were read. Not every creation need read them all.
 #[derive(Default)]
@@ -224,7 +229,7 @@ impl Node {
     /// create an empty database in place of its own, if it came before the recovery.
     ///
     /// An old copy of a catalog says that this has been done. So a server does it again under each of its leases, none of
-    /// which lasts while a copy is put back.
+    /// which lasts while a copy is put back. That is put off while the pack store is down, which must not stop creation.
     async fn seed_if_due(&self, new: DatabaseId) -> Result<(), Refusal> {
         let first = self.groups.first();
         if !self.upgrade.is_complete(ProtocolVersion::V3) && key(&first, "").following(1).await?.is_empty() {
@@ -236,31 +241,52 @@ impl Node {
         }
         let (seeded, lease) = (Key::new(&first.records, "catalog".into()), first.leases.take().await?.id);
         let was_seeded = seeded.get().await?.is_some();
-        if was_seeded && *self.seeded_under.lock() == Some(lease) {
+        let is_put_off = self.seeding_put_off.lock().is_some_and(|at| at.elapsed() < OUTAGE_LASTS);
+        if was_seeded && (is_put_off || *self.seeded_under.lock() == Some(lease)) {
             return Ok(());
         }
         // Like a takeover it waits for the pack store, which must not hold up the tenant's other opens.
         let _waiting = AwaitingTakeover::in_group(groups::number_of(new))?;
-        if was_seeded && self.is_another_cell_down(new).await? {
-            return Ok(());
-        }
         let seed = async {
             self.seed().await?;
             seeded.set(Some(&())).await?;
             *self.seeded_under.lock() = Some(lease);
             Ok(())
         };
-        self.seeding.share(lease, seed).await
+        if !was_seeded {
+            return self.seeding.share(lease, seed).await;
+        }
+        let seed_again = async {
+            self.hear_from_cell_of(new).await;
+            if self.is_any_cell_down().await { Ok(()) } else { self.seeding.share(lease, seed).await }
+        };
+        let outage = async {
+            while timeout(TO_HEAR_FROM_PACK_STORE, self.hear_from_cell_of(new)).await.is_ok() {
+                sleep(BETWEEN_PROBES).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            seeded = seed_again => seeded,
+            () = outage => {
+                *self.seeding_put_off.lock() = Some(Instant::now());
+                Ok(())
+            }
+        }
     }
 
-    /// Whether the pack store answers for this id, but not in every cell. That must not stop the other cells.
-    async fn is_another_cell_down(&self, id: DatabaseId) -> Result<bool, Refusal> {
-        let store = self.archive.pack_store();
-        if self.groups.numbers().len() == 1 {
-            return Ok(false);
+    /// Waits until the pack store answers for this id.
+    async fn hear_from_cell_of(&self, id: DatabaseId) {
+        while Folder::list(self.archive.pack_store(), id).await.is_err() {
+            sleep(BETWEEN_PROBES).await;
         }
-        Folder::list(store, id).await.map_err(crate::refusal::of)?;
-        Ok(!matches!(timeout(TO_HEAR_FROM_ALL_CELLS, store.list(IN_ALL_CELLS)).await, Ok(Ok(_))))
+    }
+
+    /// Whether there are several cells, and not all answer. That must not stop the others.
+    async fn is_any_cell_down(&self) -> bool {
+        let store = self.archive.pack_store();
+        self.groups.numbers().len() > 1
+            && !matches!(timeout(TO_HEAR_FROM_ALL_CELLS, store.list(IN_ALL_CELLS)).await, Ok(Ok(_)))
     }
 
     async fn seed(&self) -> Result<(), Refusal> {

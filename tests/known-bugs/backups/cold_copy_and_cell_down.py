@@ -2,6 +2,7 @@
 """A cold copy of the first etcd group is put back while another cell's pack store is down. A database that was created after the copy opens empty.
 
 Cause: `seed_if_due` in server/src/catalog.rs needs every cell to learn the pack store's names, and does not let a cell that is down stop the others.
+The same happens if the database's own cell, or the only one, is down.
 With `control` as a second argument, the cell is up."""
 from lib import *
 

@@ -291,6 +291,13 @@ fn a_repair_names_a_database_whose_packs_and_checkpoints_neither_store_has() {
 }
 
 #[test]
+fn a_dry_run_does_not_call_a_new_database_damaged() {
+    let pagefold = Pagefold::serve();
+    drop(pagefold.open("empty"));
+    pagefold.command(&["recover", "--verify", "--dry-run"]);
+}
+
+#[test]
 fn a_backup_fails_while_a_dropped_database_has_commits_that_are_in_no_pack() {
     let mut pagefold = Pagefold::serve();
     let (record, back_up) = (Record::new(&pagefold, &["shop"]), ["backup", "--to", "backup"]);

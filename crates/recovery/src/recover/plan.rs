@@ -20,6 +20,8 @@ use crate::rescue::{Rescue, latest, rebuild};
 const SILENCE_OF_THE_DEAD: Duration = Duration::from_secs(120);
 /// How often a repair starts again because the database has rewritten the packs that were being read.
 const REPAIR_ATTEMPTS: usize = 3;
+/// A new database has its first checkpoint well within this.
+const TO_FIRST_CHECKPOINT: Duration = Duration::from_secs(60);
 
 /// A history to bring back, and what must be got out of its way.
 pub(super) struct Plan<'a> {
@@ -175,7 +177,11 @@ impl Recovery<'_> {
     ) -> Result<Vec<Plan<'a>>, Error> {
         let is_repair = self.options.verify || !self.options.only.is_empty();
         if others.is_empty() {
-            if is_repair {
+            let age = Duration::from_micros(self.now.earliest.0.saturating_sub(listing.created.0));
+            let may_have_none = self.options.dry_run && age < TO_FIRST_CHECKPOINT;
+            if is_repair && may_have_none && self.stored(listing.id).await?.is_none() {
+                self.warn(format!("{} is new and has no checkpoint, so it is not checked", listing.name));
+            } else if is_repair {
                 // A pack store that is new or has gone back has no checkpoint that names the packs it lacks.
                 self.current(listing.id).await?;
                 self.repair(listing, others).await?;

@@ -65,6 +65,8 @@ pub struct Node {
     pub seeding: SingleFlight<LeaseId, Result<(), Refusal>>,
     /// The lease in the first group under which this server last gave the catalog the pack store's names.
     pub seeded_under: Mutex<Option<LeaseId>>,
+    /// When it last went on without them, because the pack store was down.
+    pub seeding_put_off: Mutex<Option<Instant>>,
     /// Its pack store, if that is checked for being the cluster's.
     pub marked: OnceLock<Arc<Marked>>,
     gaps: Gaps,
@@ -168,6 +170,7 @@ impl Node {
             marked: OnceLock::new(),
             seeding: SingleFlight::default(),
             seeded_under: None.into(),
+            seeding_put_off: None.into(),
             gaps: Gaps::default(),
             oldest_running: OldestRunning::default(),
             table: Mutex::default(),

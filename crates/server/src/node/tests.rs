@@ -613,3 +613,42 @@ async fn creations_that_wait_for_the_pack_store_keep_none_of_their_tenants_datab
         waiting.receive().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_first_creation_under_a_lease_goes_on_in_an_outage_and_a_later_one_reads_the_names() {
+    let stores = Stores::new();
+    let node = start_on(&stores, "here").await;
+    let mut client = Client::connect(&node, Arc::default()).joining(&node, "*");
+    client.create("shop").await;
+    assert!(node.seeded_under.lock().take().is_some());
+    stores.packs.is_hung.store(true, Relaxed);
+    timeout(Duration::from_secs(10), client.create("new")).await.expect("it waited for the pack store");
+    timeout(Duration::from_secs(1), client.create("next")).await.expect("it waited again");
+    assert!(node.seeded_under.lock().is_none());
+
+    stores.packs.is_hung.store(false, Relaxed);
+    sleep(Duration::from_secs(11)).await;
+    client.create("later").await;
+    assert!(node.seeded_under.lock().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_that_waits_for_the_pack_store_does_not_undo_a_drop() {
+    let stores = Stores::new();
+    let node = start_on(&stores, "here").await;
+    let shop = Client::connect(&node, Arc::default()).joining(&node, "*").create("shop").await;
+    let (owner, first) = (node.owner(shop).unwrap(), node.groups.first());
+    owner.history().checkpoint().await.unwrap();
+    stores.packs.is_hung.store(true, Relaxed);
+    let drop = async {
+        sleep(Duration::from_millis(100)).await;
+        // The first two steps of a drop.
+        let (key, dropped) = (OwnershipRecord::key(&first, shop), owner.history().drop_now());
+        let record = key.get().await.unwrap().unwrap();
+        key.set(Some(&record.with(OwnershipState::Discarding(dropped)))).await.unwrap();
+        node.free_name_once(&record.listing, dropped.at).await.unwrap();
+        stores.packs.is_hung.store(false, Relaxed);
+    };
+    let (name, ()) = tokio::join!(node.publish(shop), drop);
+    assert_eq!(node.listed(&name.unwrap()).await.unwrap(), None);
+}

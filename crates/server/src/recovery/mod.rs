@@ -299,7 +299,7 @@ impl Node {
         self.actions.record(grant, &database, "repair", format!("the pack {name}"), async { Ok(()) }).await
     }
 
-    async fn publish(&self, database: DatabaseId) -> Result<Name, Refusal> {
+    pub async fn publish(&self, database: DatabaseId) -> Result<Name, Refusal> {
         let group = self.groups.of(database).await?;
         let key = OwnershipRecord::key(&group, database);
         let ownership = key.get().await?.ok_or(Refusal::NoDatabase)?;
@@ -335,7 +335,13 @@ impl Node {
                 }
             }
             (state, _) if state.as_listed() == State::Live => {
-                self.take_name(&listing).await?.then_some(()).ok_or_else(|| taken(&listing))?;
+                // A name undoes a drop. One that has freed the name meanwhile changed the record first, so that is read last.
+                let is_named = self.listed(&listing.name).await? == Some(database);
+                if is_named {
+                    self.post(&listing.name, Some(database)).await;
+                } else if key.get().await?.is_some_and(|it| it.state.as_listed() == State::Live) {
+                    self.take_name(&listing).await?.then_some(()).ok_or_else(|| taken(&listing))?;
+                }
             }
             _ => {}
         }
