@@ -22,6 +22,9 @@ In SQLAlchemy a function that changed a detached object and then added it was no
 A detached object is now remembered before its first change. If it came with none it is put back as it came, and children that were never added leave its collections.
 Another independent tester found that this (89659d0) also put back an `F()` that the lost attempt had itself assigned, so that the repeat raised `TypeError`, or applied it twice.
 An expression now carries the time at which it was made. One of the attempt's own is not put back: the field is read again or, in a new object, keeps its refreshed value.
+One more found that a plain value which the attempt had assigned, and taken back by a refresh, was put back too, so that one sale counted twice. We can't tell who assigned a value, so now only
+expressions and new parents are put back (`test_a_change_that_a_refresh_has_thrown_away_stays_so`). **Still open:** other refreshed values stay, and an older `F()` that the attempt
+has assigned comes back (`programs/refresh_outlasts_lost_attempt`, which is expected to fail).
 The third had also found that a new object behind a `SimpleLazyObject` kept its id, which was put back into the wrapper. That is now unwrapped, as is a child's parent.
 What the program's own code has put into an object stays, as in any loop that retries.
 

@@ -148,6 +148,16 @@ class ObjectsFromOutside(unittest.TestCase):
         self.lose_once(lambda: (seen.append(sale.who), sale.save(), sale.refresh_from_db()))
         self.assertEqual(seen, [expression] * 2)
 
+    def test_a_change_that_a_refresh_has_thrown_away_stays_so(self):
+        def change_and_discard():
+            sale.save()
+            sale.who += "!"
+            sale.refresh_from_db()
+
+        sale = Sale.objects.create(who="me")
+        self.lose_once(change_and_discard)
+        self.assert_sold("me")
+
     def test_nor_does_it_bring_back_one_that_the_lost_attempt_has_assigned(self):
         def rename():
             seen.append(sale.who)

@@ -32,7 +32,7 @@ class _Before:
         self.identity = None
         #: The attributes that have been loaded since.
         self.loaded = set()
-        #: The values and the relatives that a refresh has replaced since.
+        #: The expressions and the new parents that a refresh has replaced since.
         self.replaced_values, self.replaced_relatives = {}, {}
 
 
@@ -155,6 +155,13 @@ def _is_made_in(attempt, value):
     return isinstance(value, (BaseExpression, F)) and getattr(value, "_pagefold_made", -1) >= attempt.began
 
 
+def _is_added_in(attempt, instance):
+    if instance is None:
+        return False
+    before = dict(zip(_attempt.repeatable_functions(), _remember(instance)))[attempt]
+    return bool(before.identity and before.identity[1])
+
+
 @_comes_before(Model, "refresh_from_db")
 def _before_refresh(instance, using=None, fields=None, *_, **__):
     is_all = not isinstance(fields, (list, tuple, set, frozenset))
@@ -169,10 +176,12 @@ def _before_refresh(instance, using=None, fields=None, *_, **__):
                 # The next attempt assigns its own. Until then the field is read again, unless the row is new.
                 if not (before.identity and before.identity[1]):
                     before.loaded.add(field.attname)
-            else:
+            # No other value is put back: the attempt may have assigned it, and refreshed to take that back.
+            elif isinstance(vars(instance)[field.attname], (BaseExpression, F)):
                 before.replaced_values[field.attname] = vars(instance)[field.attname]
-                if field.is_relation and field.is_cached(instance):
-                    before.replaced_relatives[field.name] = field.get_cached_value(instance)
+            elif field.is_relation and _is_added_in(attempt, parent := field.get_cached_value(instance, None)):
+                before.replaced_values[field.attname] = vars(instance)[field.attname]
+                before.replaced_relatives[field.name] = parent
 
 
 @_comes_before(query, "prefetch_one_level")
