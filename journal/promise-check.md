@@ -38,6 +38,9 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | bcdbedd | all faults and outages with two groups; an upgrade of the servers from 0f4ad6b; the lock with no faults | 61003 to 61005 | 130 | 56,573 | Held. |
 | bd96986, at a load of 50 to 100 | all 12 | 453970 | 334 | 125,515 | Held. |
 | 9f678a3 | `everything`, `lock`, `disks`, `merges`, `outages`, `moves` | 430128 | 268 | 107,437 | **Failed** once in `everything`, under B2, B4, B8, B11 and D20 (10). The other five held. |
+| 5e22fbc, after the last fixes but one to the Django package | all 12 | 792995 | 337 | 297,136 | Held. X10 and X43: 0. |
+| 5e22fbc | `big` | 389343 | | | Held. |
+| 5e22fbc, from version 3 | `upgrade` | 908531 | 57 | 29,839 | **Failed**: D10 once, and D55 for the same event, by the extension of version 3 (11). |
 
 D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
 and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
@@ -60,12 +63,14 @@ and locks lost near a reset connection (X43). No run lost a commit, or gave a wr
    On 120c7ca it had again not asked `ids`, and the same record is caught with each of the four others.
 10. On SQLite 3.44.0, in a transaction under `writers=one` that another had overtaken, `integrity_check` [gave a busy error as a finding](bugs/integrity-check-gives-busy-as-row.md). So do 0f4ad6b and a local file
     in WAL mode. The rows were right. The replay of that one fork stopped there. It is a known issue, and the round was not run again.
+11. As an owner restarted, a client with the extension of 9bf803e got `SQLITE_SCHEMA`, "no such table: rt", on SQLite 3.40.1. Nothing was lost. That matches [a bug of that extension](failed-operations.md),
+    which 946dec6 fixed before 0f4ad6b. The cause is inferred, and was not reproduced. No newer extension met it, and the round was not run again.
 
 The runs of 5c1d331 and ad9076c had no read beside a long hold with no fault, so they did not test D19 and D30. That of 633c495 had 108. Staged on ad9076c, none of 894 reads waited for a holder who had written 40 MB.
 The lock was free 0.02 s after its holder's death, and 2.94 s after a freeze.
 
 `doctor` spoils a good record to test the checkers. On fef59dd, 633c495, f29a7b6, 31d5812 and 1c80c4c they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
-The 3 GB index build was last run on bcdbedd.
+The 3 GB index build was last run on 5e22fbc.
 The check says nothing of B16, D11, D15, D17, D32, D36, D38, D39, D41, D43, D44, D48 to D54, D57 to D59, D61 and D62.
 
 ## Crowds under TLS and tokens
@@ -325,3 +330,4 @@ control needs a saved commit to be repeated. With its rival in another process i
 In 24 more runs it passed 21 times and missed its set-up 3 times, against 22 and 2 on fef59dd. No server died.
 
 On a release build of ce20b3f, 137 passed, and all 58. `client/known_returning_row_is_lost` still shows for the frozen process, and the same three can't reach their faults.
+So it was on 5e22fbc.
