@@ -26,6 +26,8 @@ One more found that a plain value which the attempt had assigned, and taken back
 expressions and new parents are put back (`test_a_change_that_a_refresh_has_thrown_away_stays_so`). **Still open:** other refreshed values stay, and an older `F()` that the attempt
 has assigned comes back (`programs/refresh_outlasts_lost_attempt`, which is expected to fail).
 The third had also found that a new object behind a `SimpleLazyObject` kept its id, which was put back into the wrapper. That is now unwrapped, as is a child's parent.
+A tester of that mend tried 416 variants, and found three that are **still open**, with no fix tried: an older object keeps a parent that the lost attempt made and assigned, which is read or
+makes `save()` raise, and a parent given as `…_ptr` is saved twice (`programs/repeat_keeps_lost_parent`, which is expected to fail). All three came with this fix, or changed with it.
 What the program's own code has put into an object stays, as in any loop that retries.
 
 **Test.** `tests/tests/clients/objects.py`. In `package.js`: "an object that TypeORM has saved in a lost attempt", "a repeat loads TypeORM's lazy relations again" and "each attempt gets the request's body as it came".
