@@ -249,6 +249,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A request whose first effect came inside a transaction was left half done](bugs/request-left-half-done.md)
 - [A repeated function saved its object over the winner's row](bugs/repeat-keeps-lost-id.md)
 - [A request in Node read, or joined, another's attempt](bugs/request-meets-anothers-attempt.md)
+- [A failed transaction in Node outlasted its request](bugs/failed-transaction-outlasts-request.md)
 - [A view that gathered two transactions was left half done](bugs/gathered-transactions-half-done.md)
 - [SQLAlchemy refused `BEGIN EXCLUSIVE` and `VACUUM`](bugs/sqlalchemy-refuses-begin.md)
 - [On a new machine a program took its database for new, and emptied it](bugs/run-hides-existing-database.md)

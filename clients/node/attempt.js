@@ -106,6 +106,7 @@ function prepareEffect(database) {
     const isDoomed = unlocked.some(({ transaction }) => transaction.isStale && transaction.hasWritten);
     if (!(isDoomed || (unlocked.length && attempt.canRepeat()))) continue;
     attempt.hasLost = attempt.needsLock = true;
+    for (const { transaction } of unlocked) transaction.hasFailed = true;
     throw busy("the transaction must begin again under the lock, before this has any effect");
   }
 }

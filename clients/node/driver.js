@@ -67,16 +67,22 @@ function learn(place, hasAwaited) {
 // What is known of a connection, which all the requests of a process may share.
 class Connection {
   // The open transaction. Its `attempts` are those that began it, from the inside out. It `isLost` if its COMMIT was busy.
+  // It `hasFailed` if we have thrown a busy error to have it rolled back.
   transaction = null;
   // The attempts whose transaction has failed, and whose driver has yet to roll it back.
   owedRollbacks = new WeakSet();
   // The attempts that have been refused a part in another's transaction, and have had none since.
   turnedAway = new WeakSet();
+  // The attempts whose transaction we have ended for them, and that don't know it yet. `lastCutOff` is the latest.
+  cutOff = new WeakSet();
+  lastCutOff = null;
   // When code that is part of no attempt last saved something.
   lastStrayCommit = -Infinity;
   // Code that can't wait has met a request's transaction here. So those take the lock, and can be joined as on a local file.
   isShared = false;
   isWatchingForAwait = false;
+  // TypeORM has begun a transaction here.
+  isTypeORM = false;
 
   constructor(db) {
     this.db = db;
@@ -86,6 +92,8 @@ class Connection {
   watch(kind, sql, run) {
     this.follow([]);
     for (const attempt of underWay()) attempt.connections.add(this);
+    const cutOff = kind !== "read" && this.findCutOff(kind);
+    if (cutOff) return this.answerCutOff(cutOff, kind, run);
     if (this.transaction?.isLost && this.hasMovedOn(kind)) this.rollBack();
     // TypeORM follows a refused SAVEPOINT with a ROLLBACK, which would end the other's transaction.
     if (kind.startsWith("rollback") && this.isTurnedAway()) throw this.turnAway();
@@ -98,7 +106,16 @@ class Connection {
     if (kind === "read" && this.otherHolders().length) this.ask("PRAGMA schema_version");
     const result = this.report(kind, sql, run);
     if (kind === "savepoint") this.transaction.savepoints.add(sql);
+    if (kind !== "read" && this.transaction) this.countGuests(kind, sql);
     return result;
+  }
+
+  // Counts the savepoints that others have open in the transaction. If in doubt it counts too many.
+  countGuests(kind, sql) {
+    const { transaction } = this;
+    if (kind === "rollbackTo" || lineage().includes(transaction.attempts[0])) return;
+    if (kind === "write" && /^\s*RELEASE\b/i.test(sql)) transaction.guests = Math.max(transaction.guests - 1, 0);
+    else if (/\bSAVEPOINT\b/i.test(sql)) transaction.guests++;
   }
 
   // Runs a statement that may begin a transaction. That must not lose if it can't be repeated, or may hold others' writes.
@@ -166,7 +183,7 @@ class Connection {
   follow(attempts, sql = "") {
     if (this.db.inTransaction && !this.transaction) {
       const isLocked = /\bBEGIN\s+EXCLUSIVE\b/i.test(sql);
-      this.transaction = { attempts, isLocked, hasWritten: false, isLost: false, savepoints: new Set() };
+      this.transaction = { attempts, isLocked, hasWritten: false, isLost: false, savepoints: new Set(), guests: 0 };
       for (const attempt of attempts) attempt.transactions.add(this);
     } else if (!this.db.inTransaction && this.transaction) {
       this.release();
@@ -357,9 +374,47 @@ class Connection {
       this.owedRollbacks.add(lineage()[0]);
       throw busy(OVERTAKEN);
     }
-    if (kind !== "rollback" && kind !== "rollbackTo") throw busy(OVERTAKEN);
+    if (kind !== "rollback" && kind !== "rollbackTo") {
+      this.transaction.hasFailed = true;
+      throw busy(OVERTAKEN);
+    }
     this.transaction.hasEnded = true;
     return kind === "rollback" ? this.report("commit", "COMMIT", run) : run("SELECT 1");
+  }
+
+  // A transaction that we have made fail must not outlast its request, which on a local file would have needed no ROLLBACK.
+  // So this does what that would. An ORM keeps its own count of transactions, and is left to end them.
+  endFailed() {
+    this.follow([]);
+    if (!this.transaction?.hasFailed || this.isTypeORM || this.isKnex()) return;
+    const { attempts, guests, isEvicted, isLocked } = this.transaction;
+    if (guests || attempts.some((it) => !it.isOver || it.isAbandoned)) return;
+    // One that has got the lock since may hold others' writes beside its own.
+    if (isLocked && !isEvicted) return;
+    for (const sql of isEvicted ? ["COMMIT", "ROLLBACK"] : ["ROLLBACK"]) {
+      try {
+        if (this.db.inTransaction) exec.call(this.db, sql);
+      } catch (error) {
+        process.emitWarning(`pagefold could not ${sql} what a failed request has left open: ${error.message}`);
+      }
+    }
+    this.follow([]);
+    if (!this.transaction) this.cutOff.add((this.lastCutOff = attempts[0]));
+  }
+
+  // The attempt to whose ended transaction a statement belongs. Its ROLLBACK may come from outside, as from an error handler.
+  findCutOff(kind) {
+    const own = lineage().find((it) => this.cutOff.has(it));
+    if (own || kind !== "rollback" || underWay().length || !this.cutOff.has(this.lastCutOff)) return own;
+    return (!this.transaction || this.transaction.attempts.some((it) => !it.isOver)) && this.lastCutOff;
+  }
+
+  // The rest of that transaction must not be saved by itself, nor its ROLLBACK end another's.
+  answerCutOff(attempt, kind, run) {
+    if (kind === "rollback" || kind === "commit") this.cutOff.delete(attempt);
+    if (kind === "commit") this.owedRollbacks.add(attempt);
+    if (kind.startsWith("rollback")) return run("SELECT 1");
+    throw busy(OVERTAKEN);
   }
 
   report(kind, sql, run) {

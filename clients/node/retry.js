@@ -43,6 +43,7 @@ async function repeat(work, limits, history, rewind) {
       rewind();
     } finally {
       attempt.isOver = true;
+      for (const connection of [...attempt.transactions]) connection.endFailed();
       takesLock ||= attempt.needsLock;
       // Work that could not begin again, as when it catches every error, would otherwise fail each time.
       history.needsLock ||= attempt.needsLock && !attempt.isAbandoned;

@@ -47,6 +47,7 @@ function inTurn(step) {
 function afterAnothers(start) {
   return function (...args) {
     const connection = watched.get(this.driver?.databaseConnection);
+    if (connection) connection.isTypeORM = true;
     const tryStart = () => (connection?.mustWait() ? sleep(1).then(tryStart) : start.apply(this, args));
     return tryStart();
   };

@@ -24,9 +24,8 @@ and later writes were acknowledged and lost. That was worse than the bug, so **t
 - A request can read the ids of an attempt that is then repeated (`programs/request_reads_lost_attempt`). Refusing the read and rolling the transaction back have both failed, as above.
   Not to repeat a transaction that has been read would make an error of each conflict beside a reader, which under TypeORM is ordinary use.
 - A request whose transaction has given way to a write goes on to its effect (`programs/evicted_request_has_its_effect`). Refusing the effect has failed, as above.
-- The busy error that comes in place of an effect can keep a `catch` from its `ROLLBACK`, even on bcdbedd (`programs/log_before_rollback_leaves_transaction_open`). A draft that ended such a transaction with its attempt
-  passed this script and kept the refusal above. It was left out: it skipped those with savepoints, and nobody else had tested it.
-- A transaction that has given way to a write keeps the lock if its next statement throws and the program never rolls back (`programs/evicted_transaction_keeps_lock`). Ending it with its attempt was not tried: a later `ROLLBACK` could end another's.
+  It would still keep a `catch` from its `ROLLBACK` under TypeORM, whose transactions are not ended with their request.
+- A transaction that gets a busy error and no `ROLLBACK` is now [ended with its request](failed-transaction-outlasts-request.md), but not in every case (`programs/evicted_query_runner_keeps_lock`).
 - After a write outside `retry`, a write that has no transaction of its own still joins (`programs/bare_write_joins_anothers_transaction`). Refusing it would fail ordinary requests wherever a timer saves
   a log. It can't wait in the driver, which is synchronous, and TypeORM's `save` has by then decided to begin no transaction.
 

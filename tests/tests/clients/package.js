@@ -400,6 +400,82 @@ test("a transaction that has given way does not keep its request from logging th
     }
   }));
 
+test("a transaction that has given way ends with its request, if that never rolls back", async () => {
+  const insert = (own) => own.exec("INSERT INTO log VALUES (3)");
+  for (const rest of [insert, count, (own) => own.transaction(insert)(own)]) {
+    db.exec("DELETE FROM log");
+    await giveWay(rest);
+  }
+});
+
+// Runs `check` after a request has left open a transaction that we made fail. `late` runs code as what is left of that request.
+async function afterFailure(fail, check) {
+  db.exec("DELETE FROM log");
+  const own = new Database("counter.db", { timeout: 60_000 });
+  const insert = (line) => own.exec(`INSERT INTO log VALUES (${line})`);
+  let late;
+  const work = async () => {
+    own.exec("BEGIN"), insert(1);
+    late = require("node:async_hooks").AsyncResource.bind((it) => it());
+    await null;
+    interfere(), fail(own, insert);
+  };
+  try {
+    await assert.rejects(pagefold.retry(work)(), pagefold.isBusy);
+    await check({ own, insert, late });
+  } finally {
+    own.close();
+  }
+}
+
+const FAILURES = [
+  [(_, insert) => (outside(() => insert(2)), insert(3)), [2]],
+  [(own, insert) => (outside(() => own.transaction(insert)(2)), own.exec("COMMIT")), [2]],
+  [() => pagefold.noteEffects(), []],
+];
+
+test("so does one that is refused its effect, and later writes are saved", async () => {
+  for (const [fail, expected] of FAILURES) {
+    await afterFailure(fail, async ({ insert }) => {
+      await pagefold.retry(insert)(4);
+      rival.exec("INSERT INTO log VALUES (5)");
+      assert.deepEqual(linesOf(), [...expected, 4, 5]);
+    });
+  }
+});
+
+test("what is left of such a request saves no part of its transaction", async () => {
+  for (const [fail, expected] of FAILURES) {
+    await afterFailure(fail, ({ own, insert, late }) => {
+      for (const rest of [insert, own.transaction(insert), () => own.exec("COMMIT")]) assert.throws(() => late(() => rest(4)), pagefold.isBusy);
+      late(() => (own.exec("ROLLBACK"), insert(5)));
+      assert.deepEqual(linesOf(), [...expected, 5]);
+    });
+  }
+});
+
+test("its late ROLLBACK succeeds, and does not end another request's transaction", async () => {
+  for (const [fail, expected] of FAILURES) {
+    await afterFailure(fail, ({ own }) => own.exec("ROLLBACK"));
+    for (const isOutside of [false, true]) {
+      await afterFailure(fail, async ({ own, insert, late }) => {
+        const rollBack = () => (isOutside ? outside : late)(() => own.exec("ROLLBACK"));
+        await pagefold.retry(() => byHand(() => (insert(4), rollBack(), insert(5)), own))();
+        assert.deepEqual(linesOf(), [...expected, 4, 5]);
+      });
+    }
+  }
+});
+
+test("it is not ended in the middle of another's savepoint", () =>
+  afterFailure(
+    (own, insert) => (outside(() => (own.exec("SAVEPOINT other"), insert(2))), insert(3)),
+    ({ own }) => {
+      own.exec("ROLLBACK TO other").exec("RELEASE other").exec("ROLLBACK");
+      assert.deepEqual(linesOf(), []);
+    },
+  ));
+
 test("a write outside any request does not make a request's transaction join another's", async () => {
   const source = await openTypeORM({ timeout: 60_000 });
   const [begun, tried] = [gate(), gate()];
