@@ -84,6 +84,10 @@ impl Table {
         self.columns.iter().map(|column| column.name.as_str())
     }
 
+    pub(crate) fn index_of(&self, column: &str) -> Option<usize> {
+        self.column_names().position(|name| name.eq_ignore_ascii_case(column))
+    }
+
     /// Whether it declares no primary key, so that only rowids tell its rows apart.
     pub fn is_keyless(&self) -> bool {
         self.key.is_empty()

@@ -1,10 +1,12 @@
 #!/usr/bin/python3
-"""The last column is dropped and one is added. `diff` gives the dropped column's values as the new one's past.
+"""The backup API overwrites a database with one that has another column in an old place. `diff` takes that for renamed.
 
-Cause: `TableDiff::new` in inspect/src/diff/mod.rs takes a new name in an old place for a renaming."""
+Cause: `in_one_step` in inspect/src/diff/renaming.rs sees one change of the schema, as after a renaming and an update."""
 from lib import *
 
 server('data')
-since = run('shop', 'CREATE TABLE t(id INTEGER PRIMARY KEY, is_admin BOOLEAN)', 'INSERT INTO t VALUES (1, 1)')
-run('shop', 'ALTER TABLE t DROP is_admin', 'ALTER TABLE t ADD balance REAL DEFAULT 0')
+since = run('shop', 'CREATE TABLE t(id INTEGER PRIMARY KEY, is_admin)', 'INSERT INTO t VALUES (1, 1)')
+other = sqlite3.connect(':memory:')
+other.executescript('CREATE TABLE t(id INTEGER PRIMARY KEY, balance); INSERT INTO t VALUES (1, 5)')
+other.backup(connect('shop'))
 verdict('1 → (dropped)' not in show('diff', 'shop', '--from', since).stdout, 'the loss of is_admin = 1 must be shown')

@@ -1,11 +1,11 @@
 #!/usr/bin/python3
-"""`diff` calls every row updated if one column has been renamed and another added.
+"""`diff` calls every row updated if one commit renames a column, writes to it, and changes more of the schema.
 
-Cause: `TableDiff::new` in inspect/src/diff/mod.rs sees a renaming only if both sides have as many columns."""
+Cause: `in_one_step` in inspect/src/diff/renaming.rs can't tell that from a drop and an addition."""
 from lib import *
 
 server('data')
 since = run('shop', 'CREATE TABLE t(id INTEGER PRIMARY KEY, a)', "INSERT INTO t VALUES (1, 'x'), (2, 'y')")
-run('shop', 'ALTER TABLE t RENAME a TO b', 'ALTER TABLE t ADD c')
+run('shop', 'BEGIN', 'ALTER TABLE t RENAME a TO b', 'ALTER TABLE t ADD c', "UPDATE t SET b = 'z' WHERE id = 1", 'COMMIT')
 rows = json.loads(must('diff', 'shop', '--from', since, '--json'))['rows']
-verdict(rows, 'no row has changed, and diff gives %s' % rows)
+verdict(len(rows) != 1, 'one row has changed, and diff gives %s' % rows)

@@ -124,3 +124,67 @@ fn a_dropped_column_is_not_taken_for_one_of_two_that_were_added() {
     let migration = "ALTER TABLE t DROP is_admin; ALTER TABLE t ADD active DEFAULT 1; ALTER TABLE t ADD note";
     assert_eq!(rows_shown(&pagefold, &db, "shop", migration), 1);
 }
+
+/// What `diff` prints, forwards and backwards, for these commits to a table whose first row has `is_admin = 1`.
+fn diffs_of(pagefold: &Pagefold, name: &str, commits: &str) -> [String; 2] {
+    let db = pagefold.open(name);
+    db.run("CREATE TABLE t(id INTEGER PRIMARY KEY, name, is_admin)");
+    db.run("INSERT INTO t VALUES (1, 'ann', 1), (2, 'bob', 0), (3, 'cy', 0)");
+    let from = db.version();
+    db.run(commits);
+    let to = db.version();
+    [(from, to), (to, from)].map(|(from, to)| run(pagefold, &format!("diff {name} --from {from} --to {to}")))
+}
+
+#[test]
+fn a_dropped_column_is_not_given_as_the_past_of_an_added_one() {
+    let pagefold = Pagefold::serve();
+    let swap = "ALTER TABLE t DROP is_admin; ALTER TABLE t ADD active";
+    let rebuild =
+        "CREATE TABLE u(id INTEGER PRIMARY KEY, name, active); INSERT INTO u SELECT id, name, 1 FROM t;
+                   DROP TABLE t; ALTER TABLE u RENAME TO t";
+    let migrations = [
+        format!("{swap} DEFAULT 1"),
+        format!("{swap}; UPDATE t SET active = id = 1"),
+        format!("BEGIN; {swap} DEFAULT 1; COMMIT"),
+        format!("BEGIN; {swap}; COMMIT"),
+        format!("BEGIN; {swap}; UPDATE t SET active = 1; COMMIT"),
+        format!("UPDATE t SET is_admin = NULL; BEGIN; {swap}; COMMIT"),
+        "ALTER TABLE t ADD active; ALTER TABLE t DROP is_admin".into(),
+        format!("BEGIN; {rebuild}; COMMIT"),
+        rebuild.into(),
+        "ALTER TABLE t RENAME TO u; CREATE TABLE t(id INTEGER PRIMARY KEY, name, active);
+         INSERT INTO t SELECT id, name, 1 FROM u; DROP TABLE u"
+            .into(),
+    ];
+    for (number, migration) in migrations.iter().enumerate() {
+        let [forwards, backwards] = diffs_of(&pagefold, &format!("shop{number}"), migration);
+        assert!(forwards.contains("1 → (dropped)"), "{migration}: {forwards}");
+        assert!(backwards.contains("(added) → 1"), "{migration}: {backwards}");
+        assert!(forwards.contains(" 3 updated"), "{migration}: {forwards}");
+    }
+}
+
+#[test]
+fn a_renamed_column_changes_no_row() {
+    let pagefold = Pagefold::serve();
+    let (rename, update) = ("ALTER TABLE t RENAME is_admin TO admin", "UPDATE t SET admin = 7 WHERE id = 2");
+    let migrations = [
+        format!("{rename}; {update}"),
+        format!("BEGIN; {rename}; {update}; COMMIT"),
+        format!("{rename}; ALTER TABLE t ADD note; {update}"),
+        format!("BEGIN; {rename}; ALTER TABLE t ADD note; COMMIT; {update}; VACUUM"),
+        format!("{rename}; CREATE TABLE other(a); {update}; ALTER TABLE t RENAME admin TO boss"),
+        format!("BEGIN; {rename}; UPDATE t SET name = 'bo' WHERE id = 2; COMMIT"),
+        "BEGIN; ALTER TABLE t RENAME name TO nick; UPDATE t SET nick = 'bo' WHERE id = 2; COMMIT".into(),
+        format!(
+            "CREATE TABLE u(id INTEGER PRIMARY KEY, name, admin); INSERT INTO u SELECT * FROM t; DROP TABLE t;
+             ALTER TABLE u RENAME TO t; {update}"
+        ),
+    ];
+    for (number, migration) in migrations.iter().enumerate() {
+        for shown in diffs_of(&pagefold, &format!("shop{number}"), migration) {
+            assert!(shown.contains("0 inserted, 1 updated, 0 deleted"), "{migration}: {shown}");
+        }
+    }
+}

@@ -5,6 +5,7 @@
 
 mod dirty;
 mod quoting;
+mod renaming;
 mod rows;
 mod script;
 
@@ -15,6 +16,7 @@ use pagefold_client::{At, Inspector, Snapshot};
 use pagefold_format::search::Datum;
 
 use self::dirty::Dirty;
+use self::renaming::Renaming;
 use self::rows::Matching;
 use crate::object::Object;
 use crate::reader::Reader;
@@ -28,6 +30,8 @@ pub struct Diff {
     /// If this is set, all that does not belong to the table of this name is ignored.
     only: Option<String>,
     dirty: Dirty,
+    /// By the names that their tables have in the second version.
+    renamings: HashMap<String, Vec<Renaming>>,
 }
 
 struct Side {
@@ -74,7 +78,22 @@ pub struct RowChange {
 
 impl Diff {
     /// Finds where two versions differ, in all tables or in one.
-    pub fn open(mut inspector: Inspector, from: At, to: At, only: Option<&str>) -> Result<Self, Error> {
+    pub fn open(inspector: Inspector, from: At, to: At, only: Option<&str>) -> Result<Self, Error> {
+        let mut diff = Self::of_pages(inspector, from, to, only)?;
+        let [before, after] = &diff.sides;
+        for new in &after.tables {
+            if let Some(old) = before.table(&new.name).filter(|old| old.sql != new.sql) {
+                let ends = [(before.snapshot.version, old), (after.snapshot.version, new)];
+                // A version between the two may be damaged. To match columns by their names alone hides nothing.
+                let found = renaming::find(&after.reader.inspector, ends).unwrap_or_default();
+                diff.renamings.insert(new.name.clone(), found);
+            }
+        }
+        Ok(diff)
+    }
+
+    /// The same, but with no column counted as renamed.
+    fn of_pages(mut inspector: Inspector, from: At, to: At, only: Option<&str>) -> Result<Self, Error> {
         let mut other = inspector.duplicate();
         let (first, second) = (inspector.locate(from)?, other.locate(to)?);
         let mut sides = [Side::open(inspector, first, only)?, Side::open(other, second, only)?];
@@ -86,7 +105,7 @@ impl Diff {
         }
         let dirty = Dirty::find(&mut sides)?;
         sides.iter_mut().for_each(|side| side.reader.begin_pass(0));
-        Ok(Self { sides, only: only.map(String::from), dirty })
+        Ok(Self { sides, only: only.map(String::from), dirty, renamings: HashMap::new() })
     }
 
     /// The two versions.
@@ -115,10 +134,11 @@ impl Diff {
         let may_differ = |(before, after): &(Option<&Table>, _)| {
             before != after || before.is_some_and(|table| self.dirty.contains(table.root))
         };
-        pairs
-            .filter(may_differ)
-            .map(|(before, after)| TableDiff::new(before.cloned(), after.cloned()))
-            .collect()
+        let diff = |(before, after): (Option<&Table>, Option<&Table>)| {
+            let renamings = after.and_then(|table| self.renamings.get(&table.name));
+            TableDiff::new(before.cloned(), after.cloned(), renamings.map_or(&[], Vec::as_slice))
+        };
+        pairs.filter(may_differ).map(diff).collect()
     }
 
     /// Shows `visit` each row of a table that differs, matched by its primary key or else by its rowid.
@@ -173,14 +193,13 @@ impl Side {
 }
 
 impl TableDiff {
-    /// Columns are matched by name. One that has a new name in the same place counts as renamed.
-    fn new(before: Option<Table>, after: Option<Table>) -> Self {
+    /// Columns are matched by name, but for those that were renamed.
+    fn new(before: Option<Table>, after: Option<Table>, renamings: &[Renaming]) -> Self {
         let [old, new] =
             [&before, &after].map(|table| table.iter().flat_map(Table::column_names).collect::<Vec<_>>());
         let find =
             |names: &[&str], name: &str| names.iter().position(|other| other.eq_ignore_ascii_case(name));
-        let renamed =
-            |index: usize| (old.len() == new.len() && find(&new, old[index]).is_none()).then_some(index);
+        let renamed = |index: usize| renamings.iter().find(|[_, new]| *new == index).map(|[old, _]| *old);
         let mut columns: Vec<_> =
             (0..new.len()).map(|at| [find(&old, new[at]).or_else(|| renamed(at)), Some(at)]).collect();
         let dropped: Vec<_> =

@@ -76,7 +76,7 @@ impl Diff {
         for table in self.sides[1].tables.clone().into_iter().filter(|table| is_internal(&table.name)) {
             if script.may_have_changed(&table.name) || tables.iter().any(|other| other.name() == table.name) {
                 script.say(&format!("DELETE FROM {}", table.name))?;
-                self.write_rows(&TableDiff::new(None, Some(table)), &mut script)?;
+                self.write_rows(&TableDiff::new(None, Some(table), &[]), &mut script)?;
             }
         }
         script.say("COMMIT;\nPRAGMA ignore_check_constraints = OFF")
@@ -84,7 +84,7 @@ impl Diff {
 
     fn write_rows(&mut self, table: &TableDiff, script: &mut Script) -> Result<(), Error> {
         let Some(after) = &table.after else { return Ok(()) };
-        let whole = script.is_rebuilt(&after.name).then(|| TableDiff::new(None, Some(after.clone())));
+        let whole = script.is_rebuilt(&after.name).then(|| TableDiff::new(None, Some(after.clone()), &[]));
         rows::compare(
             &mut self.sides,
             &self.dirty,
