@@ -23,11 +23,11 @@ A detached object is now remembered before its first change. If it came with non
 Another independent tester found that this (89659d0) also put back an `F()` that the lost attempt had itself assigned, so that the repeat raised `TypeError`, or applied it twice.
 An expression now carries the time at which it was made. One of the attempt's own is not put back: the field is read again or, in a new object, keeps its refreshed value.
 One more found that a plain value which the attempt had assigned, and taken back by a refresh, was put back too, so that one sale counted twice. We can't tell who assigned a value, so now only
-expressions and new parents are put back (`test_a_change_that_a_refresh_has_thrown_away_stays_so`). **Still open:** other refreshed values stay, and an older `F()` that the attempt
-has assigned comes back (`programs/refresh_outlasts_lost_attempt`, which is expected to fail).
+expressions and new parents are put back (`test_a_change_that_a_refresh_has_thrown_away_stays_so`). Other refreshed values stayed, and an older `F()` that the attempt
+had assigned came back: see [a later entry](repeat-keeps-refreshed-values.md).
 The third had also found that a new object behind a `SimpleLazyObject` kept its id, which was put back into the wrapper. That is now unwrapped, as is a child's parent.
-A tester of that mend tried 416 variants, and found three that are **still open**, with no fix tried: an older object keeps a parent that the lost attempt made and assigned, which is read or
-makes `save()` raise, and a parent given as `…_ptr` is saved twice (`programs/repeat_keeps_lost_parent`, which is expected to fail). All three came with this fix, or changed with it.
+A tester of that mend tried 416 variants, and found three more, which that entry has too: an older object keeps a parent that the lost attempt made and assigned, which is read or
+makes `save()` raise, and a parent given as `…_ptr` is saved twice. All three came with this fix, or changed with it.
 What the program's own code has put into an object stays, as in any loop that retries.
 
 **Test.** `tests/tests/clients/objects.py`. In `package.js`: "an object that TypeORM has saved in a lost attempt", "a repeat loads TypeORM's lazy relations again" and "each attempt gets the request's body as it came".

@@ -7,6 +7,7 @@ import unittest
 
 import django
 import sqlalchemy
+from django import forms
 from django.conf import settings
 from django.db import connection, connections, models, transaction
 from django.utils.functional import SimpleLazyObject
@@ -173,6 +174,57 @@ class ObjectsFromOutside(unittest.TestCase):
             self.lose_once(rename)
             self.assertEqual(seen, ["me"] * 2)
             self.assert_sold(who)
+
+    def test_even_if_that_was_made_before_the_function(self):
+        sale, seen = Sale.objects.create(who="me"), []
+        exclaimed = models.functions.Concat("who", models.Value("!"), output_field=models.TextField())
+        self.lose_once(lambda: (seen.append(sale.who), setattr(sale, "who", exclaimed), sale.save(), sale.refresh_from_db()))
+        self.assertEqual(seen, ["me"] * 2)
+        self.assert_sold("me!")
+
+    def test_a_repeat_does_not_see_what_the_lost_attempt_has_refreshed(self):
+        def rename():
+            seen.append(sale.who)
+            for who in "you", "they":
+                Sale.objects.filter(pk=sale.pk).update(who=who)
+                sale.refresh_from_db(**options)
+
+        for options in {}, {"fields": ["who"]}:
+            self.setUp()
+            sale, seen = Sale.objects.create(who="me"), []
+            self.lose_once(rename)
+            self.assertEqual((seen, sale.who), (["me"] * 2, "they"))
+
+    def test_but_it_sees_what_has_been_refreshed_after_the_rollback(self):
+        @pagefold.retry
+        def rename():
+            seen.append(sale.who)
+            try:
+                with transaction.atomic():
+                    sale.refresh_from_db()
+                    connection.cursor().execute("SELECT n FROM counter").fetchall()
+                    connection.cursor().execute("UPDATE counter SET n = 0")
+                    self.overtake()
+            except Exception:
+                sale.refresh_from_db()
+                raise
+
+        sale, seen = Sale.objects.create(who="me"), []
+        Sale.objects.update(who="you")
+        rename()
+        self.assertEqual(seen, ["me", "you"])
+
+    def test_and_what_a_form_has_filled_in_once(self):
+        sale = Sale.objects.create(who="nobody")
+        form = forms.modelform_factory(Sale, fields=["who"])({"who": "me"}, instance=sale)
+        self.lose_once(lambda: (form.save(), sale.refresh_from_db()))
+        self.assert_sold("me")
+
+    def test_the_new_parent_of_an_inheriting_model_is_saved_once(self):
+        gift = Gift(sale_ptr=(sale := Sale(who="me")), who="me")
+        self.lose_once(lambda: (sale.save(), gift.save()))
+        self.assert_sold("me")
+        self.assertEqual(Gift.objects.get().pk, sale.pk)
 
     def test_a_lazy_object_loses_its_id_and_so_do_its_children(self):
         real = Sale(who="me")
