@@ -251,6 +251,8 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Django's repeat kept what the lost attempt had refreshed, and its parents](bugs/repeat-keeps-refreshed-values.md)
 - [A request in Node read, or joined, another's attempt](bugs/request-meets-anothers-attempt.md)
 - [A failed transaction in Node outlasted its request](bugs/failed-transaction-outlasts-request.md)
+- [A Node request that could not be repeated took no lock](bugs/node-final-attempt-takes-no-lock.md)
+- [With a copy of `process.env`, Node wrote a local file](bugs/node-copied-env-writes-local-file.md)
 - [A view that gathered two transactions was left half done](bugs/gathered-transactions-half-done.md)
 - [SQLAlchemy refused `BEGIN EXCLUSIVE` and `VACUUM`](bugs/sqlalchemy-refuses-begin.md)
 - [On a new machine a program took its database for new, and emptied it](bugs/run-hides-existing-database.md)

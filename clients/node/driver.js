@@ -127,7 +127,9 @@ class Connection {
     const canLock = (kind === "savepoint" || BEGIN.test(sql)) && this.hasManyWriters();
     const place = canLock && !attempt && !isPrivate ? here() : null;
     isPrivate ||= awaitsAt.get(place) === false;
-    const mustLock = attempt?.mayHaveSaved() || attempt?.takesLock || (!isPrivate && (!attempt || this.isShared));
+    // Part of a script may be saved, so that is never repeated.
+    const isFinal = attempt && (kind === "script" || !attempt.canFailWhole());
+    const mustLock = isFinal || attempt?.takesLock || (!isPrivate && (!attempt || this.isShared));
     const takesLock = canLock && mustLock && this.clearWay();
     try {
       const result = takesLock && BEGIN.test(sql) ? this.beginLocked(kind, sql, run) : this.report(kind, sql, run);
@@ -171,7 +173,8 @@ class Connection {
   hold(mayOnlyRead) {
     const { transaction } = this;
     holders.add(this);
-    if (!mayOnlyRead || underWay().length) return;
+    const hasOnlyAnswered = (it) => it.hasAnswered() && !it.mayHaveSaved() && !it.takesLock && !this.isShared;
+    if (!mayOnlyRead || !underWay().every(hasOnlyAnswered)) return;
     // A report must not keep other writers out for as long as it runs.
     transaction.timer = setTimeout(() => {
       this.follow([]);

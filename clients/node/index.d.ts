@@ -4,7 +4,7 @@ export const extension: string;
 /**
  * Loads the extension into better-sqlite3. Call it before any database is opened.
  * `files` and `writers` stand for PAGEFOLD_FILES and PAGEFOLD_WRITERS.
- * It throws if an earlier call had other files, or if a worker gives settings that the process does not have.
+ * It throws if an earlier call had other files, or if a worker, or a program that has replaced `process.env`, gives settings that the process does not have.
  */
 export function load(options?: { files?: string; writers?: "one" | "many" }): void;
 
@@ -14,7 +14,7 @@ export function isBusy(error: unknown): boolean;
 /**
  * Wraps a request's handler, or any other function, to run it again if it fails after a busy error. That goes on
  * for `timeout` milliseconds, and only while it has committed nothing and sent no response.
- * After its first commit its transactions take the exclusive lock, so that it is not left half done.
+ * With `writers: "many"`, the transactions that it begins after its first commit or its response take the exclusive lock, so that it is not left half done.
  * As a handler for Express it gives its error to `next`.
  */
 export function retry<A extends unknown[], R>(

@@ -20,16 +20,25 @@ function load({ files, writers } = {}) {
   }
 }
 
+// As by `process.env = { ...process.env }`. Node's own turns each value into a string.
+function isEnvReplaced() {
+  process.env.PAGEFOLD_PROBE = 1;
+  const isReplaced = process.env.PAGEFOLD_PROBE !== "1";
+  delete process.env.PAGEFOLD_PROBE;
+  return isReplaced;
+}
+
 function checkSettings() {
   // better-sqlite3 takes a URI for a local file's name, so nothing else would reach Pagefold.
   if (!process.env.PAGEFOLD_FILES) {
     throw new Error("tell Pagefold which files it stands in for, as with PAGEFOLD_FILES=app.db=shop");
   }
-  if (isMainThread) return;
-  // A worker's `process.env` is a copy. The extension reads the real one, which a report shows.
+  if (isMainThread && !isEnvReplaced()) return;
+  // A worker's `process.env` is a copy too. The extension reads the real one, which a report shows.
   const real = process.report.getReport().environmentVariables;
   for (const name of ["PAGEFOLD_FILES", "PAGEFOLD_WRITERS"]) {
     if (process.env[name] && process.env[name] !== real[name]) {
+      if (isMainThread) throw new Error(`process.env is a copy, so ${name} would have no effect: set it before Node starts`);
       throw new Error(`a worker can't set ${name}: call pagefold.load with the same settings on the main thread first`);
     }
   }

@@ -83,6 +83,33 @@ test("a handler that has saved something keeps other writers out of its next tra
   assert.equal(count(), 1);
 });
 
+test("so does one that has begun its response", async () => {
+  await pagefold.retry((response) => {
+    response.headersSent = true;
+    db.transaction(() => {
+      const n = count(db);
+      assert.throws(runHasty, /SQLITE_BUSY/);
+      db.prepare("UPDATE counter SET n = ?").run(n + 1);
+    })();
+  })({});
+  assert.equal(count(), 1);
+});
+
+test("but not for as long as it streams a report", async () => {
+  const own = new Database("counter.db", { timeout: 60_000 });
+  const write = () => promisify(execFile)(process.execPath, ["--require", "pagefold/register", "--eval", HASTY.replace("100", "60000").replace("n = 0", "n = 10")]);
+  const report = async () => (count(own), await write(), assert.equal(count(own), 0));
+  await pagefold.retry((response) => ((response.headersSent = true), byHand(report, own)))({}).finally(() => own.close());
+  assert.equal(count(), 10);
+});
+
+test("a transaction in a script keeps other writers out, since it is never repeated", async () => {
+  const own = new Database("counter.db", { timeout: 60_000 });
+  own.function("pause", () => (assert.throws(() => outside(() => hasty.exec("UPDATE counter SET n = 10")), pagefold.isBusy), 1));
+  await pagefold.retry(() => own.exec("BEGIN; UPDATE counter SET n = n * 2 + pause(); INSERT INTO log VALUES (1); COMMIT"))().finally(() => own.close());
+  assert.deepEqual([count(), lines()], [1, 1]);
+});
+
 test("a handler is not run again once it has committed, answered or said so", async () => {
   const busy = Object.assign(new Error(), { code: "SQLITE_BUSY" });
   const insert = () => db.prepare("INSERT INTO log VALUES (1) RETURNING 1").get();
@@ -875,6 +902,19 @@ test("load throws if its settings can't take effect, so that no file is written 
   await assert.rejects(inWorker("other.db=other"), /main thread/);
   pagefold.load();
   await inWorker("counter.db=counter");
+  assert.equal(count(), 1);
+});
+
+test("so it does if process.env is a copy, unless the process has those settings", () => {
+  const run = (env) => {
+    const program = `
+      process.env = { ...process.env };
+      require("pagefold").load({ files: "counter.db=counter" });
+      new (require("better-sqlite3"))("counter.db", { timeout: 60000 }).exec("UPDATE counter SET n = n + 1")`;
+    execFileSync(process.execPath, ["--eval", program], { env: { ...process.env, ...env }, stdio: "pipe" });
+  };
+  assert.throws(() => run({ PAGEFOLD_FILES: "" }), /is a copy/);
+  run({});
   assert.equal(count(), 1);
 });
 

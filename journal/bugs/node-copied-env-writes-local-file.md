@@ -1,0 +1,13 @@
+# With a copy of `process.env`, Node wrote a local file
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** After `process.env = { ...defaults, ...process.env }`, `pagefold.load({ files })` succeeded, and commits went to a new local file.
+
+**Cause.** `load` set only the copy, and the extension reads the real environment. The two were [compared only in a worker](node-load-writes-local-file.md).
+
+**Fix.** They are also compared if `process.env` has been replaced, and `load` throws if they differ.
+
+**Test.** In `tests/tests/clients/package.js`: "so it does if process.env is a copy, unless the process has those settings".
+
+**Cost.** Such a program must have its settings in the environment that it starts with, or call `load` before it makes the copy.

@@ -1,0 +1,22 @@
+# A Node request that could not be repeated took no lock
+
+**Found by** an independent tester of the clients.
+
+**How it showed.** Four processes answered each request and then ran its transaction. Of 400 that were answered, 396 were saved.
+And `db.exec("BEGIN; …; COMMIT")` lost a conflict, was not repeated, and left its transaction open, so that the process's later writes failed.
+
+**Cause.** A response and a script each rule out a repeat, but only an earlier commit or effect made a transaction take the lock.
+
+**Fix.** They now do too.
+
+**Still open.** No fix has been tried for these.
+
+- An answer inside an open transaction is seen only afterwards (`programs/answer_comes_before_lost_commit`). The lock would have to be taken from within the response's own methods, which may then throw.
+  A transaction after the answer that has only read also makes way after 1.5 s, or for another connection of the process, and can then lose.
+  Otherwise a streamed report would keep every writer out.
+- With one writer no lock is taken (`programs/one_writer_request_takes_no_lock`).
+- A script inside an open transaction rules out a repeat and takes no lock (`programs/script_in_transaction_is_not_repeated`). Nor does a script's second transaction take it.
+
+**Test.** In `tests/tests/clients/package.js`: "so does one that has begun its response" and the next two.
+
+**Cost.** Those transactions hold up other writers. One that only reads does so for up to 1.5 s.
