@@ -14,12 +14,22 @@ A third found, on bd96986, that the early note turned off the refusal of a file 
 Another found, on 87646f5, that under root the folder and the note were root's, so that a program which drops its rights could not write there. Root now makes them in a thread that has become
 the owner of the nearest folder, or as before if that fails. Nothing is given away afterwards, so no planted link can lead to another's file.
 
-**Still open:** a file that a `*` matches, a database that is set up elsewhere after `run` has started, and a read-only folder or a program that sets `PAGEFOLD_URL` itself, for which `run` only warns
-(`programs/existing_database_has_no_file`, which is expected to fail). A note for each database at the start would miss every tenant that another machine adds later.
+For a pattern with `*`, `run` lists the token's databases, and asks about each whose file is missing or empty. Any token can list its own scope. A name is its creator's choice, so a note is made only where
+the path leads back to that database, and is not that of a sign, a log or another database's file. A database that does not answer gets its note, since that loses nothing.
+One that another listed file has a note of gets none, or that file would pass for a copy once its pattern had been given a fork. Early notes don't count in the sample by which a release is known.
+A program that may not write `FILE.noted`, having changed its user, now makes it anew at the first open.
+
+**Still open:** a database that is set up elsewhere after `run` has started, and a read-only folder or a program that sets `PAGEFOLD_URL` itself, for which `run` only warns
+(`programs/existing_database_has_no_file`, which is expected to fail). So it does in an outage, if a pattern with `*` already has a note there: otherwise no program could be restarted.
 A cure must ask the cluster in each `stat`, `access` and listing of a folder, which are called in signal handlers and after `fork`, where we can't. That was not tried.
 A program that goes on as a user who does not own that folder is still shut out of the new one (`programs/folder_for_note_shuts_program_out`). `run` can't know who that will be.
+Giving the new folder its parent's mode was weighed and not built: under `/tmp` it would open the folder of a program that stays root to every user. Making no folder would bring the loss of data back.
 
 **Test.** `a_program_on_a_new_machine_finds_its_file_if_and_only_if_its_database_has_been_set_up`, `so_does_one_that_has_yet_to_make_the_files_folder`,
+`so_does_one_whose_files_a_star_matches`, `no_name_of_a_database_puts_a_note_in_the_way_of_another_file`, `a_file_may_be_given_a_fork_though_a_star_matches_its_former_database`,
+`a_program_that_has_changed_its_user_can_mark_an_early_note_as_opened`, `another_users_link_does_not_lead_roots_notes_into_a_folder_of_roots`,
 `what_root_makes_for_a_note_belongs_to_the_owner_of_the_folder_and_nothing_else_does` and `a_note_that_no_program_has_opened_does_not_hide_a_wrong_pattern`.
 
 **Cost.** One request for each such file, until it has a note. In an outage, `run` fails on such a machine after `PAGEFOLD_TIMEOUT`, where it used to start the program.
+With a `*` and 4,000 databases, the first start on a machine makes 8,000 small files and has the servers open every database: 3 s, or 10 s if they had none open. Later starts take 0.1 s, or
+`PAGEFOLD_TIMEOUT` in an outage. A dropped database's note now stays on every machine, and not just on those that had opened it.

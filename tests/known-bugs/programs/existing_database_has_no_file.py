@@ -1,13 +1,14 @@
 #!/usr/bin/python3
-"""Under a pattern with `*`, a second machine has no file for a database that exists. A program that then sets it up again empties it.
+"""A machine has no file for a database that was set up elsewhere after `run` started. A program that then sets it up again empties it.
 
-The control names the file in full. Cause: `run` can't put a note at every name that a pattern matches, and nothing of ours answers `stat`.
+In the control the database is set up first. Cause: `run` asks the cluster only as it starts, and nothing of ours answers `stat`.
 """
 from lib import *
 
 serve()
 PROGRAM = '''
     import os, sqlite3
+    print('started'); input()
     is_new = not os.path.exists('app.db')
     db = sqlite3.connect('app.db')
     if is_new: db.executescript('DROP TABLE IF EXISTS orders; CREATE TABLE orders(n)')
@@ -16,14 +17,17 @@ PROGRAM = '''
 '''
 
 
-def orders(files, how):
-    for machine in 'first', 'second':
-        folder = '%s/%s-%s' % (TMP, how, machine)
-        os.mkdir(folder)
-        left = int(must(call(under_run(files) + python(PROGRAM), cwd=folder)))
-    return left
+def start(how, machine):
+    os.mkdir(folder := '%s/%s-%s' % (TMP, how, machine))
+    program = spawn(under_run('*.db=%s/*' % how) + python(PROGRAM), cwd=folder, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    need(program.stdout.readline(), 'the program did not start')
+    return program
 
 
-need(orders('app.db=shop', 'control') == 2, 'the control failed')
-left = orders('*.db=*', 'pattern')
-verdict(left != 2, 'orders left of 2, once a second machine has started: %d' % left)
+def order(program):
+    return int(program.communicate('\n', timeout=120)[0])
+
+
+need([order(start('control', machine)) for machine in ('first', 'second')] == [1, 2], 'the control failed')
+left = [order(program) for program in [start('late', 'first'), start('late', 'second')]][-1]
+verdict(left != 2, 'orders left of 2, once a second machine has taken one: %d' % left)

@@ -186,6 +186,97 @@ fn so_does_one_that_has_yet_to_make_the_files_folder() {
     assert_eq!(rows(&pagefold, "shop"), 2);
 }
 
+fn set_up(pagefold: &Pagefold, names: &[&str]) {
+    for name in names {
+        pagefold.open(name).run("CREATE TABLE t AS SELECT 1 AS n");
+    }
+}
+
+#[test]
+fn so_does_one_whose_files_a_star_matches() {
+    let pagefold = Pagefold::serve();
+    set_up(&pagefold, &["tenants/ann", "tenants/acme/pay"]);
+    pagefold.open("tenants/empty").number("SELECT count(*) FROM sqlite_schema");
+    let files = |machine| format!("{}/*.db=tenants/*", pagefold.path(machine).display());
+    let order =
+        "mkdir -p first/acme; for file in first/ann.db first/acme/pay.db first/empty.db first/new.db; do
+        test -e $file || sqlite3 $file 'DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 AS n'
+        sqlite3 $file 'INSERT INTO t VALUES (2)'
+    done";
+    output(&mut shell(&pagefold, &files("first"), order));
+    output(&mut shell(&pagefold, &files("second"), &order.replace("first", "second")));
+    for name in ["ann", "acme/pay", "empty", "new"] {
+        assert_eq!(rows(&pagefold, &format!("tenants/{name}")), 3, "{name}");
+    }
+
+    // Only a machine that has its files can start the program in an outage.
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let cut_off = |machine| {
+        let mut command = shell(&pagefold, &files(machine), "true");
+        command.env("PAGEFOLD_URL", format!("pagefold://{}", silent.local_addr().unwrap()));
+        command.env("PAGEFOLD_TIMEOUT", "1");
+        command
+    };
+    assert!(complaint(&mut cut_off("third")).contains("which databases exist"));
+    assert!(cut_off("second").output().unwrap().status.success());
+}
+
+#[test]
+fn no_name_of_a_database_puts_a_note_in_the_way_of_another_file() {
+    let pagefold = Pagefold::serve();
+    let names =
+        ["ann", "ann/x", "bob.noted", "bob-wal/x", "../out", "", "kept", "log", "folder", "link", "a.cache"];
+    for name in names {
+        set_up(&pagefold, &[&format!("t/{name}")]);
+    }
+    let layout =
+        "mkdir -p t/folder; echo mine >t/log; ln -s ../target t/link; sqlite3 t/kept 'CREATE TABLE mine(n)'";
+    output(pagefold.client("sh").args(["-ec", layout]));
+    let kept = fs::read(pagefold.path("t/kept")).unwrap();
+    let files = format!("!*.cache,{}/*=t/*", pagefold.path("t").display());
+    let found =
+        output(&mut shell(&pagefold, &files, "find t -mindepth 1 | LC_ALL=C sort | xargs; cat t/log"));
+    assert_eq!(found, "t/ann t/ann.noted t/folder t/kept t/link t/log\nmine\n");
+    assert_eq!(fs::read(pagefold.path("t/kept")).unwrap(), kept);
+    assert!(!pagefold.path("out").exists() && !pagefold.path("target").exists());
+}
+
+#[test]
+fn a_file_may_be_given_a_fork_though_a_star_matches_its_former_database() {
+    let pagefold = Pagefold::serve();
+    set_up(&pagefold, &["shop", "fork"]);
+    for files in ["app.db=shop,*.db=*", "app.db=fork,*.db=*"] {
+        assert_eq!(output(&mut shell(&pagefold, files, "sqlite3 app.db 'SELECT n FROM t'")), "1\n");
+    }
+}
+
+#[test]
+fn a_program_that_has_changed_its_user_can_mark_an_early_note_as_opened() {
+    let pagefold = Pagefold::serve();
+    set_up(&pagefold, &["shop"]);
+    output(&mut shell(&pagefold, "app.db=shop", "mkdir var; chmod a-w app.db.noted"));
+    output(pagefold.client("sqlite3").args(["var/app.db", "CREATE TABLE mine(n)"]));
+    // Without this capability root can't write the sign either, as if it were another user's.
+    let script = "limited='setpriv --bounding-set -dac_override'; $limited true 2>/dev/null || limited=
+        $limited sqlite3 app.db 'SELECT n FROM t'; sqlite3 var/app.db 'SELECT count(*) FROM mine'";
+    assert_eq!(output(&mut shell(&pagefold, "app.db=shop", script)), "1\n0\n");
+}
+
+#[test]
+fn another_users_link_does_not_lead_roots_notes_into_a_folder_of_roots() {
+    use std::os::unix::fs::{lchown, symlink};
+
+    let pagefold = Pagefold::serve();
+    set_up(&pagefold, &["tenants/ann"]);
+    fs::create_dir(pagefold.path("etc")).unwrap();
+    symlink("etc", pagefold.path("tenants")).unwrap();
+    // Only root can give a link away.
+    if lchown(pagefold.path("tenants"), Some(54321), None).is_ok() {
+        let files = format!("{}/*=tenants/*", pagefold.path("tenants").display());
+        assert_eq!(output(&mut shell(&pagefold, &files, "ls etc")), "");
+    }
+}
+
 #[test]
 fn what_root_makes_for_a_note_belongs_to_the_owner_of_the_folder_and_nothing_else_does() {
     use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};

@@ -1,3 +1,5 @@
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -5,6 +7,8 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{env, thread};
 
@@ -12,9 +16,11 @@ use anyhow::{Context, anyhow, ensure};
 use elf::ElfStream;
 use elf::abi::PT_INTERP;
 use elf::endian::AnyEndian;
-use pagefold_client::{Admin, Client, Error, Files, Place, Resolved, Settings, note, record};
+use pagefold_client::{Admin, Client, Error, Files, Listing, Place, Resolved, Settings, note, record};
+use rustix::fs::{Access, access};
 use rustix::process::{Gid, Uid, geteuid};
 use rustix::thread::{set_thread_gid, set_thread_uid};
+use walkdir::WalkDir;
 
 use crate::{inherited, local_copy, output};
 
@@ -28,6 +34,9 @@ const RELEASE_LINK: &str = "current";
 
 /// Where the libraries may be, from the command's folder: in a build, and as a package installs them.
 const LIBRARY_FOLDERS: [&str; 2] = [".", "../lib/pagefold"];
+
+/// Each takes a request and an `fsync`, and a new machine may need thousands.
+const NOTES_AT_ONCE: usize = 8;
 
 /// Run a program with Pagefold databases in place of its SQLite files
 ///
@@ -68,6 +77,7 @@ pub fn run(Args { files, command }: Args) -> anyhow::Result<()> {
         .named()
         .try_for_each(|file| note_existing_database(&patterns, &file))
         .with_context(cannot_run)?;
+    note_matched_databases(&patterns).with_context(cannot_run)?;
     // The folder may be read-only, and then no program can make the file either.
     patterns.named().for_each(|file| _ = note::reserve(&file));
     let mut command = Command::new(program);
@@ -89,18 +99,12 @@ fn note_existing_database(patterns: &Files, file: &Path) -> anyhow::Result<()> {
     if file.metadata().is_ok_and(|it| it.len() > 0) || patterns.ensure_undisturbed(file, &name).is_err() {
         return Ok(());
     }
-    // Otherwise the program may set that itself, and we are only trying the default.
-    let has_url = env::var_os("PAGEFOLD_URL").is_some_and(|it| !it.is_empty());
-    let ask = |settings: Settings| {
-        let timeout = if has_url { settings.timeout } else { Duration::from_secs(1) };
-        Admin::new(Client::new(Settings { timeout, ..settings })?).info(&name)
-    };
-    match Settings::from_env().and_then(ask) {
+    match admin().and_then(|admin| admin.info(&name)) {
         Ok(info) => {
             let is_undisturbed =
                 record::ensure_undisturbed(file, info.listing.id, patterns.deployed_at(file)).is_ok();
             if info.head.shape.page_count > 0 && is_undisturbed {
-                leave_note(file, &name)?;
+                leave_note(file, &name, false)?;
             }
         }
         Err(Error::NotFound(_)) => {}
@@ -110,16 +114,146 @@ fn note_existing_database(patterns: &Files, file: &Path) -> anyhow::Result<()> {
                 "{file} is missing, and the cluster has not said whether {name} exists: {error}. If it does, \
                  run `echo moved >{file}`, or the program may take it for new"
             );
-            // The program would not be let in with these settings either, but it would be once an outage had ended.
-            ensure!(!has_url || matches!(error, Error::Denied(_) | Error::Invalid(_)), doubt);
+            ensure!(!is_outage(&error), doubt);
             output::warn(&[doubt]);
         }
     }
     Ok(())
 }
 
+/// The same for the files that a `*` matches, of which only the cluster's list can tell.
+fn note_matched_databases(patterns: &Files) -> anyhow::Result<()> {
+    if patterns.folders_with_star().next().is_none() {
+        return Ok(());
+    }
+    let (all, admin) = match admin().and_then(|admin| Ok((admin.list()?, admin))) {
+        Ok(listed) => listed,
+        Err(error) => {
+            let doubt = format!(
+                "the cluster has not said which databases exist: {error}. If the file of one that a * matches \
+                 is missing, the program may take it for new"
+            );
+            // Otherwise no program could be started again in an outage, though it has its files.
+            ensure!(!is_outage(&error) || has_matched_note(patterns), doubt);
+            output::warn(&[doubt]);
+            return Ok(());
+        }
+    };
+    let (missing, closed): (Vec<_>, Vec<_>) =
+        missing_files(patterns, &all).into_iter().partition(|(file, _)| !is_read_only(file));
+    if let Some((file, Listing { name, .. })) = closed.first() {
+        output::warn(&[format!(
+            "{name} exists, but {} is missing and its folder is read-only, so the program may take it for new. \
+             Files like that: {}",
+            file.display(),
+            closed.len()
+        )]);
+    }
+    // One database that is down must not stop the program, or cost a timeout each. In doubt, a note is what loses no data.
+    let is_in_doubt = AtomicBool::new(false);
+    let has_data = |name: &str| match admin.info(name) {
+        Ok(info) => info.head.shape.page_count > 0,
+        Err(Error::NotFound(_)) => false,
+        Err(error) => {
+            is_in_doubt.fetch_or(matches!(error, Error::Unavailable(_)), Relaxed);
+            true
+        }
+    };
+    let note_each = |share: &[(PathBuf, &Listing)]| {
+        share.iter().try_for_each(|(file, listing)| {
+            let name = listing.name.as_str();
+            let is_wanted = (is_in_doubt.load(Relaxed) || has_data(name)) && patterns.may_note(file, name);
+            if is_wanted { leave_note(file, name, true) } else { Ok(()) }
+        })
+    };
+    thread::scope(|scope| {
+        let shares = missing.chunks(missing.len().div_ceil(NOTES_AT_ONCE).max(1));
+        let threads = shares.map(|share| thread::Builder::new().spawn_scoped(scope, || note_each(share)));
+        let threads: Vec<_> = threads.collect::<Result<_, _>>()?;
+        threads.into_iter().try_for_each(|thread| thread.join().expect("noting does not panic"))
+    })
+}
+
+/// The files of these databases that a `*` matches and that lack a note.
+fn missing_files<'a>(patterns: &Files, all: &'a [Listing]) -> BTreeMap<PathBuf, &'a Listing> {
+    let matched =
+        || all.iter().flat_map(|it| patterns.matched_files(it.name.as_str()).map(move |file| (file, it)));
+    let mut missing: BTreeMap<_, _> = matched()
+        .filter(|(file, listing)| patterns.may_note(file, listing.name.as_str()) && !is_root_misled(file))
+        .map(|(file, listing)| (Resolved::new(&file).path, listing))
+        .collect();
+    // These have another file, or had one until its pattern was changed. A second note would make that one pass for a copy.
+    let elsewhere = LazyCell::new(|| {
+        let files = matched().map(|(file, _)| file).chain(patterns.named()).chain(found_files(patterns));
+        let former_of = |file: PathBuf| {
+            note::database_in(&file).filter(|it| patterns.place(&file) != Place::Pagefold(it.clone()))
+        };
+        let named = patterns.named().filter_map(|file| match patterns.place(file) {
+            Place::Pagefold(name) => Some(name),
+            _ => None,
+        });
+        files.filter_map(former_of).chain(named).collect::<BTreeSet<_>>()
+    });
+    // The note of `a/b` needs a folder where that of `a` would lie. Then `a` comes first, so that no tenant can shut another out.
+    let wanted: BTreeSet<_> = missing.keys().cloned().collect();
+    // A note would hide that the file has been removed, which the next open reports.
+    missing.retain(|file, Listing { name, id, .. }| {
+        !file.ancestors().skip(1).any(|folder| wanted.contains(folder))
+            && patterns.ensure_undisturbed(file, name.as_str()).is_ok()
+            && record::ensure_undisturbed(file, *id, patterns.deployed_at(file)).is_ok()
+            && !elsewhere.contains(name.as_str())
+    });
+    missing
+}
+
+/// Whether a pattern with `*` has been in use on this machine.
+fn has_matched_note(patterns: &Files) -> bool {
+    let named: Vec<_> = patterns.named().collect();
+    found_files(patterns)
+        .any(|file| note::database_in(&file).is_some() && !named.contains(&Resolved::new(&file).path))
+}
+
+/// The listed files that lie in or not far below the folders of the patterns with `*`.
+fn found_files(patterns: &Files) -> impl Iterator<Item = PathBuf> {
+    const DEEPEST: usize = 3;
+
+    let entries = patterns.folders_with_star().flat_map(|folder| WalkDir::new(folder).max_depth(DEEPEST));
+    entries.flatten().map(walkdir::DirEntry::into_path).filter(|file| {
+        patterns.may_list(file.as_os_str().as_encoded_bytes())
+            && matches!(patterns.place(file), Place::Pagefold(_))
+    })
+}
+
+/// Whether another user's link leads root to a folder of root's, where that user could then have a file of any name made.
+fn is_root_misled(file: &Path) -> bool {
+    let Resolved { path, links } = Resolved::new(file);
+    geteuid().is_root()
+        && links.iter().any(|(link, _)| link.symlink_metadata().is_ok_and(|it| it.uid() != 0))
+        && path.ancestors().skip(1).find_map(|it| it.metadata().ok()).is_some_and(|it| it.uid() == 0)
+}
+
+fn is_read_only(file: &Path) -> bool {
+    file.ancestors().find(|it| it.exists()).is_some_and(|it| access(it, Access::WRITE_OK).is_err())
+}
+
+/// Without it the program may set that itself, and we are only trying the default.
+fn has_url() -> bool {
+    env::var_os("PAGEFOLD_URL").is_some_and(|it| !it.is_empty())
+}
+
+fn admin() -> Result<Admin, Error> {
+    let settings = Settings::from_env()?;
+    let timeout = if has_url() { settings.timeout } else { Duration::from_secs(1) };
+    Ok(Admin::new(Client::new(Settings { timeout, ..settings })?))
+}
+
+/// After any other error the program would not be let in with these settings either. It would be once an outage had ended.
+fn is_outage(error: &Error) -> bool {
+    has_url() && !matches!(error, Error::Denied(_) | Error::Invalid(_))
+}
+
 /// Makes the file's folder too, which the program may have meant to do.
-fn leave_note(file: &Path, name: &str) -> anyhow::Result<()> {
+fn leave_note(file: &Path, name: &str, is_matched: bool) -> anyhow::Result<()> {
     let leave = || {
         file.parent().map_or(Ok(()), fs::create_dir_all)?;
         note::leave_unopened(file, name)
@@ -131,9 +265,16 @@ fn leave_note(file: &Path, name: &str) -> anyhow::Result<()> {
          or the program may take it for new"
     );
     // A program may well run in a folder that it can't write.
-    ensure!(matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem), doubt);
+    let is_closed = matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem);
+    ensure!(is_closed || (is_matched && is_clash(&error)), doubt);
     output::warn(&[doubt]);
     Ok(())
+}
+
+/// Whether the database's name is to blame, as when `a` and `a/b` both want a file. No tenant may stop the program so.
+fn is_clash(error: &io::Error) -> bool {
+    use ErrorKind::{AlreadyExists, InvalidFilename, IsADirectory, NotADirectory};
+    matches!(error.kind(), AlreadyExists | InvalidFilename | IsADirectory | NotADirectory)
 }
 
 /// Has root do `work` as the owner of the nearest folder above `file`, since the program may go on as that user. Fails for anybody else.

@@ -13,6 +13,7 @@ mod resolved;
 mod rule;
 
 use std::env;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
@@ -164,6 +165,36 @@ impl Files {
         self.listing()
             .filter_map(Rule::only_file)
             .filter(|file| matches!(self.place(file), Place::Pagefold(_)))
+    }
+
+    /// The folders of the patterns that have a `*`.
+    pub fn folders_with_star(&self) -> impl Iterator<Item = &Path> {
+        self.with_star().map(|rule| &*rule.folder)
+    }
+
+    /// Where the patterns that have a `*` would put this database. Ask [`Self::may_note`] before making anything there.
+    pub fn matched_files(&self, name: &str) -> impl Iterator<Item = PathBuf> {
+        self.with_star().filter_map(move |rule| rule.file_for(name))
+    }
+
+    /// Whether a note for this database can lie at one of its [`Self::matched_files`], and be in the way of nothing else.
+    ///
+    /// Whoever may create a database chooses its name. That may have `..` in it, or be that of a sign beside another's note.
+    pub fn may_note(&self, file: &Path, name: &str) -> bool {
+        let is_free = match file.symlink_metadata() {
+            Ok(found) => found.is_file() && found.len() == 0,
+            Err(error) => error.kind() == ErrorKind::NotFound,
+        };
+        let is_plain = |part: &str| !["", ".", ".."].contains(&part);
+        let mut new = file.ancestors().take_while(|it| *it == file || !it.exists());
+        is_free
+            && file.to_string_lossy().split('/').next_back().is_some_and(is_plain)
+            && !new.any(note::is_companion)
+            && self.place(file) == Place::Pagefold(name.into())
+    }
+
+    fn with_star(&self) -> impl Iterator<Item = &Rule> {
+        self.listing().filter(|rule| rule.only_file().is_none())
     }
 
     fn listing(&self) -> impl Iterator<Item = &Rule> {

@@ -117,7 +117,12 @@ pub(super) fn has_sign(file: &Path) -> bool {
 /// Writes a note if the file is missing or empty. From then on the program finds its file, as it would without Pagefold.
 pub fn leave(file: &Path, name: &str) -> io::Result<()> {
     if is_unopened(file) {
-        _ = File::create(with_suffix(file, NOTED));
+        let sign = with_suffix(file, NOTED);
+        // It may belong to the user who started `run`, in a folder that we can write all the same.
+        _ = File::create(&sign).or_else(|error| match error.kind() {
+            io::ErrorKind::PermissionDenied => fs::remove_file(&sign).and_then(|()| File::create_new(&sign)),
+            _ => Err(error),
+        });
     }
     leave_with_sign(file, name, "")
 }
@@ -129,8 +134,13 @@ pub fn leave_unopened(file: &Path, name: &str) -> io::Result<()> {
 
 /// Whether the note is from [`leave_unopened`], and [`leave`] has not come since.
 pub(super) fn is_unopened(file: &Path) -> bool {
-    let sign = with_suffix(file, NOTED).symlink_metadata();
-    sign.is_ok_and(|it| it.is_file() && it.len() == UNOPENED.len() as u64)
+    is_unopened_sign(&with_suffix(file, NOTED))
+}
+
+/// Whether this is the sign beside such a note.
+pub(super) fn is_unopened_sign(sign: &Path) -> bool {
+    sign.as_os_str().as_encoded_bytes().ends_with(NOTED.as_bytes())
+        && sign.symlink_metadata().is_ok_and(|it| it.is_file() && it.len() == UNOPENED.len() as u64)
 }
 
 fn leave_with_sign(file: &Path, name: &str, sign: &str) -> io::Result<()> {

@@ -52,7 +52,7 @@ impl<'a> Neighbours<'a> {
     /// Whether a plain file has the same name in both. A program and its volume of data may share folders, such as `uploads`.
     pub fn share_plain_file(&self) -> bool {
         let is_plain = |path: PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_file());
-        let mut names = entries(self.ours).take(SAMPLE).map(|it| it.file_name());
+        let mut names = sample(self.ours).map(|it| it.file_name());
         names.any(|it| {
             !is_commonplace(&it) && is_plain(self.ours.join(&it)) && is_plain(self.theirs.join(&it))
         })
@@ -90,7 +90,7 @@ fn is_copy(ours: &Path, theirs: &Path, is_data: impl Fn(&Path) -> bool) -> bool 
     let counts = |entry: &DirEntry| {
         !is_commonplace(&entry.file_name()) && !note::is_companion(&entry.path()) && !is_data(&entry.path())
     };
-    let names: Vec<_> = entries(ours).take(SAMPLE).filter(counts).map(|it| it.file_name()).collect();
+    let names: Vec<_> = sample(ours).filter(counts).map(|it| it.file_name()).collect();
     let shared = names.iter().filter(|name| theirs.join(name).symlink_metadata().is_ok()).count();
     shared > 0 && 2 * shared >= names.len()
 }
@@ -105,6 +105,12 @@ fn without_version(name: &OsStr) -> Option<String> {
     let name = name.to_string_lossy();
     let letters = name.chars().filter(|it| it.is_alphabetic() && !it.is_ascii_hexdigit());
     name.contains(|it: char| it.is_ascii_digit()).then(|| letters.collect())
+}
+
+/// It leaves out what `run` has made in advance, since thousands of notes would crowd the program's files out.
+fn sample(folder: &Path) -> impl Iterator<Item = DirEntry> {
+    let is_early = |path: PathBuf| note::is_unopened(&path) || note::is_unopened_sign(&path);
+    entries(folder).filter(move |it| !is_early(it.path())).take(SAMPLE)
 }
 
 fn entries(folder: &Path) -> impl Iterator<Item = DirEntry> {
