@@ -205,6 +205,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A reader that is paused as it begins loses its snapshot after 8 s](bugs/new-snapshot-lapses-early.md)
 - [`CREATE TABLE` was busy beside other writers, as if it were a rollback](bugs/new-table-is-taken-for-a-rollback.md)
 - [`pagefold.load` returned, and the program wrote a local file](bugs/node-load-writes-local-file.md)
+- [A Node request answered inside a transaction that then lost](bugs/node-answer-before-lost-commit.md)
 - [A Node request met another's transaction, with one writer or under Knex](bugs/node-request-meets-anothers-transaction.md)
 - [In Node, repeating one request erased another's write](bugs/node-retry-drops-other-request.md)
 - [In Node, what was left of a lost attempt wrote beside its repeat](bugs/node-retry-saves-twice.md)

@@ -236,6 +236,15 @@ class Connection {
     return !this.transaction.isLocked && this.hasManyWriters();
   }
 
+  // If the open transaction can lose and has not yet, returns a function that says whether it has ended so.
+  watchForLoss() {
+    this.follow([]);
+    const { transaction } = this;
+    const hasFailed = () => transaction.wasBusy || transaction.hasFailed || transaction.isEvicted;
+    if (!transaction || hasFailed() || !this.canLose()) return null;
+    return () => Boolean(transaction.isLost || (this.transaction !== transaction && hasFailed()));
+  }
+
   // Takes the lock for the open transaction, unless another writer has got ahead of it.
   takeLock() {
     if (this.otherHolders().length) return false;
@@ -433,6 +442,7 @@ class Connection {
       isLost = isBusy(error);
       throw error;
     } finally {
+      if (this.transaction && (isLost || kind === "commit")) this.transaction.wasBusy = isLost;
       this.follow(party(), sql);
       if (this.transaction) this.transaction.hasWritten = hasWritten;
       if (isLost) this.lose(kind, attempt);

@@ -1,6 +1,7 @@
 // Running work again after a busy error, for as long as none of it has been saved.
 
 const { setTimeout: sleep } = require("node:timers/promises");
+const { watchAnswers } = require("./answer");
 const { Attempt, isBusy, isLeftOver, isUnwatched, lineage, markEffects, prepareEffect, refusal, resourceHook } = require("./attempt");
 const { keepRequests } = require("./body");
 const { watchDriver } = require("./driver");
@@ -23,17 +24,19 @@ function retry(work, { timeout = 10_000 } = {}) {
   return function (...args) {
     const deadline = performance.now() + timeout;
     const hasAnswered = () => args.some((argument) => argument?.headersSent || argument?.sent === true);
-    const outcome = repeat(() => work.apply(this, args), { hasAnswered, deadline }, history, keepRequests(args));
+    const outcome = repeat(() => work.apply(this, args), { hasAnswered, deadline }, history, keepRequests(args), watchAnswers(args));
     // Express 4 ignores a handler's promise, and Node ends the process if that is rejected.
     const [, response, next] = args;
     return typeof next === "function" && response?.headersSent !== undefined ? outcome.catch(next) : outcome;
   };
 }
 
-async function repeat(work, limits, history, rewind) {
+async function repeat(work, limits, history, rewind, answers) {
   let takesLock = history.needsLock;
   for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, 100)) {
     const attempt = new Attempt(limits, takesLock);
+    for (const answer of answers) answer.attempt = attempt;
+    let isRepeated = false;
     try {
       return await attempt.run(work);
     } catch (error) {
@@ -41,7 +44,9 @@ async function repeat(work, limits, history, rewind) {
       if (!((attempt.hasLost || isBusy(error)) && (await attempt.abandon()))) throw error;
       while (attempt.undo.length) attempt.undo.pop()();
       rewind();
+      isRepeated = true;
     } finally {
+      for (const answer of answers) answer.endAttempt(isRepeated);
       attempt.isOver = true;
       for (const connection of [...attempt.transactions]) connection.endFailed();
       takesLock ||= attempt.needsLock;

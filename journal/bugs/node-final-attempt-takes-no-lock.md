@@ -9,9 +9,9 @@ And `db.exec("BEGIN; …; COMMIT")` lost a conflict, was not repeated, and left 
 
 **Fix.** They now do too.
 
-**Still open.** No fix has been tried for these.
+**Still open.**
 
-- An answer inside an open transaction is seen only afterwards (`programs/answer_comes_before_lost_commit`). The lock would have to be taken from within the response's own methods, which may then throw.
+- An answer inside an open transaction is [held back in most cases](node-answer-before-lost-commit.md), but not in all (`programs/answer_comes_before_lost_commit`).
   A transaction after the answer that has only read also makes way after 1.5 s, or for another connection of the process, and can then lose.
   Otherwise a streamed report would keep every writer out.
 - With one writer no lock is taken (`programs/one_writer_request_takes_no_lock`).

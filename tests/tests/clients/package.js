@@ -103,6 +103,84 @@ test("but not for as long as it streams a report", async () => {
   assert.equal(count(), 10);
 });
 
+// What a client gets from a handler in `retry`, over HTTP.
+async function answerOf(handler) {
+  const serve = pagefold.retry(handler, { timeout: 60_000 });
+  let served;
+  const site = require("node:http").createServer((request, response) => {
+    response.setHeader("Set-Cookie", ["before"]);
+    served = serve(response).catch(() => response.headersSent || response.writeHead(500).end("failed"));
+  });
+  await once(site.listen(0, "127.0.0.1"), "listening");
+  const read = async (it) => [it.status, await it.text(), ...it.headers.getSetCookie()].join(" ");
+  const answer = await fetch(`http://127.0.0.1:${site.address().port}`).then(read).catch(() => "none");
+  await served;
+  site.close().closeAllConnections();
+  return answer;
+}
+
+// As Express does it.
+function send(response, status, text) {
+  response.statusCode = status;
+  response.setHeader("Content-Length", text.length);
+  response.end(text);
+}
+
+test("an answer inside a transaction is not sent if that loses, and the request is repeated", async () => {
+  const source = await openTypeORM({ timeout: 60_000 });
+  const sync = (work) => db.transaction(() => work((sql) => db.prepare(sql).run(), count(db)))();
+  const inTypeORM = (work) => source.transaction(async (it) => work((sql) => it.query(sql), (await it.query("SELECT n FROM counter"))[0].n));
+  const inKnex = (work) => knex.transaction(async (it) => work((sql) => it.raw(sql).then(), (await it("counter"))[0].n));
+  for (const transaction of [sync, inTypeORM, inKnex]) {
+    for (const answersFirst of [false, true]) {
+      db.exec("UPDATE counter SET n = 0");
+      attempts = 0;
+      const answer = await answerOf((response) =>
+        transaction((run, n) => {
+          const reply = () => {
+            if (++attempts === 1) interfere();
+            response.appendHeader("Set-Cookie", `n${n}`);
+            n ? response.end(`read ${n}`) : send(response, 201, "0");
+            assert(response.headersSent);
+          };
+          if (answersFirst) return reply(), run(`UPDATE counter SET n = ${n + 1}`);
+          const written = run(`UPDATE counter SET n = ${n + 1}`);
+          return written.then ? written.then(reply) : reply();
+        }),
+      );
+      assert.deepEqual([answer, count(), attempts], ["200 read 10 before n10", 11, 2]);
+    }
+  }
+  await source.destroy();
+});
+
+test("if the request is not repeated, its client gets an error or no answer", async () => {
+  const lose = db.transaction((reply) => (db.prepare("UPDATE counter SET n = ?").run(count(db) + 1), interfere(), reply()));
+  const catching = (onError) => (response) => {
+    try {
+      lose(() => send(response, 201, "booked"));
+    } catch {
+      onError(response);
+    }
+  };
+  assert.equal(await answerOf(catching((it) => it.headersSent || send(it, 503, "try again"))), "503 try again before");
+  assert.equal(await answerOf(catching((it) => it.end("not booked"))), "200 not booked before");
+  assert.equal(await answerOf(catching(() => {})), "none");
+  assert.equal(await answerOf((response) => lose(() => response.writeHead(201).end("booked"))), "none");
+  assert.equal(count(), 40);
+});
+
+test("any other answer inside a transaction is sent as it was given, and takes no lock", async () => {
+  const refuses = db.transaction((response) => (insertLine(), send(response, 409, "no"), assert.fail()));
+  const answersTwice = db.transaction((response) => (insertLine(), send(response, 400, "first"), send(response, 200, "second")));
+  const waits = (response) => byHand(async () => (insertLine(), send(response, 202, "soon"), await once(response, "finish"), interfere()));
+  assert.equal(await answerOf(refuses), "409 no before");
+  assert.equal(await answerOf(answersTwice), "400 first before");
+  assert.equal(lines(), 0);
+  assert.equal(await answerOf(waits), "202 soon before");
+  assert.deepEqual([count(), lines()], [10, 1]);
+});
+
 test("a transaction in a script keeps other writers out, since it is never repeated", async () => {
   const own = new Database("counter.db", { timeout: 60_000 });
   own.function("pause", () => (assert.throws(() => outside(() => hasty.exec("UPDATE counter SET n = 10")), pagefold.isBusy), 1));

@@ -1,0 +1,88 @@
+// A handler may end its response inside a transaction whose COMMIT then loses. So that answer is held until the running code
+// has had its chance to commit, which is the next turn of the event loop at the latest. This takes no lock and throws nothing.
+
+const { ServerResponse } = require("node:http");
+
+// A program that goes on to use the response must find it as it would have.
+const METHODS = ["appendHeader", "destroy", "flushHeaders", "removeHeader", "setHeader", "write", "writeHead"];
+const FLAGS = ["headersSent", "writableEnded"];
+const LONGEST_SILENCE_MS = 1000;
+
+const copy = (value) => (Array.isArray(value) ? [...value] : value);
+const isChunk = (it) => it === undefined || typeof it === "string" || it instanceof Uint8Array;
+
+class Answer {
+  attempt = null;
+  // Sends the answer that is held, or drops it if its transaction has lost.
+  held = null;
+  wasDropped = false;
+
+  constructor(response) {
+    this.response = response;
+    this.status = { statusCode: response.statusCode, statusMessage: response.statusMessage };
+    this.headers = Object.entries(response.getHeaders()).map(([name, value]) => [name, copy(value)]);
+    const { end } = response;
+    response.end = (...args) => {
+      this.settle();
+      const send = () => end.apply(response, args);
+      const isValid = isChunk(args[0]) && response.statusCode >= 100 && response.statusCode < 1000;
+      const atRisk = isValid && !response.writableEnded && !this.attempt.isOver ? [...this.attempt.transactions].flatMap((it) => it.watchForLoss() ?? []) : [];
+      return atRisk.length ? this.hold(send, () => atRisk.some((hasLost) => hasLost())) : send();
+    };
+  }
+
+  hold(send, hasLost) {
+    const { response } = this;
+    const { headersSent, statusCode } = response;
+    const before = [...METHODS, ...FLAGS].map((name) => [name, Object.getOwnPropertyDescriptor(response, name)]);
+    for (const name of METHODS) response[name] = (...args) => (this.settle(), response[name](...args));
+    for (const name of FLAGS) Object.defineProperty(response, name, { configurable: true, get: () => headersSent || !hasLost() });
+    const timer = setImmediate(() => this.settle());
+    const { attempt } = this;
+    this.held = () => {
+      clearImmediate(timer);
+      for (const [name, property] of before) property ? Object.defineProperty(response, name, property) : delete response[name];
+      if (hasLost()) return this.drop(statusCode);
+      response.statusCode = statusCode;
+      // What a middleware saves as the response ends is the request's own.
+      attempt.run(send);
+    };
+    return response;
+  }
+
+  settle() {
+    const { held } = this;
+    this.held = null;
+    try {
+      held?.();
+    } catch (error) {
+      process.emitWarning(error);
+      this.response.destroy();
+    }
+  }
+
+  drop(statusCode) {
+    const { response } = this;
+    if (response.headersSent) return response.destroy();
+    this.wasDropped = true;
+    // The program may answer again, and may have set an error's status for that already.
+    if (response.statusCode === statusCode && statusCode < 400) Object.assign(response, this.status);
+    for (const name of ["Content-Length", "ETag"]) response.removeHeader(name);
+  }
+
+  endAttempt(isRepeated) {
+    const { response } = this;
+    this.settle();
+    if (!this.wasDropped || response.headersSent) return;
+    this.wasDropped = false;
+    // A program that believes it has answered would leave its client waiting for ever.
+    if (!isRepeated) return void setTimeout(() => response.headersSent || response.destroy(), LONGEST_SILENCE_MS).unref();
+    Object.assign(response, this.status);
+    for (const name of response.getHeaderNames()) response.removeHeader(name);
+    for (const [name, value] of this.headers) response.setHeader(name, copy(value));
+  }
+}
+
+const watchAnswers = (args) => args.filter((it) => it instanceof ServerResponse).map((it) => new Answer(it));
+
+module.exports = { watchAnswers };
