@@ -206,6 +206,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`CREATE TABLE` was busy beside other writers, as if it were a rollback](bugs/new-table-is-taken-for-a-rollback.md)
 - [`pagefold.load` returned, and the program wrote a local file](bugs/node-load-writes-local-file.md)
 - [A Node request answered inside a transaction that then lost](bugs/node-answer-before-lost-commit.md)
+- [A script inside a Node transaction ruled out a repeat](bugs/node-script-in-transaction.md)
 - [A Node request met another's transaction, with one writer or under Knex](bugs/node-request-meets-anothers-transaction.md)
 - [In Node, repeating one request erased another's write](bugs/node-retry-drops-other-request.md)
 - [In Node, what was left of a lost attempt wrote beside its repeat](bugs/node-retry-saves-twice.md)

@@ -20,6 +20,8 @@ const SAVING = ["commit", "write", "script"];
 // A script may go on after it.
 const BEGIN = /^\s*BEGIN(\s+(DEFERRED|IMMEDIATE))?(?=(\s+TRANSACTION)?\s*(;|$))/i;
 const LOCKS = /^\s*BEGIN\s+(IMMEDIATE|EXCLUSIVE)\b/i;
+// A statement of a script that may end a transaction. It may follow a comment.
+const ENDS = /(^|;|\*\/)[^\S\n]*(COMMIT|END|RELEASE|ROLLBACK)\b/im;
 
 const WAYS_TO_BEGIN = ["default", "deferred", "immediate", "exclusive"];
 const TAKE_LOCK = "PRAGMA pagefold_take_lock";
@@ -435,8 +437,8 @@ class Connection {
     let isLost = false;
     try {
       if (hasWritten && SAVING.includes(kind) && (kind !== "write" || !this.transaction)) prepareEffect(this.db.name);
-      // Part of a script may be saved, however the rest ends.
-      if (kind === "script") this.noteSaved(true);
+      // Part of a script may be saved, however the rest ends, unless all of it is inside the open transaction.
+      if (kind === "script" && (!this.transaction || ENDS.test(sql))) this.noteSaved(true);
       return run(sql);
     } catch (error) {
       isLost = isBusy(error);

@@ -15,7 +15,7 @@ And `db.exec("BEGIN; …; COMMIT")` lost a conflict, was not repeated, and left 
   A transaction after the answer that has only read also makes way after 1.5 s, or for another connection of the process, and can then lose.
   Otherwise a streamed report would keep every writer out.
 - With one writer no lock is taken (`programs/one_writer_request_takes_no_lock`).
-- A script inside an open transaction rules out a repeat and takes no lock (`programs/script_in_transaction_is_not_repeated`). Nor does a script's second transaction take it.
+- A script's second transaction takes no lock.
 
 **Test.** In `tests/tests/clients/package.js`: "so does one that has begun its response" and the next two.
 

@@ -188,6 +188,28 @@ test("a transaction in a script keeps other writers out, since it is never repea
   assert.deepEqual([count(), lines()], [1, 1]);
 });
 
+test("a script inside a transaction is repeated with it, unless it may have committed", async () => {
+  const addOne = db.transaction(() => {
+    db.exec(`UPDATE counter SET n = ${count(db) + 1}; INSERT INTO log VALUES (CASE WHEN 1 THEN 1 END)`);
+    if (++attempts === 1) interfere();
+  });
+  await pagefold.retry(addOne, { timeout: 60_000 })();
+  assert.deepEqual([count(), lines(), attempts], [11, 1, 2]);
+
+  const busy = Object.assign(new Error(), { code: "SQLITE_BUSY" });
+  for (const end of ["commit", "/* now */END", "-- now\n END", "RELEASE it", "ROLLBACK; INSERT INTO log VALUES (1)"]) {
+    db.exec("DELETE FROM log");
+    const handler = () => {
+      db.exec("SAVEPOINT it");
+      db.exec(`INSERT INTO log VALUES (1); ${end}; BEGIN`);
+      db.exec("ROLLBACK");
+      throw busy;
+    };
+    await assert.rejects(pagefold.retry(handler)(), busy);
+    assert.equal(lines(), 1);
+  }
+});
+
 test("a handler is not run again once it has committed, answered or said so", async () => {
   const busy = Object.assign(new Error(), { code: "SQLITE_BUSY" });
   const insert = () => db.prepare("INSERT INTO log VALUES (1) RETURNING 1").get();
