@@ -14,7 +14,12 @@ And `db.exec("BEGIN; …; COMMIT")` lost a conflict, was not repeated, and left 
 - An answer inside an open transaction is [held back in most cases](node-answer-before-lost-commit.md), but not in all (`programs/answer_comes_before_lost_commit`).
   A transaction after the answer that has only read also makes way after 1.5 s, or for another connection of the process, and can then lose.
   Otherwise a streamed report would keep every writer out.
-- With one writer no lock is taken (`programs/one_writer_request_takes_no_lock`).
+- With one writer no lock is taken (`programs/one_writer_request_takes_no_lock`). Two fixes were tried. Both cured the script, and broke what works now.
+  A transaction that has our lock and has only read must make way for the process's other connections, or they would wait for it in vain.
+  - The first took the lock at any plain `BEGIN`. After making way, a write did not wait for the lock again, and was not refused though another had got ahead. With one writer a `COMMIT` must not be busy.
+  - The second took it only in `db.transaction`, and again before a write. Four processes then left none of 320 requests half done, where they had left 232.
+    But if a second connection wrote inside that transaction, its first read missed that write, since the snapshot was now taken at `BEGIN`.
+    One that had only read in nested transactions, or had caught its busy write, failed where it used to succeed. A stale read is worse than the busy error, which a local file in WAL mode gives too.
 - A script's second transaction takes no lock.
 
 **Test.** In `tests/tests/clients/package.js`: "so does one that has begun its response" and the next two.
