@@ -130,3 +130,9 @@ fn a_function_that_is_run_again_saves_its_objects_once() {
     let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
     output(install_wheel(&pagefold)().arg(repository().join("tests/tests/clients/objects.py")));
 }
+
+#[test]
+fn what_django_keeps_in_memory_does_not_outlast_a_lost_attempt() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
+    output(install_wheel(&pagefold)().arg(repository().join("tests/tests/clients/contrib.py")));
+}

@@ -12,6 +12,7 @@ import time
 import uuid
 import weakref
 
+from django.contrib import auth
 from django.db import connections
 from django.db.models import F, ForeignObjectRel, Model, query
 from django.db.models.deletion import Collector
@@ -19,7 +20,8 @@ from django.db.models.expressions import BaseExpression
 from django.db.models.fields.mixins import FieldCacheMixin
 from django.db.models.fields.related_descriptors import ForeignKeyDeferredAttribute
 from django.db.models.query_utils import DeferredAttribute
-from django.utils.functional import LazyObject, empty
+from django.http import HttpRequest
+from django.utils.functional import LazyObject, SimpleLazyObject, empty
 
 from pagefold import _attempt, _connection
 
@@ -275,3 +277,34 @@ def _before_prefetch(instances, prefetcher, lookup, level):
 def _before_fetch(rows):
     if rows._result_cache is None:
         _attempt.remember(_forget_rows, rows, None)
+
+
+def _watch_user(plain):
+    """`request.user` is loaded at its first use, which may be in the attempt."""
+
+    @functools.wraps(plain)
+    def get_user(request):
+        user = plain(request)
+        if _attempt.repeatable_functions() and isinstance(request, HttpRequest) and "_cached_user" not in vars(request):
+            lazy = vars(request).get("user")
+            if type(lazy) is SimpleLazyObject and lazy._wrapped is empty:
+                keys = auth.SESSION_KEY, auth.BACKEND_SESSION_KEY, auth.HASH_SESSION_KEY
+                _attempt.remember(_forget_user, request, (lazy, {key: request.session.get(key) for key in keys}))
+        return user
+
+    return get_user
+
+
+auth.get_user = _watch_user(auth.get_user)
+
+
+def _forget_user(attempt, remembered):
+    for request, (lazy, login) in list(remembered.items()):
+        vars(request).pop("_cached_user", None)
+        request.user, lazy._wrapped = lazy, empty
+        # The hash of a password that was not saved would log the user out.
+        for key, value in login.items():
+            if value is None:
+                request.session.pop(key, None)
+            elif request.session.get(key) != value:
+                request.session[key] = value

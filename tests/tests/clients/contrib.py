@@ -1,0 +1,107 @@
+"""What Django's own applications keep in memory does not outlast a lost attempt."""
+
+import multiprocessing
+import unittest
+
+import django
+from django.conf import settings
+from django.core.management import call_command
+from django.db import transaction
+from django.http import HttpResponse
+from django.test import Client, override_settings
+from django.urls import path
+
+import pagefold
+
+settings.configure(
+    ALLOWED_HOSTS=["*"],
+    DATABASES={"default": {"ENGINE": "pagefold.django", "NAME": "site", "OPTIONS": {"timeout": 60}}},
+    INSTALLED_APPS=["django.contrib.auth", "django.contrib.contenttypes", "django.contrib.sessions"],
+    MIDDLEWARE=["django.contrib.sessions.middleware.SessionMiddleware", "django.contrib.auth.middleware.AuthenticationMiddleware"],
+    PASSWORD_HASHERS=["django.contrib.auth.hashers.MD5PasswordHasher"],
+    ROOT_URLCONF=__name__,
+    SECRET_KEY="for a test",
+)
+django.setup()
+
+from django.contrib import auth
+from django.contrib.auth.models import User
+
+urlpatterns = []
+
+
+def run_as_rival(sql):
+    pagefold.connect("site", isolation_level=None, timeout=60).executescript(sql)
+
+
+another_server = multiprocessing.get_context("fork").Pool(1)
+call_command("migrate", verbosity=0)
+
+
+class Case(unittest.TestCase):
+    def setUp(self):
+        User.objects.all().delete()
+        self.client, self.attempts = Client(), 0
+        self.client.force_login(User.objects.create(username="ann", is_staff=True))
+
+    def overtake(self, sql="UPDATE auth_user SET is_staff = 0"):
+        self.attempts += 1
+        if self.attempts == 1:
+            another_server.apply(run_as_rival, [sql])
+
+    def serve(self, view):
+        urlpatterns[:] = [path("", lambda request: HttpResponse(str(view(request))))]
+        return self.client.post("/").content.decode()
+
+
+class RequestUser(Case):
+    def lose_once(self, work):
+        self.serve(pagefold.retry(transaction.atomic(lambda request: (work(request), self.overtake()))))
+        self.assertEqual(self.attempts, 2)
+
+    def test_a_repeat_does_not_save_the_lost_attempts_user_over_the_winners(self):
+        def work(request):
+            request.user.first_name += "Ann"
+            request.user.save()
+
+        self.lose_once(work)
+        self.assertEqual(User.objects.values_list("first_name", "is_staff").get(), ("Ann", False))
+
+    def test_one_that_changes_the_password_stays_logged_in(self):
+        def work(request):
+            request.user.set_password("new")
+            request.user.save()
+            auth.update_session_auth_hash(request, request.user)
+
+        for engine in "db", "cache", "cached_db", "signed_cookies":
+            with override_settings(SESSION_ENGINE=f"django.contrib.sessions.backends.{engine}"):
+                self.setUp()
+                self.lose_once(work)
+                self.assertEqual(self.serve(lambda request: (request.user.check_password("new"), request.user.is_staff)), "(True, False)")
+
+    def test_one_that_logs_in_or_out_begins_as_the_same_user(self):
+        def log_out(request):
+            seen.append(request.user.username)
+            auth.logout(request)
+
+        def log_in(request):
+            seen.append(request.user.username)
+            auth.login(request, User.objects.get())
+
+        for work, before, after in (log_out, "ann", ""), (log_in, "", "ann"):
+            seen, self.attempts = [], 0
+            User.objects.update(is_staff=True)
+            self.lose_once(work)
+            self.assertEqual((seen, self.serve(lambda request: request.user.username)), ([before] * 2, after))
+
+    def test_a_user_that_was_loaded_before_keeps_what_it_was_given(self):
+        def view(request):
+            request.user.first_name = "Ann"
+            pagefold.retry(transaction.atomic(lambda: (auth.get_user(request), request.user.save(), self.overtake())))()
+
+        self.serve(view)
+        self.assertEqual((User.objects.get().first_name, self.attempts), ("Ann", 2))
+
+
+with another_server:
+    unittest.main()
