@@ -6,7 +6,7 @@ import unittest
 import django
 from django.conf import settings
 from django.core.management import call_command
-from django.db import transaction
+from django.db import OperationalError, models, transaction
 from django.http import HttpResponse
 from django.test import Client, override_settings
 from django.urls import path
@@ -25,7 +25,8 @@ settings.configure(
 django.setup()
 
 from django.contrib import auth
-from django.contrib.auth.models import User
+from django.contrib.auth.models import Permission, User
+from django.contrib.contenttypes.models import ContentType
 
 urlpatterns = []
 
@@ -101,6 +102,27 @@ class RequestUser(Case):
 
         self.serve(view)
         self.assertEqual((User.objects.get().first_name, self.attempts), ("Ann", 2))
+
+
+class ContentTypes(Case):
+    def test_a_type_that_a_lost_attempt_has_made_is_forgotten(self):
+        @transaction.atomic
+        def work(*_):
+            Permission.objects.create(codename=name, content_type=ContentType.objects.get_for_model(model))
+            self.overtake(f"INSERT INTO django_content_type VALUES (NULL, 'rival', '{name}'); UPDATE auth_user SET is_staff = 0")
+
+        def request():
+            with override_settings(MIDDLEWARE=["pagefold.django.middleware.RetryMiddleware"]):
+                self.client = Client()
+                self.serve(view)
+
+        view = transaction.atomic(lambda *_: (User.objects.get(), work()))
+        by_hand = lambda: (self.assertRaises(OperationalError, view), view())
+        for name, run in ("order", request), ("refund", pagefold.retry(view)), ("gift", by_hand):
+            self.setUp()
+            model = type(name, (models.Model,), {"__module__": __name__, "Meta": type("Meta", (), {"app_label": "shop"})})
+            run()
+            self.assertEqual((Permission.objects.get(codename=name).content_type.app_label, self.attempts), ("shop", 2))
 
 
 with another_server:

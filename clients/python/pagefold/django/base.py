@@ -1,6 +1,7 @@
 import functools
 import os
 import sqlite3
+import sys
 from contextlib import closing
 
 from django.db.backends.base.client import BaseDatabaseClient
@@ -96,6 +97,8 @@ class Cursor(base.SQLiteCursorWrapper, _connection.Cursor):
         return super().executescript(script)
 
     def _note(self, query):
+        if "django_content_type" in query and _attempt.is_write(query):
+            self.wrapper.has_written_types = True
         if self.wrapper.open_transaction:
             self.wrapper.open_transaction.note_statement(query)
 
@@ -106,6 +109,7 @@ class DatabaseWrapper(base.DatabaseWrapper):
     client_class = DatabaseClient
     creation_class = DatabaseCreation
     open_transaction = None
+    has_written_types = False
 
     def uri(self, name):
         settings = self.settings_dict
@@ -155,15 +159,24 @@ class DatabaseWrapper(base.DatabaseWrapper):
             # Django rolls back only after a database's error, and would commit as it returns to autocommit.
             self.rollback()
             raise
+        self.has_written_types = False
         self._end_transaction()
 
     def _rollback(self):
         self._end_transaction()
+        self._forget_types()
         return super()._rollback()
 
     def _close(self):
         self._end_transaction()
+        self._forget_types()
         return super()._close()
+
+    def _forget_types(self):
+        """Django keeps content types for the whole process, and the id of one that was not saved goes to the winner."""
+        if self.has_written_types and (models := sys.modules.get("django.contrib.contenttypes.models")):
+            models.ContentType.objects.clear_cache()
+        self.has_written_types = False
 
     def _end_transaction(self):
         if self.open_transaction:
