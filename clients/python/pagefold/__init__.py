@@ -12,7 +12,7 @@ import sys
 from datetime import datetime
 from urllib.parse import quote, urlencode
 
-from ._attempt import Transaction, attempts, is_busy, make_way, must_lock, note_effects, watch_commit
+from ._attempt import Transaction, _text, attempts, is_busy, make_way, must_lock, note_effects, watch_commit
 from ._load import EXTENSION, load
 
 __all__ = ["EXTENSION", "connect", "is_busy", "note_effects", "retry", "transaction", "uri"]
@@ -91,7 +91,8 @@ def transaction(db, work, *, timeout=30.0):
         except sqlite3.Error as error:
             # SQLite's own words are only "database is locked" or "disk I/O error".
             if is_busy(error) or getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_IOERR:
-                for (reason,) in db.execute("PRAGMA pagefold_error"):
+                # A cursor that is made in this way has no `row_factory`.
+                if reason := _text(sqlite3.Cursor(db).execute("PRAGMA pagefold_error").fetchall()):
                     error.add_note(reason)
             raise
         finally:

@@ -53,6 +53,13 @@ class Package(unittest.TestCase):
         pagefold.transaction(mine, lambda: self.add_one_and_lose_twice(mine.execute))
         self.assertEqual((count(), self.attempts), (21, 3))
 
+    def test_so_it_is_whatever_the_connection_makes_of_rows_and_texts(self):
+        for name, factory in ("row_factory", lambda _, row: row[0]), ("row_factory", lambda _, row: {"n": row[0]}), ("text_factory", bytes):
+            self.setUp()
+            setattr(mine := pagefold.connect("counter"), name, factory)
+            pagefold.transaction(mine, lambda: self.add_one_and_lose_twice(sqlite3.Cursor(mine).execute))
+            self.assertEqual((count(), self.attempts), (21, 3))
+
     def test_django_loses_no_update(self):
         pagefold.retry(transaction.atomic(self.add_one_and_lose_twice))(connection.cursor().execute)
         self.assertEqual((count(), self.attempts), (21, 3))

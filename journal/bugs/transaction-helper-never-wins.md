@@ -1,0 +1,16 @@
+# `pagefold.transaction` could not win after a conflict
+
+**Found by** an independent tester of the clients, on be8351f.
+
+**How it showed.** With a `row_factory` or a `text_factory`, a conflict raised `ValueError` or `TypeError`. With a long-lived cursor that had rows left, every repeat lost.
+
+**Cause.** The helper read `PRAGMA pagefold_error` through the program's factories. And an open statement keeps its snapshot through `ROLLBACK`, so the next `BEGIN` joins that.
+
+**Fix.** The reason is read on a plain cursor, and decoded.
+
+**Still open.** The cursor: `programs/open_cursor_keeps_repeat_losing`. Beginning with a plain `BEGIN` or `BEGIN EXCLUSIVE` was tried, and joins the same snapshot.
+Python can't list a connection's cursors, and to reset them all would cut short, in silence, a loop round the helper.
+
+**Test.** `test_so_it_is_whatever_the_connection_makes_of_rows_and_texts` in `tests/tests/clients/package.py`.
+
+**Cost.** None.
