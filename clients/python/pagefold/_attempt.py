@@ -24,6 +24,9 @@ _MOST_IN_MEMORY = 2 << 20
 # For how many seconds a transaction that may only be reading keeps other writers out. They usually wait for 5.
 _LONGEST_HOLD = 1.5
 
+# How often `run_lone_write` runs a statement again. One beside an open query keeps that one's snapshot, and may never win.
+_MOST_REPEATS = 20
+
 # The attempts that the running code is part of, from the outside in. A task or a thread with a copy can outlive them.
 _lineage = ContextVar("pagefold_attempts", default=())
 
@@ -450,6 +453,26 @@ def watch_statement(db, sql):
     if not db.in_transaction and is_write(sql):
         prepare_effect(db)
     return _watch(lambda: not db.in_transaction and is_write(sql) and _note_saved())
+
+
+def run_lone_write(db, run):
+    """Runs a write outside a transaction, and again if it loses when the work round it can't be repeated.
+
+    The extension does not do that for one which calls a function. To take the lock would put most requests in one line.
+    """
+    began = time.monotonic()
+    for repeats in range(_MOST_REPEATS):
+        try:
+            return run()
+        except sqlite3.OperationalError as error:
+            attempt = current()
+            if not (is_busy(error) and attempt and attempt.may_have_effects()) or db.in_transaction:
+                raise
+            [(timeout,)] = Cursor(db).execute("PRAGMA busy_timeout").fetchall()
+            if time.monotonic() - began >= timeout / 1000:
+                raise
+        time.sleep(random.uniform(0, 0.001 * repeats))
+    return run()
 
 
 def watch_batch(db):

@@ -36,7 +36,25 @@ class Cursor(sqlite3.Cursor):
     __next__ = _guarded(sqlite3.Cursor.__next__)
 
 
+def _adds_functions(method):
+    @functools.wraps(method)
+    def call(db, *arguments, **options):
+        db.has_own_functions |= not options.get("deterministic")
+        return method(db, *arguments, **options)
+
+    return call
+
+
 class Connection(sqlite3.Connection):
+    #: Whether a statement may call a function of the program's that has effects.
+    has_own_functions = False
+
+    create_function = _adds_functions(sqlite3.Connection.create_function)
+    create_aggregate = _adds_functions(sqlite3.Connection.create_aggregate)
+    create_window_function = _adds_functions(sqlite3.Connection.create_window_function)
+    if hasattr(sqlite3.Connection, "enable_load_extension"):
+        enable_load_extension = _adds_functions(sqlite3.Connection.enable_load_extension)
+
     def __init__(self, *arguments, **options):
         self.pagefold_mutex, self.has_authorizer, self.has_foreign_cursors = threading.RLock(), False, False
         super().__init__(*arguments, **options)

@@ -214,6 +214,31 @@ class Django(Case):
             self.assertEqual(self.serve(view).status_code, 200)
             self.assert_ended(1, attempts=1, lines=lines)
 
+    def lone_write_that_loses_once(self, sql, **options):
+        def overtake():
+            self.attempts += 1
+            if self.attempts == 1:
+                elsewhere("UPDATE counter SET n = n + 10")
+            return 1
+
+        def view(request):
+            execute("INSERT INTO log VALUES (1)")
+            connections["default"].connection.create_function("overtake", 1, lambda _: overtake(), **options)
+            return HttpResponse(repr(execute(sql).fetchall()))
+
+        self.setUp()
+        with contextlib.closing(connections["default"]):
+            return self.serve(view)
+
+    def test_nor_is_one_whose_write_outside_a_transaction_calls_a_function(self):
+        response = self.lone_write_that_loses_once("UPDATE counter SET n = n + overtake(n)", deterministic=True)
+        self.assertEqual(response.status_code, 200)
+        self.assert_ended(11, attempts=2, lines=1)
+
+    def test_but_a_function_that_may_have_effects_is_not_called_twice(self):
+        self.assertEqual(self.lone_write_that_loses_once("UPDATE counter SET n = n + overtake(n)").status_code, 500)
+        self.assert_ended(10, attempts=1, lines=1)
+
     def make_requests_atomic(self, *aliases):
         for alias in aliases:
             connections.settings[alias]["ATOMIC_REQUESTS"] = True

@@ -84,6 +84,8 @@ class Cursor(base.SQLiteCursorWrapper, _connection.Cursor):
         self._note(query)
         self.has_reported_commit = not self.connection.in_transaction and _attempt.is_write(query)
         with _attempt.watch_statement(self.connection, query):
+            if self.has_reported_commit and not getattr(self.connection, "has_own_functions", True):
+                return _attempt.run_lone_write(self.connection, functools.partial(super().execute, query, params))
             return super().execute(query, params)
 
     def executemany(self, query, param_list):
@@ -120,6 +122,13 @@ class DatabaseWrapper(base.DatabaseWrapper):
     def get_connection_params(self):
         given = super().get_connection_params()
         return {"factory": _connection.Connection} | given | {"database": self.uri(self.settings_dict["NAME"])}
+
+    def get_new_connection(self, conn_params):
+        db = super().get_new_connection(conn_params)
+        if isinstance(db, _connection.Connection):
+            # Django's have no effects, and can be called twice.
+            db.has_own_functions = False
+        return db
 
     def is_in_memory_db(self):
         return False
