@@ -213,6 +213,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [In Node, a job that scheduled its own next run grew slower each time](bugs/node-retry-slows-for-ever.md)
 - [`query_only=-1` left a connection read-only](bugs/odd-query-only-sticks.md)
 - [An old cluster went on taking commits after its database was recovered](bugs/old-cluster-commits-after-recovery.md)
+- [After a recovery from a live cluster, the time of a lost commit gave an older state](bugs/lost-times-answer-after-recovery.md)
 - [A newcomer stood in for the OSD that had the data](bugs/old-osd-wins-once-others-are-out.md)
 - [Version 3's `recover` took an abandoned history](bugs/old-recover-takes-wrong-history.md)
 - [One full, read-only or slightly damaged disk kept the two sound machines down](bugs/one-bad-disk-keeps-cluster-down.md)

@@ -273,3 +273,16 @@ fn so_it_has_when_the_recovery_was_killed_before_it_had_waited_and_is_run_again(
     assert!(recover(&new, &[]).contains_key("shop"));
     assert!(try_shell(&old, "shop", "INSERT INTO ledger VALUES (1, 1, 1)").is_err());
 }
+
+#[test]
+fn the_time_of_a_commit_that_the_old_cluster_took_during_a_recovery_is_refused_as_lost() {
+    let old = Pagefold::serve();
+    let record = Record::new(&old, &["shop"]);
+    let new = serve_on(&packs_of(&old));
+    let through = record.under_load(&old.url, || {
+        old.command(&["gc", "shop"]);
+        record.progress();
+        recover(&new, &[]).remove("shop").unwrap()
+    });
+    record.check(&new, "shop", "", &through);
+}

@@ -359,6 +359,10 @@ impl Recovery<'_> {
             self.alone_from.set(has_rival.then(|| Instant::now() + TO_HEAR_OF_A_FENCE));
         }
         self.progress.expect(rescues.len());
+        // The lost interval ends at the adoption, and must cover all that the old cluster still acknowledges.
+        if !self.options.dry_run && !rescues.is_empty() {
+            self.wait_to_be_alone().await;
+        }
 
         // Of two with one name, the later must have taken it from the other, in a drop that the source has missed.
         let mut newest = BTreeMap::new();
@@ -400,6 +404,14 @@ impl Recovery<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    async fn wait_to_be_alone(&self) {
+        if let Some(time) = self.alone_from.get() {
+            self.progress.is_waiting.store(true, Relaxed);
+            sleep_until(time).await;
+            self.progress.is_waiting.store(false, Relaxed);
+        }
     }
 
     /// Says what could not be asked. That fails the command unless only some databases are wanted.
@@ -557,11 +569,7 @@ impl Recovery<'_> {
             self.note_recovered(self.inventory[&database].0.name.clone(), checkpoint);
             return Ok(());
         }
-        if let Some(time) = self.alone_from.get() {
-            self.progress.is_waiting.store(true, Relaxed);
-            sleep_until(time).await;
-            self.progress.is_waiting.store(false, Relaxed);
-        }
+        self.wait_to_be_alone().await;
         let name = self.publish(database).await?;
         if name.as_str() != checkpoint.label.name {
             self.note(format!(
