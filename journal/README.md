@@ -89,6 +89,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Many large commits of one tenant undid each other for minutes](bugs/large-commits-undo-each-other.md)
 - [Large commits to a hung cell shut out the tenant's large commits in a healthy one](bugs/hung-cell-takes-upload-memory.md)
 - [An insert of a row of over 4 MB was busy at once beside other writers](bugs/long-row-with-early-id-is-busy.md)
+- [Beside other writers, a transaction could not delete a row of over 4 MiB](bugs/long-row-cannot-be-deleted.md)
 - [Large commits still undid each other if their writers held locks](bugs/holders-large-commits-undo-each-other.md)
 - [After a restore, an open connection kept a setting of FTS5 that had been undone](bugs/restore-leaves-stale-fts5-setting.md)
 - [A log that was not being read stopped the server by halves](bugs/stalled-log-stops-server.md)

@@ -219,6 +219,27 @@ fn a_row_that_is_too_long_to_list_is_saved_with_its_loose_rowid() {
 }
 
 #[test]
+fn a_row_that_is_too_long_to_list_can_be_deleted_or_shortened() {
+    const LOGGED: &str = "CREATE TRIGGER d AFTER DELETE ON u BEGIN INSERT INTO t VALUES ('gone', 0); END";
+    for (trigger, logged, sql) in [
+        ("", 0, "DELETE FROM u WHERE id = 2"),
+        ("", 0, "UPDATE u SET n = NULL WHERE id = 2"),
+        ("", 0, "REPLACE INTO u VALUES (2, NULL)"),
+        (LOGGED, 1, "DELETE FROM u WHERE id = 2"),
+    ] {
+        for length in [4 << 20, 6_000_000] {
+            let (_pagefold, db, other) =
+                two_writers(&format!("{KEYED}; INSERT INTO u VALUES (2, zeroblob({length})); {trigger}"));
+            leave_gap(&db);
+            db.run(&format!("BEGIN IMMEDIATE; {sql}; COMMIT"));
+            assert_eq!(other.number("SELECT count(n) FROM u"), 1, "{sql}");
+            assert_eq!(other.number("SELECT count(*) FROM t"), 1 + logged, "{sql}");
+            other.check();
+        }
+    }
+}
+
+#[test]
 fn a_writer_of_pages_does_not_keep_taking_the_ids_of_others() {
     let (_pagefold, db, mut other) = two_writers(KEYED);
     other.stay_deaf();

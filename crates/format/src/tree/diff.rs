@@ -158,6 +158,12 @@ impl Difference {
                 _ => return Err(Error::Malformed),
             };
             let (gone, come) = (old.next_if(|_| order.is_le()), new.next_if(|_| order.is_ge()));
+            // Whoever applies the change has to walk the old row's chain to free it.
+            if let Some(cell) = gone
+                && before.row(cell)?.size > versions.longest_row()
+            {
+                return Err(Error::TooLarge);
+            }
             match (gone, come) {
                 (_, Some(cell)) => {
                     let action = if order.is_eq() { Action::Update } else { Action::Insert };

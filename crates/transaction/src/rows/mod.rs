@@ -451,12 +451,13 @@ impl RowTransaction {
         !self.is_predicate_locked && (kept > most || self.has_dropped_pages)
     }
 
-    /// Whether the running statement has written enough for a row that is too long to list, and its rows can't be listed.
+    /// Whether the running statement has used enough pages for a row that is too long to list, and its rows can't be listed.
     fn has_overlong_row(&mut self, file: &mut FileState, context: &mut dyn Context) -> bool {
         let (highest, longest_row, page_size) =
             (file.highest_page(), self.longest_row(), file.write_set.block_size.bytes());
         let Some(scope) = self.running.as_ref().filter(|_| !self.is_predicate_locked) else { return false };
-        (scope.pages.written_count() * page_size) as u64 > longest_row && {
+        // To free a row, SQLite reads most of its pages, and writes hardly any.
+        scope.pages.has_writes() && (scope.pages.all().len() * page_size) as u64 > longest_row / 2 && {
             let source = Source::new(file, context, &mut self.base, Layer::Own, OnMiss::Fetch);
             scope.effect(source, highest, longest_row).is_none()
         }
