@@ -130,6 +130,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A power cut during the first start left something that never started](bugs/cut-in-first-start.md)
 - [One damaged pack in a backup kept a held database's later commits out](bugs/damaged-backup-of-held-refused.md)
 - [A damaged page in one etcd member's store was copied to a second, and both crashed](bugs/damaged-page-spreads.md)
+- [Damage that an open met looked like a missing database](bugs/damage-is-cantopen.md)
 - [With `SQLITE_DEBUG`, repeating a lost `COMMIT` behind a database in memory aborted the process](bugs/debug-build-aborts-at-repeated-commit.md)
 - [With `SQLITE_DEBUG`, a conflict in a commit of two files was an I/O error](bugs/debug-build-calls-conflict-io-error.md)
 - [The default ids hid rows from a reader that polls by rowid](bugs/default-ids-hide-rows-from-poller.md)

@@ -57,3 +57,16 @@ fn damage_under_a_virtual_table_is_not_called_busy() {
         assert!(!is_busy(&error), "{sql}: {error}");
     }
 }
+
+#[test]
+fn an_open_that_meets_damage_says_so() {
+    let mut pagefold = filled("CREATE TABLE t(body, n)");
+    let version = pagefold.open("db").version();
+    pagefold.open("db").run("UPDATE t SET n = 1");
+    pagefold.command(&["gc", "db"]);
+    pagefold.stop();
+    pagefold.packs().iter().for_each(|pack| std::fs::write(pack, "cut short").unwrap());
+    pagefold.start();
+    let uri = format!("{}&version={version}", pagefold.uri("db").replace("127.0.0.1", "localhost"));
+    assert_eq!(code(connect(&uri).and_then(|db| db.execute_batch("SELECT * FROM t"))), SQLITE_IOERR_DATA);
+}

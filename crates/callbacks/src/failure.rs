@@ -48,7 +48,6 @@ impl Failure {
     /// The code that has the right effect on SQLite in that place.
     pub fn of(error: &Error, during: During) -> Self {
         let code = match (during, error) {
-            (During::Open, Error::Damaged(_)) => codes::CANTOPEN,
             (During::Nested, Error::Damaged(_)) => codes::CORRUPT,
             // Never busy, which applications retry. Nor SQLITE_CORRUPT, on which a statement is not undone.
             (_, Error::Damaged(_)) => codes::IOERR_DATA,
