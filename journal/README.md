@@ -90,6 +90,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Large commits to a hung cell shut out the tenant's large commits in a healthy one](bugs/hung-cell-takes-upload-memory.md)
 - [An insert of a row of over 4 MB was busy at once beside other writers](bugs/long-row-with-early-id-is-busy.md)
 - [Beside other writers, a transaction could not delete a row of over 4 MiB](bugs/long-row-cannot-be-deleted.md)
+- [After a move or a restart, a large transaction that is alone can be busy (open)](bugs/cold-owner-refuses-transaction.md)
 - [Large commits still undid each other if their writers held locks](bugs/holders-large-commits-undo-each-other.md)
 - [After a restore, an open connection kept a setting of FTS5 that had been undone](bugs/restore-leaves-stale-fts5-setting.md)
 - [A log that was not being read stopped the server by halves](bugs/stalled-log-stops-server.md)
