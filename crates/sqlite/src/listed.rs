@@ -1,6 +1,6 @@
 //! Opening the files that `PAGEFOLD_FILES` lists.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::env;
 use std::path::{Path, PathBuf};
 
@@ -11,7 +11,7 @@ use crate::{alias, ffi};
 
 thread_local! {
     /// SQLite asks for a file's full name just before it opens the file, and then gives only our answer.
-    static OPENING: Cell<Option<(String, PathBuf)>> = const { Cell::new(None) };
+    static OPENING: RefCell<Option<(String, PathBuf)>> = const { RefCell::new(None) };
 }
 
 /// The database that stands in for the file, or `None` for a local file.
@@ -21,7 +21,7 @@ pub fn database(files: &Files, path: &Path) -> Result<Option<String>, Failure> {
         Place::Pagefold(name) => {
             let file = Resolved::new(path).path;
             files.ensure_undisturbed(&file, &name).map_err(refuse)?;
-            _ = OPENING.try_with(|opening| opening.set(Some((name.clone(), file))));
+            _ = OPENING.try_with(|opening| opening.replace(Some((name.clone(), file))));
             Ok(Some(name))
         }
         Place::Refused(why) => Err(refuse(why)),
@@ -33,9 +33,22 @@ pub fn database(files: &Files, path: &Path) -> Result<Option<String>, Failure> {
     }
 }
 
+/// Why this database must not be created for the file that is being opened: it would be empty, and the file's data is in another.
+///
+/// One that exists may be opened, since a file can be given a fork.
+pub fn why_not_create(name: &str) -> Option<String> {
+    let opening = OPENING.try_with(|opening| opening.borrow().clone()).ok()?;
+    let (_, file) = opening.filter(|(expected, _)| expected == name)?;
+    let imported = note::imported_as(&file).filter(|it| it != name)?;
+    Some(format!(
+        "{0} was imported as {imported}, so correct PAGEFOLD_FILES. To start with an empty {name} instead, run `echo moved >{0}`",
+        file.display()
+    ))
+}
+
 /// Told when a database has been opened. Under `pagefold run` its file then gets a note, if the folder allows.
 pub fn opened(files: &Files, name: &str, connection: &mut Connection) -> Result<(), Failure> {
-    let opening = OPENING.try_with(Cell::take).ok().flatten().filter(|(expected, _)| expected == name);
+    let opening = OPENING.try_with(RefCell::take).ok().flatten().filter(|(expected, _)| expected == name);
     let Some((_, file)) = opening else { return Ok(()) };
     let since = files.deployed_at(&file);
     if record::ensure_undisturbed(&file, connection.database(), since).is_err() {

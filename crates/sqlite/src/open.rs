@@ -50,10 +50,12 @@ pub fn database(
     parameters: &dyn Parameters,
     flags: c_int,
     usual: Writers,
+    why_not_create: Option<&str>,
 ) -> Result<Database, Failure> {
     let open = || {
         check_spelling(parameters)?;
-        let target = target(name, parameters, flags)?;
+        let mut target = target(name, parameters, flags)?;
+        target.create &= why_not_create.is_none();
         let mut settings = Settings::from_env()?;
         if let Some(url) = parameters.text(c"url") {
             settings.redirect(url);
@@ -73,7 +75,11 @@ pub fn database(
         let lacks_token = failure.code == ffi::AUTH
             && parameters.text(c"url").is_some()
             && parameters.text(c"token").is_none();
-        let advice = if lacks_token { TOKEN_STAYS } else { "" };
+        let advice = match why_not_create {
+            Some(why) if matches!(error, Error::NotFound(_)) => &format!("; {why}"),
+            _ if lacks_token => TOKEN_STAYS,
+            _ => "",
+        };
         Failure::new(failure.code, format!("cannot open {name:?}: {}{advice}", failure.message))
     })
 }

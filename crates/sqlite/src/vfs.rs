@@ -151,7 +151,8 @@ unsafe extern "C" fn open(
                 // Nobody has taught a program that comes in through `PAGEFOLD_FILES` to retry.
                 let writers = if files.is_some() { Writers::One } else { Writers::Many };
                 let name = alias::or_name(&name);
-                let mut database = open::database(&name, &uri, flags, writers)?;
+                let why_not_create = files.and_then(|_| listed::why_not_create(&name));
+                let mut database = open::database(&name, &uri, flags, writers, why_not_create.as_deref())?;
                 if let Some(files) = files {
                     listed::opened(files, &name, &mut database.connection)?;
                 }

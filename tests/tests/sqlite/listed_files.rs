@@ -56,6 +56,32 @@ fn a_name_that_may_be_meant_for_a_file_in_another_folder_is_refused_with_the_pat
 }
 
 #[test]
+fn no_empty_database_is_created_for_a_file_that_was_imported_as_another() {
+    let pagefold = moved();
+    let count = |files: &str, file: &str| {
+        let script = format!("sqlite3 {file} 'CREATE TABLE IF NOT EXISTS t(n); SELECT count(*) FROM t'");
+        shell(&pagefold, files, &script)
+    };
+    let with_extension = format!("{}/*=tenants/*", pagefold.path("tenants").display());
+    assert!(complaint(&mut count(&with_extension, "tenants/ann.db")).contains("imported as tenants/ann,"));
+    assert!(complaint(&mut count("shop.db=shpo", "shop.db")).contains("imported as shop,"));
+    let all = pagefold.command(&["list"]);
+    assert!(!all.contains("ann.db") && !all.contains("shpo"), "{all}");
+
+    // It can still be given a fork, start anew after a drop, or be told to start with another name.
+    pagefold.command(&["fork", "shop", "copy"]);
+    assert_eq!(output(&mut count("shop.db=copy", "shop.db")), "1\n");
+    pagefold.command(&["drop", "--yes", "shop"]);
+    assert_eq!(output(&mut count("shop.db=shop", "shop.db")), "0\n");
+    fs::write(pagefold.path("shop.db"), "moved\n").unwrap();
+    assert_eq!(output(&mut count("shop.db=other", "shop.db")), "0\n");
+    // A note that an open has left stands for no imported data.
+    for files in ["test.db=first", "test.db=second"] {
+        assert_eq!(output(&mut count(files, "test.db")), "0\n");
+    }
+}
+
+#[test]
 fn every_spelling_of_a_listed_file_reaches_its_database() {
     let pagefold = moved();
     let script =

@@ -8,6 +8,9 @@ use std::time::SystemTime;
 
 const START: &str = "This SQLite database has moved to Pagefold";
 
+/// Ends a note that has not taken the place of any data.
+const FROM_RUN: &str = "Open it under `pagefold run`.";
+
 /// What `pagefold import --retire` adds to the old file's name.
 pub const RETIRED: &str = ".imported";
 
@@ -61,6 +64,13 @@ pub fn database_in(file: &Path) -> Option<String> {
             .0
             .into(),
     )
+}
+
+/// The same if the note is from `pagefold import --retire`, so that the file's data went to that database.
+pub fn imported_as(file: &Path) -> Option<String> {
+    let name = database_in(file)?;
+    let is_from_run = start_of(&File::open(file).ok()?)?.contains(FROM_RUN);
+    (!is_from_run).then_some(name)
 }
 
 /// Whether the file is surely neither a database nor a note, as a log is.
@@ -146,7 +156,7 @@ pub(super) fn is_unopened_sign(sign: &Path) -> bool {
 fn leave_with_sign(file: &Path, name: &str, sign: &str) -> io::Result<()> {
     if Contents::at(file) == Contents::Nothing {
         let note = File::options().write(true).create(true).truncate(false).open(file)?;
-        note.write_all_at(text(name, "Open it under `pagefold run`.").as_bytes(), 0)?;
+        note.write_all_at(text(name, FROM_RUN).as_bytes(), 0)?;
         note.sync_all()?;
         _ = File::create_new(with_suffix(file, NOTED)).and_then(|mut it| it.write_all(sign.as_bytes()));
     } else if is_of_other_kind(file) {
