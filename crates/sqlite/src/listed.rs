@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::env;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use pagefold_callbacks::{During, Failure};
@@ -57,9 +58,24 @@ pub fn opened(files: &Files, name: &str, connection: &mut Connection) -> Result<
         record::ensure_undisturbed(&file, connection.database(), since)
             .map_err(|why| Failure::new(ffi::CANTOPEN, why))?;
     }
+    if note::is_local_database(&file) && !record::is_known(&file, connection.database(), since) {
+        warn_if_empty(&file, name, connection);
+    }
     if env::var_os(Files::HOME).is_some() {
         _ = note::leave(&file, name);
     }
     record::keep_if_new(&file, connection.database(), since);
     Ok(())
+}
+
+/// The import may have been forgotten. But a release may also bring a developer's file along, so this is no error.
+fn warn_if_empty(file: &Path, name: &str, connection: &mut Connection) {
+    if connection.look().is_ok() && connection.page_count() == 0 {
+        _ = writeln!(
+            io::stderr(),
+            "pagefold: warning: {} is still a local database, and its data is not in {name}, which is empty and \
+             stands in for it. To use that data, stop the program, drop {name}, and import the file with --retire",
+            file.display()
+        );
+    }
 }

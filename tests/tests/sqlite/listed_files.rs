@@ -82,6 +82,25 @@ fn no_empty_database_is_created_for_a_file_that_was_imported_as_another() {
 }
 
 #[test]
+fn a_file_that_was_never_imported_does_not_open_as_an_empty_database_in_silence() {
+    let pagefold = moved();
+    let layout = "for file in left copied; do sqlite3 tenants/acme/$file.db 'CREATE TABLE t(n)'; done";
+    output(pagefold.client("sh").args(["-ec", layout]));
+    pagefold.command(&["import", "tenants/acme/copied.db", "tenants/acme/copied"]);
+    for (file, is_warned) in
+        [("left", true), ("left", false), ("copied", false), ("pay", false), ("new", false)]
+    {
+        let script = format!("sqlite3 tenants/acme/{file}.db 'CREATE TABLE IF NOT EXISTS t(n)'");
+        let result = shell(&pagefold, &patterns(&pagefold), &script).output().unwrap();
+        let said = String::from_utf8_lossy(&result.stderr);
+        assert!(
+            result.status.success() && said.contains("its data is not in") == is_warned,
+            "{file}: {said}"
+        );
+    }
+}
+
+#[test]
 fn every_spelling_of_a_listed_file_reaches_its_database() {
     let pagefold = moved();
     let script =

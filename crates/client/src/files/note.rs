@@ -73,6 +73,11 @@ pub fn imported_as(file: &Path) -> Option<String> {
     (!is_from_run).then_some(name)
 }
 
+/// Whether the file has the length of a database, and so is no note.
+pub fn is_local_database(file: &Path) -> bool {
+    Contents::at(file) == Contents::Database
+}
+
 /// Whether the file is surely neither a database nor a note, as a log is.
 ///
 /// A note that was written by hand can be any one line. So a line counts only if a program under `run` has made the file.

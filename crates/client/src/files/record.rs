@@ -53,6 +53,11 @@ pub fn share(file: &Path, database: DatabaseId) -> Option<()> {
     symlink(hash(file, database, &describe(file)?), shared_place_for(file, database)).ok()
 }
 
+/// Whether the file has stood for this database `since`.
+pub fn is_known(file: &Path, database: DatabaseId, since: SystemTime) -> bool {
+    read(file, since).is_some_and(|(recorded, _)| recorded == database)
+}
+
 /// Whether the file had a note when it was last recorded, for whichever database.
 pub(super) fn is_of_note(file: &Path) -> bool {
     read(file, SystemTime::UNIX_EPOCH).is_some_and(|(_, contents)| contents == NOTE)
