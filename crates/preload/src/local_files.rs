@@ -43,6 +43,7 @@ unsafe fn is_refused(path: *const c_char, flags: c_int) -> bool {
     }
     let path = Path::new(OsStr::from_bytes(path));
     match files.place(path) {
+        _ if files.is_journal_of_local(path) => return false,
         Place::Pagefold(name) => crate::complain(&format!(
             "{} is to be the database {name}, and must not be opened as a local file. {ADVICE}",
             path.display()

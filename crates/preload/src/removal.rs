@@ -98,7 +98,8 @@ impl Entry<'_> {
     /// Its path, if a pattern that ends in `*` lists it.
     fn among_any_kind(self, files: &Files) -> Option<PathBuf> {
         let file = files.may_list(self.path.to_bytes()).then(|| Resolved::entry(&self.resolved()))?;
-        (files.lists_any_kind_at(&file) && !file.is_symlink()).then_some(file)
+        (files.lists_any_kind_at(&file) && !file.is_symlink() && !files.is_journal_of_local(&file))
+            .then_some(file)
     }
 }
 

@@ -44,6 +44,7 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_int) -> c_i
     let file = OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes());
     let verdict = guard(ffi::CANTOPEN, || {
         let files = FILES.get().filter(|files| files.may_list(file.as_bytes()) && !Path::new(file).is_dir());
+        let files = files.filter(|files| !files.is_journal_of_local(file.as_ref()));
         let Some(Place::Pagefold(name)) = files.map(|files| files.place(file)) else { return ffi::OK };
         let advice = "use a connection that was opened after the extension was loaded, with the default VFS";
         _ = writeln!(

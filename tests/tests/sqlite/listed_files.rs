@@ -101,6 +101,28 @@ fn a_file_that_was_never_imported_does_not_open_as_an_empty_database_in_silence(
 }
 
 #[test]
+fn a_file_that_is_kept_local_among_databases_can_be_written() {
+    let pagefold = moved();
+    let files = format!("!*.cache,{}/*=all/*", pagefold.path("tenants/jobs").display());
+    let script = "cd tenants/jobs; for mode in delete truncate persist wal; do
+            sqlite3 $mode.cache \"PRAGMA journal_mode = $mode; CREATE TABLE t(n); INSERT INTO t VALUES (1)\" >/dev/null
+            sqlite3 $mode.cache 'BEGIN; DELETE FROM t; ROLLBACK; INSERT INTO t VALUES (2)'
+        done
+        sqlite3 delete.cache \"ATTACH 'truncate.cache' AS b; BEGIN; CREATE TABLE u(n); CREATE TABLE b.u(n); COMMIT\"
+        sqlite3 ann-journal 'CREATE TABLE t AS SELECT 1 AS n'; LC_ALL=C ls | xargs";
+    let left = "ann-journal ann-journal.noted delete.cache persist.cache truncate.cache wal.cache\n";
+    assert_eq!(output(&mut shell(&pagefold, &files, script)), left);
+    for mode in ["delete", "truncate", "persist", "wal"] {
+        let file = format!("tenants/jobs/{mode}.cache");
+        assert_eq!(output(pagefold.client("sqlite3").args([&file, "SELECT sum(n) FROM t"])), "3\n");
+    }
+    assert_eq!(rows(&pagefold, "all/ann-journal"), 1);
+    assert!(
+        complaint(&mut shell(&pagefold, &files, "rm tenants/jobs/ann-journal")).contains("pagefold drop")
+    );
+}
+
+#[test]
 fn every_spelling_of_a_listed_file_reaches_its_database() {
     let pagefold = moved();
     let script =

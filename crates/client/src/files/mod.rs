@@ -131,9 +131,25 @@ impl Files {
         home.and_then(|it| it.metadata().ok()?.created().ok()).unwrap_or(SystemTime::UNIX_EPOCH)
     }
 
+    /// Whether SQLite keeps this beside a file that `!` leaves on this machine, and it is listed only for lying among databases.
+    ///
+    /// [`Self::place`] does not ask, so a program that opens it as a database still gets no local one.
+    pub fn is_journal_of_local(&self, path: &Path) -> bool {
+        note::owner_of_journal(path).is_some_and(|owner| {
+            owner.is_file()
+                && self.place(owner) == Place::Local
+                && self.lists_any_kind_at(&Resolved::new(path).path)
+                && !path.is_symlink()
+                && !note::has_sign(path)
+        })
+    }
+
     /// The database that a program would mean to remove or replace, if it did so to this entry of a folder.
     pub fn database_at(&self, entry: &Path) -> Option<String> {
         let Place::Pagefold(name) = self.place(entry) else { return None };
+        if self.is_journal_of_local(entry) {
+            return None;
+        }
         // A link that is only another spelling, such as current.db for ann.db, may come and go.
         let is_named = || self.first_match(&Resolved::entry(entry)) == Place::Pagefold(name.clone());
         (!entry.is_symlink() || is_named()).then_some(name)

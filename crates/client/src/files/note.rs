@@ -118,6 +118,19 @@ pub(super) fn is_companion(file: &Path) -> bool {
     name.contains(RETIRED) || [NOTED, LOG, "-shm", "-journal"].iter().any(|it| name.ends_with(it))
 }
 
+/// The database whose journal, super-journal, log or shared memory would have this path.
+pub(super) fn owner_of_journal(file: &Path) -> Option<&Path> {
+    let path = file.to_str()?;
+    let is_serial = |it: &str| it.len() == 9 && it.bytes().all(|digit| digit.is_ascii_hexdigit());
+    let of_super_journal =
+        || path.rsplit_once("-mj").filter(|(_, end)| is_serial(end)).map(|(owner, _)| owner);
+    [LOG, "-shm", "-journal"]
+        .iter()
+        .find_map(|end| path.strip_suffix(end))
+        .or_else(of_super_journal)
+        .map(Path::new)
+}
+
 /// Whether this is what [`leave`] puts beside a note. A program that opens every file in a folder finds it too.
 pub(super) fn is_sign(file: &Path) -> bool {
     let noted = file.to_str().and_then(|name| name.strip_suffix(NOTED));
