@@ -284,6 +284,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A change that `ROLLBACK TO` had undone was committed](bugs/rolled-back-changes-commit.md)
 - [Statements with few rows and many pages took unbounded time and memory](bugs/rows-keep-every-page.md)
 - [`pagefold run` took minutes to start with hundreds of patterns](bugs/run-is-slow-with-many-patterns.md)
+- [A listed file's connection reports a name that can't be opened](bugs/run-gives-unusable-filename.md)
 - [`pagefold run` made an ignored SIGPIPE fatal](bugs/run-makes-sigpipe-fatal.md)
 - [What `pagefold run` needs and leaves got in the way](bugs/run-trips-over-its-own-signs.md)
 - [A write of what an old snapshot held succeeded, and was not saved](bugs/same-value-write-is-lost.md)
