@@ -36,11 +36,14 @@ pub fn database(files: &Files, path: &Path) -> Result<Option<String>, Failure> {
 
 /// Why this database must not be created for the file that is being opened: it would be empty, and the file's data is in another.
 ///
-/// One that exists may be opened, since a file can be given a fork.
+/// That is surely a mistake if the names differ only by the file's extension or stem, since an import of a folder and a pattern can
+/// each leave one out. Any other name may be meant to be new.
 pub fn why_not_create(name: &str) -> Option<String> {
     let opening = OPENING.try_with(|opening| opening.borrow().clone()).ok()?;
     let (_, file) = opening.filter(|(expected, _)| expected == name)?;
-    let imported = note::imported_as(&file).filter(|it| it != name)?;
+    let (stem, extension) = (file.file_stem()?.to_str()?, file.extension()?.to_str()?);
+    let is_meant = |it: &String| name == format!("{it}.{extension}") || *it == format!("{name}/{stem}");
+    let imported = note::imported_as(&file).filter(is_meant)?;
     Some(format!(
         "{0} was imported as {imported}, so correct PAGEFOLD_FILES. To start with an empty {name} instead, run `echo moved >{0}`",
         file.display()
@@ -58,7 +61,7 @@ pub fn opened(files: &Files, name: &str, connection: &mut Connection) -> Result<
         record::ensure_undisturbed(&file, connection.database(), since)
             .map_err(|why| Failure::new(ffi::CANTOPEN, why))?;
     }
-    if note::is_local_database(&file) && !record::is_known(&file, connection.database(), since) {
+    if !record::is_known(&file, connection.database(), since) {
         warn_if_empty(&file, name, connection);
     }
     if env::var_os(Files::HOME).is_some() {
@@ -68,13 +71,20 @@ pub fn opened(files: &Files, name: &str, connection: &mut Connection) -> Result<
     Ok(())
 }
 
-/// The import may have been forgotten. But a release may also bring a developer's file along, so this is no error.
+/// For a file whose data is elsewhere. That may be meant, as when a release brings a developer's file along, so it is no error.
 fn warn_if_empty(file: &Path, name: &str, connection: &mut Connection) {
+    let (what, cure) = match note::imported_as(file) {
+        Some(other) if other != name => (format!("was imported as {other}"), "and correct PAGEFOLD_FILES"),
+        _ if note::is_local_database(file) => {
+            ("is still a local database".into(), "drop the empty one, and import the file with --retire")
+        }
+        _ => return,
+    };
     if connection.look().is_ok() && connection.page_count() == 0 {
         _ = writeln!(
             io::stderr(),
-            "pagefold: warning: {} is still a local database, and its data is not in {name}, which is empty and \
-             stands in for it. To use that data, stop the program, drop {name}, and import the file with --retire",
+            "pagefold: warning: {} {what}, and its data is not in {name}, which is empty and stands in for it. \
+             To use that data, stop the program, {cure}",
             file.display()
         );
     }

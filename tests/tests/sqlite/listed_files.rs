@@ -56,7 +56,7 @@ fn a_name_that_may_be_meant_for_a_file_in_another_folder_is_refused_with_the_pat
 }
 
 #[test]
-fn no_empty_database_is_created_for_a_file_that_was_imported_as_another() {
+fn a_pattern_that_names_files_otherwise_than_their_import_creates_no_empty_database() {
     let pagefold = moved();
     let count = |files: &str, file: &str| {
         let script = format!("sqlite3 {file} 'CREATE TABLE IF NOT EXISTS t(n); SELECT count(*) FROM t'");
@@ -64,21 +64,17 @@ fn no_empty_database_is_created_for_a_file_that_was_imported_as_another() {
     };
     let with_extension = format!("{}/*=tenants/*", pagefold.path("tenants").display());
     assert!(complaint(&mut count(&with_extension, "tenants/ann.db")).contains("imported as tenants/ann,"));
-    assert!(complaint(&mut count("shop.db=shpo", "shop.db")).contains("imported as shop,"));
-    let all = pagefold.command(&["list"]);
-    assert!(!all.contains("ann.db") && !all.contains("shpo"), "{all}");
+    let by_folder = format!("{}/*/pay.db=tenants/*", pagefold.path("tenants").display());
+    assert!(
+        complaint(&mut count(&by_folder, "tenants/acme/pay.db")).contains("imported as tenants/acme/pay,")
+    );
+    assert!(!pagefold.command(&["list"]).contains("ann.db"));
 
-    // It can still be given a fork, start anew after a drop, or be told to start with another name.
-    pagefold.command(&["fork", "shop", "copy"]);
-    assert_eq!(output(&mut count("shop.db=copy", "shop.db")), "1\n");
-    pagefold.command(&["drop", "--yes", "shop"]);
-    assert_eq!(output(&mut count("shop.db=shop", "shop.db")), "0\n");
-    fs::write(pagefold.path("shop.db"), "moved\n").unwrap();
-    assert_eq!(output(&mut count("shop.db=other", "shop.db")), "0\n");
-    // A note that an open has left stands for no imported data.
-    for files in ["test.db=first", "test.db=second"] {
-        assert_eq!(output(&mut count(files, "test.db")), "0\n");
-    }
+    // A deployment that has such a database goes on with it, and one can be told to start with none.
+    pagefold.command(&["fork", "tenants/ann", "tenants/ann.db"]);
+    assert_eq!(output(&mut count(&with_extension, "tenants/ann.db")), "1\n");
+    fs::write(pagefold.path("tenants/acme/pay.db"), "moved\n").unwrap();
+    assert_eq!(output(&mut count(&by_folder, "tenants/acme/pay.db")), "0\n");
 }
 
 #[test]
@@ -98,6 +94,13 @@ fn a_file_that_was_never_imported_does_not_open_as_an_empty_database_in_silence(
             "{file}: {said}"
         );
     }
+}
+
+#[test]
+fn nor_does_one_that_was_imported_under_another_name() {
+    let pagefold = moved();
+    let result = shell(&pagefold, "shop.db=shpo", "sqlite3 shop.db 'PRAGMA user_version'").output().unwrap();
+    assert!(String::from_utf8_lossy(&result.stderr).contains("was imported as shop,"), "{result:?}");
 }
 
 #[test]
