@@ -292,6 +292,22 @@ fn so_does_one_whose_files_a_star_matches() {
 }
 
 #[test]
+fn no_database_gets_a_second_file_from_another_pattern() {
+    let pagefold = moved();
+    set_up(&pagefold, &["either", "logs/ann"]);
+    let files = format!("*.sqlite=*,*.db=*,{}/*.db=logs/*", pagefold.path("backups").display());
+    let result = shell(&pagefold, &files, "ls *.db backups/*.db; ! ls *.sqlite").output().unwrap();
+    assert!(result.status.success() && result.stdout == b"backups/ann.db\nshop.db\n", "{result:?}");
+    assert!(
+        String::from_utf8_lossy(&result.stderr).contains("either exists, but more than one"),
+        "{result:?}"
+    );
+
+    let files = format!("{0}/all/*.db=*,{0}/logs/*.db=logs/*", pagefold.path("new").display());
+    assert_eq!(output(&mut shell(&pagefold, &files, "find new -path '*/logs/*.db'")), "new/logs/ann.db\n");
+}
+
+#[test]
 fn no_name_of_a_database_puts_a_note_in_the_way_of_another_file() {
     let pagefold = Pagefold::serve();
     let names =

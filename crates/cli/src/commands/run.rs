@@ -182,6 +182,19 @@ fn missing_files<'a>(patterns: &Files, all: &'a [Listing]) -> BTreeMap<PathBuf, 
         .filter(|(file, listing)| patterns.may_note(file, listing.name.as_str()) && !is_root_misled(file))
         .map(|(file, listing)| (Resolved::new(&file).path, listing))
         .collect();
+    let doubled: Vec<_> = missing
+        .extract_if(.., |file, listing| patterns.has_other_file(file, listing.name.as_str()))
+        .collect();
+    let noted: BTreeSet<_> = missing.values().map(|it| it.name.as_str()).collect();
+    let has_no_file =
+        |name: &str| !noted.contains(name) && !patterns.matched_files(name).any(|it| it.exists());
+    if let Some((file, Listing { name, .. })) = doubled.iter().find(|(_, it)| has_no_file(it.name.as_str())) {
+        output::warn(&[format!(
+            "{name} exists, but more than one pattern could give it its missing file, so the program may take it \
+             for new. Write a note in the right one, as with `echo moved >{}`. There may be more like it",
+            file.display()
+        )]);
+    }
     // These have another file, or had one until its pattern was changed. A second note would make that one pass for a copy.
     let elsewhere = LazyCell::new(|| {
         let files = matched().map(|(file, _)| file).chain(patterns.named()).chain(found_files(patterns));

@@ -209,6 +209,21 @@ impl Files {
             && self.place(file) == Place::Pagefold(name.into())
     }
 
+    /// Whether another pattern gives this database a file that is there, or that is as likely to be its own as this resolved one.
+    ///
+    /// With a note in each, a job that goes through the files would do its work twice. `logs/*` is likelier than `*`.
+    pub fn has_other_file(&self, file: &Path, name: &str) -> bool {
+        let choice = |rule: &Rule| Some((rule.file_for(name)?, rule.database.as_ref()?.len()));
+        let choices =
+            self.with_star().filter_map(choice).map(|(it, length)| (Resolved::new(&it).path, length));
+        let (own, others): (Vec<_>, Vec<_>) = choices.partition(|(it, _)| it == file);
+        let longest = own.iter().map(|(_, length)| *length).max().unwrap_or_default();
+        others.iter().any(|(other, length)| {
+            (*length >= longest || Contents::at(other) != Contents::Nothing)
+                && self.place(other) == Place::Pagefold(name.into())
+        })
+    }
+
     fn with_star(&self) -> impl Iterator<Item = &Rule> {
         self.listing().filter(|rule| rule.only_file().is_none())
     }
