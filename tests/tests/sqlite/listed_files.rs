@@ -308,6 +308,22 @@ fn no_database_gets_a_second_file_from_another_pattern() {
 }
 
 #[test]
+fn a_tenant_whose_name_ends_as_a_journals_gets_its_note() {
+    let pagefold = Pagefold::serve();
+    set_up(&pagefold, &["t/a.cache-journal", "t/city-journal", "t/city-wal"]);
+    let found = |folder: &str, rest: &str| {
+        let files = format!("!*.cache,{}/{rest}=t/*", pagefold.path(folder).display());
+        output(&mut shell(
+            &pagefold,
+            &files,
+            &format!("find {folder} -name '*.noted' | LC_ALL=C sort | xargs"),
+        ))
+    };
+    assert_eq!(found("a", "*/app.db"), "a/city-journal/app.db.noted a/city-wal/app.db.noted\n");
+    assert_eq!(found("b", "*"), "b/city-journal.noted\n");
+}
+
+#[test]
 fn no_name_of_a_database_puts_a_note_in_the_way_of_another_file() {
     let pagefold = Pagefold::serve();
     let names =

@@ -205,8 +205,21 @@ impl Files {
         let mut new = file.ancestors().take_while(|it| *it == file || !it.exists());
         is_free
             && file.to_string_lossy().split('/').next_back().is_some_and(is_plain)
-            && !new.any(note::is_companion)
+            && !new.any(|it| self.is_needed_by_another(it))
             && self.place(file) == Place::Pagefold(name.into())
+    }
+
+    /// Whether we or SQLite may want this path beside another file. A tenant may well be called `city-journal`.
+    fn is_needed_by_another(&self, path: &Path) -> bool {
+        let Some(owner) = note::owner_of_journal(path) else { return note::is_companion(path) };
+        let is_log = note::with_suffix(owner, note::LOG) == path;
+        note::is_companion(owner)
+            || match self.place(owner) {
+                Place::Unlisted => owner.is_file(),
+                // It has no journal, but a folder in its log's place is a sign of ours.
+                Place::Pagefold(_) => is_log || Contents::at(owner) == Contents::Database,
+                Place::Local | Place::Refused(_) => true,
+            }
     }
 
     /// Whether another pattern gives this database a file that is there, or that is as likely to be its own as this resolved one.
