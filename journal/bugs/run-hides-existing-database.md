@@ -21,6 +21,7 @@ A program that may not write `FILE.noted`, having changed its user, now makes it
 
 An independent tester found, on 88ed9bb8, that two patterns could each give one database a note, so that a job over the files did its work twice. Now one at most does. If it can't be told which, `run` warns.
 The same tester found that a tenant called `city-journal` got none. Such a name is now passed over only where a file `city` could need that path.
+And in an outage `run` missed notes that lay as deep as `/srv/*/var/lib/app.db`, and did not start. It now looks as far down as the pattern goes.
 
 **Still open:** a database that is set up elsewhere after `run` has started, and a read-only folder or a program that sets `PAGEFOLD_URL` itself, for which `run` only warns
 (`programs/existing_database_has_no_file`, which is expected to fail). So it does in an outage, if a pattern with `*` already has a note there: otherwise no program could be restarted.
@@ -29,7 +30,7 @@ A program that goes on as a user who does not own that folder is still shut out 
 Giving the new folder its parent's mode was weighed and not built: under `/tmp` it would open the folder of a program that stays root to every user. Making no folder would bring the loss of data back.
 
 **Test.** `a_program_on_a_new_machine_finds_its_file_if_and_only_if_its_database_has_been_set_up`, `so_does_one_that_has_yet_to_make_the_files_folder`,
-`so_does_one_whose_files_a_star_matches`, `a_tenant_whose_name_ends_as_a_journals_gets_its_note`, `no_database_gets_a_second_file_from_another_pattern`, `no_name_of_a_database_puts_a_note_in_the_way_of_another_file`, `a_file_may_be_given_a_fork_though_a_star_matches_its_former_database`,
+`so_does_one_whose_files_a_star_matches`, `a_program_starts_in_an_outage_however_deep_its_pattern_puts_its_notes`, `a_tenant_whose_name_ends_as_a_journals_gets_its_note`, `no_database_gets_a_second_file_from_another_pattern`, `no_name_of_a_database_puts_a_note_in_the_way_of_another_file`, `a_file_may_be_given_a_fork_though_a_star_matches_its_former_database`,
 `a_program_that_has_changed_its_user_can_mark_an_early_note_as_opened`, `another_users_link_does_not_lead_roots_notes_into_a_folder_of_roots`,
 `what_root_makes_for_a_note_belongs_to_the_owner_of_the_folder_and_nothing_else_does` and `a_note_that_no_program_has_opened_does_not_hide_a_wrong_pattern`.
 

@@ -324,6 +324,21 @@ fn a_tenant_whose_name_ends_as_a_journals_gets_its_note() {
 }
 
 #[test]
+fn a_program_starts_in_an_outage_however_deep_its_pattern_puts_its_notes() {
+    let pagefold = Pagefold::serve();
+    set_up(&pagefold, &["t/ann"]);
+    let mut start =
+        shell(&pagefold, &format!("{}/*/var/lib/app.db=t/*", pagefold.path("srv").display()), "true");
+    output(&mut start);
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    start
+        .env("PAGEFOLD_URL", format!("pagefold://{}", silent.local_addr().unwrap()))
+        .env("PAGEFOLD_TIMEOUT", "1");
+    let result = start.output().unwrap();
+    assert!(result.status.success(), "{result:?}");
+}
+
+#[test]
 fn no_name_of_a_database_puts_a_note_in_the_way_of_another_file() {
     let pagefold = Pagefold::serve();
     let names =

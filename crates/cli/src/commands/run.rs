@@ -197,7 +197,7 @@ fn missing_files<'a>(patterns: &Files, all: &'a [Listing]) -> BTreeMap<PathBuf, 
     }
     // These have another file, or had one until its pattern was changed. A second note would make that one pass for a copy.
     let elsewhere = LazyCell::new(|| {
-        let files = matched().map(|(file, _)| file).chain(patterns.named()).chain(found_files(patterns));
+        let files = matched().map(|(file, _)| file).chain(patterns.named()).chain(found_files(patterns, 0));
         let former_of = |file: PathBuf| {
             note::database_in(&file).filter(|it| patterns.place(&file) != Place::Pagefold(it.clone()))
         };
@@ -222,15 +222,16 @@ fn missing_files<'a>(patterns: &Files, all: &'a [Listing]) -> BTreeMap<PathBuf, 
 /// Whether a pattern with `*` has been in use on this machine.
 fn has_matched_note(patterns: &Files) -> bool {
     let named: Vec<_> = patterns.named().collect();
-    found_files(patterns)
+    found_files(patterns, patterns.most_folders_after_star())
         .any(|file| note::database_in(&file).is_some() && !named.contains(&Resolved::new(&file).path))
 }
 
 /// The listed files that lie in or not far below the folders of the patterns with `*`.
-fn found_files(patterns: &Files) -> impl Iterator<Item = PathBuf> {
+fn found_files(patterns: &Files, deeper: usize) -> impl Iterator<Item = PathBuf> {
     const DEEPEST: usize = 3;
 
-    let entries = patterns.folders_with_star().flat_map(|folder| WalkDir::new(folder).max_depth(DEEPEST));
+    let entries =
+        patterns.folders_with_star().flat_map(move |folder| WalkDir::new(folder).max_depth(DEEPEST + deeper));
     entries.flatten().map(walkdir::DirEntry::into_path).filter(|file| {
         patterns.may_list(file.as_os_str().as_encoded_bytes())
             && matches!(patterns.place(file), Place::Pagefold(_))

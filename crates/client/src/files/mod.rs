@@ -188,6 +188,11 @@ impl Files {
         self.with_star().map(|rule| &*rule.folder)
     }
 
+    /// How many folders any of those patterns goes down from its own, if its `*` stands for none.
+    pub fn most_folders_after_star(&self) -> usize {
+        self.with_star().map(Rule::depth).max().unwrap_or_default()
+    }
+
     /// Where the patterns that have a `*` would put this database. Ask [`Self::may_note`] before making anything there.
     pub fn matched_files(&self, name: &str) -> impl Iterator<Item = PathBuf> {
         self.with_star().filter_map(move |rule| rule.file_for(name))

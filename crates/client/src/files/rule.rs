@@ -65,6 +65,10 @@ impl Rule {
         self.pattern.starts_with('/')
     }
 
+    pub fn depth(&self) -> usize {
+        self.rest.matches('/').count()
+    }
+
     pub fn ends_in_star(&self) -> bool {
         self.pattern.ends_with('*')
     }
