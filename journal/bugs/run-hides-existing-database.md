@@ -36,4 +36,5 @@ Giving the new folder its parent's mode was weighed and not built: under `/tmp` 
 
 **Cost.** One request for each such file, until it has a note. In an outage, `run` fails on such a machine after `PAGEFOLD_TIMEOUT`, where it used to start the program.
 With a `*` and 4,000 databases, the first start on a machine makes 8,000 small files and has the servers open every database: 3 s, or 10 s if they had none open. Later starts take 0.1 s, or
-`PAGEFOLD_TIMEOUT` in an outage. A dropped database's note now stays on every machine, and not just on those that had opened it.
+`PAGEFOLD_TIMEOUT` in an outage. A dropped database's note now stays on every machine, and not just on those that had opened it
+(`programs/note_outlasts_drop`, which is expected to fail). To remove notes at the start was weighed and not built: after a wrong token or cluster, the program would find no files.
