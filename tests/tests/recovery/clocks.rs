@@ -307,3 +307,25 @@ fn a_container_whose_date_and_uptime_are_ahead_ends_no_window_in_a_backup() {
     output(wrong.server.client("unshare").args(CONTAINER).arg(wrong.clock.program()).args(back_up));
     assert_eq!(names(&recovered(text(&backup)), &["--dropped"]), ["shop"]);
 }
+
+#[test]
+fn a_recovery_before_the_date_of_an_earlier_one_uses_no_version_twice() {
+    let (first, second) = (Pagefold::serve(), Machine::ahead_by(3600));
+    let (record, backup) = (Record::new(&first, &["shop"]), first.path("backup"));
+    first.command(&["backup", "--to", text(&backup)]);
+    second.command(&["recover", "--from", text(&backup)]);
+    second.clock.set_ahead_by(0);
+    record.add(&second.server, "shop");
+    second.command(&["backup", "--to", text(&backup)]);
+    let lost = [(); 2].map(|()| record.add(&second.server, "shop"));
+
+    let third = recovered(text(&backup));
+    let new = record.add(&third, "shop");
+    for lost in lost {
+        assert!(new.version > lost.version);
+        let version = lost.version.to_string();
+        assert!(complaint(&third, &["verify", "shop", "--version", &version]).contains("was lost"));
+    }
+    let log = json(&third, &["log", "shop"]);
+    third.command(&["verify", "shop", "--all", "--digest", log[0]["digest"].as_str().unwrap()]);
+}

@@ -20,6 +20,8 @@ use crate::{Archive, Commit, Dropped, Error, Gap, log};
 
 /// More manifests than an owner publishes in the seconds that it takes to hear of a fence.
 const LATE_CHECKPOINTS: u64 = 1_000_000;
+/// In microseconds, and so in versions. It dates the recovery ahead by up to twice as much.
+const LONGEST_LEAP: u64 = 10_000_000;
 /// No true time, version or sequence number comes near this. One that wrapped around would make a database unusable.
 const HIGHEST_NUMBER: u64 = 1 << 62;
 
@@ -152,7 +154,11 @@ impl Archive {
         if taken.max(manifest.sequence) > HIGHEST_NUMBER {
             return Err(Error::Invalid("the checkpoint leaves no numbers for what is to follow it".into()));
         }
-        let time = self.trusted_clock().date().max(Timestamp(taken.saturating_add(1)));
+        let date = self.trusted_clock().date();
+        // A date that is behind the last commit says nothing of the lost versions, so leap over them. The id is
+        // random, which keeps two recoveries from one checkpoint apart.
+        let leap = last.time.0.saturating_sub(date.0).clamp(1, LONGEST_LEAP);
+        let time = date.max(Timestamp(taken + leap + id.0 % leap));
         let commit = Commit { version: Version(time.0), time, id: CommitId::default(), ..last };
         manifest.sequence = time.0.max(manifest.sequence.saturating_add(1));
         manifest.extras.gaps.push(Gap {
