@@ -109,6 +109,14 @@ impl Admin {
         self.databases(|after| Cluster::Recovery(Request::Inventory { after }))
     }
 
+    /// The cluster's date, which only a token for all databases is told.
+    pub fn date(&self) -> Result<Timestamp, Error> {
+        match self.recovery_step(Request::Time)? {
+            Answer::Time { agreed, .. } => Ok(agreed),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
     /// Takes one step of a backup or a recovery.
     pub fn recovery_step(&self, request: Request) -> Result<Answer, Error> {
         self.ask(Cluster::Recovery(request))

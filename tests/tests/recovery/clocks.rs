@@ -329,3 +329,29 @@ fn a_recovery_before_the_date_of_an_earlier_one_uses_no_version_twice() {
     let log = json(&third, &["log", "shop"]);
     third.command(&["verify", "shop", "--all", "--digest", log[0]["digest"].as_str().unwrap()]);
 }
+
+#[test]
+fn a_drop_that_is_dated_ahead_is_not_taken_for_the_last_of_its_name() {
+    let machine = Machine::ahead_by(TWO_YEARS);
+    let pagefold = &machine.server;
+    let create_and_drop = || {
+        Record::new(pagefold, &["shop"]);
+        let id = id_of(pagefold, "shop");
+        pagefold.command(&["drop", "shop"]);
+        id
+    };
+    create_and_drop();
+    let second = create_and_drop();
+    // While the server's date stays, the order is not in doubt.
+    pagefold.command(&["undrop", "shop"]);
+    assert_eq!(id_of(pagefold, "shop"), second);
+    pagefold.command(&["drop", "shop"]);
+
+    machine.clock.set_ahead_by(0);
+    let last = create_and_drop();
+    assert!(complaint(pagefold, &["undrop", "shop"]).contains("--id"));
+    assert!(complaint(pagefold, &["drop", "shop", "--forever", "--yes"]).contains("--id"));
+    assert_eq!(names(pagefold, &["--dropped"]).len(), 3);
+    pagefold.command(&["undrop", "shop", "--id", &last]);
+    assert_eq!(id_of(pagefold, "shop"), last);
+}

@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use pagefold_client::{Admin, Error, Name};
 use pagefold_format::DatabaseId;
 
-use super::undrop::find_dropped;
+use super::undrop::{OrderInDoubt, find_dropped};
 use crate::options::admin;
 use crate::output;
 
@@ -48,7 +48,9 @@ pub fn run(Args { name, forever, id, yes }: Args) -> Result<()> {
 fn delete(admin: &Admin, name: &Name) -> Result<()> {
     match admin.drop(name.as_str()) {
         Err(missing @ Error::NotFound(_)) => {
-            Ok(admin.purge(find_dropped(admin, name, None).map_err(|_| missing)?.id)?)
+            let last = find_dropped(admin, name, None)
+                .map_err(|error| if error.is::<OrderInDoubt>() { error } else { missing.into() })?;
+            Ok(admin.purge(last.id)?)
         }
         Err(damage @ Error::Damaged(_)) => match admin.forget_lost(name.as_str()) {
             Err(why) => bail!("{damage}. It was not dropped: {why}"),

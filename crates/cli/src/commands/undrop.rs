@@ -1,12 +1,14 @@
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use pagefold_client::{Admin, DroppedDatabase, Error, Listing, Name, Partial};
-use pagefold_format::DatabaseId;
+use pagefold_format::{DatabaseId, Timestamp};
 
 use crate::options::admin;
 use crate::output;
 
 /// An application that creates what is missing may take the name again at once.
 const REPLACEMENTS: usize = 5;
+/// By how many microseconds two sound clocks may differ.
+const SKEW: i64 = 5_000_000;
 
 /// Bring back a dropped database, with its history
 #[derive(clap::Args)]
@@ -27,7 +29,7 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
     output::warn(
         &down.iter().map(|(group, why)| format!("group {group} was not searched: {why}")).collect::<Vec<_>>(),
     );
-    let dropped = choose(found, &name, id)?;
+    let dropped = choose(&admin, found, &name, id)?;
     let mut replacements = if replace { REPLACEMENTS } else { 0 };
     while let Err(error) = admin.undrop(&dropped) {
         let is_taken = admin.info(name.as_str()).is_ok_and(|info| info.listing.id != dropped.id);
@@ -43,13 +45,40 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
 
 /// The dropped database with this name and id, or else the last of that name to be dropped.
 pub fn find_dropped(admin: &Admin, name: &Name, id: Option<DatabaseId>) -> Result<Listing> {
-    choose(admin.list_dropped()?.whole()?, name, id)
+    choose(admin, admin.list_dropped()?.whole()?, name, id)
 }
 
-fn choose(mut all: Vec<DroppedDatabase>, name: &Name, id: Option<DatabaseId>) -> Result<Listing> {
+fn choose(
+    admin: &Admin,
+    mut all: Vec<DroppedDatabase>,
+    name: &Name,
+    id: Option<DatabaseId>,
+) -> Result<Listing> {
     all.retain(|it| it.listing.name == *name && id.is_none_or(|id| id == it.listing.id));
-    let last = all.into_iter().max_by_key(|it| it.at).map(|it| it.listing);
-    last.with_context(|| {
+    let last = all.iter().max_by_key(|it| it.at).with_context(|| {
         format!("no such {name} can be brought back; `pagefold list --dropped` shows those that can")
-    })
+    })?;
+    ensure!(all.len() == 1 || has_come(admin, last.at), OrderInDoubt(name.clone()));
+    Ok(last.listing.clone())
+}
+
+/// Whether a date has come, by this machine's clock or else by the cluster's.
+fn has_come(admin: &Admin, date: Timestamp) -> bool {
+    let is_by = |now: i64| i128::from(date.0) <= i128::from(now) + i128::from(SKEW);
+    is_by(jiff::Timestamp::now().as_microsecond()) || admin.date().is_ok_and(|now| is_by(now.0 as i64))
+}
+
+/// The dates of a name's drops do not tell which was the last.
+#[derive(Debug)]
+pub struct OrderInDoubt(Name);
+
+impl std::fmt::Display for OrderInDoubt {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(
+            f,
+            "a drop of {} is dated in the future, so it is not clear which was the last; choose one with --id, \
+             from `pagefold list --dropped`",
+            self.0
+        )
+    }
 }
