@@ -340,3 +340,26 @@ fn a_damaged_name_does_not_stop_the_creation_of_others() {
     pagefold.command(&["fork", "shop", "trial"]);
     assert_eq!(shell(&pagefold, "other", "CREATE TABLE u(x)"), None);
 }
+
+#[test]
+fn a_recovery_frees_the_names_that_an_old_catalog_has_for_another_groups_dropped_databases() {
+    let (folder, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let (pagefold, _entered) = (cluster(&folder), runtime.enter());
+    Record::new(&pagefold, &NAMES);
+    let member = pagefold.nodes().into_iter().find(|node| node["role"] == "etcd").unwrap();
+    let first = Etcd::new(&format!("http://{}", member["address"].as_str().unwrap())).unwrap();
+    let catalog = runtime.block_on(first.scan("name/".into().."name0".into(), 100)).unwrap();
+    let (dropped, kept): (Vec<&str>, Vec<&str>) =
+        NAMES.iter().partition(|it| json(&pagefold, &["info", it])["group"] == 1);
+    pagefold.command(&["drop", dropped[0]]);
+    dropped[1..].iter().for_each(|name| _ = pagefold.command(&["drop", name, "--forever", "--yes"]));
+
+    let mut ops = vec![Op::Delete("unnamed/".into().."unnamed0".into())];
+    ops.extend(catalog.into_iter().map(|(key, value)| Op::Put(key, value)));
+    let write = || Write { guards: Vec::new(), ops: ops.clone() };
+    eventually("the catalog went back", || runtime.block_on(first.write(vec![write()])).is_ok());
+    pagefold.command(&["recover", "--yes"]);
+    assert_eq!(names(&pagefold, &[]), kept);
+    assert_eq!(names(&pagefold, &["--dropped"]), dropped[..1]);
+    pagefold.command(&["undrop", dropped[0]]);
+}

@@ -224,6 +224,7 @@ async fn survey_and_recover(
     recovery.bring_back(&databases).await?;
     if !options.dry_run {
         recovery.forget_the_gone(&databases, &named).await;
+        recovery.free_dropped_names(&named).await;
     }
     if options.verify || !options.only.is_empty() {
         recovery.repair_undescribed(named.keys().filter(|id| !described.contains(id))).await;
@@ -317,6 +318,20 @@ impl Recovery<'_> {
                     Ok(())
                 };
                 self.attempt(&name, fence).await;
+            }
+        }
+    }
+
+    /// Looks up the names that a catalog that has gone back still has for another group's dropped databases. That frees
+    /// them, as the first open would.
+    async fn free_dropped_names(&self, named: &BTreeMap<DatabaseId, Name>) {
+        for (id, name) in named.iter().filter(|(_, name)| self.options.includes(name.as_str())) {
+            if let Some((_, State::Dropped { .. } | State::Destroyed)) = self.inventory.get(id)
+                && let Ok(Condition::Present | Condition::Destroyed) = self.examine(*id).await
+            {
+                let name = name.clone();
+                // It is expected not to be found.
+                let _ = self.cluster.call(move |admin| admin.info(name.as_str())).await;
             }
         }
     }
