@@ -1,21 +1,19 @@
 //! Telling a renamed column from one that was dropped while another was added.
 //!
 //! Two versions can't tell, so the table is followed through the schemas between them. A new name in an old place is a
-//! renaming only if the commit that brought it left the column's values there, or changed nothing else in the schema.
-//! `DROP COLUMN` takes them out of every row.
+//! renaming only if the commit that brought it left all the column's values there, and there was one to leave.
+//! `DROP COLUMN` takes them out of every row. The schema's cookie proves nothing: a restore raises it as a renaming does.
 
 use std::ops::ControlFlow;
 
 use pagefold_client::{At, Inspector};
-use pagefold_format::header::schema_cookie;
+use pagefold_format::Version;
 use pagefold_format::search::Datum;
-use pagefold_format::tree::Pages;
-use pagefold_format::{PageNo, PageSet, Version};
 
 use super::{Diff, TableDiff};
-use crate::reader::{Cells, Reader};
+use crate::reader::Reader;
 use crate::schema::Schema;
-use crate::{Error, Table};
+use crate::{Error, Row, Table};
 
 /// A renamed column's indexes in two versions of its table.
 pub(super) type Renaming = [usize; 2];
@@ -74,34 +72,28 @@ fn in_one_step(
     }
     let mut step =
         Diff::of_pages(inspector.duplicate(), At::Version(from), At::Version(to), Some(&new.name))?;
-    // To drop and add takes two changes of the schema. After only one, whatever was written is an update.
-    let [first, second] = step.sides.each_mut().map(|side| side.reader.page(PageNo::FIRST));
-    let is_sole_change = schema_cookie(&first?).map(|it| it.wrapping_add(1)) == schema_cookie(&second?);
-    for (side, table) in step.sides.iter_mut().zip([old, new]) {
-        // An empty table shows nothing, and may be about to be filled from another.
-        if !is_sole_change && Cells::new(Some(table.root), PageSet::new()).next(&mut side.reader)?.is_none() {
-            return Ok(Vec::new());
-        }
-    }
+    // A column that has just been added would hold these too.
+    let has_value =
+        |row: &Row, at: usize| ![&Datum::Null, &old.columns[at].default].contains(&&row.values[at]);
+    let while_any =
+        |left: &[usize]| Ok(if left.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) });
 
-    // As their default, this shows which rows store nothing for the columns.
-    let unstored = Datum::Blob(b"\0no value is stored\0".to_vec());
-    let [before, after] = [old, new].map(|table| {
-        let mut table = table.clone();
-        renamed.iter().for_each(|at| table.columns[*at].default = unstored.clone());
-        Some(table)
-    });
-    let table = TableDiff::new(before, after, &renamed.iter().map(|at| [*at, *at]).collect::<Vec<_>>());
-    step.rows(&table, |change| {
-        if let (Some(before), Some(after)) = (change.before, change.after) {
-            renamed.retain(|at| match [&before, &after].map(|row| &row.values[*at]) {
-                [was, is] if was == is => true,
-                [_, is] if *is == unstored => false,
-                [was, is] => is_sole_change || (*was == unstored && *is == old.columns[*at].default),
-            });
+    let pairs: Vec<_> = renamed.iter().map(|at| [*at, *at]).collect();
+    step.rows(&TableDiff::new(Some(old.clone()), Some(new.clone()), &pairs), |change| {
+        match (&change.before, &change.after) {
+            (Some(before), Some(after)) => renamed.retain(|at| before.values[*at] == after.values[*at]),
+            (Some(deleted), None) => renamed.retain(|at| !has_value(deleted, *at)),
+            (None, _) => {}
         }
-        Ok(if renamed.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        while_any(&renamed)
     })?;
+
+    let mut unproven = renamed.clone();
+    step.rows(&TableDiff::new(Some(old.clone()), None, &[]), |change| {
+        unproven.retain(|at| !change.before.as_ref().is_some_and(|row| has_value(row, *at)));
+        while_any(&unproven)
+    })?;
+    renamed.retain(|at| !unproven.contains(at));
     Ok(renamed)
 }
 
