@@ -262,7 +262,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A repeated function saved its object over the winner's row](bugs/repeat-keeps-lost-id.md)
 - [`pagefold.transaction` could not win after a conflict](bugs/transaction-helper-never-wins.md)
 - [Django kept the id of a content type that was never saved](bugs/repeat-keeps-lost-content-type.md)
-- [Django's repeat kept what the lost attempt had refreshed, and its parents](bugs/repeat-keeps-refreshed-values.md)
+- [Django's repeat kept what the lost attempt had refreshed, and its parents (open)](bugs/repeat-keeps-refreshed-values.md)
 - [Django's repeat saved the lost attempt's `request.user`](bugs/repeat-keeps-lost-user.md)
 - [A request in Node read, or joined, another's attempt](bugs/request-meets-anothers-attempt.md)
 - [A failed transaction in Node outlasted its request](bugs/failed-transaction-outlasts-request.md)

@@ -1,4 +1,4 @@
-# Django's repeat kept what the lost attempt had refreshed, and its parents
+# Django's repeat kept what the lost attempt had refreshed, and its parents (open)
 
 **Found by** independent testers of the clients, on d0f86c7, after [the earlier fixes](repeat-keeps-lost-id.md).
 
@@ -7,9 +7,7 @@ A new parent that was given as `…_ptr` was saved twice. An older object kept a
 
 **Cause.** We could not tell a value that the object came with from one that the attempt had assigned. And Django forgets a `…_ptr` parent as it saves the child.
 
-**Fix.** The package now hears of assignments to fields. If the attempt has made none to an object, the immutable values that a refresh has replaced in a transaction are put back.
-A refresh outside a transaction stays, since it has read what is committed. A saved object's field is read again if the attempt has assigned an expression to it, whenever that was made.
-The `…_ptr` parent is put back with the keys.
+**Fix.** The `…_ptr` parent is put back with the keys. The rest is open.
 
 **What was tried, and failed.** We ran 580 short functions with two lost attempts, and compared the rows with those of a run that lost none.
 
@@ -17,10 +15,16 @@ The `…_ptr` parent is put back with the keys.
   And a JSON value is changed in place, before we hear of it, so a change that a refresh had thrown away came back.
 - To put back only the assigned links mended 17, but turned 69 errors into wrong rows, and broke 5. With `if not order.billed: order.invoice = Invoice.objects.create(); order.billed = True`
   the repeat skips the branch, and saves a billed order with no invoice. Now its `save()` raises.
+- 2349165b heard of assignments through `Model.__setattr__`. It put back refreshed values if the attempt had assigned to no field, and read a field again if the attempt had assigned any expression to it.
+  An independent tester of that fix found that it lost commits in silence, which is worse, so **it was undone**. A refresh changes more than fields: a model's snapshot of what is saved,
+  or a `cached_property` that has refreshed once, stayed. So the repeat saved the stale values over a committed row. And an older `F()` that was set aside and assigned again was dropped.
+- The same tester found an older bug: a refresh drops cached relatives and prefetched rows, so an edit that was made to one before the function is not saved by the repeat.
+  To put them back mended that for `order.customer`, but fails in the same way: if the refresh is in a `cached_property`, the repeat saves the stale relative over a committed row.
 
-**Still open.** An older object keeps a parent that the lost attempt has made and assigned (`programs/repeat_keeps_lost_parent`). Refreshed values stay in mutable fields, and in an object
-that the attempt has assigned to (`programs/refresh_outlasts_lost_attempt`). Both are expected to fail.
+**Still open.** An older object keeps a parent that the lost attempt has made and assigned (`programs/repeat_keeps_lost_parent`). Refreshed values stay, and an older `F()` that the attempt has assigned
+comes back (`programs/refresh_outlasts_lost_attempt`). An edit to a relative is dropped (`programs/refresh_drops_relatives_edit`). All are expected to fail.
 
-**Test.** In `tests/tests/clients/objects.py`: `test_a_repeat_does_not_see_what_the_lost_attempt_has_refreshed`, `test_even_if_that_was_made_before_the_function` and `test_the_new_parent_of_an_inheriting_model_is_saved_once`.
+**Test.** In `tests/tests/clients/objects.py`: `test_the_new_parent_of_an_inheriting_model_is_saved_once`. Three more fail with 2349165b: `test_a_repeat_does_not_take_a_stale_value_for_an_edit`,
+`test_nor_save_one_if_only_the_lost_attempt_has_refreshed` and `test_an_expression_that_is_set_aside_and_assigned_again_is_saved`.
 
-**Cost.** From the first `retry`, Django's `Model` has a `__setattr__` in Python. To make an object of ten fields took 5 µs, where it had taken 2.3.
+**Cost.** None.

@@ -2,6 +2,7 @@
 
 import contextlib
 import contextvars
+import functools
 import sqlite3
 import unittest
 
@@ -175,27 +176,41 @@ class ObjectsFromOutside(unittest.TestCase):
             self.assertEqual(seen, ["me"] * 2)
             self.assert_sold(who)
 
-    def test_even_if_that_was_made_before_the_function(self):
-        sale, seen = Sale.objects.create(who="me"), []
-        exclaimed = models.functions.Concat("who", models.Value("!"), output_field=models.TextField())
-        self.lose_once(lambda: (seen.append(sale.who), setattr(sale, "who", exclaimed), sale.save(), sale.refresh_from_db()))
-        self.assertEqual(seen, ["me"] * 2)
+    def test_a_repeat_does_not_take_a_stale_value_for_an_edit(self):
+        def save_if_changed():
+            if sale.who != saved[-1]:
+                sale.save()
+            sale.refresh_from_db()
+            saved.append(sale.who)
+            connection.cursor().execute("UPDATE counter SET n = n + 1")
+
+        sale, saved = Sale.objects.create(who="stale"), ["stale"]
+        Sale.objects.update(who="me")
+        self.lose_once(save_if_changed)
+        self.assert_sold("me")
+
+    def test_nor_save_one_if_only_the_lost_attempt_has_refreshed(self):
+        for is_relative in False, True:
+            self.setUp()
+            item = Item.objects.create(sale=(sale := Sale.objects.create(who="stale")))
+            Sale.objects.update(who="me")
+            refresh_once = functools.cache((item if is_relative else sale).refresh_from_db)
+            self.lose_once(lambda: (refresh_once(), (item.sale if is_relative else sale).save()))
+            self.assert_sold("me")
+
+    def test_an_expression_that_is_set_aside_and_assigned_again_is_saved(self):
+        def save():
+            kept, sale.who = sale.who, "nobody"
+            sale.who = kept
+            sale.save()
+            sale.refresh_from_db()
+
+        sale = Sale.objects.create(who="me")
+        sale.who = models.functions.Concat("who", models.Value("!"), output_field=models.TextField())
+        self.lose_once(save)
         self.assert_sold("me!")
 
-    def test_a_repeat_does_not_see_what_the_lost_attempt_has_refreshed(self):
-        def rename():
-            seen.append(sale.who)
-            for who in "you", "they":
-                Sale.objects.filter(pk=sale.pk).update(who=who)
-                sale.refresh_from_db(**options)
-
-        for options in {}, {"fields": ["who"]}:
-            self.setUp()
-            sale, seen = Sale.objects.create(who="me"), []
-            self.lose_once(rename)
-            self.assertEqual((seen, sale.who), (["me"] * 2, "they"))
-
-    def test_but_it_sees_what_has_been_refreshed_after_the_rollback(self):
+    def test_a_repeat_sees_what_has_been_refreshed_after_the_rollback(self):
         @pagefold.retry
         def rename():
             seen.append(sale.who)

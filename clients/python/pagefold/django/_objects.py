@@ -4,12 +4,9 @@ A lost attempt's new id goes to the winner. An object that kept it would be save
 So would a row that the attempt has loaded into an older object, since the next attempt would not read it again.
 """
 
-import datetime
-import decimal
 import functools
 import sqlite3
 import time
-import uuid
 import weakref
 
 from django.contrib import auth
@@ -18,16 +15,12 @@ from django.db.models import F, ForeignObjectRel, Model, query
 from django.db.models.deletion import Collector
 from django.db.models.expressions import BaseExpression
 from django.db.models.fields.mixins import FieldCacheMixin
-from django.db.models.fields.related_descriptors import ForeignKeyDeferredAttribute
-from django.db.models.query_utils import DeferredAttribute
 from django.http import HttpRequest
 from django.utils.functional import LazyObject, SimpleLazyObject, empty
 
 from pagefold import _attempt, _connection
 
 from .base import DatabaseWrapper
-
-_IMMUTABLE = type(None), int, float, str, bytes, decimal.Decimal, uuid.UUID, datetime.date, datetime.time, datetime.timedelta
 
 
 class _Before:
@@ -43,8 +36,6 @@ class _Before:
         self.loaded = set()
         #: The expressions and the new parents that Django has replaced since.
         self.replaced_values, self.replaced_relatives = {}, {}
-        #: The plain values that a refresh in a transaction has replaced since.
-        self.refreshed = {}
 
 
 def _unwrapped(instance):
@@ -71,15 +62,6 @@ def _remember_keys(instance):
             before.replaced_relatives.update(parents)
 
 
-def _assigned(instance):
-    """For each attempt, the fields of the object to which it has given another value, other than by a refresh."""
-    return _attempt.remember(_keep, instance._state, set)
-
-
-def _keep(attempt, remembered):
-    """Assignments stay. A form, for one, fills its object in only once."""
-
-
 def _remember_missing(instance, names):
     for before in _remember(instance):
         before.loaded.update(name for name in names if name not in vars(instance))
@@ -89,9 +71,6 @@ def _restore(attempt, remembered):
     alive = [(before.instance(), before) for before in list(remembered.values())]
     restored = [(it, before) for it, before in alive if it is not None and _is_rolled_back(it._state.db)]
     for instance, before in restored:
-        # Old values beside assigned ones would make a row that nobody has seen.
-        if not attempt.remembered.get(_keep, {}).get(instance._state):
-            vars(instance).update(before.refreshed)
         vars(instance).update(before.replaced_values)
         instance._state.fields_cache.update(before.replaced_relatives)
         if before.identity:
@@ -179,8 +158,8 @@ def _before_expression(expression, /, *_, **__):
     expression._pagefold_made = time.monotonic()
 
 
-def _is_made_in(attempt, expression):
-    return getattr(expression, "_pagefold_made", -1) >= attempt.began
+def _is_made_in(attempt, value):
+    return isinstance(value, (BaseExpression, F)) and getattr(value, "_pagefold_made", -1) >= attempt.began
 
 
 def _is_added_in(attempt, instance):
@@ -190,78 +169,26 @@ def _is_added_in(attempt, instance):
     return bool(before.identity and before.identity[1])
 
 
-def _watch_assignments(plain):
-    def __setattr__(instance, name, value):
-        values = instance.__dict__
-        # Every field of every row comes by here as its object is made.
-        if "_state" in values and (values[name] is not value if name in values else not values["_state"].adding):
-            if name in instance._meta._forward_fields_map:
-                for names in _assigned(instance):
-                    names.add(name)
-        if plain:
-            plain(instance, name, value)
-        else:
-            super(Model, instance).__setattr__(name, value)
-
-    return __setattr__
-
-
-Model.__setattr__ = _watch_assignments(vars(Model).get("__setattr__"))
-
-
-def _changes_only_by_assignment(instance, name):
-    """We would not hear of a change to a JSON value, or of one that a class makes in its own way."""
-    model = type(instance)
-    is_plain = type(getattr(model, name, None)) in (DeferredAttribute, ForeignKeyDeferredAttribute)
-    return is_plain and model.__setattr__ is Model.__setattr__ and isinstance(vars(instance)[name], _IMMUTABLE)
-
-
-def _watch_refresh(plain):
-    @functools.wraps(plain)
-    def refresh_from_db(instance, *arguments, **options):
-        if not _attempt.repeatable_functions():
-            return plain(instance, *arguments, **options)
-        _before_refresh(instance, *arguments, **options)
-        assigned = [(names, set(names)) for names in _assigned(instance)]
-        result = plain(instance, *arguments, **options)
-        for names, earlier in assigned:
-            names &= earlier
-        return result
-
-    return refresh_from_db
-
-
-Model.refresh_from_db = _watch_refresh(Model.refresh_from_db)
-
-
+@_comes_before(Model, "refresh_from_db")
 def _before_refresh(instance, using=None, fields=None, *_, **__):
     is_all = not isinstance(fields, (list, tuple, set, frozenset))
     refreshed = [it for it in instance._meta.concrete_fields if is_all or it.name in fields or it.attname in fields]
     if not is_all:
         _remember_missing(instance, [it.attname for it in refreshed])
-    alias = using or instance._state.db
-    may_be_lost = alias is not None and connections[alias].in_atomic_block
-    for attempt, before, assigned in zip(_attempt.repeatable_functions(), _remember(instance), _assigned(instance)):
+    for attempt, before in zip(_attempt.repeatable_functions(), _remember(instance)):
         for field in refreshed:
-            if not may_be_lost:
-                # It reads what has been committed, perhaps to give the next attempt the winner's values.
-                before.refreshed.pop(field.attname, None)
             if field.attname not in vars(instance) or field.attname in before.replaced_values:
                 continue
-            value = vars(instance)[field.attname]
-            is_expression = isinstance(value, (BaseExpression, F))
-            is_new = before.identity and before.identity[1]
-            if is_expression and (_is_made_in(attempt, value) or (field.attname in assigned and not is_new)):
+            if _is_made_in(attempt, vars(instance)[field.attname]):
                 # The next attempt assigns its own. Until then the field is read again, unless the row is new.
-                if not is_new:
+                if not (before.identity and before.identity[1]):
                     before.loaded.add(field.attname)
-            elif is_expression:
-                before.replaced_values[field.attname] = value
+            # No other value is put back: the attempt may have assigned it, and refreshed to take that back.
+            elif isinstance(vars(instance)[field.attname], (BaseExpression, F)):
+                before.replaced_values[field.attname] = vars(instance)[field.attname]
             elif field.is_relation and _is_added_in(attempt, parent := field.get_cached_value(instance, None)):
-                before.replaced_values[field.attname] = value
+                before.replaced_values[field.attname] = vars(instance)[field.attname]
                 before.replaced_relatives[field.name] = parent
-            elif may_be_lost and _changes_only_by_assignment(instance, field.attname):
-                before.refreshed.setdefault(field.attname, value)
 
 
 @_comes_before(query, "prefetch_one_level")
