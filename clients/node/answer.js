@@ -9,7 +9,27 @@ const FLAGS = ["headersSent", "writableEnded"];
 const LONGEST_SILENCE_MS = 1000;
 
 const copy = (value) => (Array.isArray(value) ? [...value] : value);
-const isChunk = (it) => it === undefined || typeof it === "string" || it instanceof Uint8Array;
+const isChunk = (it) => it === undefined || it === null || ["string", "function"].includes(typeof it) || it instanceof Uint8Array;
+
+// For each `end` of ours, the answers of the calls that are under way.
+const wrappers = new WeakMap();
+
+// One wrapper serves any number of calls. Only if a middleware has put its own on top does it take another.
+function wrapEnd(response) {
+  const { end } = response;
+  if (wrappers.has(end)) return wrappers.get(end);
+  const answers = new Set();
+  response.end = (...args) => {
+    const rest = [...answers];
+    const send = () => {
+      while (rest.length) if (rest.pop().intercept(args, send)) return response;
+      return end.apply(response, args);
+    };
+    return send();
+  };
+  wrappers.set(response.end, answers);
+  return answers;
+}
 
 class Answer {
   attempt = null;
@@ -21,14 +41,19 @@ class Answer {
     this.response = response;
     this.status = { statusCode: response.statusCode, statusMessage: response.statusMessage };
     this.headers = Object.entries(response.getHeaders()).map(([name, value]) => [name, copy(value)]);
-    const { end } = response;
-    response.end = (...args) => {
-      this.settle();
-      const send = () => end.apply(response, args);
-      const isValid = isChunk(args[0]) && response.statusCode >= 100 && response.statusCode < 1000;
-      const atRisk = isValid && !response.writableEnded && !this.attempt.isOver ? [...this.attempt.transactions].flatMap((it) => it.watchForLoss() ?? []) : [];
-      return atRisk.length ? this.hold(send, () => atRisk.some((hasLost) => hasLost())) : send();
-    };
+    this.peers = wrapEnd(response).add(this);
+  }
+
+  // Returns whether it has taken this call of `end` over.
+  intercept(args, send) {
+    const { attempt, response } = this;
+    // As in `response.json(order).end()`, where the second does nothing.
+    if (this.held && !args.length && response.writableEnded) return true;
+    this.settle();
+    const isValid = isChunk(args[0]) && response.statusCode >= 100 && response.statusCode < 1000;
+    const atRisk = isValid && !response.writableEnded && !attempt.isOver ? [...attempt.transactions].flatMap((it) => it.watchForLoss() ?? []) : [];
+    if (atRisk.length) this.hold(send, () => atRisk.some((hasLost) => hasLost()));
+    return atRisk.length > 0;
   }
 
   hold(send, hasLost) {
@@ -47,7 +72,6 @@ class Answer {
       // What a middleware saves as the response ends is the request's own.
       attempt.run(send);
     };
-    return response;
   }
 
   settle() {
@@ -73,6 +97,7 @@ class Answer {
   endAttempt(isRepeated) {
     const { response } = this;
     this.settle();
+    if (!isRepeated) this.peers.delete(this);
     if (!this.wasDropped || response.headersSent) return;
     this.wasDropped = false;
     // A program that believes it has answered would leave its client waiting for ever.

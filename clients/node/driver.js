@@ -20,8 +20,7 @@ const SAVING = ["commit", "write", "script"];
 // A script may go on after it.
 const BEGIN = /^\s*BEGIN(\s+(DEFERRED|IMMEDIATE))?(?=(\s+TRANSACTION)?\s*(;|$))/i;
 const LOCKS = /^\s*BEGIN\s+(IMMEDIATE|EXCLUSIVE)\b/i;
-// A statement of a script that may end a transaction. It may follow a comment.
-const ENDS = /(^|;|\*\/)[^\S\n]*(COMMIT|END|RELEASE|ROLLBACK)\b/im;
+const COMMITS = /\bCOMMIT\b|;\s*END\b/i;
 
 const WAYS_TO_BEGIN = ["default", "deferred", "immediate", "exclusive"];
 const TAKE_LOCK = "PRAGMA pagefold_take_lock";
@@ -129,9 +128,9 @@ class Connection {
     const canLock = (kind === "savepoint" || BEGIN.test(sql)) && this.hasManyWriters();
     const place = canLock && !attempt && !isPrivate ? here() : null;
     isPrivate ||= awaitsAt.get(place) === false;
-    // Part of a script may be saved, so that is never repeated.
-    const isFinal = attempt && (kind === "script" || !attempt.canFailWhole());
-    const mustLock = isFinal || attempt?.takesLock || (!isPrivate && (!attempt || this.isShared));
+    // A script is never repeated. One that does not commit may be followed by an await, and would keep the process's other connections waiting.
+    const isWhole = attempt && kind === "script" && COMMITS.test(sql);
+    const mustLock = isWhole || attempt?.mayHaveSaved() || attempt?.takesLock || (!isPrivate && (!attempt || this.isShared));
     const takesLock = canLock && mustLock && this.clearWay();
     try {
       const result = takesLock && BEGIN.test(sql) ? this.beginLocked(kind, sql, run) : this.report(kind, sql, run);
@@ -175,8 +174,7 @@ class Connection {
   hold(mayOnlyRead) {
     const { transaction } = this;
     holders.add(this);
-    const hasOnlyAnswered = (it) => it.hasAnswered() && !it.mayHaveSaved() && !it.takesLock && !this.isShared;
-    if (!mayOnlyRead || !underWay().every(hasOnlyAnswered)) return;
+    if (!mayOnlyRead || underWay().length) return;
     // A report must not keep other writers out for as long as it runs.
     transaction.timer = setTimeout(() => {
       this.follow([]);
@@ -238,10 +236,12 @@ class Connection {
     return !this.transaction.isLocked && this.hasManyWriters();
   }
 
-  // If the open transaction can lose and has not yet, returns a function that says whether it has ended so.
+  // If the open transaction can lose, or has and does not know it, returns a function that says whether it has ended so.
   watchForLoss() {
     this.follow([]);
     const { transaction } = this;
+    // Its writes are gone. An answer that goes with its own ROLLBACK is still true.
+    if (transaction?.hasLostWrites && !transaction.wasTold) return () => Boolean(transaction.wasTold);
     const hasFailed = () => transaction.wasBusy || transaction.hasFailed || transaction.isEvicted;
     if (!transaction || hasFailed() || !this.canLose()) return null;
     return () => Boolean(transaction.isLost || (this.transaction !== transaction && hasFailed()));
@@ -361,6 +361,7 @@ class Connection {
   // Puts an empty transaction in place of the open one, with the lock if it can. An ORM counts on there being one until it ends it.
   evict() {
     this.transaction.isEvicted = true;
+    this.transaction.hasLostWrites = this.transaction.hasWritten;
     exec.call(this.db, "ROLLBACK");
     try {
       exec.call(this.db, "BEGIN EXCLUSIVE");
@@ -382,6 +383,7 @@ class Connection {
 
   // It can only be rolled back, and that saves what others have written in its place.
   endEvicted(kind, run) {
+    if (!kind.startsWith("rollback")) this.transaction.wasTold = true;
     // No ROLLBACK need follow a busy COMMIT. With a savepoint, another's transaction may have joined, and the ORM ends both.
     if (kind === "commit" && this.isOwn() && !this.transaction.savepoints.size) {
       this.report("commit", "COMMIT", run);
@@ -437,8 +439,8 @@ class Connection {
     let isLost = false;
     try {
       if (hasWritten && SAVING.includes(kind) && (kind !== "write" || !this.transaction)) prepareEffect(this.db.name);
-      // Part of a script may be saved, however the rest ends, unless all of it is inside the open transaction.
-      if (kind === "script" && (!this.transaction || ENDS.test(sql))) this.noteSaved(true);
+      // Part of a script may be saved, however the rest ends.
+      if (kind === "script") this.noteSaved(true);
       return run(sql);
     } catch (error) {
       isLost = isBusy(error);

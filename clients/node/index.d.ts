@@ -14,7 +14,7 @@ export function isBusy(error: unknown): boolean;
 /**
  * Wraps a request's handler, or any other function, to run it again if it fails after a busy error. That goes on
  * for `timeout` milliseconds, and only while it has committed nothing and sent no response.
- * With `writers: "many"`, the transactions that it begins after its first commit or its response take the exclusive lock, so that it is not left half done.
+ * With `writers: "many"`, the transactions that it begins after its first commit take the exclusive lock, so that it is not left half done.
  * As a handler for Express it gives its error to `next`.
  */
 export function retry<A extends unknown[], R>(

@@ -1,6 +1,7 @@
 // Pagefold for better-sqlite3, and the ORMs on top of it. index.d.ts describes each function.
 
 const path = require("node:path");
+const { isProxy } = require("node:util").types;
 const { isMainThread } = require("node:worker_threads");
 const Database = require("better-sqlite3");
 const { isBusy, noteEffects, retry } = require("./retry");
@@ -20,8 +21,9 @@ function load({ files, writers } = {}) {
   }
 }
 
-// As by `process.env = { ...process.env }`. Node's own turns each value into a string.
+// As by `process.env = { ...process.env }`. Node's own turns each value into a string, and so does Jest's proxy.
 function isEnvReplaced() {
+  if (isProxy(process.env)) return true;
   process.env.PAGEFOLD_PROBE = 1;
   const isReplaced = process.env.PAGEFOLD_PROBE !== "1";
   delete process.env.PAGEFOLD_PROBE;

@@ -18,8 +18,12 @@ That late `ROLLBACK` does nothing. Nor does one from outside `retry`, as from an
 - While another has a savepoint open in it, since half of that would be saved, or if another has joined it since the error.
 - If the error comes only after the request has ended, in work that it did not wait for.
 
+**New with this fix** (`programs/guarded_rollback_leaves_timer_busy`), and found by an independent tester of it. An error handler outside `retry` that asks `db.inTransaction` finds none, and sends no `ROLLBACK`.
+What the request has left running then stays busy for ever. The fix is kept, since that is an error and the old bug lost acknowledged writes. Two cures were rejected without a trial.
+To let such code write again after a time would save the rest of a failed transaction by itself. To end the transaction a turn later would show it to the next request as open.
+
 **Test.** In `tests/tests/clients/package.js`: from "a transaction that has given way ends with its request, if that never rolls back" to "it is not ended in the middle of another's savepoint".
 The last of those guards the exception, and the others fail without the fix. Three processes with such handlers and a timer lost about one acknowledged write in ten before, and none after.
 
-**Cost.** A shared timer that the failed request happened to start counts as left running, so its writes stay busy, as they did. A `ROLLBACK` from outside `retry` that comes
+**Cost.** A shared timer that the failed request happened to start counts as left running, so its writes stay busy until that `ROLLBACK`. A `ROLLBACK` from outside `retry` that comes
 very late can end a transaction that is no running request's. One that a queue makes for a running request can be taken for the late one, once.

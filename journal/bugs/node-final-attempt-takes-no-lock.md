@@ -7,13 +7,14 @@ And `db.exec("BEGIN; …; COMMIT")` lost a conflict, was not repeated, and left 
 
 **Cause.** A response and a script each rule out a repeat, but only an earlier commit or effect made a transaction take the lock.
 
-**Fix.** They now do too.
+**Fix.** A script that goes from `BEGIN` to `COMMIT` now takes it too. One that leaves its transaction open does not, since the program may then await.
 
 **Still open.**
 
 - An answer inside an open transaction is [held back in most cases](node-answer-before-lost-commit.md), but not in all (`programs/answer_comes_before_lost_commit`).
-  A transaction after the answer that has only read also makes way after 1.5 s, or for another connection of the process, and can then lose.
-  Otherwise a streamed report would keep every writer out.
+- A transaction that begins after the answer takes no lock (`programs/transaction_after_answer_can_lose`). bebfe53f took it at `BEGIN`, and was undone after an independent tester of the fix found worse.
+  Streamed reports ran one at a time, and another process made 3 commits in 8 s where it had made 3,464. One that used `iterate` kept the lock for as long as its client liked.
+  Two answered requests that awaited on their own connections stalled their process, and one was not saved. A lock at the first write would come too late for one that reads first.
 - With one writer no lock is taken (`programs/one_writer_request_takes_no_lock`). Two fixes were tried. Both cured the script, and broke what works now.
   A transaction that has our lock and has only read must make way for the process's other connections, or they would wait for it in vain.
   - The first took the lock at any plain `BEGIN`. After making way, a write did not wait for the lock again, and was not refused though another had got ahead. With one writer a `COMMIT` must not be busy.
@@ -22,6 +23,7 @@ And `db.exec("BEGIN; …; COMMIT")` lost a conflict, was not repeated, and left 
     One that had only read in nested transactions, or had caught its busy write, failed where it used to succeed. A stale read is worse than the busy error, which a local file in WAL mode gives too.
 - A script's second transaction takes no lock.
 
-**Test.** In `tests/tests/clients/package.js`: "so does one that has begun its response" and the next two.
+**Test.** In `tests/tests/clients/package.js`: "a transaction in a script keeps other writers out, since it is never repeated".
+"one that has only begun its response takes no lock, so a report holds up no writer" and the next guard against what was undone.
 
-**Cost.** Those transactions hold up other writers. One that only reads does so for up to 1.5 s.
+**Cost.** Such a script holds up other writers while it runs, even if it only reads.

@@ -83,19 +83,37 @@ test("a handler that has saved something keeps other writers out of its next tra
   assert.equal(count(), 1);
 });
 
-test("so does one that has begun its response", async () => {
-  await pagefold.retry((response) => {
-    response.headersSent = true;
-    db.transaction(() => {
-      const n = count(db);
-      assert.throws(runHasty, /SQLITE_BUSY/);
-      db.prepare("UPDATE counter SET n = ?").run(n + 1);
-    })();
-  })({});
-  assert.equal(count(), 1);
+test("one that has only begun its response takes no lock, so a report holds up no writer", async () => {
+  const own = new Database("counter.db", { timeout: 60_000 });
+  const write = () => outside(() => execFileSync(process.execPath, ["--require", "pagefold/register", "--eval", HASTY.replace("100", "20000").replace("n = 0", "n = n + 10")]));
+  const report = () => {
+    for (const _ of own.prepare("SELECT n FROM counter").iterate()) write();
+  };
+  for (const transaction of [own.transaction(report), () => byHand(report, own)]) {
+    await pagefold.retry((response) => ((response.headersSent = true), transaction()))({});
+  }
+  own.close();
+  assert.equal(count(), 20);
 });
 
-test("but not for as long as it streams a report", async () => {
+test("requests that have answered, or begun with a script, await side by side on their own connections", async () => {
+  const answered = (response, own, sql) => ((response.headersSent = true), own.exec("BEGIN"), own.exec(sql));
+  for (const begin of [answered, (_, own, sql) => own.exec(`BEGIN; ${sql}`)]) {
+    const save = pagefold.retry(async (response, sql, pause) => {
+      const own = new Database("counter.db", { timeout: 20_000 });
+      try {
+        begin(response, own, sql), await pause, own.exec("COMMIT");
+      } finally {
+        own.close();
+      }
+    });
+    const pause = gate();
+    await Promise.all([save({}, "INSERT INTO log VALUES (1)", pause), save({}, "UPDATE counter SET n = n + 1").finally(pause.open)]);
+  }
+  assert.deepEqual([count(), lines()], [2, 2]);
+});
+
+test("a streamed report keeps its snapshot while another process writes", async () => {
   const own = new Database("counter.db", { timeout: 60_000 });
   const write = () => promisify(execFile)(process.execPath, ["--require", "pagefold/register", "--eval", HASTY.replace("100", "60000").replace("n = 0", "n = 10")]);
   const report = async () => (count(own), await write(), assert.equal(count(own), 0));
@@ -181,33 +199,68 @@ test("any other answer inside a transaction is sent as it was given, and takes n
   assert.deepEqual([count(), lines()], [10, 1]);
 });
 
+test("an answer is also held if it is ended twice, or with no text", async () => {
+  for (const end of [(it) => it.end().end(), (it) => it.end(() => {}), (it) => it.end(null)]) {
+    db.exec("UPDATE counter SET n = 0");
+    attempts = 0;
+    const book = db.transaction((response) => {
+      db.prepare("UPDATE counter SET n = ?").run(count(db) + 1);
+      if (++attempts === 1) interfere();
+      response.statusCode = 200 + attempts;
+      end(response);
+    });
+    assert.deepEqual([await answerOf(book), count()], ["202  before", 11]);
+  }
+});
+
+test("so it is if its transaction has given way, unless that had only read or rolls back by itself", async () => {
+  for (const [first, last, expected] of [
+    ["INSERT INTO log VALUES (1)", "COMMIT", "500 failed before"],
+    ["INSERT INTO log VALUES (1)", "ROLLBACK", "200 done before"],
+    ["SELECT n FROM counter", "COMMIT", "200 done before"],
+  ]) {
+    db.exec("DELETE FROM log");
+    const own = new Database("counter.db", { timeout: 60_000 });
+    const answer = await answerOf(async (response) => {
+      own.exec("BEGIN"), own.exec(first);
+      await null;
+      interfere(), outside(() => own.exec("INSERT INTO log VALUES (2)"));
+      response.end("done");
+      own.exec(last);
+    }).finally(() => own.close());
+    assert.deepEqual([answer, linesOf()], [expected, [2]]);
+  }
+});
+
+test("a response can be given to any number of calls, in turn or at once", async () => {
+  const step = pagefold.retry(async () => {});
+  const answer = await answerOf(async (response) => {
+    for (let i = 0; i < 10_000; i++) await step(response);
+    await Promise.all(Array.from({ length: 10_000 }, () => step(response)));
+    response.end("done");
+  });
+  assert.equal(answer, "200 done before");
+});
+
+test("a request is not repeated once a queue's script for it has joined another's transaction", async () => {
+  const own = new Database("counter.db", { timeout: 60_000 });
+  const pause = gate();
+  const other = pagefold.retry(() => byHand(() => pause, own))();
+  const book = async () => {
+    count(own), outside(() => own.exec("INSERT INTO log VALUES (1); SELECT 1"));
+    if (++attempts > 1) pause.open(), await other;
+    own.exec("UPDATE counter SET n = n + 1");
+  };
+  await pagefold.retry(book, { timeout: 60_000 })().finally(pause.open);
+  await other.finally(() => own.close());
+  assert.deepEqual([count(), lines()], [1, 1]);
+});
+
 test("a transaction in a script keeps other writers out, since it is never repeated", async () => {
   const own = new Database("counter.db", { timeout: 60_000 });
   own.function("pause", () => (assert.throws(() => outside(() => hasty.exec("UPDATE counter SET n = 10")), pagefold.isBusy), 1));
   await pagefold.retry(() => own.exec("BEGIN; UPDATE counter SET n = n * 2 + pause(); INSERT INTO log VALUES (1); COMMIT"))().finally(() => own.close());
   assert.deepEqual([count(), lines()], [1, 1]);
-});
-
-test("a script inside a transaction is repeated with it, unless it may have committed", async () => {
-  const addOne = db.transaction(() => {
-    db.exec(`UPDATE counter SET n = ${count(db) + 1}; INSERT INTO log VALUES (CASE WHEN 1 THEN 1 END)`);
-    if (++attempts === 1) interfere();
-  });
-  await pagefold.retry(addOne, { timeout: 60_000 })();
-  assert.deepEqual([count(), lines(), attempts], [11, 1, 2]);
-
-  const busy = Object.assign(new Error(), { code: "SQLITE_BUSY" });
-  for (const end of ["commit", "/* now */END", "-- now\n END", "RELEASE it", "ROLLBACK; INSERT INTO log VALUES (1)"]) {
-    db.exec("DELETE FROM log");
-    const handler = () => {
-      db.exec("SAVEPOINT it");
-      db.exec(`INSERT INTO log VALUES (1); ${end}; BEGIN`);
-      db.exec("ROLLBACK");
-      throw busy;
-    };
-    await assert.rejects(pagefold.retry(handler)(), busy);
-    assert.equal(lines(), 1);
-  }
 });
 
 test("a handler is not run again once it has committed, answered or said so", async () => {
@@ -1006,9 +1059,9 @@ test("load throws if its settings can't take effect, so that no file is written 
 });
 
 test("so it does if process.env is a copy, unless the process has those settings", () => {
-  const run = (env) => {
+  const run = (env, copy = "{ ...process.env }") => {
     const program = `
-      process.env = { ...process.env };
+      process.env = ${copy};
       require("pagefold").load({ files: "counter.db=counter" });
       new (require("better-sqlite3"))("counter.db", { timeout: 60000 }).exec("UPDATE counter SET n = n + 1")`;
     execFileSync(process.execPath, ["--eval", program], { env: { ...process.env, ...env }, stdio: "pipe" });
@@ -1016,6 +1069,10 @@ test("so it does if process.env is a copy, unless the process has those settings
   assert.throws(() => run({ PAGEFOLD_FILES: "" }), /is a copy/);
   run({});
   assert.equal(count(), 1);
+  const asInJest = "new Proxy({ ...process.env }, { set: (it, key, value) => Reflect.set(it, key, String(value)) })";
+  assert.throws(() => run({ PAGEFOLD_FILES: "" }, asInJest), /is a copy/);
+  run({}, asInJest);
+  assert.equal(count(), 2);
 });
 
 test("a program that is not changed at all comes in through --require, and its writers take turns", () => {

@@ -1,0 +1,51 @@
+#!/usr/bin/python3
+"""A Node request catches the busy error of a write to a second database, answers inside its transaction, and is not saved.
+
+No fault. The control has the same rival, and no such write.
+"""
+from lib import *
+
+serve()
+PROGRAM = '''
+    const [name, extension] = process.argv.slice(2), pagefold = require("pagefold"), Database = require("better-sqlite3");
+    const outside = require("async_hooks").AsyncResource.bind((work) => work());
+    const rival = (sql) => outside(() =>
+      require("child_process").execFileSync("sqlite3", [":memory:", `.load ${extension}`, `.open file:${name}?vfs=pagefold`, ".timeout 60000", sql]));
+    pagefold.load({ files: `${name}.db=${name},!audit.sqlite`, writers: "many" });
+    const db = new Database(`${name}.db`), audit = new Database("audit.sqlite");
+    audit.exec("CREATE TABLE IF NOT EXISTS log(n)");
+    let attempts = 0;
+    const book = pagefold.retry(async (request, response) => {
+      db.exec("BEGIN");
+      try {
+        const n = db.prepare("SELECT n FROM seats").pluck().get();
+        db.prepare("UPDATE seats SET n = ?").run(n - 1);
+        db.prepare("INSERT INTO orders VALUES (?)").run(n);
+        if (!attempts++) rival("UPDATE seats SET n = n - 1");
+        await new Promise((it) => setTimeout(it, 50));
+        if (name === "caught") try { audit.prepare("INSERT INTO log VALUES (1)").run(); } catch {}
+        response.statusCode = 201;
+        response.end("booked");
+        db.exec("COMMIT");
+      } catch (error) {
+        if (db.inTransaction) db.exec("ROLLBACK");
+        throw error;
+      }
+    }, { timeout: 60000 });
+    const fail = (response) => response.headersSent || response.writeHead(500).end();
+    const server = require("http").createServer((request, response) => book(request, response).catch(() => fail(response))).listen(0, "127.0.0.1", async () => {
+      console.log(await fetch(`http://127.0.0.1:${server.address().port}`).then((it) => it.status, () => 0));
+      process.exit();
+    });
+'''
+
+
+def outcome(name):
+    (db := connect(name)).executescript('CREATE TABLE orders(seat); CREATE TABLE log(n); CREATE TABLE seats AS SELECT 9 AS n')
+    status = int(must(with_node_package(PROGRAM, name, BIN + '/libpagefold')))
+    return status, db.execute('SELECT count(*) FROM orders').fetchone()[0]
+
+
+need(outcome('control') == (201, 1), 'the control failed')
+result = outcome('caught')
+verdict(result == (201, 0), 'the status was %d, and %d orders are saved' % result)
