@@ -290,7 +290,7 @@ impl Abort {
         self.lost.as_ref().map(|_| Recovery::Reopen)
     }
 
-    fn is_second_run<'a>(&self, statement: impl StatementView<'a>) -> bool {
+    pub fn is_second_run<'a>(&self, statement: impl StatementView<'a>) -> bool {
         self.expired.is_some_and(|(id, before)| id == statement.id() && statement.reprepares() > before)
     }
 

@@ -123,6 +123,12 @@ impl<H: HostView> Machine<H> {
         self.stepping
     }
 
+    /// The one running statement, if it is a write that was heard to fail its check of the schema. SQLite has prepared it
+    /// again, and tells of no second start.
+    pub fn second_run(&self, host: &H) -> Option<usize> {
+        host.only_running().filter(|it| self.abort.is_second_run(*it)).map(StatementView::id)
+    }
+
     /// A statement is starting. If it must not run, this says why, and how to stop it.
     pub fn note_start(&mut self, host: &H, statement: H::Statement<'_>) -> Option<(Failure, Recovery)> {
         self.stepping = Some(statement.id());

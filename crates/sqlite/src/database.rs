@@ -444,11 +444,9 @@ impl Database {
         if self.auto_vacuum.note_snapshot(has_free_pages && self.host.is_some_and(is_for_count)) {
             self.machine.distrust_cache();
         }
-        self.rerun.begin(
-            self.host.as_ref().filter(|_| purpose != Purpose::Read),
-            self.machine.stepping(),
-            asked,
-        );
+        let writer = self.host.as_ref().filter(|_| purpose != Purpose::Read);
+        let second_run = || writer.and_then(|it| self.machine.second_run(it).filter(|_| !it.has_own_trace()));
+        self.rerun.begin(writer, self.machine.stepping().or_else(second_run), asked);
         // Not before there is a snapshot. A pragma starts the busy handler's count afresh, so SQLite would ask for ever.
         self.needs_every_read |= self.is_unguarded || self.connection.tracks_rows() && !self.hears_every_read;
         self.is_shared = false;

@@ -98,6 +98,19 @@ fn triggers_and_full_text_indexes_take_effect_once() {
 }
 
 #[test]
+fn a_write_to_a_full_text_index_is_run_again_though_it_has_just_met_a_new_schema() {
+    let (pagefold, db, calls) = spoiled(1);
+    db.run("CREATE VIRTUAL TABLE words USING fts5(body)");
+    let mut insert =
+        db.prepare(&format!("INSERT INTO words SELECT 'seen' || ({SPOILED}) FROM counter")).unwrap();
+    pagefold.open("db").run("CREATE TABLE more(x)");
+    insert.execute([]).unwrap();
+    assert_eq!(calls.load(Ordering::Relaxed), 2);
+    assert_eq!(db.text("SELECT group_concat(body) FROM words WHERE words MATCH 'seen*'"), "seen10");
+    db.run("INSERT INTO words(words) VALUES ('integrity-check')");
+}
+
+#[test]
 fn it_sees_the_same_last_insert_rowid_each_time() {
     let (_pagefold, db, _) = spoiled(2);
     db.run(&format!(
