@@ -130,6 +130,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A commit was refused after another file had committed](bugs/commit-check-comes-too-late.md)
 - [A request was repeated after a thread or a queue had committed for it](bugs/commit-for-a-request-is-repeated.md)
 - [A large commit ignored its busy timeout](bugs/commit-ignores-busy-timeout.md)
+- [A lone conditional insert that added no row was busy at once](bugs/conditional-insert-is-busy.md)
 - [A template that was copied to a new listed file was ignored](bugs/copied-template-is-ignored.md)
 - [A crafted file made `diff` and `blame` take quadratic time](bugs/crafted-file-stalls-diff-and-blame.md)
 - [A database of two pages took the console's memory](bugs/crafted-schema-kills-console.md)

@@ -819,14 +819,24 @@ impl Database {
     pub fn confirm(&mut self) -> Result<(), Failure> {
         // Another database may have been saved by now, and then it is too late to say that nothing was.
         let is_alone = self.host.is_none_or(|host| host.is_alone());
+        let mut needs_pages = false;
         let check = || {
             if self.host.is_some_and(|host| host.is_checking_index()) {
                 return Ok(());
             }
-            self.connection.check_as_reader()?;
+            let checked = self.connection.check_as_reader();
+            needs_pages = matches!(checked, Err(Error::Busy(_))) && self.connection.retries_by_pages();
+            checked?;
             if is_alone { self.connection.check_lock() } else { Ok(()) }
         };
         let confirmed = self.machine.confirm(check).inspect(|()| self.leftover.note_commit());
+        // It has written nothing, and has failed only for going as rows, as with an id that it never used.
+        if let Some(host) = self.host.filter(|host| needs_pages && !self.machine.commits_for_another(host))
+            && self.rerun.allows(&host, &mut self.waiter)
+        {
+            self.machine.tracker.expect_rerun();
+            return Err(Failure::quiet(ffi::SCHEMA));
+        }
         // Nothing has been able to ask about the lock beforehand.
         let is_unchecked = !is_alone && self.machine.stepping().is_none() && !self.machine.is_saved();
         if confirmed.is_ok()

@@ -5,7 +5,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use pagefold_tests::{Sql, is_busy, retry};
+use pagefold_tests::{Pagefold, Sql, is_busy, retry};
 use rusqlite::Connection;
 
 use crate::traffic::Traffic;
@@ -129,6 +129,27 @@ fn a_lone_statement_that_loses_is_run_again_as_rows() {
     db.run("UPDATE accounts SET balance = 1 * balance + 1 WHERE id = 1");
     assert_eq!((count(&db, "conflicts"), count(&db, "row_commits") - before), (1, 1));
     assert_eq!(db.number("SELECT balance FROM accounts WHERE id = 1"), 2);
+}
+
+#[test]
+fn a_lone_insert_that_turns_out_to_add_no_row_is_not_busy_beside_another() {
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "1s"]);
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    db.busy_timeout(Duration::from_secs(600)).unwrap();
+    db.run(
+        "CREATE TABLE log(id INTEGER PRIMARY KEY, v); CREATE TABLE offer(id INTEGER PRIMARY KEY, ends);
+         INSERT INTO offer VALUES (1, '2020-01-01')",
+    );
+    overlap(&db, &other);
+    for round in 1..=4 {
+        // Its id is the next, so the one that is kept for the conditional insert counts on its commit.
+        other.run("BEGIN IMMEDIATE; INSERT INTO log(v) VALUES (1)");
+        let added =
+            db.execute("INSERT INTO log(v) SELECT 2 FROM offer WHERE id = 1 AND ends > datetime('now')", []);
+        assert_eq!(added, Ok(0));
+        other.run("COMMIT");
+        assert_eq!(db.text("SELECT count(*) || ':' || max(id) FROM log"), format!("{round}:{round}"));
+    }
 }
 
 #[test]
