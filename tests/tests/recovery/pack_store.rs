@@ -2,10 +2,10 @@
 
 use std::process::Stdio;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagefold_history::Checkpoint;
-use pagefold_protocol::recovery::{Answer, Request};
+use pagefold_protocol::recovery::{Answer, Request, State};
 use pagefold_tests::{Pagefold, Sql, binary, connect};
 
 use crate::record::Record;
@@ -170,11 +170,28 @@ fn a_recovery_that_is_killed_is_completed_by_the_next_and_can_itself_be_recovere
     // Once with the packs in place, and once into another pack store.
     let source = packs_of(&old);
     for mut new in [serve_on(&source), Pagefold::serve()] {
-        for millis in (0..200).step_by(8) {
+        let start = || {
             let mut command = new.client(binary());
-            let mut child =
-                command.args(["recover", "--from", text(&source)]).stdout(Stdio::null()).spawn().unwrap();
+            command.args(["recover", "--from", text(&source)]).stdout(Stdio::null()).spawn().unwrap()
+        };
+        for millis in (0..200).step_by(8) {
+            let mut child = start();
             sleep(Duration::from_millis(millis));
+            child.kill().unwrap();
+            child.wait().unwrap();
+        }
+        // In place it first waits for the old cluster, so these kills are timed by what it has done.
+        let admin = admin(&new);
+        let count = |wanted| match admin.recovery_step(Request::Inventory { after: None }).unwrap() {
+            Answer::Databases(listed, _) => listed.iter().filter(|(_, state)| *state == wanted).count(),
+            other => panic!("{other:?}"),
+        };
+        for state in [State::Recovering, State::Live, State::Live] {
+            let (before, give_up) = (count(state), Instant::now() + Duration::from_secs(180));
+            let mut child = start();
+            while count(state) <= before && child.try_wait().unwrap().is_none() && Instant::now() < give_up {
+                sleep(Duration::from_millis(1));
+            }
             child.kill().unwrap();
             child.wait().unwrap();
         }
