@@ -272,7 +272,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [With a copy of `process.env`, Node wrote a local file](bugs/node-copied-env-writes-local-file.md)
 - [A second copy of the Node package fails in the same process](bugs/node-package-loaded-twice.md)
 - [A view that gathered two transactions was left half done](bugs/gathered-transactions-half-done.md)
-- [In Python, a streamed response's transactions took no lock](bugs/streamed-response-takes-no-lock.md)
+- [In Python, a streamed response's transactions take no lock](bugs/streamed-response-takes-no-lock.md)
 - [A Django request was left half done by a write outside a transaction](bugs/lone-write-left-half-done.md)
 - [SQLAlchemy refused `BEGIN EXCLUSIVE` and `VACUUM`](bugs/sqlalchemy-refuses-begin.md)
 - [On a new machine a program took its database for new, and emptied it](bugs/run-hides-existing-database.md)

@@ -142,52 +142,6 @@ class Attempt:
         return self.loss is not None and self.can_repeat()
 
 
-class _Step(Attempt):
-    """A part of a streamed response. A long export must not keep writers out, so only what the request itself has done counts."""
-
-    def __init__(self, before):
-        super().__init__(-math.inf, True, set())
-        self.transactions, self.has_saved, self.has_said_so = before.transactions, before.has_saved, before.has_said_so
-
-    def may_have_saved(self):
-        super().may_have_saved()
-        return self.has_saved
-
-    def may_have_effects(self):
-        return self.may_have_saved() or self.has_said_so
-
-    def can_restart(self):
-        return False
-
-
-class Stream:
-    """A response's body, which a server runs after the request's attempt has ended. It is still a part of that request."""
-
-    def __init__(self, attempt, chunks):
-        attempt.may_have_saved()
-        self._last, self._chunks, self._iterator = attempt, chunks, None
-
-    def run(self, function, *arguments):
-        self._last = step = _Step(self._last)
-        with step:
-            try:
-                return function(*arguments)
-            finally:
-                step.may_have_saved()
-
-    def __iter__(self):
-        return self
-
-    def __next__(self):
-        if self._iterator is None:
-            self._iterator = self.run(iter, self._chunks)
-        return self.run(next, self._iterator)
-
-    def close(self):
-        if hasattr(self._chunks, "close"):
-            self.run(self._chunks.close)
-
-
 def attempts(timeout, *, is_request=False):
     """Endless attempts, with pauses between them. None that ends after the timeout can be repeated."""
     deadline, longest_pause, to_lock = time.monotonic() + timeout, 0.0, set()

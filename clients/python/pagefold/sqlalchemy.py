@@ -147,9 +147,7 @@ class RetryMiddleware:
             if not held_back:
                 # A generator has yet to start its response, and it will be too late to hold that back.
                 _attempt.mark_effects()
-                # A server treats lists and files in its own way.
-                is_plain = any(hasattr(response, name) for name in ("__len__", "filelike", "read"))
-                return response if is_plain else _attempt.Stream(attempt, response)
+                return response
             # The application can still commit, until its response is closed.
             with closing(response) if hasattr(response, "close") else nullcontext():
                 error_page.extend(response)

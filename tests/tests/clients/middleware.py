@@ -19,7 +19,7 @@ from asgiref.sync import sync_to_async
 from django.conf import settings
 from django.core.files.uploadedfile import SimpleUploadedFile
 from django.db import connections, transaction
-from django.http import FileResponse, HttpResponse, StreamingHttpResponse
+from django.http import HttpResponse, StreamingHttpResponse
 from django.test import AsyncClient, Client
 from django.urls import path
 from django.utils.decorators import method_decorator
@@ -239,42 +239,32 @@ class Django(Case):
         self.assertEqual(self.lone_write_that_loses_once("UPDATE counter SET n = n + overtake(n)").status_code, 500)
         self.assert_ended(10, attempts=1, lines=1)
 
-    def stream(self, body, first=lambda: None):
-        return self.serve(lambda request: (first(), StreamingHttpResponse(body()))[1])
+    def stream_after_a_write(self, body):
+        return self.serve(lambda request: (execute("INSERT INTO log VALUES (1)"), StreamingHttpResponse(body()))[1])
 
-    def test_a_streamed_response_takes_the_lock_once_its_request_has_saved_something(self):
-        log = lambda: execute("INSERT INTO log VALUES (1)")
-
-        def body(first=lambda: None):
-            first()
-            try:
-                yield b"paid"
-            finally:
-                with transaction.atomic():
-                    self.add_one_under_the_lock(execute)
-
-        for finish in list, lambda it: (next(iter(it)), it.close()):
-            for arguments in (body, log), (lambda: body(log),):
-                self.setUp()
-                finish(self.stream(*arguments))
-                self.assert_ended(1, attempts=1, lines=1)
-
-    def test_one_that_only_reads_does_not_keep_writers_out(self):
+    def test_a_slow_download_does_not_keep_writers_out(self):
         def body():
-            for _ in range(2):
-                with transaction.atomic():
-                    execute("SELECT n FROM counter").fetchall()
-                    yield str(not has_saved and is_locked())
+            with transaction.atomic():
+                execute("INSERT INTO log VALUES (2)")
+                yield b"line"
 
-        for has_saved in False, True:
-            for chunk in self.stream(body, lambda: has_saved and execute("INSERT INTO log VALUES (1)")):
-                self.assertEqual(chunk, b"False")
-                rival.execute("UPDATE counter SET n = n + 1")
+        for _ in self.stream_after_a_write(body):
+            elsewhere("UPDATE counter SET n = n + 10")
+        self.assert_ended(10, attempts=0, lines=2)
 
-    def test_a_file_is_still_left_to_the_server(self):
-        urlpatterns[:] = [path("", lambda request: FileResponse(io.BytesIO(b"hello")))]
-        environ = django.test.RequestFactory().get("/").environ | {"wsgi.file_wrapper": lambda file, _: file.read()}
-        self.assertEqual(django.core.handlers.wsgi.WSGIHandler()(environ, lambda *_: None), b"hello")
+    def test_a_streamed_body_keeps_a_lock_that_it_has_asked_for(self):
+        def body():
+            with transaction.atomic():
+                execute("SELECT n FROM counter").fetchall()
+                yield b"line"
+                self.add_one_under_the_lock(execute)
+
+        db = connections["default"]
+        db.close()
+        with contextlib.closing(db), unittest.mock.patch.dict(db.settings_dict["OPTIONS"], transaction_mode="IMMEDIATE"):
+            with unittest.mock.patch.object(db, "uri", lambda name: pagefold.uri(name, writers="one")):
+                list(self.stream_after_a_write(body))
+        self.assert_ended(1, attempts=1, lines=1)
 
     def make_requests_atomic(self, *aliases):
         for alias in aliases:
@@ -692,27 +682,18 @@ class SQLAlchemy(Case):
             self.assertEqual((self.serve(work=work)[0], payments()), ("200 OK", 1))
             self.assert_ended(1, attempts=1)
 
-    def test_a_streamed_response_takes_the_lock_once_its_request_has_saved_something(self):
-        def body():
-            try:
-                yield b"paid"
-            finally:
-                with self.engine.begin() as db:
-                    self.add_one_under_the_lock(db.exec_driver_sql)
-
-        def eager(environ, start_response):
+    def test_a_slow_download_does_not_keep_writers_out(self):
+        def application(environ, start_response):
             self.log_in_block()
             start_response("200 OK", [])
-            return body()
+            with self.engine.begin() as db:
+                db.exec_driver_sql("INSERT INTO log VALUES (2)")
+                yield b"line"
 
-        def lazy(*arguments):
-            yield from eager(*arguments)
-
-        for finish in list, lambda it: (next(iter(it)), it.close()):
-            for application in eager, lazy:
-                self.setUp()
-                finish(pagefold.sqlalchemy.RetryMiddleware(application)({"wsgi.input": io.BytesIO()}, lambda *_: None))
-                self.assert_ended(1, attempts=1, lines=1)
+        body = pagefold.sqlalchemy.RetryMiddleware(application)({"wsgi.input": io.BytesIO()}, lambda *_: None)
+        for _ in body:
+            elsewhere("UPDATE counter SET n = n + 10")
+        self.assert_ended(10, attempts=0, lines=2)
 
     def test_a_commit_on_the_drivers_own_connection_is_not_repeated(self):
         insert = "INSERT INTO log VALUES (1)"

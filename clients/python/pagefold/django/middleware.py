@@ -72,7 +72,6 @@ class RetryMiddleware:
                 # A busy error in other middleware is a 500 by now, or a 400 if it came from saving a session.
                 has_failed = response.status_code == 400 or response.status_code >= 500
                 if not (has_failed and attempt.should_repeat()):
-                    _follow_stream(attempt, response)
                     response._resource_closers.append(body.close)
                     return response
             except _Repeat:
@@ -85,15 +84,6 @@ class RetryMiddleware:
     def process_exception(self, request, exception):
         if request._pagefold_attempt.should_repeat():
             raise _Repeat
-
-
-def _follow_stream(attempt, response):
-    # A server may send a file in its own way.
-    if not response.streaming or getattr(response, "is_async", False) or getattr(response, "file_to_stream", None) is not None:
-        return
-    stream = _attempt.Stream(attempt, response.streaming_content)
-    response._resource_closers[:] = [functools.partial(stream.run, close) for close in response._resource_closers]
-    response.streaming_content = stream
 
 
 def _keep(request):
