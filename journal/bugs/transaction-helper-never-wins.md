@@ -6,11 +6,12 @@
 
 **Cause.** The helper read `PRAGMA pagefold_error` through the program's factories. And an open statement keeps its snapshot through `ROLLBACK`, so the next `BEGIN` joins that.
 
-**Fix.** The reason is read on a plain cursor, and decoded.
+**Fix.** The reason is read without the `row_factory`, and decoded. If that fails, the error goes without its note.
+The first fix, e08ff471, raised `TypeError` on a pool's or a tracer's wrapper of a connection. An independent tester of that fix found it.
 
 **Still open.** The cursor: `programs/open_cursor_keeps_repeat_losing`. Beginning with a plain `BEGIN` or `BEGIN EXCLUSIVE` was tried, and joins the same snapshot.
 Python can't list a connection's cursors, and to reset them all would cut short, in silence, a loop round the helper.
 
-**Test.** `test_so_it_is_whatever_the_connection_makes_of_rows_and_texts` in `tests/tests/clients/package.py`.
+**Test.** `test_so_it_is_whatever_the_connection_makes_of_rows_and_texts` and the two after it, in `tests/tests/clients/package.py`.
 
 **Cost.** None.

@@ -9,6 +9,7 @@ Importing this registers Pagefold's VFS with Python's own `sqlite3`.
 import functools
 import sqlite3
 import sys
+from contextlib import closing, suppress
 from datetime import datetime
 from urllib.parse import quote, urlencode
 
@@ -91,9 +92,12 @@ def transaction(db, work, *, timeout=30.0):
         except sqlite3.Error as error:
             # SQLite's own words are only "database is locked" or "disk I/O error".
             if is_busy(error) or getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_IOERR:
-                # A cursor that is made in this way has no `row_factory`.
-                if reason := _text(sqlite3.Cursor(db).execute("PRAGMA pagefold_error").fetchall()):
-                    error.add_note(reason)
+                # `db` may be a pool's wrapper, or have factories of its own. A note must never replace the error.
+                with suppress(Exception), closing(db.execute("PRAGMA pagefold_error")) as cursor:
+                    with suppress(AttributeError):
+                        cursor.row_factory = None
+                    if reason := _text(cursor.fetchall()):
+                        error.add_note(reason)
             raise
         finally:
             opened.end()

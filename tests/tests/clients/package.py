@@ -60,6 +60,17 @@ class Package(unittest.TestCase):
             pagefold.transaction(mine, lambda: self.add_one_and_lose_twice(sqlite3.Cursor(mine).execute))
             self.assertEqual((count(), self.attempts), (21, 3))
 
+    def test_so_it_is_on_a_pools_connection(self):
+        mine = sqlalchemy.pool.QueuePool(lambda: pagefold.connect("counter")).connect()
+        pagefold.transaction(mine, lambda: self.add_one_and_lose_twice(mine.execute))
+        self.assertEqual((count(), self.attempts), (21, 3))
+
+    def test_so_it_is_if_the_reason_for_the_loss_cannot_be_read(self):
+        mine = pagefold.connect("counter")
+        mine.text_factory = lambda _: 1 / 0
+        pagefold.transaction(mine, lambda: self.add_one_and_lose_twice(mine.execute))
+        self.assertEqual((count(), self.attempts), (21, 3))
+
     def test_django_loses_no_update(self):
         pagefold.retry(transaction.atomic(self.add_one_and_lose_twice))(connection.cursor().execute)
         self.assertEqual((count(), self.attempts), (21, 3))
