@@ -95,6 +95,22 @@ class RequestUser(Case):
             self.lose_once(work)
             self.assertEqual((seen, self.serve(lambda request: request.user.username)), ([before] * 2, after))
 
+    def test_the_session_that_it_leaves_is_no_longer_valid(self):
+        def change_user(request):
+            if request.user.username == "ann":
+                auth.login(request, User.objects.get(username="bob"))
+
+        for engine in "db", "cache", "cached_db":
+            for work, after in (auth.logout, ""), (change_user, "bob"):
+                with override_settings(SESSION_ENGINE=f"django.contrib.sessions.backends.{engine}"):
+                    self.setUp()
+                    User.objects.create(username="bob")
+                    cookie = self.client.cookies["sessionid"].value
+                    self.lose_once(lambda request: (work(request), User.objects.get(username="ann").save()))
+                    self.assertEqual(self.serve(lambda request: request.user.username), after)
+                    self.client.cookies["sessionid"] = cookie
+                    self.assertEqual(self.serve(lambda request: request.user.username), "")
+
     def test_a_user_that_was_loaded_before_keeps_what_it_was_given(self):
         def view(request):
             request.user.first_name = "Ann"

@@ -216,7 +216,8 @@ def _watch_user(plain):
             lazy = vars(request).get("user")
             if type(lazy) is SimpleLazyObject and lazy._wrapped is empty:
                 keys = auth.SESSION_KEY, auth.BACKEND_SESSION_KEY, auth.HASH_SESSION_KEY
-                _attempt.remember(_forget_user, request, (lazy, {key: request.session.get(key) for key in keys}))
+                login = {key: request.session.get(key) for key in keys}
+                _attempt.remember(_forget_user, request, (lazy, login, getattr(request.session, "session_key", None)))
         return user
 
     return get_user
@@ -226,7 +227,7 @@ auth.get_user = _watch_user(auth.get_user)
 
 
 def _forget_user(attempt, remembered):
-    for request, (lazy, login) in list(remembered.items()):
+    for request, (lazy, login, session_key) in list(remembered.items()):
         vars(request).pop("_cached_user", None)
         request.user, lazy._wrapped = lazy, empty
         # The hash of a password that was not saved would log the user out.
@@ -235,3 +236,6 @@ def _forget_user(attempt, remembered):
                 request.session.pop(key, None)
             elif request.session.get(key) != value:
                 request.session[key] = value
+        # A login or a logout has dropped the session. If the rollback has brought it back, the repeat must drop it again.
+        if session_key and request.session.session_key != session_key and request.session.exists(session_key):
+            request.session._session_key = session_key
