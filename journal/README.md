@@ -274,6 +274,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A view that gathered two transactions was left half done](bugs/gathered-transactions-half-done.md)
 - [In Python, a streamed response's transactions take no lock](bugs/streamed-response-takes-no-lock.md)
 - [A Django request was left half done by a write outside a transaction](bugs/lone-write-left-half-done.md)
+- [`save()` inside Django's `iterator()` is left half done](bugs/save-inside-iterator.md)
 - [SQLAlchemy refused `BEGIN EXCLUSIVE` and `VACUUM`](bugs/sqlalchemy-refuses-begin.md)
 - [On a new machine a program took its database for new, and emptied it](bugs/run-hides-existing-database.md)
 - [After one boot in 1970, no drop ever ended](bugs/reset-clock-keeps-drops-for-ever.md)
