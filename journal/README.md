@@ -207,6 +207,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Merges starved a slow writer that retried on new connections](bugs/merges-starve-reader.md)
 - [A backup that lacked a pack lost its later commits, though the pack store had those versions](bugs/missing-pack-is-not-rebuilt.md)
 - [After a change of the schema, a lone write to a virtual table was not run again](bugs/module-write-after-schema-change.md)
+- [A large statement stalled after many that went as rows](bugs/own-reads-stall-transaction.md)
 - [With a short timeout, a move failed a large commit](bugs/move-fails-large-commit.md)
 - [A thread could panic as a server ended](bugs/sigterm-panics.md)
 - [SIGTERM or a move failed an open transaction that had no conflict](bugs/move-fails-open-transaction.md)

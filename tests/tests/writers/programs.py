@@ -5,6 +5,7 @@ import functools
 import json
 import sqlite3
 import sys
+import time
 
 loader = sqlite3.connect(":memory:")
 loader.enable_load_extension(True)
@@ -85,6 +86,26 @@ def connecting_module():
     assert row_commits(db) == 1
     other.execute("CREATE INDEX t_a ON t(a)")
     db.executescript("BEGIN IMMEDIATE; REPLACE INTO zone VALUES (1, 2, 3); COMMIT")
+
+
+def pages_after_rows():
+    """It compares processor time, and takes the least of three, so a busy machine makes no difference."""
+    db, count = connect(), "WITH RECURSIVE c(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM c WHERE i < ?)"
+    db.executescript("CREATE TABLE doc(id INTEGER PRIMARY KEY, n, body); CREATE TABLE tag(name PRIMARY KEY, v) WITHOUT ROWID")
+    db.execute(f"INSERT INTO doc {count} SELECT i, 0, zeroblob(3000) FROM c", [3000])
+
+    def insert_after(updates):
+        db = connect()
+        db.execute("BEGIN IMMEDIATE")
+        db.executemany("UPDATE doc SET n = n + 1 WHERE id = ?", [[i + 1] for i in range(updates)])
+        began = time.thread_time()
+        db.execute(f"INSERT INTO tag {count} SELECT hex(randomblob(16)), i FROM c", [300_000])
+        took = time.thread_time() - began
+        db.execute("ROLLBACK")
+        return took
+
+    few, many = map(min, zip(*[(insert_after(1), insert_after(3000)) for _ in range(3)]))
+    assert many < 4 * few, (few, many)
 
 
 globals()[sys.argv[2]]()

@@ -31,6 +31,11 @@ fn a_virtual_table_is_found_when_its_module_meets_a_new_schema() {
 }
 
 #[test]
+fn a_large_statement_does_not_stall_for_the_many_that_went_as_rows_before_it() {
+    run_in_python("pages_after_rows");
+}
+
+#[test]
 fn nothing_is_compiled_on_the_applications_connection_to_follow_its_statement() {
     let (_pagefold, mut db, _) = two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY, n TEXT) STRICT");
     let asked = Arc::new(Mutex::new(Vec::new()));

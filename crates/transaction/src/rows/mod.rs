@@ -665,7 +665,8 @@ impl RowTransaction {
 
     fn depend_on_sources(&mut self, file: &mut FileState) {
         self.has_ordinary_reads = true;
-        for number in self.overlay.sources().iter().map(PageNo) {
+        // This is done at every read of an own page, and there may be thousands of sources.
+        for number in (self.overlay.sources() - file.read_set.reads()).into_iter().map(PageNo) {
             let page = self.base.get(number).expect("what an overlay was made from stays in the base");
             file.read_set.add(number, page);
         }
