@@ -2,15 +2,16 @@
 
 **Found by** an independent tester of the promises, on be8351f.
 
-**How it showed.** A name was dropped while a lone server's date was ahead, and made and dropped again under the right date. `undrop` brought back the first. `drop --forever` makes the same choice.
+**How it showed.** A name was dropped while a lone server's date was ahead, and made and dropped again under the right date. `undrop` brought back the first. `drop --forever` made the same choice.
 
 **Cause.** The commands take the drop with the latest date.
 
-**Fix.** If a name has several drops, and one is dated over 5 s in the future by both the command's clock and the cluster's, they ask for `--id`.
+**Fix.** If a name has several drops, and one is dated over 5 s in the future by both the command's clock and the cluster's, `undrop` asks for `--id`.
+`drop --forever` can't be undone, so it never goes by dates: among several drops it always asks for `--id`.
 
-**Still open, rank 3.** Once that date has come, the records look just like those of two drops in the other order. Comparing the dates of creation does not help: they can be as wrong,
+**Still open for `undrop`, rank 3.** Once that date has come, the records look just like those of two drops in the other order. Comparing the dates of creation does not help: they can be as wrong,
 and `undrop --replace` makes lifetimes overlap under a sound clock. Left to try: number a name's drops in the catalog, which needs a new record.
 
-**Test.** `a_drop_that_is_dated_ahead_is_not_taken_for_the_last_of_its_name`, and `backups/undrop_takes_earlier_drop`, which is expected to fail.
+**Test.** `forever_never_guesses_among_the_dropped_databases_of_a_name`, `a_drop_that_is_dated_ahead_is_not_taken_for_the_last_of_its_name`, and `backups/undrop_takes_earlier_drop`, which is expected to fail.
 
-**Cost.** A token with a narrower scope than `*` is not told the cluster's date, so it may be asked for `--id` if only its own clock is behind.
+**Cost.** A script that deletes a name's drops one by one must now give their ids. A token with a narrower scope than `*` is not told the cluster's date, so it may be asked for `--id` if only its own clock is behind.

@@ -187,3 +187,21 @@ fn a_pack_that_is_deleted_is_gone_from_the_disk_before_the_drop_is_done() {
     let synced = format!("synced {}\n", text(&packs_of(&pagefold).canonicalize().unwrap()));
     assert!(packs_in(&packs_of(&pagefold)).is_empty() && log()[before..].contains(&synced));
 }
+
+/// Only their dates tell their order, and a clock may have been wrong.
+#[test]
+fn forever_never_guesses_among_the_dropped_databases_of_a_name() {
+    let pagefold = Pagefold::serve();
+    let [first, _] = ["first", "second"].map(|table| {
+        pagefold.open("shop").run(&format!("CREATE TABLE {table}(x)"));
+        let id = id_of(&pagefold, "shop");
+        pagefold.command(&["drop", "shop"]);
+        id
+    });
+    assert!(complaint(&pagefold, &["drop", "shop", "--forever", "--yes"]).contains("--id"));
+    assert_eq!(names(&pagefold, &["--dropped"]).len(), 2);
+
+    pagefold.command(&["drop", "shop", "--forever", "--yes", "--id", &first]);
+    pagefold.command(&["undrop", "shop"]);
+    pagefold.open("shop").run("SELECT * FROM second");
+}

@@ -4,7 +4,7 @@ use anyhow::{Result, bail, ensure};
 use pagefold_client::{Admin, Error, Name};
 use pagefold_format::DatabaseId;
 
-use super::undrop::{OrderInDoubt, find_dropped};
+use super::undrop::{SeveralDropped, find_dropped};
 use crate::options::admin;
 use crate::output;
 
@@ -18,7 +18,7 @@ pub struct Args {
     // Frees the database's room without waiting for its window. That was not measured. Off because only a
     // backup can then bring it back. Turn it on when the data must go now. No journal entry discusses this
     // default.
-    /// Delete it and its history for good. If no database has the name, this means the last that was dropped
+    /// Delete it and its history for good. If no database has the name, this means the dropped one. Of several, choose with --id
     #[arg(long)]
     forever: bool,
     /// Delete the dropped database with this id, from `list --dropped`
@@ -49,7 +49,7 @@ fn delete(admin: &Admin, name: &Name) -> Result<()> {
     match admin.drop(name.as_str()) {
         Err(missing @ Error::NotFound(_)) => {
             let last = find_dropped(admin, name, None)
-                .map_err(|error| if error.is::<OrderInDoubt>() { error } else { missing.into() })?;
+                .map_err(|error| if error.is::<SeveralDropped>() { error } else { missing.into() })?;
             Ok(admin.purge(last.id)?)
         }
         Err(damage @ Error::Damaged(_)) => match admin.forget_lost(name.as_str()) {

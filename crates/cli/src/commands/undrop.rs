@@ -43,11 +43,16 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
     output::print(format!("Brought back {name}."))
 }
 
-/// The dropped database with this name and id, or else the last of that name to be dropped.
+/// The dropped database with this name and id, or else the only one of that name. Only dates tell the order of
+/// several, and a wrong clock must not choose what is destroyed.
 pub fn find_dropped(admin: &Admin, name: &Name, id: Option<DatabaseId>) -> Result<Listing> {
-    choose(admin, admin.list_dropped()?.whole()?, name, id)
+    let all = admin.list_dropped()?.whole()?;
+    let is_plain = id.is_some() || all.iter().filter(|it| it.listing.name == *name).count() <= 1;
+    ensure!(is_plain, SeveralDropped(name.clone()));
+    choose(admin, all, name, id)
 }
 
+/// The dropped database with this name and id, or else the last of that name to be dropped.
 fn choose(
     admin: &Admin,
     mut all: Vec<DroppedDatabase>,
@@ -58,7 +63,11 @@ fn choose(
     let last = all.iter().max_by_key(|it| it.at).with_context(|| {
         format!("no such {name} can be brought back; `pagefold list --dropped` shows those that can")
     })?;
-    ensure!(all.len() == 1 || has_come(admin, last.at), OrderInDoubt(name.clone()));
+    ensure!(
+        all.len() == 1 || has_come(admin, last.at),
+        "a drop of {name} is dated in the future, so it is not clear which was the last; choose one with --id, \
+         from `pagefold list --dropped`"
+    );
     Ok(last.listing.clone())
 }
 
@@ -68,16 +77,15 @@ fn has_come(admin: &Admin, date: Timestamp) -> bool {
     is_by(jiff::Timestamp::now().as_microsecond()) || admin.date().is_ok_and(|now| is_by(now.0 as i64))
 }
 
-/// The dates of a name's drops do not tell which was the last.
+/// A name alone does not say which dropped database is meant.
 #[derive(Debug)]
-pub struct OrderInDoubt(Name);
+pub struct SeveralDropped(Name);
 
-impl std::fmt::Display for OrderInDoubt {
+impl std::fmt::Display for SeveralDropped {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         write!(
             f,
-            "a drop of {} is dated in the future, so it is not clear which was the last; choose one with --id, \
-             from `pagefold list --dropped`",
+            "several dropped databases are named {}; choose one with --id, from `pagefold list --dropped`",
             self.0
         )
     }
