@@ -119,7 +119,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [After a cold copy was put back, a parent deleted a later fork's packs](bugs/cold-copy-destroys-fork.md)
 - [After a cold copy was put back, an undropped database was destroyed, or opened empty](bugs/cold-copy-forgets-undrop.md)
 - [After a cold copy was put back, names were wrong before and after `recover`](bugs/cold-copy-has-wrong-names.md)
-- [A server that was paused in an `undrop` or a `fork` wakes and undoes a later drop (open)](bugs/paused-server-gives-name-back.md)
+- [A server that was paused in an `undrop` or a `fork` wakes and undoes a later drop (partly open)](bugs/paused-server-gives-name-back.md)
 - [After a cold copy of the first group and `recover`, `list` showed other groups' dropped databases](bugs/cold-catalog-lists-dropped.md)
 - [A cold copy from before a pack store was replaced refuses the new store (open)](bugs/cold-copy-misses-new-mark.md)
 - [After two disasters, `recover` fails for a database that is not missing (open)](bugs/release-fails-for-ever.md)

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::authorization::Requester;
 use crate::chores::AwaitingTakeover;
 use crate::groups::{self, Group};
-use crate::keys::Key;
+use crate::keys::{Key, Swap};
 use crate::limits::too_many;
 use crate::node::Node;
 use crate::ownership::{OwnershipRecord, OwnershipState, label};
@@ -110,7 +110,7 @@ impl Node {
             group = self.groups.first();
         }
         let id = group.database_id(fastrand::u64(..));
-        let registered = self.register(&self.reserve(name, &group, id).await?, creator).await?;
+        let registered = self.register(&self.reserve(name, &group, id).await?, creator, None).await?;
         if registered == Ok(true) {
             return Ok(id);
         }
@@ -194,17 +194,21 @@ impl Node {
 
     /// Gives a reserved id its name, and says whether the name was free. After the inner error the id certainly
     /// has no name, and after the outer one it may.
+    ///
+    /// A name is free again after a drop, however long ago the request began. One that must not undo that drop gives
+    /// `once`, a swap in the first group that is made with the name, and that fails if another server has made it.
     pub async fn register(
         &self,
         listing: &Listing,
         creator: &Requester,
+        once: Option<Swap>,
     ) -> Result<Result<bool, Refusal>, Refusal> {
         let first = self.groups.first();
         let key = key(&first, listing.name.as_str());
         let is_added = match creator.limits.databases {
             _ if self.is_used(&listing.name).await? => Ok(false),
-            Some(limit) => self.add_within(limit, listing, creator).await?,
-            None => Ok(key.swap(None, Some(listing)).await?),
+            Some(limit) => self.add_within(limit, listing, creator, once).await?,
+            None => Ok(key.create_with(listing, once).await?),
         };
         let named = if is_added == Ok(true) { Some(listing.clone()) } else { key.get().await? };
         let Some(named) = named else { return Ok(is_added) };
@@ -414,6 +418,7 @@ impl Node {
         limit: u64,
         listing: &Listing,
         creator: &Requester,
+        once: Option<Swap>,
     ) -> Result<Result<bool, Refusal>, Refusal> {
         let (first, scope) = (self.groups.first(), &creator.grant.databases);
         let name_key = key(&first, listing.name.as_str());
@@ -430,11 +435,12 @@ impl Node {
             }
             // The previous release knows no tallies. One name needs none.
             if !self.upgrade.is_complete(ProtocolVersion::V3) || scope.prefix() == scope.0 {
-                return name_key.swap(None, Some(listing)).await.map(Ok);
+                return name_key.create_with(listing, once).await.map(Ok);
             }
             let new =
                 Tally { databases: databases + 1, serial: old.as_ref().map_or(0, |old| old.serial + 1) };
-            let is_added = name_key.create_and_swap(listing, &tally_key, old.as_ref(), &new).await?;
+            let others = once.clone().into_iter().chain([tally_key.change(old.as_ref(), Some(&new))]);
+            let is_added = name_key.create_with(listing, others).await?;
             if is_added || name_key.get().await?.is_some() {
                 return Ok(Ok(is_added));
             }

@@ -16,6 +16,7 @@ use pagefold_protocol::{ProtocolVersion, Refusal};
 
 use crate::authorization::{Requester, allow};
 use crate::groups::Group;
+use crate::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{OwnershipRecord, OwnershipState};
@@ -63,9 +64,7 @@ impl Node {
             }
             recovery::Dropped::Undo(database) => {
                 let (group, ownership) = find(database).await?;
-                let undo = async {
-                    self.undrop(requester, self.settle_drop(&group, ownership.clone()).await?).await
-                };
+                let undo = self.undrop(requester, &group, &ownership);
                 self.actions
                     .record(grant, &ownership.listing.name, "undrop", format!("id {database}"), undo)
                     .await?;
@@ -125,24 +124,44 @@ impl Node {
         key.get().await?.ok_or(Refusal::NoDatabase)
     }
 
-    async fn undrop(&self, requester: &Requester, ownership: OwnershipRecord) -> Result<(), Refusal> {
-        let name = &ownership.listing.name;
+    /// Undoes the drop that `found` shows, and no later one, however long this server is paused on the way.
+    async fn undrop(
+        &self,
+        requester: &Requester,
+        group: &Group,
+        found: &OwnershipRecord,
+    ) -> Result<(), Refusal> {
+        let ownership = self.settle_drop(group, found.clone()).await?;
+        let (name, id) = (&ownership.listing.name, ownership.listing.id);
+        let overtaken = || Refusal::Later(format!("{name} is being dropped"));
         match ownership.state {
+            OwnershipState::Discarded(dropped)
+                if *found != ownership && found.state != OwnershipState::Discarding(dropped) =>
+            {
+                return Err(overtaken());
+            }
             OwnershipState::Discarded(dropped) if dropped.until > self.archive.trusted_clock().now() => {}
             OwnershipState::Vacant { .. } | OwnershipState::Held { .. } => return Ok(()),
             _ => return Err(Refusal::Invalid(format!("it is too late to bring {name} back"))),
         }
+        // The order of the reads matters. An undrop before the count is read shows in the name, or else in the ownership
+        // record. One after that raises the count, so that this one's write fails.
+        let first = self.groups.first();
+        let undrops = Key::<u64>::new(&first.records, format!("undropped/{id}"));
+        let count = undrops.get().await?;
+        let once = undrops.change(count.as_ref(), Some(&count.unwrap_or(0).wrapping_add(1)));
         // This also frees the name from another database that is being dropped.
-        if self.look_up(name).await? != Some(ownership.listing.id)
-            && !self.register(&ownership.listing, requester).await??
+        if self.look_up(name).await? != Some(id)
+            && OwnershipRecord::key(group, id).get().await?.as_ref() == Some(&ownership)
+            && !self.register(&ownership.listing, requester, Some(once)).await??
+            && undrops.get().await? == count
         {
             self.check_room_to_replace(requester).await?;
             return Err(Refusal::Invalid(format!(
                 "another database is named {name} now; --replace drops that one first, which can be undone too"
             )));
         }
-        let is_back = self.look_up(name).await? == Some(ownership.listing.id);
-        is_back.then_some(()).ok_or(Refusal::Later(format!("{name} is being dropped")))
+        (self.look_up(name).await? == Some(id)).then_some(()).ok_or_else(overtaken)
     }
 
     /// For an ownership record that the catalog leads to, though it says that the database is dropped: frees the name, or

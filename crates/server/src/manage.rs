@@ -13,10 +13,12 @@ use pagefold_protocol::admin::{NodeStatus, Status};
 use pagefold_protocol::audit::Action;
 use pagefold_protocol::{Answer, At, Name, ProtocolVersion, Refusal, recovery};
 use pagefold_store::{PackError, PackStore};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::authorization::{Requester, allow, denied};
 use crate::groups::Group;
 use crate::inquiry::{self, entry};
+use crate::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{OwnershipState, label};
@@ -247,8 +249,15 @@ impl Node {
             Some(_) => Err(Refusal::Invalid(format!("{name} exists already; choose another name"))),
             None => Ok(false),
         };
+        let (first, hash) = (self.groups.first(), xxh3_64_with_seed(name.as_str().as_bytes(), nonce));
+        let done = Key::new(&first.records, format!("forked/{}/{hash:016x}", parent.ownership().listing.id));
+        // Before the name, or an attempt that succeeds in between would look dropped.
+        let was_named = done.get().await?.is_some();
         if is_done().await? {
             return Ok(());
+        }
+        if was_named {
+            return Err(Refusal::Invalid(format!("{name} was made, and has been dropped since")));
         }
         let version = locate(parent.history(), at).await?.version;
         if self.archive.has_trace_of(child).await.map_err(refusal::of)? {
@@ -257,7 +266,7 @@ impl Node {
         let listing = self.reserve(name, &group, child).await?;
         let forked = parent.history().fork(version, child).await;
         let registered = match forked {
-            Ok(_) => self.register(&listing, requester).await?,
+            Ok(_) => self.register(&listing, requester, Some(done.change(None, Some(&())))).await?,
             Err(error) => Err(refusal::of(error)),
         };
         if registered != Ok(true) {

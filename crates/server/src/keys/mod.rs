@@ -15,6 +15,8 @@
 //! | `group/release` | every group | how far the upgrade to this release has come |
 //! | `catalog` | the first group | that the names in the pack store have been looked for |
 //! | `unnamed/<database>/<time>` | the first group | that a drop has freed its name |
+//! | `undropped/<database>` | the first group | how often an `undrop` has given it its name |
+//! | `forked/<parent>/<request>` | the first group | that this request has named a fork |
 //! | `recovered/<database>` | the first group | the id under which a lost database came back |
 //! | `backup` | the first group | where the last backup went, and when it began |
 //! | `deed/<database>` | the database's group | who owns it |
@@ -200,7 +202,8 @@ impl Records {
 }
 
 /// A change of one key from one encoded value to another, in no particular format.
-struct Swap {
+#[derive(Clone)]
+pub struct Swap {
     key: Bytes,
     old: Option<Bytes>,
     new: Option<Bytes>,
@@ -289,7 +292,18 @@ impl<'a, T: Serialize + DeserializeOwned> Key<'a, T> {
         self.records.swap_all(&[self.change(None, Some(value)), other.change(Some(old), None)]).await
     }
 
-    fn change(&self, old: Option<&T>, new: Option<&T>) -> Swap {
+    /// In one write, sets this key if it has no value, and makes other changes in its group. Says whether all held.
+    pub async fn create_with(
+        &self,
+        value: &T,
+        others: impl IntoIterator<Item = Swap>,
+    ) -> Result<bool, Refusal> {
+        let swaps: Vec<_> = [self.change(None, Some(value))].into_iter().chain(others).collect();
+        self.records.swap_all(&swaps).await
+    }
+
+    /// A swap that is yet to be made.
+    pub fn change(&self, old: Option<&T>, new: Option<&T>) -> Swap {
         let encode = |value: &T| Format::BARE.encode(value);
         Swap { key: self.key.clone(), old: old.map(encode), new: new.map(encode) }
     }

@@ -9,7 +9,7 @@ use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::frame::{self, Decoder, Frame};
 use pagefold_protocol::transaction::{self, Commit, Footprint, Request as Step};
 use pagefold_protocol::{Answer, At, Handle, Request, Response};
-use pagefold_store::{CommitStore, Memory, Objects, PackEntry, PackError};
+use pagefold_store::{CommitStore, Memory, Objects, Op, PackEntry, PackError, StoreError, Write};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -651,4 +651,84 @@ async fn a_repair_that_waits_for_the_pack_store_does_not_undo_a_drop() {
     };
     let (name, ()) = tokio::join!(node.publish(shop), drop);
     assert_eq!(node.listed(&name.unwrap()).await.unwrap(), None);
+}
+
+/// A commit store that can keep back the next write of a name, as a server does that is paused just before it.
+#[derive(Default)]
+struct LateName {
+    store: Memory,
+    is_armed: AtomicBool,
+    kept: parking_lot::Mutex<Vec<Write>>,
+}
+
+#[async_trait::async_trait]
+impl CommitStore for LateName {
+    async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
+        self.store.get(key).await
+    }
+
+    async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
+        self.store.scan(range, limit).await
+    }
+
+    async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
+        let is_name = |op: &Op| matches!(op, Op::Put(key, _) if key.starts_with(b"name/"));
+        if writes.iter().flat_map(|it| &it.ops).any(is_name) && self.is_armed.swap(false, Relaxed) {
+            *self.kept.lock() = writes;
+            return Err(StoreError::Unknown("paused".into()));
+        }
+        self.store.write(writes).await
+    }
+}
+
+impl Client {
+    async fn ask(&mut self, request: Request) -> Response {
+        self.send(request);
+        self.receive().await
+    }
+}
+
+/// A request's first attempt writes `name` only after a second attempt, and a drop. Says whether the name is back.
+async fn is_back_after_a_late_write(name: &str, request: impl Fn(DatabaseId) -> Request) -> bool {
+    let commits = Arc::new(LateName::default());
+    let node = unannounced(&Stores::new(), "here", vec![commits.clone()]);
+    node.announce().await.unwrap();
+    let mut client = Client::connect(&node, Arc::default()).joining(&node, "*");
+    let shop = client.create("shop").await;
+    let name: pagefold_protocol::Name = name.parse().unwrap();
+    let drop = async || {
+        let (id, _) = node.open(&name, None).await.unwrap();
+        node.route(id, Vec::new(), true, Access::Admin).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        node.discard(&node.owner(id).unwrap()).await.unwrap();
+        assert_eq!(node.look_up(&name).await.unwrap(), None);
+    };
+    if name.as_str() == "shop" {
+        drop().await;
+    }
+
+    commits.is_armed.store(true, Relaxed);
+    client.ask(request(shop)).await.unwrap_err();
+    client.ask(request(shop)).await.unwrap();
+    drop().await;
+    let late = std::mem::take(&mut *commits.kept.lock());
+    assert!(!late.is_empty());
+    commits.store.write(late).await.unwrap();
+    let is_back = node.look_up(&name).await.unwrap().is_some();
+
+    // A new undrop works, but a repeat of the old fork does not.
+    assert!(is_back || client.ask(request(shop)).await.is_ok() == (name.as_str() == "shop"));
+    is_back
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_undrop_does_not_undo_a_later_drop() {
+    let undrop = |id| Request::Cluster(Cluster::Dropped(pagefold_protocol::recovery::Dropped::Undo(id)));
+    assert!(!is_back_after_a_late_write("shop", undrop).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_fork_does_not_return_after_its_drop() {
+    let fork = || admin::Manage::Fork { name: "copy".parse().unwrap(), at: At::Latest, nonce: 7 };
+    assert!(!is_back_after_a_late_write("copy", |id| Request::Manage(id, fork())).await);
 }
