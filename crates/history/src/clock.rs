@@ -74,6 +74,8 @@ struct Evidence {
     possible: Option<Count>,
     /// The middle one of three or more machines' clocks.
     majority: Option<Count>,
+    /// This machine's clock, when two others' reports last bore it out. Those may have been dead servers' last.
+    borne_out: Option<Count>,
 }
 
 impl TrustedClock {
@@ -102,31 +104,47 @@ impl TrustedClock {
         }
     }
 
+    /// Takes what some other clocks have shown, one for each machine, however long ago. If two agree with the wall
+    /// clock, a step of that is overruled until the machines have been compared.
+    pub fn check_against(&self, others: impl IntoIterator<Item = Timestamp>) {
+        let wall = self.clock.wall();
+        if others.into_iter().filter(|time| !are_far_apart(*time, wall)).count() > 1 {
+            self.evidence.lock().borne_out = Some(Count::new(wall, &*self.clock));
+        }
+    }
+
     /// Takes a time that some clock showed earlier, unless there is better evidence.
     pub fn recall(&self, time: Timestamp) {
         self.evidence.lock().possible.get_or_insert(Count::new(time, &*self.clock));
     }
 
     fn majority(&self) -> Option<Timestamp> {
-        let majority = self.evidence.lock().majority?;
-        (majority.age(&*self.clock) < MOST_DISAGREEMENT).then(|| majority.now(&*self.clock))
+        self.if_recent(self.evidence.lock().majority?)
+    }
+
+    fn if_recent(&self, count: Count) -> Option<Timestamp> {
+        (count.age(&*self.clock) < MOST_DISAGREEMENT).then(|| count.now(&*self.clock))
     }
 
     /// Whether the wall clock is too far from a time for both to be of the present.
     pub fn disagrees_with(&self, time: Timestamp) -> bool {
-        time.0.abs_diff(self.clock.wall().0) > micros(MOST_DISAGREEMENT)
+        are_far_apart(time, self.clock.wall())
     }
 
     /// The wall clock, unless most machines agree that it is far off.
     pub fn date(&self) -> Timestamp {
         let wall = self.clock.wall();
-        self.majority().filter(|time| time.0.abs_diff(wall.0) > micros(MOST_DISAGREEMENT)).unwrap_or(wall)
+        let agreed = self.majority().or_else(|| self.if_recent(self.evidence.lock().borne_out?));
+        agreed.filter(|time| are_far_apart(*time, wall)).unwrap_or(wall)
     }
 
     /// The latest that it may be, even if the wall clock is behind.
     pub fn latest(&self) -> Timestamp {
         let Evidence { certain, possible, .. } = *self.evidence.lock();
-        certain.into_iter().chain(possible).map(|it| it.now(&*self.clock)).fold(self.date(), Ord::max)
+        // Only machines that are known to be alive rule the wall clock out.
+        let wall = self.majority().is_none().then(|| self.clock.wall());
+        let counted = certain.into_iter().chain(possible).map(|it| it.now(&*self.clock));
+        counted.chain(wall).fold(self.date(), Ord::max)
     }
 
     /// The wall clock, but no later than the other machines' clocks, if there are any.
@@ -167,6 +185,10 @@ impl TrustedClock {
         let certain = self.evidence.lock().certain?;
         Some(certain.now(&*self.clock).min(self.clock.wall()))
     }
+}
+
+fn are_far_apart(one: Timestamp, other: Timestamp) -> bool {
+    one.0.abs_diff(other.0) > micros(MOST_DISAGREEMENT)
 }
 
 pub(crate) fn after(time: Timestamp, wait: Duration) -> Timestamp {

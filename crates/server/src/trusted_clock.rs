@@ -34,6 +34,7 @@ impl Node {
             Some(others.map(|it| (it.address, it.reported)).collect::<BTreeMap<_, _>>())
         };
         let Some(before) = look().await else { return };
+        self.check_clock(&before);
         if !before.is_empty() && before.values().all(|time| trusted_clock.disagrees_with(*time)) {
             sleep(HEARTBEAT * 3 / 2).await;
             trusted_clock.compare_with(renewed(&before, &look().await.unwrap_or_default()));
@@ -41,7 +42,18 @@ impl Node {
         }
     }
 
-    /// Does so until it is cancelled.
+    /// Notes whether other machines' reports bear the clock out. To see that they are alive takes 10 s or more, and a
+    /// machine's date is often set just after its start.
+    pub fn check_clock(&self, reports: &BTreeMap<String, Timestamp>) {
+        let mut machines = BTreeMap::new();
+        for (server, time) in reports.iter().filter(|(server, _)| host(server) != host(&self.address)) {
+            let latest = machines.entry(host(server)).or_insert(*time);
+            *latest = (*latest).max(*time);
+        }
+        self.archive.trusted_clock().check_against(machines.into_values());
+    }
+
+    /// Compares the clocks until it is cancelled.
     pub async fn keep_trusted_clock(&self) {
         let mut last = None;
         loop {

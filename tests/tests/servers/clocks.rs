@@ -43,3 +43,19 @@ fn the_time_of_a_lost_commit_is_refused_though_its_owners_clock_was_behind_the_l
     }
     connect(&uri("shop", new.address(0))).unwrap().run("INSERT INTO t VALUES (2)");
 }
+
+#[test]
+fn two_machines_overrule_a_third_whose_date_steps_just_after_its_start() {
+    let mut rack = Rack::of(0);
+    for machine in 1..=3 {
+        (rack.host, rack.clock) = ([127, 0, 0, machine], Arc::default());
+        rack.add();
+    }
+    connect(&uri("shop", rack.address(0))).unwrap().run("CREATE TABLE t(x)");
+    command(&rack, &["move", "shop", rack.address(2)]);
+    let db = connect(&uri("shop", rack.address(2))).unwrap();
+    rack.clock.seconds_ahead.store(400 * 86_400, SeqCst);
+    db.run("INSERT INTO t VALUES (1)");
+    let time: jiff::Timestamp = db.text("PRAGMA pagefold_time").parse().unwrap();
+    assert!(time.as_second() <= jiff::Timestamp::now().as_second() + 60, "the commit is dated {time}");
+}

@@ -102,6 +102,8 @@ pub struct Rack {
     pub store: Arc<Memory>,
     pub packs: Arc<dyn PackStore>,
     pub clock: Arc<Hurried>,
+    /// The machine that the next server is on.
+    pub host: [u8; 4],
     runtime: Runtime,
 }
 
@@ -109,11 +111,14 @@ pub struct Rack {
 #[derive(Default)]
 pub struct Hurried {
     pub seconds_passed: AtomicU64,
+    /// How far the date is wrong.
+    pub seconds_ahead: AtomicU64,
 }
 
 impl Clock for Hurried {
     fn wall(&self) -> Timestamp {
-        Timestamp(SystemClock.wall().0 + self.seconds_passed.load(SeqCst) * 1_000_000)
+        let seconds = self.seconds_passed.load(SeqCst) + self.seconds_ahead.load(SeqCst);
+        Timestamp(SystemClock.wall().0 + seconds * 1_000_000)
     }
 
     fn steady(&self) -> Duration {
@@ -132,7 +137,7 @@ impl Rack {
     /// One without servers yet.
     pub fn on(runtime: Runtime) -> Self {
         let (servers, store, clock) = Default::default();
-        Self { servers, store, packs: Arc::new(Objects::memory()), clock, runtime }
+        Self { servers, store, packs: Arc::new(Objects::memory()), clock, host: [127, 0, 0, 1], runtime }
     }
 
     pub fn add(&mut self) {
@@ -152,7 +157,7 @@ impl Rack {
             turn_lease: Duration::from_millis(50),
             forces_rows: false,
             schedules_at_random: false,
-            listen: ([127, 0, 0, 1], 0).into(),
+            listen: (self.host, 0).into(),
             advertise: None,
             commits: CommitStores::Given(vec![cable.clone()]),
             home: 0,

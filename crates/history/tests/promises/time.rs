@@ -400,6 +400,30 @@ async fn two_machines_overrule_a_third_and_one_does_not() {
 }
 
 #[tokio::test]
+async fn dead_servers_reports_that_bear_out_a_slow_clock_do_not_eat_the_window() {
+    let world = World::new();
+    let (mut db, server, died) = (world.create(1).await, world.server(), world.clock.wall());
+    db.load(100).await;
+    world.clock.pass(40 * DAY);
+    world.clock.jump(-960 * HOUR_IN_MICROS);
+    server.trusted_clock().check_against([died, died]);
+    world.clock.jump(960 * HOUR_IN_MICROS);
+    assert_eq!((server.trusted_clock().date(), server.trusted_clock().latest()), (died, world.clock.wall()));
+    db.move_to(server.clone()).await;
+    db.load(100).await;
+    db.load(100).await;
+    db.history.fold().await.unwrap();
+
+    world.clock.pass(HOUR);
+    assert_eq!(server.trusted_clock().date(), world.clock.wall());
+    let next = world.server();
+    next.trusted_clock().second(world.clock.wall());
+    db.move_to(next).await;
+    db.history.collect_now().await.unwrap();
+    assert!(db.history.pin(Version(2)).is_ok(), "collected inside the window");
+}
+
+#[tokio::test]
 async fn a_clock_that_was_once_ahead_does_not_stop_collection() {
     let world = World::new();
     let server = world.server();

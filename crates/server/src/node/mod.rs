@@ -400,7 +400,10 @@ impl Node {
             self.is_starved.store(strain.is_starved(), Relaxed);
             self.was_late.store(strain.was_late, Relaxed);
             match self.report().await.and(self.members.refresh(&self.members.home).await) {
-                Ok(()) => self.balance(loads, &mut strain).await,
+                Ok(()) => {
+                    self.members.reports().into_iter().for_each(|(_, reports)| self.check_clock(&reports));
+                    self.balance(loads, &mut strain).await;
+                }
                 Err(refusal) => tracing::debug!(%refusal, "could not report to the cluster"),
             }
             // Every server asks the first group this, so each does it seldom. A failure can wait as long.
