@@ -23,3 +23,7 @@ really fails just then, the outcome is still unknown, and is reported so.
 **Still open.** That is shown by `client/outcome_stays_unknown`, which is expected to fail. So is a second way: the question is answered from the commits since the transaction's
 snapshot, and can't be once that has been collected. There a client is stopped through a restart, with a window of 1 s. No fix was tried for either. The first needs an ended token
 to be served, and the second a record of commits that outlasts their history.
+
+An independent tester of the promises found a third way, on be8351f. All servers were killed during a commit, and the database was dropped before the client could ask.
+The question was refused with "there is no database named a", so the outcome was unknown after only 0.7 s. The report is true: the commit may be there after `undrop`.
+The same test now shows it. No fix was tried. To answer, a server would have to take over a dropped database, and to wait would help only if that were undropped in time.

@@ -3,8 +3,9 @@
 
   token      its token has expired meanwhile
   collected  it was stopped meanwhile, and its snapshot has left a short window and been collected
+  dropped    it was stopped meanwhile, and its database has been dropped
 The control is stopped for as long, and commits.
-Cause: the question needs a valid token, and is answered from the commits since the transaction's snapshot.
+Cause: the question needs a valid token and a database that can be opened, and is answered from the commits since the transaction's snapshot.
 """
 from lib import *
 open(TMP + '/trusted', 'w').write(pf('token', 'keygen', TMP + '/key').stdout)
@@ -20,7 +21,7 @@ except sqlite3.Error as error: print(error.sqlite_errorname)
 '''
 stop = lambda process: (process.send_signal(signal.SIGSTOP), os.waitid(os.P_PID, process.pid, os.WSTOPPED))
 
-apps = {name: python(PROGRAM, name, '') for name in ('control', 'collected')}
+apps = {name: python(PROGRAM, name, '') for name in ('control', 'collected', 'dropped')}
 apps['token'], expiry = python(PROGRAM, 'token', '&token=' + token('--expires', '6s')), time.time() + 7
 need(all(app.stdout.readline() for app in apps.values()), 'a transaction did not begin')
 stop(server)
@@ -31,6 +32,7 @@ for app in apps.values():
     stop(app)
 kill(server), serve('--token-keys', TMP + '/trusted', port=server.port)
 
+need(pf('drop', 'dropped').returncode == 0, 'nothing was dropped')
 elsewhere('collected', 'CREATE TABLE later(v)', 'INSERT INTO later VALUES (1)')
 need(pf('retention', 'collected', '1s').returncode == 0, 'the window was not set')
 time.sleep(max(2, expiry - time.time()))
