@@ -282,6 +282,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A live holder lost its lock with its connection](bugs/reset-connection-loses-lock.md)
 - [In Python, work ran again though its thread had saved something, or would](bugs/restart-repeats-threads-commit.md)
 - [A server that had just started was not overruled when its date stepped](bugs/restarted-server-not-overruled.md)
+- [A date that is a little ahead refuses the oldest part of the window](bugs/fast-clock-refuses-window.md)
 - [A lone server that kept crashing never took a write](bugs/restarts-keep-writers-out.md)
 - [Pages that a file lost before a base were in no commit's list](bugs/restore-across-lost-interval-corrupts.md)
 - [`import --retire` left the old file usable, and trusted its folder](bugs/retire-loses-writes.md)
