@@ -1,12 +1,15 @@
-# A thread with a very small stack crashes as it opens a database
+# A thread with a very small stack crashes as it opens a database (partly open)
 
 **Found by** an independent tester of the clients, on be8351f.
 
-**How it shows.** After Python's `threading.stack_size(32768)`, `connect` ends the process with `SIGSEGV`. A local file works. So does Pagefold's release build with 40 KB, without TLS.
+**How it showed.** After Python's `threading.stack_size(32768)`, `connect` ended the process with `SIGSEGV`. A local file works.
 
-**Cause.** The open runs on the caller's stack. The largest frame in a release build is `Wire::read`, with a buffer of 16 KB. Several others have 4 to 7 KB.
+**Cause.** The open runs on the caller's stack. `Wire::read` had a buffer of 16 KB there, even without TLS. And a wire held its TLS session inline, so each function that passed one on kept copies.
 
-**Tried.** With that buffer on the heap, the build that the tests use still ran out of stack, earlier, in `Wire::open`. So no test could hold the gain, and the change was left out.
-A cure must run the extension on a stack of its own, or shrink each of those frames. That was not tried.
+**Fix.** Both are on the heap. A release build now opens and writes with 32 KB, where it needed 40.
 
-**Still open:** `programs/small_stack_crashes`, which is expected to fail.
+**Still open, with TLS.** A release build then needs 56 KB, where it needed 64. A cure must run the handshake on a stack of its own. That was not tried.
+
+**Test.** `a_thread_with_a_small_stack_opens_and_writes_a_database`. `programs/small_stack_crashes` now uses TLS, and is expected to fail.
+
+**Cost.** One allocation for each read under TLS.

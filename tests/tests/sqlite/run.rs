@@ -247,3 +247,15 @@ fn whole_paths_need_no_working_directory() {
     output(&mut run_nowhere(pagefold.path("app.db").to_str().unwrap()));
     assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), 0);
 }
+
+/// A release build does with 32 KB. The one that is tested has larger frames.
+#[test]
+fn a_thread_with_a_small_stack_opens_and_writes_a_database() {
+    let pagefold = Pagefold::serve();
+    let program = "if True:
+        import sqlite3, threading
+        threading.stack_size(40 * 1024)
+        threading.Thread(target=lambda: sqlite3.connect('app.db').executescript('CREATE TABLE t AS SELECT 7 AS n')).start()";
+    output(&mut run(&pagefold, &["/usr/bin/python3", "-c", program]));
+    assert_eq!(pagefold.open("shop").number("SELECT n FROM t"), 7);
+}

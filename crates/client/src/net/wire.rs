@@ -43,7 +43,8 @@ impl Credentials {
 /// A new socket, and how far its TLS has come.
 pub struct Handshake {
     socket: Socket,
-    session: Option<Session>,
+    /// Boxed, or each function that passes a wire on would keep copies of it on the application's stack.
+    session: Option<Box<Session>>,
     began: Instant,
 }
 
@@ -51,7 +52,7 @@ impl Handshake {
     fn start(address: &str, credentials: &Credentials) -> io::Result<Self> {
         let socket = Socket::new(connect(address)?)?;
         let session = credentials.trust.as_ref().map(|trust| trust.connect(address)).transpose()?;
-        Ok(Self { socket, session, began: Instant::now() })
+        Ok(Self { socket, session: session.map(Box::new), began: Instant::now() })
     }
 
     fn finish_by(&mut self, deadline: Instant) -> io::Result<bool> {
@@ -65,7 +66,7 @@ impl Handshake {
 /// One thread may read while others write.
 pub struct Wire {
     socket: Socket,
-    session: Option<Mutex<Session>>,
+    session: Option<Mutex<Box<Session>>>,
     writing: Mutex<()>,
 }
 
@@ -131,7 +132,8 @@ impl Wire {
             decoder.filled(count);
             return Ok(count > 0);
         };
-        let mut ciphertext = [0; 16 << 10];
+        // Not on the stack, which is the application's and may be small.
+        let mut ciphertext = vec![0; 16 << 10];
         let count = self.read_some(&mut ciphertext)?;
         lock(session).open(&ciphertext[..count], |plain| decoder.extend(plain))?;
         Ok(count > 0)
