@@ -2,6 +2,7 @@
 // has had its chance to commit, which is the next turn of the event loop at the latest. This takes no lock and throws nothing.
 
 const { ServerResponse } = require("node:http");
+const { lineage } = require("./attempt");
 
 // A program that goes on to use the response must find it as it would have.
 const METHODS = ["appendHeader", "destroy", "flushHeaders", "removeHeader", "setHeader", "write", "writeHead"];
@@ -51,7 +52,8 @@ class Answer {
     if (this.held && !args.length && response.writableEnded) return true;
     this.settle();
     const isValid = isChunk(args[0]) && response.statusCode >= 100 && response.statusCode < 1000;
-    const atRisk = isValid && !response.writableEnded && !attempt.isOver ? [...attempt.transactions].flatMap((it) => it.watchForLoss() ?? []) : [];
+    const watch = (connection) => connection.watchForLoss([attempt, ...lineage()], response.statusCode >= 400) ?? [];
+    const atRisk = isValid && !response.writableEnded && !attempt.isOver ? [...attempt.transactions].flatMap(watch) : [];
     if (atRisk.length) this.hold(send, () => atRisk.some((hasLost) => hasLost()));
     return atRisk.length > 0;
   }

@@ -20,7 +20,6 @@ const SAVING = ["commit", "write", "script"];
 // A script may go on after it.
 const BEGIN = /^\s*BEGIN(\s+(DEFERRED|IMMEDIATE))?(?=(\s+TRANSACTION)?\s*(;|$))/i;
 const LOCKS = /^\s*BEGIN\s+(IMMEDIATE|EXCLUSIVE)\b/i;
-const COMMITS = /\bCOMMIT\b|;\s*END\b/i;
 
 const WAYS_TO_BEGIN = ["default", "deferred", "immediate", "exclusive"];
 const TAKE_LOCK = "PRAGMA pagefold_take_lock";
@@ -128,9 +127,7 @@ class Connection {
     const canLock = (kind === "savepoint" || BEGIN.test(sql)) && this.hasManyWriters();
     const place = canLock && !attempt && !isPrivate ? here() : null;
     isPrivate ||= awaitsAt.get(place) === false;
-    // A script is never repeated. One that does not commit may be followed by an await, and would keep the process's other connections waiting.
-    const isWhole = attempt && kind === "script" && COMMITS.test(sql);
-    const mustLock = isWhole || attempt?.mayHaveSaved() || attempt?.takesLock || (!isPrivate && (!attempt || this.isShared));
+    const mustLock = attempt?.mayHaveSaved() || attempt?.takesLock || (!isPrivate && (!attempt || this.isShared));
     const takesLock = canLock && mustLock && this.clearWay();
     try {
       const result = takesLock && BEGIN.test(sql) ? this.beginLocked(kind, sql, run) : this.report(kind, sql, run);
@@ -237,13 +234,18 @@ class Connection {
   }
 
   // If the open transaction can lose, or has and does not know it, returns a function that says whether it has ended so.
-  watchForLoss() {
+  // `answering` are the attempts that would answer again.
+  watchForLoss(answering, isError) {
     this.follow([]);
     const { transaction } = this;
+    // A job with its own `retry` is repeated by itself, and would not answer again.
+    if (!answering.includes(transaction?.attempts[0])) return null;
     // Its writes are gone. An answer that goes with its own ROLLBACK is still true.
-    if (transaction?.hasLostWrites && !transaction.wasTold) return () => Boolean(transaction.wasTold);
+    if (transaction.hasLostWrites && !transaction.wasTold) return () => Boolean(transaction.wasTold);
     const hasFailed = () => transaction.wasBusy || transaction.hasFailed || transaction.isEvicted;
-    if (!transaction || hasFailed() || !this.canLose()) return null;
+    if (transaction.isEvicted || !this.canLose()) return null;
+    // The program has caught a busy error, and its answer may report that. Only a COMMIT that loses shows that it does not.
+    if (hasFailed()) return isError ? null : () => transaction.isLost;
     return () => Boolean(transaction.isLost || (this.transaction !== transaction && hasFailed()));
   }
 

@@ -19,8 +19,13 @@ That late `ROLLBACK` does nothing. Nor does one from outside `retry`, as from an
 - If the error comes only after the request has ended, in work that it did not wait for.
 
 **New with this fix** (`programs/guarded_rollback_leaves_timer_busy`), and found by an independent tester of it. An error handler outside `retry` that asks `db.inTransaction` finds none, and sends no `ROLLBACK`.
-What the request has left running then stays busy for ever. The fix is kept, since that is an error and the old bug lost acknowledged writes. Two cures were rejected without a trial.
-To let such code write again after a time would save the rest of a failed transaction by itself. To end the transaction a turn later would show it to the next request as open.
+What the request has left running then stays busy for ever. The fix is kept, since that is an error and the old bug lost acknowledged writes. Two cures were built. Each made the script pass, and was left out.
+
+- The first let such code write again once other code had begun a transaction on the connection. It also broke the test of the late `ROLLBACK`.
+- The second let a `setInterval` write. A timer that calls `setTimeout` again stayed busy.
+
+Under both, a failed request's own timer saved the last row of its transaction without the others, which is worse than an error. Nothing tells that timer from a shared one.
+To end the transaction a turn later was not tried, since that would show it to the next request as open.
 
 **Test.** In `tests/tests/clients/package.js`: from "a transaction that has given way ends with its request, if that never rolls back" to "it is not ended in the middle of another's savepoint".
 The last of those guards the exception, and the others fail without the fix. Three processes with such handlers and a timer lost about one acknowledged write in ten before, and none after.

@@ -13,16 +13,25 @@ The connection is closed if it sends none within 1 s, or had already called `wri
 
 An independent tester of the fix found that it missed `response.json(order).end()`, `end(callback)`, and a transaction that had written and then given way to a timer's write. Those are now held too.
 Each call also wrapped `end` once more, so that some thousands overflowed the stack. They now share one wrapper.
+An answer after a busy error that the request has caught is held too, unless its status is 400 or more. It may be the program's report of that error, so it is dropped only if a `COMMIT` then loses.
+
+A second independent tester found, on 63a92c4d, that a handler's answer was dropped when a job with its own `retry` lost, though the job was repeated and saved.
+An answer now waits only for a transaction of the handler's own attempt, or of one that the answering code is part of.
 
 **Rejected.** Taking the lock for the answer. Such programs would have one writer's speed. And once another writer is ahead, `end` would have to throw,
 which can keep a `catch` from its `ROLLBACK`, or end the process if a stream calls it.
 
 **Still open** (`programs/answer_comes_before_lost_commit`). A longer hold would stall a handler that waits for its response to finish, so an answer still goes out if its
-transaction then waits for a timer or a socket. What `write` sends is not held. Nor is a response that is not an `http.ServerResponse`.
-Nor is an answer after a busy error that the request has caught, or in a transaction that gave way while it had only read (`programs/answer_after_caught_busy_is_not_held`).
-No fix was tried for those two: the answer may be the program's own report of the error, or a true read, which must not be dropped.
+transaction then waits for a timer or a socket. What `write` sends is not held. Nor is a response that is not an `http.ServerResponse`, or not an argument of the function in `retry`, as Koa's is not.
 
-**Test.** In `tests/tests/clients/package.js`: "an answer inside a transaction is not sent if that loses, and the request is repeated", and the next five.
+Nor is an answer in a transaction that gave way while it had only read, or that has caught the error for that (`programs/answer_after_giving_way_is_not_held`).
+A trial held that answer, and dropped it if a write was then refused. The script's client got 500. But a handler that sent a true read, and caught the error of a write that did not matter, then gave no answer at all. So it was left out.
+
+**New with this fix** (`programs/held_answer_is_never_sent`), and found by the second tester. A handler that runs a lost transaction again by itself, and does not answer again, is saved and gives no answer.
+If it answers again, the status is the one from before the request. One that ends the socket right after the response sends nothing. No fix was tried. The hold is kept, since the old bug lost acknowledged writes in ordinary use.
+
+**Test.** In `tests/tests/clients/package.js`: "an answer inside a transaction is not sent if that loses, and the request is repeated", and the next five. Also "an answer is not dropped for a job that has its own retry", and the next.
 With Express, its sessions and compression, and four processes, 480 of 480 requests were answered and saved, under each of `db.transaction`, TypeORM and Knex.
 
 **Cost.** Such an answer waits for the commit, and for the code that follows without a pause. What the transaction does after a dropped answer is repeated with the rest.
+A program that reports a caught busy error with a status below 400, and then commits and catches that error too, must answer again.

@@ -7,9 +7,7 @@ And `db.exec("BEGIN; …; COMMIT")` lost a conflict, was not repeated, and left 
 
 **Cause.** A response and a script each rule out a repeat, but only an earlier commit or effect made a transaction take the lock.
 
-**Fix.** A script that goes from `BEGIN` to `COMMIT` now takes it too. One that leaves its transaction open does not, since the program may then await.
-
-**Still open.**
+**Still open.** Each fix that took the lock has been undone.
 
 - An answer inside an open transaction is [held back in most cases](node-answer-before-lost-commit.md), but not in all (`programs/answer_comes_before_lost_commit`).
 - A transaction that begins after the answer takes no lock (`programs/transaction_after_answer_can_lose`). bebfe53f took it at `BEGIN`, and was undone after an independent tester of the fix found worse.
@@ -21,9 +19,9 @@ And `db.exec("BEGIN; …; COMMIT")` lost a conflict, was not repeated, and left 
   - The second took it only in `db.transaction`, and again before a write. Four processes then left none of 320 requests half done, where they had left 232.
     But if a second connection wrote inside that transaction, its first read missed that write, since the snapshot was now taken at `BEGIN`.
     One that had only read in nested transactions, or had caught its busy write, failed where it used to succeed. A stale read is worse than the busy error, which a local file in WAL mode gives too.
-- A script's second transaction takes no lock.
+- A script takes no lock (`programs/script_commit_leaves_transaction_open`). bebfe53f took it for one that begins with `BEGIN`, and 63a92c4d only if it also commits. That was undone after a second independent tester found worse.
+  A script that failed in the middle, as on a duplicate key, kept the lock after its request, and no other process could write. Seven processes that wrote separate tables made 824 commits where they had made 3,977.
+  The old bug is a busy error with nothing saved, and stops only its own connection.
 
-**Test.** In `tests/tests/clients/package.js`: "a transaction in a script keeps other writers out, since it is never repeated".
+**Test.** In `tests/tests/clients/package.js`: "a script takes no lock, so one that fails in the middle holds up no writer",
 "one that has only begun its response takes no lock, so a report holds up no writer" and the next guard against what was undone.
-
-**Cost.** Such a script holds up other writers while it runs, even if it only reads.

@@ -10,6 +10,6 @@
 An independent tester of the fix had a queue's script join another request's transaction. The request that had queued it was then repeated, and one order was charged 11 times or more. That is worse than a busy error.
 
 A busy `COMMIT` at the end of a script also leaves its transaction open, if the program never rolls back (`programs/script_commit_leaves_transaction_open`, from the same tester).
-No fix was tried. The driver does not say which statement of a script was busy, and only a busy `COMMIT` shows that the transaction has lost.
+A lock for a script that holds the whole transaction was [tried and undone](node-final-attempt-takes-no-lock.md). The driver does not say which statement of a script was busy, and only a busy `COMMIT` shows that the transaction has lost.
 
 **Test.** In `tests/tests/clients/package.js`, "a request is not repeated once a queue's script for it has joined another's transaction" guards against what was undone.

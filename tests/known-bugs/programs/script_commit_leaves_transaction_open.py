@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """A request whose COMMIT is the end of a script loses, and never rolls back. Its transaction outlasts it, and the next request fails with "interrupted".
 
+So it is if the script is the whole transaction.
 No ORM, no savepoint, no stranger and no fault. The control's COMMIT is a call of its own.
 """
 from lib import *
@@ -13,7 +14,9 @@ PROGRAM = '''
     pagefold.load({ files: `${name}.db=${name}`, writers: "many" });
     const db = new Database(`${name}.db`), told = (it) => it.then(() => "ok", (error) => error.message);
     let attempts = 0;
+    db.function("pause", () => (attempts++ || rival("UPDATE seats SET n = n - 1"), 0));
     const book = pagefold.retry(() => {
+      if (name === "whole") return db.exec("BEGIN; UPDATE seats SET n = n * 2 + pause(); INSERT INTO orders VALUES (1); COMMIT");
       db.exec("BEGIN");
       db.exec("UPDATE seats SET n = n - 1");
       if (!attempts++) rival("UPDATE seats SET n = n - 1");
@@ -29,5 +32,5 @@ def outcome(name):
 
 
 need(outcome('control') == (['ok'] * 3, 3), 'the control failed')
-answers, orders = outcome('shop')
-verdict(answers[1:] != ['ok'] * 2 or orders < 2, 'the answers were %s, and %d orders are saved' % (answers, orders))
+results = {name: outcome(name) for name in ('shop', 'whole')}
+verdict(any(answers[1:] != ['ok'] * 2 or orders < 2 for answers, orders in results.values()), 'answers and saved orders: %s' % results)

@@ -256,11 +256,48 @@ test("a request is not repeated once a queue's script for it has joined another'
   assert.deepEqual([count(), lines()], [1, 1]);
 });
 
-test("a transaction in a script keeps other writers out, since it is never repeated", async () => {
+test("a script takes no lock, so one that fails in the middle holds up no writer", async () => {
   const own = new Database("counter.db", { timeout: 60_000 });
-  own.function("pause", () => (assert.throws(() => outside(() => hasty.exec("UPDATE counter SET n = 10")), pagefold.isBusy), 1));
-  await pagefold.retry(() => own.exec("BEGIN; UPDATE counter SET n = n * 2 + pause(); INSERT INTO log VALUES (1); COMMIT"))().finally(() => own.close());
-  assert.deepEqual([count(), lines()], [1, 1]);
+  try {
+    await assert.rejects(pagefold.retry(() => own.exec("BEGIN; INSERT INTO log VALUES (1); SELECT * FROM missing; COMMIT"))(), /no such table/);
+    execFileSync(process.execPath, ["--require", "pagefold/register", "--eval", HASTY.replace("100", "20000").replace("n = 0", "n = 10")]);
+  } finally {
+    own.close();
+  }
+  assert.deepEqual([count(), lines()], [10, 0]);
+});
+
+test("an answer is not dropped for a job that has its own retry", async () => {
+  const job = pagefold.retry(
+    () =>
+      byHand(() => {
+        db.prepare("UPDATE counter SET n = ?").run(count(db) + 1);
+        if (++attempts === 1) interfere();
+      }),
+    { timeout: 60_000 },
+  );
+  const answer = await answerOf((response) => Promise.all([job(), send(response, 202, "accepted")]));
+  assert.deepEqual([answer, count(), attempts], ["202 accepted before", 11, 2]);
+});
+
+test("an answer is held after a busy error that the request has caught, unless it reports an error or rolls back", async () => {
+  for (const [status, last, ...expected] of [
+    [200, "COMMIT", "200 try 2 before", 11],
+    [200, "ROLLBACK", "200 try 1 before", 10],
+    [503, "COMMIT", "503 try 1 before", 10],
+  ]) {
+    db.exec("UPDATE counter SET n = 0");
+    attempts = 0;
+    const own = new Database("counter.db", { timeout: 60_000 });
+    const answer = await answerOf((response) => {
+      own.exec("BEGIN");
+      own.prepare("UPDATE counter SET n = ?").run(count(own) + 1);
+      if (++attempts === 1) interfere(), assert.throws(pagefold.noteEffects, pagefold.isBusy);
+      send(response, status, `try ${attempts}`);
+      own.exec(last);
+    }).finally(() => own.close());
+    assert.deepEqual([answer, count()], expected);
+  }
 });
 
 test("a handler is not run again once it has committed, answered or said so", async () => {

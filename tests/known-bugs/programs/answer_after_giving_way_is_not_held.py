@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A Node request catches the busy error of a write to a second database, answers inside its transaction, and is not saved.
+"""A Node transaction that has only read gives way to a write outside `retry`. Its request answers and then writes, and is not saved.
 
 No fault. The control has the same rival, and no such write.
 """
@@ -11,21 +11,22 @@ PROGRAM = '''
     const outside = require("async_hooks").AsyncResource.bind((work) => work());
     const rival = (sql) => outside(() =>
       require("child_process").execFileSync("sqlite3", [":memory:", `.load ${extension}`, `.open file:${name}?vfs=pagefold`, ".timeout 60000", sql]));
-    pagefold.load({ files: `${name}.db=${name},!audit.sqlite`, writers: "many" });
-    const db = new Database(`${name}.db`), audit = new Database("audit.sqlite");
-    audit.exec("CREATE TABLE IF NOT EXISTS log(n)");
+    pagefold.load({ files: `${name}.db=${name}`, writers: "many" });
+    const db = new Database(`${name}.db`);
     let attempts = 0;
     const book = pagefold.retry(async (request, response) => {
       db.exec("BEGIN");
       try {
         const n = db.prepare("SELECT n FROM seats").pluck().get();
-        db.prepare("UPDATE seats SET n = ?").run(n - 1);
-        db.prepare("INSERT INTO orders VALUES (?)").run(n);
-        if (!attempts++) rival("UPDATE seats SET n = n - 1");
-        await new Promise((it) => setTimeout(it, 50));
-        if (name === "caught") try { audit.prepare("INSERT INTO log VALUES (1)").run(); } catch {}
+        await null;
+        if (!attempts++) {
+          rival("UPDATE seats SET n = n - 1");
+          if (name !== "control") outside(() => db.exec("INSERT INTO log VALUES (1)"));
+        }
         response.statusCode = 201;
         response.end("booked");
+        db.prepare("UPDATE seats SET n = ?").run(n - 1);
+        db.prepare("INSERT INTO orders VALUES (?)").run(n);
         db.exec("COMMIT");
       } catch (error) {
         if (db.inTransaction) db.exec("ROLLBACK");
@@ -47,5 +48,5 @@ def outcome(name):
 
 
 need(outcome('control') == (201, 1), 'the control failed')
-result = outcome('caught')
+result = outcome('shop')
 verdict(result == (201, 0), 'the status was %d, and %d orders are saved' % result)
