@@ -7,14 +7,17 @@
 **Cause.** Django loads the user at its first use and keeps it in the request. `retry` did not take that back.
 
 **Fix.** If the attempt loaded the user, the repeat loads it again. The session's login is put back too, or a lost change of password would log the user out.
-So is its key, if the rollback has brought that session back. An independent tester of the first fix found that a repeated logout left the session valid, as on be8351f.
+So are its other values if its key has changed. An independent tester of the first fix found that a lost logout had wiped a time limit, so that the repeat left the browser logged in.
+
+**Tried and undone.** Another found that a repeated logout leaves the old session valid, as on be8351f. 98c29cd put the key back too. A repeat that did not change it again then saved a new right
+under the old key, which is worse, and putting back the values did not cure that.
 
 **Still open.** A user that was loaded before the function, or that other middleware has wrapped, stays as the lost attempt left it. So do the session's other values (`programs/repeat_keeps_lost_request`).
-Where the attempt has not loaded the user, the key is not put back either (`programs/repeated_logout_leaves_session_valid`). Both are expected to fail.
+The key is never put back (`programs/repeated_logout_leaves_session_valid`). Both are expected to fail.
 
 **What was rejected,** from reading Django and with no trial. To put back only the key at every `flush` and `cycle_key` is unsafe: the repeated `login` finds its user in the session, and keeps the old key.
 To put back the values too, but not `request.user`, makes `if request.user.is_authenticated: logout(request)` leave the browser logged in. And to load an older user again would drop what it was given before the function.
 
 **Test.** `RequestUser` in `tests/tests/clients/contrib.py`.
 
-**Cost.** One more query in a repeat, or two after a login or a logout. The package wraps `django.contrib.auth.get_user`.
+**Cost.** One more query in a repeat, and a copy of the session's values. The package wraps `django.contrib.auth.get_user`.

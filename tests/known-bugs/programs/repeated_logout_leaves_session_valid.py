@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Under `retry`, a Django logout whose first attempt loses leaves the session valid, if `request.user` was loaded before. A login that loses answers 400, with its transaction saved.
+"""Under `retry`, a Django logout whose first attempt loses leaves the session valid. A login that loses answers 400, with its transaction saved.
 
 The rollback undoes the change to the session's row, but the session in memory has already forgotten its key. The controls have no conflict.
 """

@@ -95,21 +95,25 @@ class RequestUser(Case):
             self.lose_once(work)
             self.assertEqual((seen, self.serve(lambda request: request.user.username)), ([before] * 2, after))
 
-    def test_the_session_that_it_leaves_is_no_longer_valid(self):
-        def change_user(request):
-            if request.user.username == "ann":
-                auth.login(request, User.objects.get(username="bob"))
+    def test_a_logout_that_a_value_of_the_session_calls_for_is_repeated(self):
+        def work(request):
+            if request.user.is_authenticated and request.session.get("is_idle"):
+                auth.logout(request)
 
-        for engine in "db", "cache", "cached_db":
-            for work, after in (auth.logout, ""), (change_user, "bob"):
-                with override_settings(SESSION_ENGINE=f"django.contrib.sessions.backends.{engine}"):
-                    self.setUp()
-                    User.objects.create(username="bob")
-                    cookie = self.client.cookies["sessionid"].value
-                    self.lose_once(lambda request: (work(request), User.objects.get(username="ann").save()))
-                    self.assertEqual(self.serve(lambda request: request.user.username), after)
-                    self.client.cookies["sessionid"] = cookie
-                    self.assertEqual(self.serve(lambda request: request.user.username), "")
+        self.serve(lambda request: request.session.update({"is_idle": True}))
+        self.lose_once(work)
+        self.assertEqual(self.serve(lambda request: request.user.username), "")
+
+    def test_a_right_that_came_with_a_new_key_is_not_saved_under_the_old(self):
+        def work(request):
+            if request.user.is_authenticated and not request.session.get("sudo"):
+                request.session.cycle_key()
+                request.session["sudo"] = True
+
+        cookie = self.client.cookies["sessionid"].value
+        self.lose_once(work)
+        self.client.cookies["sessionid"] = cookie
+        self.assertEqual(self.serve(lambda request: request.session.get("sudo")), "None")
 
     def test_a_user_that_was_loaded_before_keeps_what_it_was_given(self):
         def view(request):

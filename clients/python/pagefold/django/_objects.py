@@ -4,6 +4,7 @@ A lost attempt's new id goes to the winner. An object that kept it would be save
 So would a row that the attempt has loaded into an older object, since the next attempt would not read it again.
 """
 
+import copy
 import functools
 import sqlite3
 import time
@@ -215,9 +216,8 @@ def _watch_user(plain):
         if _attempt.repeatable_functions() and isinstance(request, HttpRequest) and "_cached_user" not in vars(request):
             lazy = vars(request).get("user")
             if type(lazy) is SimpleLazyObject and lazy._wrapped is empty:
-                keys = auth.SESSION_KEY, auth.BACKEND_SESSION_KEY, auth.HASH_SESSION_KEY
-                login = {key: request.session.get(key) for key in keys}
-                _attempt.remember(_forget_user, request, (lazy, login, getattr(request.session, "session_key", None)))
+                values = copy.deepcopy(dict(request.session.items()))
+                _attempt.remember(_forget_user, request, (lazy, getattr(request.session, "session_key", None), values))
         return user
 
     return get_user
@@ -227,15 +227,16 @@ auth.get_user = _watch_user(auth.get_user)
 
 
 def _forget_user(attempt, remembered):
-    for request, (lazy, login, session_key) in list(remembered.items()):
+    for request, (lazy, session_key, values) in list(remembered.items()):
         vars(request).pop("_cached_user", None)
         request.user, lazy._wrapped = lazy, empty
+        # A logout has wiped more than the login, such as its time limit. The old key must not come back: the repeat might not change it again.
+        if getattr(request.session, "session_key", None) != session_key:
+            request.session.clear()
+            request.session.update(values)
         # The hash of a password that was not saved would log the user out.
-        for key, value in login.items():
-            if value is None:
+        for key in auth.SESSION_KEY, auth.BACKEND_SESSION_KEY, auth.HASH_SESSION_KEY:
+            if key not in values:
                 request.session.pop(key, None)
-            elif request.session.get(key) != value:
-                request.session[key] = value
-        # A login or a logout has dropped the session. If the rollback has brought it back, the repeat must drop it again.
-        if session_key and request.session.session_key != session_key and request.session.exists(session_key):
-            request.session._session_key = session_key
+            elif request.session.get(key) != values[key]:
+                request.session[key] = values[key]
