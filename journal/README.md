@@ -90,6 +90,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Large commits to a hung cell shut out the tenant's large commits in a healthy one](bugs/hung-cell-takes-upload-memory.md)
 - [An insert of a row of over 4 MB was busy at once beside other writers](bugs/long-row-with-early-id-is-busy.md)
 - [Beside other writers, a transaction could not delete a row of over 4 MiB](bugs/long-row-cannot-be-deleted.md)
+- [After `ROLLBACK TO` of a large statement, the next write is busy (open)](bugs/large-rollback-to-is-busy.md)
 - [After a move or a restart, a large transaction that is alone can be busy (open)](bugs/cold-owner-refuses-transaction.md)
 - [Large commits still undid each other if their writers held locks](bugs/holders-large-commits-undo-each-other.md)
 - [After a restore, an open connection kept a setting of FTS5 that had been undone](bugs/restore-leaves-stale-fts5-setting.md)
@@ -278,6 +279,8 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`save()` inside Django's `iterator()` is left half done](bugs/save-inside-iterator.md)
 - [SQLAlchemy refused `BEGIN EXCLUSIVE` and `VACUUM`](bugs/sqlalchemy-refuses-begin.md)
 - [On a new machine a program took its database for new, and emptied it](bugs/run-hides-existing-database.md)
+- [`run` gives each machine every tenant's file (open)](bugs/each-machine-gets-every-tenant.md)
+- [In an outage `run` did not count notes that were written by hand](bugs/handwritten-note-in-outage.md)
 - [After one boot in 1970, no drop ever ended](bugs/reset-clock-keeps-drops-for-ever.md)
 - [A live holder lost its lock with its connection](bugs/reset-connection-loses-lock.md)
 - [In Python, work ran again though its thread had saved something, or would](bugs/restart-repeats-threads-commit.md)

@@ -13,3 +13,4 @@ started anew for each attempt failed ten times out of ten. So did an `UPDATE` th
 **Test.** `a_row_that_is_too_long_to_list_can_be_deleted_or_shortened`.
 
 **Cost.** A write that uses over 2 MiB of pages under row validation has them compared twice.
+A transaction that deletes such a row, and inserts into a table that others write, [can now be busy even if the delete was rolled back](large-rollback-to-is-busy.md).

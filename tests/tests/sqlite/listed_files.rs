@@ -339,6 +339,44 @@ fn a_program_starts_in_an_outage_however_deep_its_pattern_puts_its_notes() {
 }
 
 #[test]
+fn a_program_starts_in_an_outage_on_notes_that_were_written_by_hand() {
+    let pagefold = Pagefold::serve();
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    for (folder, layout, starts) in [
+        ("advised", "echo moved >ann", true),
+        ("signed", "echo gone >ann; touch ann.noted", true),
+        ("unrelated", "echo started >log", false),
+        ("emptied", "touch ann ann.noted", false),
+    ] {
+        output(pagefold.client("sh").args(["-ec", &format!("mkdir {folder}; cd {folder}; {layout}")]));
+        let result = shell(&pagefold, &format!("{}/*=t/*", pagefold.path(folder).display()), "true")
+            .env("PAGEFOLD_URL", format!("pagefold://{}", silent.local_addr().unwrap()))
+            .env("PAGEFOLD_TIMEOUT", "1")
+            .output()
+            .unwrap();
+        assert_eq!(result.status.success(), starts, "{folder}: {result:?}");
+    }
+}
+
+#[test]
+fn a_machine_that_has_some_tenants_is_told_how_many_others_it_is_given() {
+    let pagefold = moved();
+    set_up(&pagefold, &["tenants/bob", "tenants/eve"]);
+    pagefold.open("tenants/empty").number("SELECT count(*) FROM sqlite_schema");
+    let said = |folder: &str| {
+        let files = format!("{}/*.db=tenants/*", pagefold.path(folder).display());
+        let result = shell(&pagefold, &files, &format!("test -s {folder}/bob.db")).output().unwrap();
+        assert!(result.status.success(), "{result:?}");
+        String::from_utf8(result.stderr).unwrap()
+    };
+    let first = said("tenants");
+    assert!(first.contains("Files added: 2"), "{first}");
+    for folder in ["tenants", "new"] {
+        assert!(!said(folder).contains("Files added"), "{folder}");
+    }
+}
+
+#[test]
 fn no_name_of_a_database_puts_a_note_in_the_way_of_another_file() {
     let pagefold = Pagefold::serve();
     let names =

@@ -2,7 +2,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -149,6 +149,7 @@ fn note_matched_databases(patterns: &Files) -> anyhow::Result<()> {
             closed.len()
         )]);
     }
+    let had_notes = !missing.is_empty() && has_matched_note(patterns);
     // One database that is down must not stop the program, or cost a timeout each. In doubt, a note is what loses no data.
     let is_in_doubt = AtomicBool::new(false);
     let has_data = |name: &str| match admin.info(name) {
@@ -171,7 +172,18 @@ fn note_matched_databases(patterns: &Files) -> anyhow::Result<()> {
         let threads = shares.map(|share| thread::Builder::new().spawn_scoped(scope, || note_each(share)));
         let threads: Vec<_> = threads.collect::<Result<_, _>>()?;
         threads.into_iter().try_for_each(|thread| thread.join().expect("noting does not panic"))
-    })
+    })?;
+    let added: Vec<_> = missing.iter().filter(|(file, _)| had_notes && is_note(file)).collect();
+    if let Some((file, _)) = added.first() {
+        output::warn(&[format!(
+            "this machine now has files for more of the databases that a * matches, such as {}, so a job that goes \
+             through the folder will find those too. If it is to have only some, name its files in full and \
+             remove the other notes, or see docs/upgrades.md. Files added: {}",
+            file.display(),
+            added.len()
+        )]);
+    }
+    Ok(())
 }
 
 /// The files of these databases that a `*` matches and that lack a note.
@@ -223,7 +235,18 @@ fn missing_files<'a>(patterns: &Files, all: &'a [Listing]) -> BTreeMap<PathBuf, 
 fn has_matched_note(patterns: &Files) -> bool {
     let named: Vec<_> = patterns.named().collect();
     found_files(patterns, patterns.most_folders_after_star())
-        .any(|file| note::database_in(&file).is_some() && !named.contains(&Resolved::new(&file).path))
+        .any(|file| is_note(&file) && !named.contains(&Resolved::new(&file).path))
+}
+
+/// Whether the file is a note of ours, one from `echo moved`, or any text with a sign beside it.
+fn is_note(file: &Path) -> bool {
+    let is_text =
+        file.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) && !note::is_local_database(file);
+    let has_sign = || [note::NOTED, note::RETIRED].iter().any(|end| note::with_suffix(file, end).exists());
+    let mut start = [0; 5];
+    let mut says_moved =
+        || File::open(file).and_then(|mut it| it.read_exact(&mut start)).is_ok() && start == *b"moved";
+    is_text && (has_sign() || note::database_in(file).is_some() || says_moved())
 }
 
 /// The listed files that lie in or not far below the folders of the patterns with `*`.
