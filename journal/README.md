@@ -207,7 +207,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A lost `RELEASE` costs a false I/O error later](bugs/lost-release-fails-later-use.md)
 - [Merges starved a slow writer that retried on new connections](bugs/merges-starve-reader.md)
 - [A backup that lacked a pack lost its later commits, though the pack store had those versions](bugs/missing-pack-is-not-rebuilt.md)
-- [After a change of the schema, a lone write to a virtual table was not run again](bugs/module-write-after-schema-change.md)
+- [After a change of the schema, a lone write to a virtual table was not run again (partly open)](bugs/module-write-after-schema-change.md)
 - [A large statement stalled after many that went as rows](bugs/own-reads-stall-transaction.md)
 - [With a short timeout, a move failed a large commit](bugs/move-fails-large-commit.md)
 - [A thread could panic as a server ended](bugs/sigterm-panics.md)
@@ -218,8 +218,8 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A reader that is paused as it begins loses its snapshot after 8 s](bugs/new-snapshot-lapses-early.md)
 - [`CREATE TABLE` was busy beside other writers, as if it were a rollback](bugs/new-table-is-taken-for-a-rollback.md)
 - [`pagefold.load` returned, and the program wrote a local file](bugs/node-load-writes-local-file.md)
-- [A Node request answered inside a transaction that then lost](bugs/node-answer-before-lost-commit.md)
-- [A script inside a Node transaction ruled out a repeat](bugs/node-script-in-transaction.md)
+- [A Node request answered inside a transaction that then lost (partly open)](bugs/node-answer-before-lost-commit.md)
+- [A script inside a Node transaction ruled out a repeat (open)](bugs/node-script-in-transaction.md)
 - [A Node request met another's transaction, with one writer or under Knex](bugs/node-request-meets-anothers-transaction.md)
 - [In Node, repeating one request erased another's write](bugs/node-retry-drops-other-request.md)
 - [In Node, what was left of a lost attempt wrote beside its repeat](bugs/node-retry-saves-twice.md)
@@ -264,19 +264,19 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Removing or replacing a listed file did nothing, and said nothing](bugs/replaced-file-keeps-old-data.md)
 - [A request whose first effect came inside a transaction was left half done](bugs/request-left-half-done.md)
 - [A repeated function saved its object over the winner's row](bugs/repeat-keeps-lost-id.md)
-- [`pagefold.transaction` could not win after a conflict](bugs/transaction-helper-never-wins.md)
+- [`pagefold.transaction` could not win after a conflict (partly open)](bugs/transaction-helper-never-wins.md)
 - [Django kept the id of a content type that was never saved](bugs/repeat-keeps-lost-content-type.md)
 - [Django's repeat kept what the lost attempt had refreshed, and its parents (open)](bugs/repeat-keeps-refreshed-values.md)
-- [Django's repeat saved the lost attempt's `request.user`](bugs/repeat-keeps-lost-user.md)
+- [Django's repeat saved the lost attempt's `request.user` (partly open)](bugs/repeat-keeps-lost-user.md)
 - [A request in Node read, or joined, another's attempt](bugs/request-meets-anothers-attempt.md)
-- [A failed transaction in Node outlasted its request](bugs/failed-transaction-outlasts-request.md)
-- [A Node request that could not be repeated took no lock](bugs/node-final-attempt-takes-no-lock.md)
+- [A failed transaction in Node outlasted its request (partly open)](bugs/failed-transaction-outlasts-request.md)
+- [A Node request that could not be repeated took no lock (open)](bugs/node-final-attempt-takes-no-lock.md)
 - [With a copy of `process.env`, Node wrote a local file](bugs/node-copied-env-writes-local-file.md)
-- [A second copy of the Node package fails in the same process](bugs/node-package-loaded-twice.md)
+- [A second copy of the Node package fails in the same process (open)](bugs/node-package-loaded-twice.md)
 - [A view that gathered two transactions was left half done](bugs/gathered-transactions-half-done.md)
-- [In Python, a streamed response's transactions take no lock](bugs/streamed-response-takes-no-lock.md)
-- [A Django request was left half done by a write outside a transaction](bugs/lone-write-left-half-done.md)
-- [`save()` inside Django's `iterator()` is left half done](bugs/save-inside-iterator.md)
+- [In Python, a streamed response's transactions take no lock (open)](bugs/streamed-response-takes-no-lock.md)
+- [A Django request was left half done by a write outside a transaction (partly open)](bugs/lone-write-left-half-done.md)
+- [`save()` inside Django's `iterator()` is left half done (open)](bugs/save-inside-iterator.md)
 - [SQLAlchemy refused `BEGIN EXCLUSIVE` and `VACUUM`](bugs/sqlalchemy-refuses-begin.md)
 - [On a new machine a program took its database for new, and emptied it](bugs/run-hides-existing-database.md)
 - [`run` gives each machine every tenant's file (open)](bugs/each-machine-gets-every-tenant.md)
@@ -285,7 +285,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A live holder lost its lock with its connection](bugs/reset-connection-loses-lock.md)
 - [In Python, work ran again though its thread had saved something, or would](bugs/restart-repeats-threads-commit.md)
 - [A server that had just started was not overruled when its date stepped](bugs/restarted-server-not-overruled.md)
-- [A date that is a little ahead refuses the oldest part of the window](bugs/fast-clock-refuses-window.md)
+- [A date that is a little ahead refuses the oldest part of the window (open)](bugs/fast-clock-refuses-window.md)
 - [A lone server that kept crashing never took a write](bugs/restarts-keep-writers-out.md)
 - [Pages that a file lost before a base were in no commit's list](bugs/restore-across-lost-interval-corrupts.md)
 - [`import --retire` left the old file usable, and trusted its folder](bugs/retire-loses-writes.md)
@@ -300,7 +300,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A change that `ROLLBACK TO` had undone was committed](bugs/rolled-back-changes-commit.md)
 - [Statements with few rows and many pages took unbounded time and memory](bugs/rows-keep-every-page.md)
 - [`pagefold run` took minutes to start with hundreds of patterns](bugs/run-is-slow-with-many-patterns.md)
-- [A listed file's connection reports a name that can't be opened](bugs/run-gives-unusable-filename.md)
+- [A listed file's connection reports a name that can't be opened (open)](bugs/run-gives-unusable-filename.md)
 - [`pagefold run` made an ignored SIGPIPE fatal](bugs/run-makes-sigpipe-fatal.md)
 - [What `pagefold run` needs and leaves got in the way](bugs/run-trips-over-its-own-signs.md)
 - [A write of what an old snapshot held succeeded, and was not saved](bugs/same-value-write-is-lost.md)

@@ -8,7 +8,7 @@ exited 0 (`programs/listed_file_is_written_locally`).
 **Cause.** A connection keeps its VFS. Only `import --retire` left a note, and only on its own machine.
 
 **Fix.** The extension replaces the `open` of SQLite's unix VFS, which then refuses listed files. `pagefold run` leaves a note as it opens a file. A note
-before that would make a program skip the creation of its tables, so until then a folder named `FILE-wal` makes SQLite fail. A child with an environment of its own was
+before that would make a program skip the creation of its tables, so until then a folder named `FILE-wal` makes SQLite fail. (A database that has data [now gets its note at the start](run-hides-existing-database.md).) A child with an environment of its own was
 still open to a file that a `*` matches (`programs/program_outside_run_writes_local_file`). So the preloaded library comes before `execve`, `posix_spawn` and their kind, and puts itself and the
 patterns back. It adds no server and no token, so the child is refused the file and told why.
 The C library's own `system`, `popen`, `execl`, `execlp` and `execle` go round those, so it comes before them too. The first two are given a command that sets the variables and starts

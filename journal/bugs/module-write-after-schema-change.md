@@ -9,6 +9,8 @@ again for a new schema, it tells of the first run's end, and of no second start.
 
 **Fix.** That second run counts as heard, unless the application has a trace callback of its own.
 
+**Still open** with such a callback. The README has it in the row of `client/unheard_write_gives_schema_error`, but no script shows it.
+
 **Test.** `a_write_to_a_full_text_index_is_run_again_though_it_has_just_met_a_new_schema`.
 
 **Cost.** None.

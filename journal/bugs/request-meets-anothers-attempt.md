@@ -28,6 +28,7 @@ and later writes were acknowledged and lost. That was worse than the bug, so **t
 - A transaction that gets a busy error and no `ROLLBACK` is now [ended with its request](failed-transaction-outlasts-request.md), but not in every case (`programs/evicted_query_runner_keeps_lock`).
 - After a write outside `retry`, a write that has no transaction of its own still joins (`programs/bare_write_joins_anothers_transaction`). Refusing it would fail ordinary requests wherever a timer saves
   a log. It can't wait in the driver, which is synchronous, and TypeORM's `save` has by then decided to begin no transaction.
+  A tester also saw TypeORM mix up transactions: with two in one handler, 27 of 1,197 acknowledgements did not match what was saved. No script shows that.
 
 **Test.** In `tests/tests/clients/package.js`: from "so does one whose time is up" to "a write outside any request does not make a request's transaction join another's". Among them is "a transaction that has given way does not keep its request from logging the error and rolling back".
 
