@@ -7,9 +7,11 @@ and `verify --all` said that the history had been rewritten.
 
 **Cause.** A recovery takes its time as its version, which is above all lost ones only if the date is past them. Here it went on a microsecond after the last commit, with the first lost number.
 
-**Fix.** If the date is behind the last commit, the recovery leaps: by as much as it is behind, 10 s at most, and by up to as much again, which its random id decides.
+**Fix.** If the date is behind the checkpoint, the recovery leaps: by as much as it is behind, 10 s at most, and by up to as much again, which its random id decides.
 That clears up to ten million lost commits. Nobody can know the lost numbers, so two such recoveries from one checkpoint are kept apart only by chance: with the full leap and a thousand commits each, they overlap once in 5,000 times.
 
-**Test.** `a_recovery_before_the_date_of_an_earlier_one_uses_no_version_twice`.
+An independent tester broke the first form of this fix (80725ce0). It measured from the last commit, so an idle database made no leap under a date between that and its backup.
 
-**Cost.** Such a recovery, and the commits just after it, are dated up to 20 s further ahead. Nothing changes if the date is past the last commit.
+**Test.** `a_recovery_before_the_date_of_an_earlier_one_uses_no_version_twice` and `recoveries_of_an_idle_database_before_the_date_of_its_backup_use_no_version_twice`.
+
+**Cost.** Such a recovery, and the commits just after it, are dated up to 20 s further ahead. Nothing changes if the date is past the checkpoint.

@@ -355,3 +355,22 @@ fn a_drop_that_is_dated_ahead_is_not_taken_for_the_last_of_its_name() {
     pagefold.command(&["undrop", "shop", "--id", &last]);
     assert_eq!(id_of(pagefold, "shop"), last);
 }
+
+#[test]
+fn recoveries_of_an_idle_database_before_the_date_of_its_backup_use_no_version_twice() {
+    let mut first = Machine::ahead_by(-86_400);
+    let (record, backup) = (Record::new(&first.server, &["shop"]), first.server.path("backup"));
+    first.server.kill();
+    first.clock.set_ahead_by(0);
+    first.server.start();
+    first.server.open("shop").run("SELECT * FROM sqlite_schema");
+    first.command(&["backup", "--to", text(&backup)]);
+
+    // Only the servers' date is behind. The leaps are random, and two are equal once in ten million times.
+    let [one, other] = [(); 2].map(|()| {
+        let machine = Machine::ahead_by(-3600);
+        machine.server.command(&["recover", "--from", text(&backup)]);
+        record.add(&machine.server, "shop").version
+    });
+    assert_ne!(one, other);
+}

@@ -155,9 +155,9 @@ impl Archive {
             return Err(Error::Invalid("the checkpoint leaves no numbers for what is to follow it".into()));
         }
         let date = self.trusted_clock().date();
-        // A date that is behind the last commit says nothing of the lost versions, so leap over them. The id is
+        // A date that is behind the checkpoint says nothing of the lost versions, so leap over them. The id is
         // random, which keeps two recoveries from one checkpoint apart.
-        let leap = last.time.0.saturating_sub(date.0).clamp(1, LONGEST_LEAP);
+        let leap = taken.saturating_sub(date.0).clamp(1, LONGEST_LEAP);
         let time = date.max(Timestamp(taken + leap + id.0 % leap));
         let commit = Commit { version: Version(time.0), time, id: CommitId::default(), ..last };
         manifest.sequence = time.0.max(manifest.sequence.saturating_add(1));
