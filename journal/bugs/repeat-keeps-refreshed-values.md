@@ -7,7 +7,8 @@ A new parent that was given as `…_ptr` was saved twice. An older object kept a
 
 **Cause.** We could not tell a value that the object came with from one that the attempt had assigned. And Django forgets a `…_ptr` parent as it saves the child.
 
-**Fix.** The `…_ptr` parent is put back with the keys. The rest is open.
+**Fix.** The `…_ptr` parent is put back with the keys, if it was linked before the attempt. The rest is open.
+At first one that the attempt had linked was put back too. An independent tester found that a repeat which took another branch then raised `KeyError`.
 
 **What was tried, and failed.** We ran 580 short functions with two lost attempts, and compared the rows with those of a run that lost none.
 
@@ -24,7 +25,7 @@ A new parent that was given as `…_ptr` was saved twice. An older object kept a
 **Still open.** An older object keeps a parent that the lost attempt has made and assigned (`programs/repeat_keeps_lost_parent`). Refreshed values stay, and an older `F()` that the attempt has assigned
 comes back (`programs/refresh_outlasts_lost_attempt`). An edit to a relative is dropped (`programs/refresh_drops_relatives_edit`). All are expected to fail.
 
-**Test.** In `tests/tests/clients/objects.py`: `test_the_new_parent_of_an_inheriting_model_is_saved_once`. Three more fail with 2349165b: `test_a_repeat_does_not_take_a_stale_value_for_an_edit`,
+**Test.** In `tests/tests/clients/objects.py`: `test_the_new_parent_of_an_inheriting_model_is_saved_once` and `test_but_not_one_that_only_the_lost_attempt_has_given`. Three more fail with 2349165b: `test_a_repeat_does_not_take_a_stale_value_for_an_edit`,
 `test_nor_save_one_if_only_the_lost_attempt_has_refreshed` and `test_an_expression_that_is_set_aside_and_assigned_again_is_saved`.
 
 **Cost.** None.

@@ -241,6 +241,20 @@ class ObjectsFromOutside(unittest.TestCase):
         self.assert_sold("me")
         self.assertEqual(Gift.objects.get().pk, sale.pk)
 
+    def test_but_not_one_that_only_the_lost_attempt_has_given(self):
+        def save():
+            if is_first.pop():
+                gift.sale_ptr = Sale(who="me")
+                gift.sale_ptr.save()
+            else:
+                gift.id = Sale.objects.create(who="me").id
+            gift.save()
+
+        gift, is_first = Gift(who="me"), [False, True]
+        self.lose_once(save)
+        self.assert_sold("me")
+        self.assertEqual(Gift.objects.get().pk, gift.pk)
+
     def test_a_lazy_object_loses_its_id_and_so_do_its_children(self):
         real = Sale(who="me")
         sale = SimpleLazyObject(lambda: real)

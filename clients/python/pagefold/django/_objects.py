@@ -60,7 +60,8 @@ def _remember_keys(instance):
     for before in _remember(instance):
         if not before.identity:
             before.identity = keys, instance._state.adding, instance._state.db
-            before.replaced_relatives.update(parents)
+            # One that the attempt has given is not put back: the next may take another branch.
+            before.replaced_relatives.update({name: it for name, it in parents.items() if before.relatives.get(name) is it})
 
 
 def _remember_missing(instance, names):
