@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""`diff` calls every row updated if one commit renames a column and writes to it.
+"""`diff` calls every row updated if one commit renames a column, writes to it, and adds another.
 
 Cause: `in_one_step` in inspect/src/diff/renaming.rs can't tell that from a drop and an addition."""
 from lib import *

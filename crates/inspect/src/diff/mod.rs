@@ -84,9 +84,7 @@ impl Diff {
         for new in &after.tables {
             if let Some(old) = before.table(&new.name).filter(|old| old.sql != new.sql) {
                 let ends = [(before.snapshot.version, old), (after.snapshot.version, new)];
-                // A version between the two may be damaged. To match columns by their names alone hides nothing.
-                let found = renaming::find(&after.reader.inspector, ends).unwrap_or_default();
-                diff.renamings.insert(new.name.clone(), found);
+                diff.renamings.insert(new.name.clone(), renaming::find(&after.reader.inspector, ends));
             }
         }
         Ok(diff)

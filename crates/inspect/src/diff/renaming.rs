@@ -1,9 +1,10 @@
 //! Telling a renamed column from one that was dropped while another was added.
 //!
-//! Two versions can't tell, so the table is followed through the schemas between them. A new name in an old place is a
-//! renaming only if the commit that brought it left all the column's values there, and there was one to leave.
-//! `DROP COLUMN` takes them out of every row. The schema's cookie proves nothing: a restore raises it as a renaming does.
+//! Two versions can't tell, so they give a guess: a new name in an old place is a renaming if there are as many columns
+//! as before. Only proof overrules that. The table is followed through the schemas between them, and every commit on the
+//! way must show what became of each column. The schema's cookie proves nothing: a restore raises it as a renaming does.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use pagefold_client::{At, Inspector};
@@ -19,7 +20,19 @@ use crate::{Error, Row, Table};
 pub(super) type Renaming = [usize; 2];
 
 /// The columns that have another name in the second of two versions, which may be the earlier one.
-pub(super) fn find(inspector: &Inspector, mut ends: [(Version, &Table); 2]) -> Result<Vec<Renaming>, Error> {
+pub(super) fn find(inspector: &Inspector, ends: [(Version, &Table); 2]) -> Vec<Renaming> {
+    // A version between the two may be damaged.
+    prove(inspector, ends).ok().flatten().unwrap_or_else(|| guess(ends[0].1, ends[1].1))
+}
+
+fn guess(old: &Table, new: &Table) -> Vec<Renaming> {
+    let is_renamed =
+        |at: &usize| old.columns.len() == new.columns.len() && new.index_of(&old.columns[*at].name).is_none();
+    lacking(new, old).into_iter().filter(is_renamed).map(|at| [at, at]).collect()
+}
+
+/// `None` if any commit between the two leaves a doubt.
+fn prove(inspector: &Inspector, mut ends: [(Version, &Table); 2]) -> Result<Option<Vec<Renaming>>, Error> {
     let is_backwards = ends[0].0 > ends[1].0;
     ends.sort_by_key(|(version, _)| *version);
     let [(oldest, first), (newest, last)] = ends;
@@ -27,12 +40,13 @@ pub(super) fn find(inspector: &Inspector, mut ends: [(Version, &Table); 2]) -> R
     // Each new name's index in the version that the walk has reached, and in the last.
     let mut followed: Vec<Renaming> = lacking(last, first).into_iter().map(|at| [at, at]).collect();
     if lost.is_empty() || followed.is_empty() {
-        return Ok(Vec::new());
+        return Ok(None);
     }
     let mut reader = Reader::open(inspector.duplicate(), newest)?;
     let gaps = reader.inspector.gaps()?;
     let (mut later, mut later_since, mut version) = (last.clone(), newest, newest);
-    while !followed.is_empty() {
+    let mut later_names = HashSet::new();
+    loop {
         reader.reopen(version)?;
         let schema = Schema::read(&mut reader)?;
         // No version in a gap can be read.
@@ -40,7 +54,15 @@ pub(super) fn find(inspector: &Inspector, mut ends: [(Version, &Table); 2]) -> R
         let since = reader.unchanged_since().max(gap.map_or(oldest, |gap| gap.resumes));
         // A table that is being rebuilt may be absent for a while.
         if let Some(table) = schema.table(&last.name)? {
-            let renamed = in_one_step(inspector, [(version, &table), (later_since, &later)])?;
+            // A name that goes and comes back may be the same column, restored, or another.
+            later_names.extend(later.column_names().map(str::to_ascii_lowercase));
+            let comes_back = |at: &usize| later_names.contains(&table.columns[*at].name.to_ascii_lowercase());
+            if lacking(&table, &later).iter().any(comes_back) {
+                return Ok(None);
+            }
+            let Some(renamed) = in_one_step(inspector, [(version, &table), (later_since, &later)])? else {
+                return Ok(None);
+            };
             let earlier =
                 |at: usize| table.index_of(&later.columns[at].name).or(renamed.contains(&at).then_some(at));
             followed = followed.into_iter().filter_map(|[at, end]| Some([earlier(at)?, end])).collect();
@@ -53,48 +75,56 @@ pub(super) fn find(inspector: &Inspector, mut ends: [(Version, &Table); 2]) -> R
         version = version.max(oldest);
     }
     followed.retain(|[at, _]| lost.contains(at));
-    Ok(followed.into_iter().map(|[old, new]| if is_backwards { [new, old] } else { [old, new] }).collect())
+    let in_order = |[old, new]: Renaming| if is_backwards { [new, old] } else { [old, new] };
+    Ok(Some(followed.into_iter().map(in_order).collect()))
 }
 
 /// The indexes of the columns that were renamed between two versions with no other definition between them.
+///
+/// Columns may have been dropped, or else renamed and added. A renamed one must keep all its values, and have one to keep.
+/// An added one must hold only its default, or a restore may have brought it back. Anything else gives `None`.
 fn in_one_step(
     inspector: &Inspector,
     [(from, old), (to, new)]: [(Version, &Table); 2],
-) -> Result<Vec<usize>, Error> {
-    if old.sql == new.sql || old.columns.len() > new.columns.len() {
-        return Ok(Vec::new());
+) -> Result<Option<Vec<usize>>, Error> {
+    let (renamed, mut added) = (lacking(old, new), lacking(new, old));
+    if added.is_empty() {
+        return Ok(Some(Vec::new()));
     }
-    let (lost, gained) = (lacking(old, new), lacking(new, old));
-    let is_alike = |at: &usize| gained.contains(at) && old.columns[*at].default == new.columns[*at].default;
-    let mut renamed: Vec<_> = lost.into_iter().filter(is_alike).collect();
-    if renamed.is_empty() {
-        return Ok(renamed);
+    if !renamed.iter().all(|at| added.contains(at) && old.columns[*at].default == new.columns[*at].default) {
+        return Ok(None);
     }
+    added.retain(|at| !renamed.contains(at));
     let mut step =
         Diff::of_pages(inspector.duplicate(), At::Version(from), At::Version(to), Some(&new.name))?;
     // A column that has just been added would hold these too.
     let has_value =
         |row: &Row, at: usize| ![&Datum::Null, &old.columns[at].default].contains(&&row.values[at]);
-    let while_any =
-        |left: &[usize]| Ok(if left.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) });
+    let only_if = |goes_on| Ok(if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) });
 
     let pairs: Vec<_> = renamed.iter().map(|at| [*at, *at]).collect();
+    let mut is_plain = true;
     step.rows(&TableDiff::new(Some(old.clone()), Some(new.clone()), &pairs), |change| {
-        match (&change.before, &change.after) {
-            (Some(before), Some(after)) => renamed.retain(|at| before.values[*at] == after.values[*at]),
-            (Some(deleted), None) => renamed.retain(|at| !has_value(deleted, *at)),
-            (None, _) => {}
-        }
-        while_any(&renamed)
+        let is_kept = |at: &usize| match (&change.before, &change.after) {
+            (Some(before), Some(after)) => before.values[*at] == after.values[*at],
+            (Some(deleted), None) => !has_value(deleted, *at),
+            (None, _) => true,
+        };
+        let is_unset =
+            |at: &usize| change.after.as_ref().is_none_or(|row| row.values[*at] == new.columns[*at].default);
+        is_plain &= renamed.iter().all(is_kept) && added.iter().all(is_unset);
+        only_if(is_plain)
     })?;
+    if !is_plain {
+        return Ok(None);
+    }
 
     let mut unproven = renamed.clone();
     step.rows(&TableDiff::new(Some(old.clone()), None, &[]), |change| {
         unproven.retain(|at| !change.before.as_ref().is_some_and(|row| has_value(row, *at)));
-        while_any(&unproven)
+        only_if(!unproven.is_empty())
     })?;
-    renamed.retain(|at| !unproven.contains(at));
-    Ok(renamed)
+    Ok(unproven.is_empty().then_some(renamed))
 }
 
 /// The indexes of a table's columns whose names the other does not have.
