@@ -149,7 +149,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`diff --sql` stored extreme reals one bit off](bugs/diff-sql-changes-reals.md)
 - [`drop --forever` said "Dropped for good" and deleted nothing](bugs/drop-forever-deletes-nothing.md)
 - [A dropped database came back live from a backup](bugs/dropped-comes-back-live.md)
-- [`diff` has to guess whether a column was renamed (narrowed)](bugs/diff-wrong-around-added-columns.md)
+- [`diff` has to guess whether a column was renamed (partly open)](bugs/diff-wrong-around-added-columns.md)
 - [A power cut brought deleted packs back for good](bugs/dropped-fork-leaves-packs-for-ever.md)
 - [The embedded store hid a failing disk, and queued without bound for a stalled one](bugs/embedded-store-hides-failed-syncs.md)
 - [Huge empty files took a megabyte of memory each](bugs/empty-files-exhaust-server-memory.md)

@@ -1,4 +1,4 @@
-# `diff` has to guess whether a column was renamed (narrowed)
+# `diff` has to guess whether a column was renamed (partly open)
 
 **Found by** independent testers of the operator's tools, on bcdbedd and 5ee31e3.
 

@@ -13,7 +13,7 @@ And `db.exec("BEGIN; …; COMMIT")` lost a conflict, was not repeated, and left 
 - A transaction that begins after the answer takes no lock (`programs/transaction_after_answer_can_lose`). bebfe53f took it at `BEGIN`, and was undone after an independent tester of the fix found worse.
   Streamed reports ran one at a time, and another process made 3 commits in 8 s where it had made 3,464. One that used `iterate` kept the lock for as long as its client liked.
   Two answered requests that awaited on their own connections stalled their process, and one was not saved. A lock at the first write would come too late for one that reads first.
-- With one writer no lock is taken (`programs/one_writer_request_takes_no_lock`). Two fixes were tried. Both cured the script, and broke what works now.
+- With one writer no lock is taken (`programs/one_writer_request_takes_no_lock`), though 0f4ad6b took it. Two fixes were tried. Both cured the script, and broke what works now.
   A transaction that has our lock and has only read must make way for the process's other connections, or they would wait for it in vain.
   - The first took the lock at any plain `BEGIN`. After making way, a write did not wait for the lock again, and was not refused though another had got ahead. With one writer a `COMMIT` must not be busy.
   - The second took it only in `db.transaction`, and again before a write. Four processes then left none of 320 requests half done, where they had left 232.
