@@ -126,6 +126,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [After two disasters, `recover` fails for a database that is not missing (open)](bugs/release-fails-for-ever.md)
 - [After a clock step, `undrop` took an earlier drop of a name for the last (partly open)](bugs/undrop-takes-earlier-drop.md)
 - [A recovery under a date that was behind the last commit used version numbers twice](bugs/second-recovery-reuses-versions.md)
+- [A new process gave up after 2 s if the first server that it tried was down](bugs/first-contact-cuts-timeout.md)
 - [A server's first creation failed for one damaged name, and held up other opens](bugs/first-creation-reads-too-much.md)
 - [A server's first creation failed while the pack store was down](bugs/creation-fails-in-pack-outage.md)
 - [A commit was refused after another file had committed](bugs/commit-check-comes-too-late.md)

@@ -21,13 +21,16 @@ pub struct Deadline {
     pause: Duration,
     /// What is added once the request has reached its owner.
     work: Duration,
+    /// What `shorten` has taken away.
+    withheld: Duration,
     /// Why the previous try failed. That says more than a last one which the deadline cut short.
     cause: Option<String>,
 }
 
 impl Deadline {
     pub fn after(left: Duration) -> Self {
-        Self { left, checked: Instant::now(), pause: Duration::ZERO, work: Duration::ZERO, cause: None }
+        let [pause, work, withheld] = [Duration::ZERO; 3];
+        Self { left, checked: Instant::now(), pause, work, withheld, cause: None }
     }
 
     /// The same for a request that may take its owner this much longer. Finding the owner may not.
@@ -42,7 +45,13 @@ impl Deadline {
 
     /// Brings the deadline forward.
     pub fn shorten(&mut self, most: Duration) {
+        self.withheld += self.left.saturating_sub(most);
         self.left = self.left.min(most);
+    }
+
+    /// Undoes `shorten`.
+    pub fn restore(&mut self) {
+        self.left = self.left.saturating_add(std::mem::take(&mut self.withheld));
     }
 
     /// Leaves out the time since the last check, which the caller chose to spend waiting for other writers.

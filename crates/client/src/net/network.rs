@@ -132,7 +132,7 @@ impl Network {
         let reason = loop {
             match call.wait(self.timeout) {
                 Progress::Responded(frame) => {
-                    self.contact.made();
+                    self.note_contact(deadline);
                     match frame.message {
                         Err(Refusal::Later(reason) | Refusal::Ailing(reason)) => break reason,
                         // A server that loses the race to take a database over says that it is not the owner.
@@ -148,8 +148,16 @@ impl Network {
                     self.hurry_if_unreached(deadline);
                     break reason;
                 }
-                Progress::Waiting if deadline.passed() && work.passed() => break call.overdue(),
-                Progress::Waiting => meanwhile(),
+                Progress::Waiting => {
+                    // Any frame tells the version, even the answer to a probe.
+                    if call.link.version().is_some() {
+                        self.note_contact(deadline);
+                    }
+                    if deadline.passed() && work.passed() {
+                        break call.overdue();
+                    }
+                    meanwhile();
+                }
             }
         };
         self.suspect(address);
@@ -252,6 +260,12 @@ impl Network {
         }
     }
 
+    /// The cluster is not misnamed after all, so it gets its full time.
+    fn note_contact(&self, deadline: &mut Deadline) {
+        self.contact.made();
+        deadline.restore();
+    }
+
     fn trust(&self, address: &str) {
         lock(&self.servers).suspects.remove(address);
     }
@@ -263,5 +277,49 @@ fn work_of(request: &Request) -> Duration {
         // It may compare all of a held history.
         Request::Cluster(Cluster::Recovery(recovery::Request::Adopt { .. })) => LONGEST_WORK,
         _ => Duration::ZERO,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+
+    use pagefold_protocol::frame;
+
+    use super::*;
+    use crate::Settings;
+
+    /// The address of a server that answers probes at once, and nothing else before `ready`.
+    fn serve_from(ready: Instant) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        std::thread::spawn(move || {
+            let ((mut socket, _), mut decoder) = (listener.accept().unwrap(), frame::Decoder::default());
+            socket.write_all(&frame::GREETING).unwrap();
+            let mut waiting = Vec::new();
+            while let Ok(count @ 1..) = socket.read(decoder.space()) {
+                decoder.filled(count);
+                while let Some(request) = decoder.frame::<Request>().unwrap() {
+                    waiting.push((request.id, matches!(request.message, Request::Probe(_))));
+                }
+                for (id, _) in waiting.extract_if(.., |(_, is_probe)| *is_probe || Instant::now() >= ready) {
+                    let _ = socket.write_all(&frame::encode(id, &Response::Ok(Answer::Done)).unwrap());
+                }
+            }
+        });
+        address
+    }
+
+    #[test]
+    fn a_new_process_that_first_tries_a_dead_server_waits_for_one_that_is_slow() {
+        let (dead, slow) = ("127.0.0.1:1".to_owned(), serve_from(Instant::now() + 2 * FIRST_CONTACT));
+        let credentials = Credentials::new(&Settings::new(&slow)).unwrap();
+        let network = Network::new(vec![dead.clone(), slow.clone()], credentials, Duration::from_secs(120));
+        let (request, mut deadline) = (Request::Cluster(Cluster::Status), network.deadline());
+        network.ask_at(&dead, &request, &mut deadline).unwrap_err();
+        while let Err(reason) = network.ask_at(&slow, &request, &mut deadline) {
+            deadline.retry(&reason).unwrap();
+        }
     }
 }
