@@ -115,6 +115,22 @@ class RequestUser(Case):
         self.client.cookies["sessionid"] = cookie
         self.assertEqual(self.serve(lambda request: request.session.get("sudo")), "None")
 
+    def test_a_value_that_was_fetched_before_is_still_the_sessions(self):
+        def view(request):
+            cart = request.session["cart"]
+
+            def work():
+                request.user.is_authenticated and request.session.cycle_key()
+                self.overtake()
+                request.user.save()
+                cart.clear()
+
+            pagefold.retry(transaction.atomic(work))()
+
+        self.serve(lambda request: request.session.update({"cart": ["seat"]}))
+        self.serve(view)
+        self.assertEqual((self.serve(lambda request: request.session["cart"]), self.attempts), ("[]", 2))
+
     def test_a_user_that_was_loaded_before_keeps_what_it_was_given(self):
         def view(request):
             request.user.first_name = "Ann"

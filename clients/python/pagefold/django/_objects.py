@@ -4,7 +4,6 @@ A lost attempt's new id goes to the winner. An object that kept it would be save
 So would a row that the attempt has loaded into an older object, since the next attempt would not read it again.
 """
 
-import copy
 import functools
 import sqlite3
 import time
@@ -217,8 +216,8 @@ def _watch_user(plain):
         if _attempt.repeatable_functions() and isinstance(request, HttpRequest) and "_cached_user" not in vars(request):
             lazy = vars(request).get("user")
             if type(lazy) is SimpleLazyObject and lazy._wrapped is empty:
-                values = copy.deepcopy(dict(request.session.items()))
-                _attempt.remember(_forget_user, request, (lazy, getattr(request.session, "session_key", None), values))
+                values = dict(request.session.items())
+                _attempt.remember(_forget_user, request, (lazy, getattr(request.session, "session_key", None), values, _contents(values)))
         return user
 
     return get_user
@@ -227,12 +226,26 @@ def _watch_user(plain):
 auth.get_user = _watch_user(auth.get_user)
 
 
+def _contents(values):
+    """Each list and dictionary in `values`, with a copy. The program may hold one, so it is put back in place."""
+    found, left = {}, list(values.values())
+    while left:
+        it = left.pop()
+        if type(it) in (dict, list) and id(it) not in found:
+            found[id(it)] = it, it.copy()
+            left.extend(it.values() if type(it) is dict else it)
+    return list(found.values())
+
+
 def _forget_user(attempt, remembered):
-    for request, (lazy, session_key, values) in list(remembered.items()):
+    for request, (lazy, session_key, values, contents) in list(remembered.items()):
         vars(request).pop("_cached_user", None)
         request.user, lazy._wrapped = lazy, empty
         # A logout has wiped more than the login, such as its time limit. The old key must not come back: the repeat might not change it again.
         if getattr(request.session, "session_key", None) != session_key:
+            for it, before in contents:
+                it.clear()
+                (it.update if type(it) is dict else it.extend)(before)
             request.session.clear()
             request.session.update(values)
         # The hash of a password that was not saved would log the user out.
