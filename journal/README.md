@@ -73,6 +73,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 
 Each says how the bug showed, its cause, its fix, its test and what the fix cost. A name such as `client/attach_leaks_token` is that of the reproduction with which it was
 reported. Those of the bugs that are [still open](../README.md#known-issues) are in `tests/known-bugs`.
+An entry is marked "open" if nothing of it has been fixed, and "partly open" if a known issue is left of it.
 
 - [Adding a cell hid packs that had been recovered in place](bugs/added-cell-hides-recovered-packs.md)
 - [An admin can grow the log of actions without limit (open)](bugs/admin-grows-action-log.md)
@@ -80,14 +81,14 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A forged checkpoint made a backup delete what it had](bugs/admin-token-empties-backup.md)
 - [One ATTACH sent the token to any host](bugs/attach-leaks-token.md)
 - [A reader of an attached database was busy for having set a `journal_mode`](bugs/attached-reader-is-busy.md)
-- [A new table beside an attached database leaves free pages](bugs/attached-schema-change-leaves-free-pages.md)
+- [A new table beside an attached database leaves free pages (partly open)](bugs/attached-schema-change-leaves-free-pages.md)
 - [A database that was attached to `:memory:` ignored its busy timeout](bugs/attached-to-memory-ignores-busy-timeout.md)
 - [A lost commit with nothing to save was interrupted in an attached database](bugs/attached-unchanged-write-is-interrupted.md)
-- [Ignoring `auto_vacuum` emptied a cache, and made a loop endless](bugs/auto-vacuum-is-not-harmless.md)
+- [Ignoring `auto_vacuum` emptied a cache, and made a loop endless (partly open)](bugs/auto-vacuum-is-not-harmless.md)
 - [A transaction that had ended could be given the lock after a move](bugs/ended-transaction-gets-lock.md)
 - [A large commit makes the open transactions of other tables busy (open)](bugs/large-commit-makes-others-busy.md)
 - [Many large commits of one tenant undid each other for minutes](bugs/large-commits-undo-each-other.md)
-- [Large commits to a hung cell shut out the tenant's large commits in a healthy one](bugs/hung-cell-takes-upload-memory.md)
+- [Large commits to a hung cell shut out the tenant's large commits in a healthy one (partly open)](bugs/hung-cell-takes-upload-memory.md)
 - [An insert of a row of over 4 MB was busy at once beside other writers](bugs/long-row-with-early-id-is-busy.md)
 - [Beside other writers, a transaction could not delete a row of over 4 MiB](bugs/long-row-cannot-be-deleted.md)
 - [After `ROLLBACK TO` of a large statement, the next write is busy (open)](bugs/large-rollback-to-is-busy.md)
@@ -97,7 +98,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A log that was not being read stopped the server by halves](bugs/stalled-log-stops-server.md)
 - [A commit that was refused as overloaded ignored its busy timeout](bugs/paced-commit-ignores-busy-timeout.md)
 - [`PRAGMA "main".page_count` counts the free pages (open)](bugs/quoted-page-count.md)
-- [An open count made `sqlite3_serialize` give a short image](bugs/open-count-shortens-image.md)
+- [An open count made `sqlite3_serialize` give a short image (partly open)](bugs/open-count-shortens-image.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
 - [A server whose pack mount was missing folded into the bare mount point](bugs/bare-mount-swallows-commits.md)
 - [A group without packs marked a bare mount point](bugs/empty-group-marks-bare-mount.md)
@@ -106,20 +107,20 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A cluster with no database refuses any pack store but its first (open)](bugs/first-start-fixes-the-store.md)
 - [A backup passed over the log of a database that was dropped unopened](bugs/backup-omits-log-of-dropped.md)
 - [`blame` named an innocent commit across a lost interval](bugs/blame-names-wrong-author-after-gap.md)
-- [What a deterministic function read through a blob was not validated](bugs/blob-in-function-not-validated.md)
+- [What a deterministic function read through a blob was not validated (partly open)](bugs/blob-in-function-not-validated.md)
 - [After a power loss, one broken link kept a group down for minutes](bugs/broken-link-stalls-restart.md)
 - [A statement that was busy halfway left a trace, and COMMIT succeeded](bugs/busy-alter-corrupts-index.md)
 - [A busy statement that was not reset spoiled what came after it](bugs/busy-commit-keeps-snapshot.md)
 - [A busy `COMMIT` rolled back after a failed flush of FTS5](bugs/busy-commit-rolls-back-after-failed-flush.md)
 - [`case_sensitive_like` kept statements from being run again](bugs/case-sensitive-like-stops-reruns.md)
 - [A machine's new address or rack was not taken up](bugs/changed-address-or-rack.md)
-- [A clock that was ahead for a moment dated all later commits](bugs/clock-glitch-misdates-idle-databases.md)
+- [A clock that was ahead for a moment dated all later commits (partly open)](bugs/clock-glitch-misdates-idle-databases.md)
 - [The extension closed one of a daemon's files](bugs/closed-descriptors-are-reused.md)
 - [`diff` exited with 0 once nobody read it](bugs/closed-output-hides-failed-diff.md)
 - [A closed output made a failure exit 0](bugs/closed-output-hides-failure.md)
 - [After a cold copy was put back, a parent deleted a later fork's packs](bugs/cold-copy-destroys-fork.md)
 - [After a cold copy was put back, an undropped database was destroyed, or opened empty](bugs/cold-copy-forgets-undrop.md)
-- [After a cold copy was put back, names were wrong before and after `recover`](bugs/cold-copy-has-wrong-names.md)
+- [After a cold copy was put back, names were wrong before and after `recover` (partly open)](bugs/cold-copy-has-wrong-names.md)
 - [A server that was paused in an `undrop` or a `fork` wakes and undoes a later drop (partly open)](bugs/paused-server-gives-name-back.md)
 - [After a cold copy of the first group and `recover`, `list` showed other groups' dropped databases](bugs/cold-catalog-lists-dropped.md)
 - [A cold copy from before a pack store was replaced refuses the new store (open)](bugs/cold-copy-misses-new-mark.md)
@@ -130,7 +131,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A server's first creation failed for one damaged name, and held up other opens](bugs/first-creation-reads-too-much.md)
 - [A server's first creation failed while the pack store was down](bugs/creation-fails-in-pack-outage.md)
 - [A commit was refused after another file had committed](bugs/commit-check-comes-too-late.md)
-- [A request was repeated after a thread or a queue had committed for it](bugs/commit-for-a-request-is-repeated.md)
+- [A request was repeated after a thread or a queue had committed for it (partly open)](bugs/commit-for-a-request-is-repeated.md)
 - [A large commit ignored its busy timeout](bugs/commit-ignores-busy-timeout.md)
 - [A lone conditional insert that added no row was busy at once](bugs/conditional-insert-is-busy.md)
 - [A template that was copied to a new listed file was ignored](bugs/copied-template-is-ignored.md)
@@ -138,11 +139,11 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A database of two pages took the console's memory](bugs/crafted-schema-kills-console.md)
 - [A crash forgot that commits were dated by a clock that is behind](bugs/crash-forgets-backdated-commits.md)
 - [A power cut during the first start left something that never started](bugs/cut-in-first-start.md)
-- [One damaged pack in a backup kept a held database's later commits out](bugs/damaged-backup-of-held-refused.md)
-- [A damaged page in one etcd member's store was copied to a second, and both crashed](bugs/damaged-page-spreads.md)
+- [One damaged pack in a backup kept a held database's later commits out (partly open)](bugs/damaged-backup-of-held-refused.md)
+- [A damaged page in one etcd member's store was copied to a second, and both crashed (partly open)](bugs/damaged-page-spreads.md)
 - [Damage that an open met looked like a missing database](bugs/damage-is-cantopen.md)
 - [With `SQLITE_DEBUG`, repeating a lost `COMMIT` behind a database in memory aborted the process](bugs/debug-build-aborts-at-repeated-commit.md)
-- [With `SQLITE_DEBUG`, a conflict in a commit of two files was an I/O error](bugs/debug-build-calls-conflict-io-error.md)
+- [With `SQLITE_DEBUG`, a conflict in a commit of two files was an I/O error (partly open)](bugs/debug-build-calls-conflict-io-error.md)
 - [The default ids hid rows from a reader that polls by rowid](bugs/default-ids-hide-rows-from-poller.md)
 - [A table's definition, or a row of nulls, took gigabytes to read](bugs/definition-swells-console.md)
 - [`diff` showed a default that no query gave](bugs/diff-invents-default-value.md)
@@ -154,7 +155,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A power cut brought deleted packs back for good](bugs/dropped-fork-leaves-packs-for-ever.md)
 - [The embedded store hid a failing disk, and queued without bound for a stalled one](bugs/embedded-store-hides-failed-syncs.md)
 - [Huge empty files took a megabyte of memory each](bugs/empty-files-exhaust-server-memory.md)
-- [Commits that were under way as a token ended reported an unknown outcome](bugs/ended-grant-leaves-outcome-unknown.md)
+- [Commits that were under way as a token ended reported an unknown outcome (partly open)](bugs/ended-grant-leaves-outcome-unknown.md)
 - [A tenant's endless trigger stalled `pagefold sql`](bugs/endless-trigger-stalls-sql.md)
 - [etcd's log was bounded by entries and not by bytes](bugs/etcd-log-fills-its-disk.md)
 - [A write that the disk had failed was acknowledged](bugs/failed-fsync-is-acknowledged.md)
@@ -169,7 +170,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A forked child hung on a mutex of its parent](bugs/forked-child-deadlocks.md)
 - [Forked children drew the same random numbers](bugs/forked-children-draw-same-numbers.md)
 - [While Ceph is full, a gateway that is restarted does not come up (open)](bugs/full-ceph-is-unreadable-after-restart.md)
-- [A lone server whose disk is full of history does not collect it](bugs/full-disk-is-never-collected.md)
+- [A lone server whose disk is full of history does not collect it (open)](bugs/full-disk-is-never-collected.md)
 - [A commit that finds the log full ignores its busy timeout (open)](bugs/full-log-ignores-busy-timeout.md)
 - [A lock that was dated ahead never ran out](bugs/future-lock-hangs-backup.md)
 - [A frozen waiter woke to a lock that it had already lost](bugs/grant-lapses-in-freeze.md)
@@ -177,35 +178,35 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A sound schema was called corrupt after an outage](bugs/half-schema-is-called-corrupt.md)
 - [A database that was just over `--max-history-size` took no commit ever again](bugs/history-limit-never-lifts.md)
 - [`--history` turned off the check for missing commits](bugs/history-option-hides-missing-commits.md)
-- [A pattern with no folder missed the next release, and a child took a copy for the database](bugs/home-of-a-pattern-is-lost.md)
+- [A pattern with no folder missed the next release, and a child took a copy for the database (partly open)](bugs/home-of-a-pattern-is-lost.md)
 - [One cell's hung pack store stopped the folds and commits of the others](bugs/hung-cell-stops-all-folds.md)
 - [`import` calls some sound files damaged (partly open)](bugs/import-calls-sound-files-damaged.md)
 - [`import` made a private file readable in `/tmp`](bugs/import-exposes-private-file.md)
 - [`import` gave new rowids to a file with `auto_vacuum`](bugs/import-renumbers-rowids.md)
 - [`import` failed for a UTF-16 file with `auto_vacuum`, and left a copy that anyone could read](bugs/import-utf16-leaks-copy.md)
-- [`integrity_check` reported a busy error as a finding](bugs/integrity-check-gives-busy-as-row.md)
-- [After an interrupted reset, a driver's `commit()` succeeds with nothing saved](bugs/interrupted-reset-loses-transaction.md)
-- [With `SQLITE_DEBUG`, SQLite 3.44 aborts if tracing is turned off beside an open statement](bugs/known-debug-build-aborts-as-tracing-stops.md)
-- [A database that was attached to one in memory answered from the past](bugs/known-exclusive-mode.md)
-- [After a busy inner `RELEASE`, the driver's `ROLLBACK TO` hides the real error](bugs/known-failed-release-loses-savepoint.md)
+- [`integrity_check` reported a busy error as a finding (partly open)](bugs/integrity-check-gives-busy-as-row.md)
+- [After an interrupted reset, a driver's `commit()` succeeds with nothing saved (partly open)](bugs/interrupted-reset-loses-transaction.md)
+- [With `SQLITE_DEBUG`, SQLite 3.44 aborts if tracing is turned off beside an open statement (open)](bugs/known-debug-build-aborts-as-tracing-stops.md)
+- [A database that was attached to one in memory answered from the past (partly open)](bugs/known-exclusive-mode.md)
+- [After a busy inner `RELEASE`, the driver's `ROLLBACK TO` hides the real error (open)](bugs/known-failed-release-loses-savepoint.md)
 - [A statement was run again after code of the application had seen its first run](bugs/known-function-write-is-lost.md)
-- [A failed write to an R-tree kept its snapshot](bugs/known-kept-snapshot.md)
+- [A failed write to an R-tree kept its snapshot (partly open)](bugs/known-kept-snapshot.md)
 - [A crash left an attached local file corrupt](bugs/known-local-file-traps.md)
-- [A row that RETURNING had given was lost while the owner was sound](bugs/known-returning-row-is-lost.md)
+- [A row that RETURNING had given was lost while the owner was sound (partly open)](bugs/known-returning-row-is-lost.md)
 - [Rebalancing gave databases away while the pack store was down](bugs/rebalancing-in-pack-outage.md)
-- [A cache that could not be lowered let `RETURNING` give a row far past the size limit](bugs/returning-row-passes-size-limit.md)
-- [A predicate lock that had lapsed was given back after a failover](bugs/lapsed-predicate-lock-is-reclaimed.md)
+- [A cache that could not be lowered let `RETURNING` give a row far past the size limit (partly open)](bugs/returning-row-passes-size-limit.md)
+- [A predicate lock that had lapsed was given back after a failover (partly open)](bugs/lapsed-predicate-lock-is-reclaimed.md)
 - [A large commit took its tenant down](bugs/large-commit-takes-tenant-down.md)
 - [The report of a lost row went to a call that ignored it](bugs/late-report-is-swallowed.md)
 - [A line of losers overflowed the stack](bugs/line-of-losers-overflows-stack.md)
-- [A listed file was written locally on a machine that had no note](bugs/listed-file-is-written-locally.md)
+- [A listed file was written locally on a machine that had no note (partly open)](bugs/listed-file-is-written-locally.md)
 - [Any local user could read Ceph's keys and every tenant's pages](bugs/local-user-reads-cluster-keys.md)
 - [A write to a local file committed alone after its transaction had failed](bugs/local-write-commits-alone.md)
-- [A log among databases could not be rotated](bugs/log-among-databases-is-not-rotated.md)
+- [A log among databases could not be rotated (partly open)](bugs/log-among-databases-is-not-rotated.md)
 - [A cluster that had lost a group forgot that it was upgraded](bugs/lost-group-forgets-upgrade.md)
-- [A holder that had lost the lock and changed nothing was not told](bugs/lost-mutex-commit-succeeds.md)
+- [A holder that had lost the lock and changed nothing was not told (partly open)](bugs/lost-mutex-commit-succeeds.md)
 - [A backup without its README was taken for a pack store](bugs/lost-readme-changes-history.md)
-- [A lost `RELEASE` costs a false I/O error later](bugs/lost-release-fails-later-use.md)
+- [A lost `RELEASE` costs a false I/O error later (partly open)](bugs/lost-release-fails-later-use.md)
 - [Merges starved a slow writer that retried on new connections](bugs/merges-starve-reader.md)
 - [A backup that lacked a pack lost its later commits, though the pack store had those versions](bugs/missing-pack-is-not-rebuilt.md)
 - [After a change of the schema, a lone write to a virtual table was not run again (partly open)](bugs/module-write-after-schema-change.md)
@@ -216,7 +217,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [Django's `@never_retry` was ignored on a method](bugs/never-retry-is-ignored.md)
 - [A new ext4 disk never joined](bugs/new-ext4-disk-never-joins.md)
 - [Sound OSDs were formatted](bugs/new-monitors-erase-every-osd.md)
-- [A reader that is paused as it begins loses its snapshot after 8 s](bugs/new-snapshot-lapses-early.md)
+- [A reader that is paused as it begins loses its snapshot after 8 s (open)](bugs/new-snapshot-lapses-early.md)
 - [`CREATE TABLE` was busy beside other writers, as if it were a rollback](bugs/new-table-is-taken-for-a-rollback.md)
 - [`pagefold.load` returned, and the program wrote a local file](bugs/node-load-writes-local-file.md)
 - [A Node request answered inside a transaction that then lost (partly open)](bugs/node-answer-before-lost-commit.md)
@@ -226,7 +227,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [In Node, what was left of a lost attempt wrote beside its repeat](bugs/node-retry-saves-twice.md)
 - [In Node, a job that scheduled its own next run grew slower each time](bugs/node-retry-slows-for-ever.md)
 - [`query_only=-1` left a connection read-only](bugs/odd-query-only-sticks.md)
-- [An old cluster went on taking commits after its database was recovered](bugs/old-cluster-commits-after-recovery.md)
+- [An old cluster went on taking commits after its database was recovered (partly open)](bugs/old-cluster-commits-after-recovery.md)
 - [After a recovery from a live cluster, the time of a lost commit gave an older state](bugs/lost-times-answer-after-recovery.md)
 - [A newcomer stood in for the OSD that had the data](bugs/old-osd-wins-once-others-are-out.md)
 - [Version 3's `recover` took an abandoned history](bugs/old-recover-takes-wrong-history.md)
@@ -235,20 +236,20 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A listed file was not one database](bugs/one-file-one-database.md)
 - [A link that was broken one way stopped the pack store](bugs/one-way-link-hangs-packs.md)
 - [A query hung beside an integrity check that was not reset](bugs/open-check-hangs-reads.md)
-- [The first time that an `INSERT … RETURNING` is left open, the next statements fail](bugs/open-insert-fails-next-statement.md)
-- [A connection that was closed in good order lost a row that `RETURNING` had given](bugs/orderly-close-loses-returned-row.md)
-- [An application that logged its SQL lost our safeguards](bugs/own-trace-callback-deafens.md)
+- [The first time that an `INSERT … RETURNING` is left open, the next statements fail (partly open)](bugs/open-insert-fails-next-statement.md)
+- [A connection that was closed in good order lost a row that `RETURNING` had given (partly open)](bugs/orderly-close-loses-returned-row.md)
+- [An application that logged its SQL lost our safeguards (partly open)](bugs/own-trace-callback-deafens.md)
 - [What owners kept for a tenant was charged to nobody](bugs/owners-memory-is-uncharged.md)
 - [A padded file was measured and checked](bugs/padding-is-measured.md)
-- [Writers that are validated by pages can starve beside those of rows](bugs/page-writers-starve.md)
+- [Writers that are validated by pages can starve beside those of rows (partly open)](bugs/page-writers-starve.md)
 - [Commits that waited for ids kept all of the log](bugs/parked-commits-stop-all-writers.md)
 - [What a program printed to a closed stream went to the server](bugs/printing-reaches-the-server.md)
 - [A query in a profile callback ended a failed transaction unseen](bugs/profile-callback-ends-transaction.md)
-- [A query in a profile callback was an I/O error](bugs/profile-callback-meets-our-pragma.md)
+- [A query in a profile callback was an I/O error (partly open)](bugs/profile-callback-meets-our-pragma.md)
 - [A query in a trace callback keeps `ALTER TABLE` busy](bugs/query-in-trace-callback-keeps-alter-busy.md)
 - [A read token could keep moving its database](bugs/read-token-moves-database.md)
 - [A read token can stop its database's writers by keeping a snapshot open (open)](bugs/read-token-pins-history.md)
-- [With `writers=one`, a transaction that only read kept the writers out](bugs/reader-takes-the-lock.md)
+- [With `writers=one`, a transaction that only read kept the writers out (partly open)](bugs/reader-takes-the-lock.md)
 - [What owners remember of their last commits was charged to nobody](bugs/recent-changes-are-charged-to-nobody.md)
 - [`undrop --replace` dropped one database and could bring back neither](bugs/replace-over-limit-leaves-none.md)
 - [`recover --verify` did not read a database that the backup lacked](bugs/recover-verify-skips-unbacked.md)
@@ -262,37 +263,37 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A commit with an attached file failed once a working directory had been removed](bugs/removed-folder-fails-commit.md)
 - [A second server started on a folder whose lock file had been removed](bugs/removed-lock-file-admits-second-server.md)
 - [A repair did nothing if the checkpoints were lost too](bugs/repair-without-checkpoint-exits-0.md)
-- [Removing or replacing a listed file did nothing, and said nothing](bugs/replaced-file-keeps-old-data.md)
-- [A request whose first effect came inside a transaction was left half done](bugs/request-left-half-done.md)
+- [Removing or replacing a listed file did nothing, and said nothing (partly open)](bugs/replaced-file-keeps-old-data.md)
+- [A request whose first effect came inside a transaction was left half done (partly open)](bugs/request-left-half-done.md)
 - [A repeated function saved its object over the winner's row](bugs/repeat-keeps-lost-id.md)
 - [`pagefold.transaction` could not win after a conflict (partly open)](bugs/transaction-helper-never-wins.md)
 - [Django kept the id of a content type that was never saved](bugs/repeat-keeps-lost-content-type.md)
-- [Django's repeat kept what the lost attempt had refreshed, and its parents (open)](bugs/repeat-keeps-refreshed-values.md)
+- [Django's repeat kept what the lost attempt had refreshed, and its parents (partly open)](bugs/repeat-keeps-refreshed-values.md)
 - [Django's repeat saved the lost attempt's `request.user` (partly open)](bugs/repeat-keeps-lost-user.md)
-- [A request in Node read, or joined, another's attempt](bugs/request-meets-anothers-attempt.md)
+- [A request in Node read, or joined, another's attempt (partly open)](bugs/request-meets-anothers-attempt.md)
 - [A failed transaction in Node outlasted its request (partly open)](bugs/failed-transaction-outlasts-request.md)
 - [A Node request that could not be repeated took no lock (open)](bugs/node-final-attempt-takes-no-lock.md)
 - [With a copy of `process.env`, Node wrote a local file](bugs/node-copied-env-writes-local-file.md)
 - [A second copy of the Node package fails in the same process (open)](bugs/node-package-loaded-twice.md)
-- [A view that gathered two transactions was left half done](bugs/gathered-transactions-half-done.md)
+- [A view that gathered two transactions was left half done (partly open)](bugs/gathered-transactions-half-done.md)
 - [In Python, a streamed response's transactions take no lock (open)](bugs/streamed-response-takes-no-lock.md)
 - [A Django request was left half done by a write outside a transaction (partly open)](bugs/lone-write-left-half-done.md)
 - [`save()` inside Django's `iterator()` is left half done (open)](bugs/save-inside-iterator.md)
 - [SQLAlchemy refused `BEGIN EXCLUSIVE` and `VACUUM`](bugs/sqlalchemy-refuses-begin.md)
-- [On a new machine a program took its database for new, and emptied it](bugs/run-hides-existing-database.md)
+- [On a new machine a program took its database for new, and emptied it (partly open)](bugs/run-hides-existing-database.md)
 - [`run` gives each machine every tenant's file (open)](bugs/each-machine-gets-every-tenant.md)
 - [In an outage `run` did not count notes that were written by hand](bugs/handwritten-note-in-outage.md)
-- [After one boot in 1970, no drop ever ended](bugs/reset-clock-keeps-drops-for-ever.md)
-- [A live holder lost its lock with its connection](bugs/reset-connection-loses-lock.md)
+- [After one boot in 1970, no drop ever ended (partly open)](bugs/reset-clock-keeps-drops-for-ever.md)
+- [A live holder lost its lock with its connection (partly open)](bugs/reset-connection-loses-lock.md)
 - [In Python, work ran again though its thread had saved something, or would](bugs/restart-repeats-threads-commit.md)
-- [A server that had just started was not overruled when its date stepped](bugs/restarted-server-not-overruled.md)
+- [A server that had just started was not overruled when its date stepped (partly open)](bugs/restarted-server-not-overruled.md)
 - [A date that is a little ahead refuses the oldest part of the window (open)](bugs/fast-clock-refuses-window.md)
 - [A lone server that kept crashing never took a write](bugs/restarts-keep-writers-out.md)
 - [Pages that a file lost before a base were in no commit's list](bugs/restore-across-lost-interval-corrupts.md)
 - [`import --retire` left the old file usable, and trusted its folder](bugs/retire-loses-writes.md)
 - [A wrong pattern gave a retired file a new, empty database](bugs/retired-file-opens-empty-database.md)
 - [A file that was never imported opened as empty, with no warning](bugs/unimported-file-opens-empty-in-silence.md)
-- [A local file among databases could not be written](bugs/local-file-among-databases-cannot-write.md)
+- [A local file among databases could not be written (partly open)](bugs/local-file-among-databases-cannot-write.md)
 - [A thread with a very small stack crashes as it opens a database (partly open)](bugs/small-stack-crashes.md)
 - [`@pagefold.retry` ran a function again after it had committed](bugs/retry-repeats-saved-transaction.md)
 - [A row that Django saved outside a transaction kept other requests from being served again](bugs/returning-keeps-other-requests-from-repeating.md)
@@ -305,9 +306,9 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [`pagefold run` made an ignored SIGPIPE fatal](bugs/run-makes-sigpipe-fatal.md)
 - [What `pagefold run` needs and leaves got in the way](bugs/run-trips-over-its-own-signs.md)
 - [A write of what an old snapshot held succeeded, and was not saved](bugs/same-value-write-is-lost.md)
-- [A write beside slow changes of the schema waited many times its busy timeout](bugs/schema-changes-outlast-busy-timeout.md)
+- [A write beside slow changes of the schema waited many times its busy timeout (partly open)](bugs/schema-changes-outlast-busy-timeout.md)
 - [With a rack lost, the guard went up and stayed up](bugs/second-osd-restart-stops-cell.md)
-- [sqlite3_serialize gave zeros for a page](bugs/serialize-leaves-out-pages.md)
+- [sqlite3_serialize gave zeros for a page (partly open)](bugs/serialize-leaves-out-pages.md)
 - [The server filled its own disk's reserve](bugs/server-eats-its-disk-reserve.md)
 - [Rows that share their overflow pages made `diff` take memory without bound](bugs/shared-overflow-swells-diff.md)
 - [Safeguards were off under a VFS shim, and in a build that locks exclusively](bugs/shim-disables-safeguards.md)
@@ -321,7 +322,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A conflict was an I/O error for a large blob behind a local file](bugs/spilling-blob-is-io-error.md)
 - [`pagefold sql` treated foreign keys otherwise than SQLite](bugs/sql-commits-broken-foreign-keys.md)
 - [`pagefold sql` reported a failure for a file that it had applied](bugs/sql-fails-though-applied.md)
-- [`pagefold sql` left indexes that were corrupt for the applications' SQLite](bugs/sql-uses-another-sqlite.md)
+- [`pagefold sql` left indexes that were corrupt for the applications' SQLite (partly open)](bugs/sql-uses-another-sqlite.md)
 - [Under SQLAlchemy, `PRAGMA foreign_keys=OFF` was ignored](bugs/sqlalchemy-ignores-foreign-keys-off.md)
 - [Under SQLAlchemy, some queries took the lock, and some writers did not](bugs/sqlalchemy-locks-for-wrong-statements.md)
 - [A starved server was still given databases](bugs/starved-server-is-given-databases.md)
@@ -333,28 +334,28 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A tenant's admin could take the loans that are meant for backups](bugs/tenant-takes-backups-loans.md)
 - [A blocked signal killed the program](bugs/thread-takes-blocked-signal.md)
 - [In Python, threads that wrote for one request locked each other out](bugs/threads-of-one-request-lock-each-other-out.md)
-- [A holder whose tenant is held back can miss the grace period of a failover](bugs/throttled-holder-misses-failover.md)
+- [A holder whose tenant is held back can miss the grace period of a failover (partly open)](bugs/throttled-holder-misses-failover.md)
 - [In Python, a query that failed gave its first rows and no error](bugs/timer-hides-query-error.md)
 - [A timer's signals defeated the timeouts](bugs/timer-signal-hangs-commit.md)
 - [A storm of TLS handshakes never ended](bugs/tls-reconnect-storm-never-ends.md)
 - [A store that lost power in a write proved nothing](bugs/torn-store-proves-nothing.md)
 - [What a trace callback did on its own connection went unseen](bugs/trace-callback-uses-connection.md)
-- [RETURNING under a trace callback held up every writer](bugs/traced-returning-holds-up-writers.md)
+- [RETURNING under a trace callback held up every writer (partly open)](bugs/traced-returning-holds-up-writers.md)
 - [A Node transaction stalls while it awaits a job that is in `retry` (open)](bugs/transaction-waits-for-its-own-job.md)
-- [A transaction over a Pagefold database and a local file is saved by half](bugs/two-files-commit-by-half.md)
+- [A transaction over a Pagefold database and a local file is saved by half (open)](bugs/two-files-commit-by-half.md)
 - [`ROLLBACK TO` after a lost commit over two files gives `SQLITE_DONE` (open)](bugs/rollback-to-gives-done.md)
 - [Two cells whose pack stores hang can have a healthy cell's commits refused (open)](bugs/two-hung-cells-refuse-a-third.md)
-- [The one writer was busy for the padding of its file](bugs/one-writer-is-busy-for-padding.md)
+- [The one writer was busy for the padding of its file (partly open)](bugs/one-writer-is-busy-for-padding.md)
 - [A forked child kept a dead holder's lock for 3 s](bugs/child-keeps-dead-holders-lock.md)
 - [Our errors made TypeORM lose count of its transactions](bugs/typeorm-loses-count.md)
 - [TypeORM mixes up transactions that overlap (its own bug, partly worked round)](bugs/typeorm-mixes-up-transactions.md)
-- [A driver's ROLLBACK failed, and it never committed again](bugs/typeorm-stops-committing.md)
+- [A driver's ROLLBACK failed, and it never committed again (partly open)](bugs/typeorm-stops-committing.md)
 - [A conflict of a write that changed nothing gives `SQLITE_INTERRUPT`](bugs/unchanged-write-is-interrupted.md)
-- [A commit beside a second database is busy for an unrelated one](bugs/unrelated-commit-makes-busy.md)
+- [A commit beside a second database is busy for an unrelated one (partly open)](bugs/unrelated-commit-makes-busy.md)
 - [Uploads and predicate locks passed the limits on size](bugs/upload-passes-size-limits.md)
 - [VACUUM failed after a recovery around a missing pack](bugs/vacuum-fails-after-salvage.md)
 - [A name that had vanished from one store and its copy was created anew](bugs/vanished-name-is-created-anew.md)
-- [A record that vanished from one store spread to a second, and the sound one was erased](bugs/vanished-record-spreads.md)
+- [A record that vanished from one store spread to a second, and the sound one was erased (partly open)](bugs/vanished-record-spreads.md)
 - [`verify --all` failed on a busy database that was older than its window](bugs/verify-all-never-passes.md)
 - [`recover --verify` passed a database whose checkpoints were lost with its packs](bugs/verify-passes-lost-packs.md)
 - [`recover --verify` undid a drop](bugs/verify-undoes-drop.md)
@@ -365,7 +366,7 @@ reported. Those of the bugs that are [still open](../README.md#known-issues) are
 - [A waiting commit used loose ids after they had been made exact](bugs/waiting-commit-uses-loose-ids.md)
 - [Opens that waited for a dead store kept a tenant's healthy databases from being opened](bugs/waiting-opens-shut-tenant-out.md)
 - [`journal_mode=WAL` left the journal off](bugs/wal-leaves-journal-off.md)
-- [A write beside a long migration failed with `SQLITE_SCHEMA`](bugs/write-beside-migration-gives-schema-error.md)
+- [A write beside a long migration failed with `SQLITE_SCHEMA` (partly open)](bugs/write-beside-migration-gives-schema-error.md)
 - [Beside a migration, a write to an attached database starved, and others were busy early](bugs/write-beside-migration-starves.md)
 - [A long file of free pages hung `verify --all`](bugs/writer-hangs-verify-all.md)
 - [A writer could make `verify` report damage](bugs/writer-makes-verify-report-damage.md)

@@ -20,7 +20,7 @@ validation would have let one rowid allocation commit twice.
 
 A **reservation** is the exclusive lock or a predicate lock. It lives in validation (`validator/reservations.rs`, rule 11), which
 refuses every commit that might break one. The scheduler decides only who asks next, and has a refused commit wait. The tests in
-`tests/promises/rows/validation.rs` use no scheduler at all.
+`crates/sequencer/tests/promises/rows/validation.rs` use no scheduler at all.
 
 - It is granted by an answer that means nothing else: `Locked` or `PredicateLocked`. `WriterHints::alone` stays as advice for large
   writers.
@@ -78,6 +78,6 @@ Taking the time limit away made everything that a *waiting* commit holds unlimit
 
 - Against a server of version 3 the client asks to be alone, as before, with the old risks.
 - A holder's commit is still refused if its one statement takes the file more than 64 MiB past its limit on size, and SQLite has
-  kept all of that in its cache. [commit-check.md](commit-check.md#a-fallback-that-is-safe) says how the other refusals were cured.
+  kept all of that in a cache that [could not be bounded](bugs/returning-row-passes-size-limit.md). [commit-check.md](commit-check.md#a-fallback-that-is-safe) says how the other refusals were cured.
 - A holder that is frozen keeps its reservation for as long as its tenant is held back without a break.
 - The counts of waits and conflicts in `pagefold hot` are still kept by root page across a change of the schema. They decide nothing.

@@ -52,6 +52,7 @@ again, even one that saw nothing that was lost.
 Version numbers must not be used again, and nobody knows how many were lost. Adding a large constant fails when the same
 backup is recovered twice. But each commit's time is at least a microsecond after the last one's, so no version is ever
 higher than its time in microseconds. The recovery's own commit therefore takes its time as its version.
+Under a date that is behind the checkpoint it [leaps](bugs/second-recovery-reuses-versions.md) instead.
 
 ## Fencing without a lock
 

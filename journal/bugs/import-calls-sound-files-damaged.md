@@ -17,3 +17,4 @@ with an unreadable full-text index. That was worse, and is undone.
 **Cost.** Such a file is checked twice more.
 
 **Still open.** The other forms (`backups/import_refuses_sound_file`). The system's SQLite lacks the application's code too, and 3.40 does not check full-text indexes, so its `ok` proves nothing there.
+For the same lack, no index is compared with its table if one needs the application's function or collation, so a damaged one can pass. No script shows that.

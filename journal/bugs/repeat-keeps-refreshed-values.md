@@ -1,4 +1,4 @@
-# Django's repeat kept what the lost attempt had refreshed, and its parents (open)
+# Django's repeat kept what the lost attempt had refreshed, and its parents (partly open)
 
 **Found by** independent testers of the clients, on d0f86c7, after [the earlier fixes](repeat-keeps-lost-id.md).
 
