@@ -61,16 +61,20 @@ class Answer {
   hold(send, hasLost) {
     const { response } = this;
     const { headersSent, statusCode } = response;
-    const before = [...METHODS, ...FLAGS].map((name) => [name, Object.getOwnPropertyDescriptor(response, name)]);
+    const before = [...METHODS, ...FLAGS, "statusCode"].map((name) => [name, Object.getOwnPropertyDescriptor(response, name)]);
     for (const name of METHODS) response[name] = (...args) => (this.settle(), response[name](...args));
     for (const name of FLAGS) Object.defineProperty(response, name, { configurable: true, get: () => headersSent || !hasLost() });
+    // The program may answer again, with the same status or an error's.
+    let [latest, isSetAgain] = [statusCode, false];
+    const set = (code) => ([latest, isSetAgain] = [code, hasLost()]);
+    Object.defineProperty(response, "statusCode", { configurable: true, get: () => latest, set });
     const timer = setImmediate(() => this.settle());
     const { attempt } = this;
     this.held = () => {
       clearImmediate(timer);
       for (const [name, property] of before) property ? Object.defineProperty(response, name, property) : delete response[name];
-      if (hasLost()) return this.drop(statusCode);
-      response.statusCode = statusCode;
+      response.statusCode = hasLost() ? latest : statusCode;
+      if (hasLost()) return this.drop(isSetAgain || latest !== statusCode || statusCode >= 400);
       // What a middleware saves as the response ends is the request's own.
       attempt.run(send);
     };
@@ -87,12 +91,11 @@ class Answer {
     }
   }
 
-  drop(statusCode) {
+  drop(keepsStatus) {
     const { response } = this;
     if (response.headersSent) return response.destroy();
     this.wasDropped = true;
-    // The program may answer again, and may have set an error's status for that already.
-    if (response.statusCode === statusCode && statusCode < 400) Object.assign(response, this.status);
+    if (!keepsStatus) Object.assign(response, this.status);
     for (const name of ["Content-Length", "ETag"]) response.removeHeader(name);
   }
 

@@ -28,7 +28,11 @@ Nor is an answer in a transaction that gave way while it had only read, or that 
 A trial held that answer, and dropped it if a write was then refused. The script's client got 500. But a handler that sent a true read, and caught the error of a write that did not matter, then gave no answer at all. So it was left out.
 
 **New with this fix** (`programs/held_answer_is_never_sent`), and found by the second tester. A handler that runs a lost transaction again by itself, and does not answer again, is saved and gives no answer.
-If it answers again, the status is the one from before the request. One that ends the socket right after the response sends nothing. No fix was tried. The hold is kept, since the old bug lost acknowledged writes in ordinary use.
+A trial sent the held answer once the handler had committed after all. Under Express the client was then told of seat 0, where seat 10 was saved. No answer is better than a wrong one, so it was left out.
+If it answers again and sets no status, that is the one from before the request, since the answer may report the error. The hold is kept, since the old bug lost acknowledged writes in ordinary use.
+
+**A status that was set again** was taken for the dropped answer's if it was the same, so a second `response.status(201).json(order)` gave 200. The hold now notices any status that is set after the loss.
+Test: "a handler that runs its lost transaction again by itself is answered with the status that it sets again".
 
 **Test.** In `tests/tests/clients/package.js`: "an answer inside a transaction is not sent if that loses, and the request is repeated", and the next five. Also "an answer is not dropped for a job that has its own retry", and the next.
 With Express, its sessions and compression, and four processes, 480 of 480 requests were answered and saved, under each of `db.transaction`, TypeORM and Knex.

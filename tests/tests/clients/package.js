@@ -232,6 +232,16 @@ test("so it is if its transaction has given way, unless that had only read or ro
   }
 });
 
+test("a handler that runs its lost transaction again by itself is answered with the status that it sets again", async () => {
+  const book = db.transaction((response) => {
+    db.prepare("UPDATE counter SET n = ?").run(count(db) + 1);
+    if (++attempts === 1) interfere();
+    send(response, 201, `try ${attempts}`);
+  });
+  const answer = await answerOf((response) => (assert.throws(() => book(response), pagefold.isBusy), book(response)));
+  assert.deepEqual([answer, count()], ["201 try 2 before", 11]);
+});
+
 test("a response can be given to any number of calls, in turn or at once", async () => {
   const step = pagefold.retry(async () => {});
   const answer = await answerOf(async (response) => {
