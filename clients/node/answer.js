@@ -12,6 +12,10 @@ const LONGEST_SILENCE_MS = 1000;
 const copy = (value) => (Array.isArray(value) ? [...value] : value);
 const isChunk = (it) => it === undefined || it === null || ["string", "function"].includes(typeof it) || it instanceof Uint8Array;
 
+function restore(object, properties) {
+  for (const [name, property] of properties) property ? Object.defineProperty(object, name, property) : delete object[name];
+}
+
 // For each `end` of ours, the answers of the calls that are under way.
 const wrappers = new WeakMap();
 
@@ -30,6 +34,17 @@ function wrapEnd(response) {
   };
   wrappers.set(response.end, answers);
   return answers;
+}
+
+// Puts off closing `socket` for any caller that `mustWait`. The function that it returns stops that, and gives the calls that were put off.
+function putOffClosing(socket, mustWait) {
+  const calls = [];
+  const before = (socket ? ["destroy", "end"] : []).map((name) => [name, Object.getOwnPropertyDescriptor(socket, name)]);
+  for (const [name] of before) {
+    const close = socket[name];
+    socket[name] = (...args) => (mustWait() ? (calls.push(() => socket[name](...args)), socket) : close.apply(socket, args));
+  }
+  return () => (restore(socket, before), calls);
 }
 
 class Answer {
@@ -70,13 +85,16 @@ class Answer {
     Object.defineProperty(response, "statusCode", { configurable: true, get: () => latest, set });
     const timer = setImmediate(() => this.settle());
     const { attempt } = this;
+    // A close that follows the answer is sent or dropped with it.
+    const takeCloses = putOffClosing(response.socket, () => this.held && lineage().includes(attempt) && !hasLost());
     this.held = () => {
       clearImmediate(timer);
-      for (const [name, property] of before) property ? Object.defineProperty(response, name, property) : delete response[name];
+      restore(response, before);
+      const closes = takeCloses();
       response.statusCode = hasLost() ? latest : statusCode;
       if (hasLost()) return this.drop(isSetAgain || latest !== statusCode || statusCode >= 400);
       // What a middleware saves as the response ends is the request's own.
-      attempt.run(send);
+      for (const call of [send, ...closes]) attempt.run(call);
     };
   }
 

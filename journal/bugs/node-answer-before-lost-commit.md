@@ -34,6 +34,9 @@ If it answers again and sets no status, that is the one from before the request,
 **A status that was set again** was taken for the dropped answer's if it was the same, so a second `response.status(201).json(order)` gave 200. The hold now notices any status that is set after the loss.
 Test: "a handler that runs its lost transaction again by itself is answered with the status that it sets again".
 
+**A socket that was closed right after the answer** took the held answer with it. With Express and four processes, none of 400 requests was answered. A close by the request's own code
+now waits with the answer, and is dropped with it. All 400 are answered and saved. Test: "a handler that closes its socket after the answer is still answered".
+
 **Test.** In `tests/tests/clients/package.js`: "an answer inside a transaction is not sent if that loses, and the request is repeated", and the next five. Also "an answer is not dropped for a job that has its own retry", and the next.
 With Express, its sessions and compression, and four processes, 480 of 480 requests were answered and saved, under each of `db.transaction`, TypeORM and Knex.
 

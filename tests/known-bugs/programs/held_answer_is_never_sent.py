@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A Node request answers inside its transaction and is saved, but its client gets no answer.
 
-redoes: its COMMIT loses, and it runs the transaction again by itself without a second answer.   closes: it ends the socket after the response.
+redoes: its COMMIT loses, and it runs the transaction again by itself without a second answer.   closes: it ends the socket after the response, which is mended.
 No fault. The control has the same rival as the first, and leaves the repeat to `retry`.
 """
 from lib import *

@@ -242,6 +242,21 @@ test("a handler that runs its lost transaction again by itself is answered with 
   assert.deepEqual([answer, count()], ["201 try 2 before", 11]);
 });
 
+test("a handler that closes its socket after the answer is still answered", async () => {
+  for (const close of ["end", "destroy", "destroySoon"]) {
+    db.exec("UPDATE counter SET n = 0");
+    attempts = 0;
+    const book = db.transaction((response) => {
+      db.prepare("UPDATE counter SET n = ?").run(count(db) + 1);
+      if (++attempts === 1) interfere();
+      const { socket } = response;
+      send(response, 201, `try ${attempts}`);
+      socket[close]();
+    });
+    assert.deepEqual([await answerOf(book), count()], ["201 try 2 before", 11]);
+  }
+});
+
 test("a response can be given to any number of calls, in turn or at once", async () => {
   const step = pagefold.retry(async () => {});
   const answer = await answerOf(async (response) => {
