@@ -2,6 +2,7 @@
 // has had its chance to commit, which is the next turn of the event loop at the latest. This takes no lock and throws nothing.
 
 const { ServerResponse } = require("node:http");
+const { Http2ServerResponse } = require("node:http2");
 const { lineage } = require("./attempt");
 
 // A program that goes on to use the response must find it as it would have.
@@ -11,6 +12,19 @@ const LONGEST_SILENCE_MS = 1000;
 
 const copy = (value) => (Array.isArray(value) ? [...value] : value);
 const isChunk = (it) => it === undefined || it === null || ["string", "function"].includes(typeof it) || it instanceof Uint8Array;
+// This calls no getter. Hono's for `res` would make a response.
+const field = (it, name) => Object.getOwnPropertyDescriptor(it ?? {}, name)?.value;
+const isHttp2 = (it) => it instanceof Http2ServerResponse;
+// With no error, an HTTP/2 stream would end as a whole answer does.
+const cutOff = (response) => response.destroy(isHttp2(response) ? new Error("the answer's transaction has lost") : undefined);
+
+// Returns a function that has Koa forget what a dropped answer has set. It would give the next one a 404, or not send it.
+function keepKoaContext(context) {
+  if (!context?.response) return () => {};
+  const { respond, response } = context;
+  const { _body, _explicitStatus } = response;
+  return () => ((context.respond = respond), Object.assign(response, { _body, _explicitStatus }));
+}
 
 function restore(object, properties) {
   for (const [name, property] of properties) property ? Object.defineProperty(object, name, property) : delete object[name];
@@ -53,9 +67,13 @@ class Answer {
   held = null;
   wasDropped = false;
 
-  constructor(response) {
+  constructor(response, args) {
     this.response = response;
-    this.status = { statusCode: response.statusCode, statusMessage: response.statusMessage };
+    // Any job may be given Koa's context or Fastify's reply, and would not answer again. So there only the attempt's own answer is held.
+    this.holdsAnyCaller = args.includes(response) && !isHttp2(response);
+    this.rewindContext = keepKoaContext(args.find((it) => field(it, "res") === response));
+    this.status = { statusCode: response.statusCode };
+    if (!isHttp2(response)) this.status.statusMessage = response.statusMessage;
     this.headers = Object.entries(response.getHeaders()).map(([name, value]) => [name, copy(value)]);
     this.peers = wrapEnd(response).add(this);
   }
@@ -66,6 +84,7 @@ class Answer {
     // As in `response.json(order).end()`, where the second does nothing.
     if (this.held && !args.length && response.writableEnded) return true;
     this.settle();
+    if (!this.holdsAnyCaller && !lineage().includes(attempt)) return false;
     const isValid = isChunk(args[0]) && response.statusCode >= 100 && response.statusCode < 1000;
     const watch = (connection) => connection.watchForLoss([attempt, ...lineage()], response.statusCode >= 400) ?? [];
     const atRisk = isValid && !response.writableEnded && !attempt.isOver ? [...attempt.transactions].flatMap(watch) : [];
@@ -86,7 +105,7 @@ class Answer {
     const timer = setImmediate(() => this.settle());
     const { attempt } = this;
     // A close that follows the answer is sent or dropped with it.
-    const takeCloses = putOffClosing(response.socket, () => this.held && lineage().includes(attempt) && !hasLost());
+    const takeCloses = putOffClosing(!isHttp2(response) && response.socket, () => this.held && lineage().includes(attempt) && !hasLost());
     this.held = () => {
       clearImmediate(timer);
       restore(response, before);
@@ -105,13 +124,13 @@ class Answer {
       held?.();
     } catch (error) {
       process.emitWarning(error);
-      this.response.destroy();
+      cutOff(this.response);
     }
   }
 
   drop(keepsStatus) {
     const { response } = this;
-    if (response.headersSent) return response.destroy();
+    if (response.headersSent) return cutOff(response);
     this.wasDropped = true;
     if (!keepsStatus) Object.assign(response, this.status);
     for (const name of ["Content-Length", "ETag"]) response.removeHeader(name);
@@ -124,13 +143,18 @@ class Answer {
     if (!this.wasDropped || response.headersSent) return;
     this.wasDropped = false;
     // A program that believes it has answered would leave its client waiting for ever.
-    if (!isRepeated) return void setTimeout(() => response.headersSent || response.destroy(), LONGEST_SILENCE_MS).unref();
+    if (!isRepeated) return void setTimeout(() => response.headersSent || cutOff(response), LONGEST_SILENCE_MS).unref();
     Object.assign(response, this.status);
+    this.rewindContext();
     for (const name of response.getHeaderNames()) response.removeHeader(name);
     for (const [name, value] of this.headers) response.setHeader(name, copy(value));
   }
 }
 
-const watchAnswers = (args) => args.filter((it) => it instanceof ServerResponse).map((it) => new Answer(it));
+function watchAnswers(args) {
+  // Fastify's reply has it as `raw`, and Koa's context as `res`.
+  const responses = args.flatMap((it) => [it, field(it, "raw"), field(it, "res")]).filter((it) => it instanceof ServerResponse || isHttp2(it));
+  return [...new Set(responses)].map((it) => new Answer(it, args));
+}
 
 module.exports = { watchAnswers };

@@ -22,7 +22,8 @@ An answer now waits only for a transaction of the handler's own attempt, or of o
 which can keep a `catch` from its `ROLLBACK`, or end the process if a stream calls it.
 
 **Still open** (`programs/answer_comes_before_lost_commit`). A longer hold would stall a handler that waits for its response to finish, so an answer still goes out if its
-transaction then waits for a timer or a socket. What `write` sends is not held. Nor is a response that is not an `http.ServerResponse`, or not an argument of the function in `retry`, as Koa's is not.
+transaction then waits for a timer or a socket. What `write` sends is not held. Nor is a response that is not Node's own, or that the function in `retry` is not given.
+With HTTP/2, `writeHead` sends the status at once, and only the rest is cut off. That is the whole of a 204.
 
 Nor is an answer in a transaction that gave way while it had only read, or that has caught the error for that (`programs/answer_after_giving_way_is_not_held`).
 A trial held that answer, and dropped it if a write was then refused. The script's client got 500. But a handler that sent a true read, and caught the error of a write that did not matter, then gave no answer at all. So it was left out.
@@ -36,6 +37,11 @@ Test: "a handler that runs its lost transaction again by itself is answered with
 
 **A socket that was closed right after the answer** took the held answer with it. With Express and four processes, none of 400 requests was answered. A close by the request's own code
 now waits with the answer, and is dropped with it. All 400 are answered and saved. Test: "a handler that closes its socket after the answer is still answered".
+
+**Fastify, Koa and HTTP/2.** `retry` now also finds the response as an argument's own `raw` or `res`, and takes HTTP/2's. There it holds only what the attempt's own code answers, since any job may be given the context.
+With four processes on one row, 290 of Koa's 400 answers were false, and 246 of Fastify's. Now none is. Koa's are repeated, for which its context must forget the dropped answer, or the repeat's `ctx.body` was never sent.
+Fastify calls `writeHead` first, so a request that loses is not repeated and its connection is closed, as 260 of the 400 were. If the program or an inner `retry` runs the transaction again, it is saved with no answer, where it had the lost one's.
+Tried with Fastify 5 and Koa 2 and 3, over both protocols. This needs the two fixes above. Tests: "an answer through Koa's context is held too, and the repeat finds that as it was", and those that follow.
 
 **Test.** In `tests/tests/clients/package.js`: "an answer inside a transaction is not sent if that loses, and the request is repeated", and the next five. Also "an answer is not dropped for a job that has its own retry", and the next.
 With Express, its sessions and compression, and four processes, 480 of 480 requests were answered and saved, under each of `db.transaction`, TypeORM and Knex.

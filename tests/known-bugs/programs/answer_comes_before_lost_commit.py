@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A Node request that answers inside its transaction takes no lock for that. If the COMMIT loses, it is acknowledged and not saved.
 
-`retry` holds back only the `end` of Node's own response, so this one is of another kind, as Fastify's `reply` is.
+`retry` holds back only the `end` of Node's own response, so this one is of another kind.
 No fault. The control calls `noteEffects()` just before it answers.
 """
 from lib import *

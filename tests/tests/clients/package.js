@@ -122,12 +122,12 @@ test("a streamed report keeps its snapshot while another process writes", async 
 });
 
 // What a client gets from a handler in `retry`, over HTTP.
-async function answerOf(handler) {
+async function answerOf(handler, wrap = (response) => response) {
   const serve = pagefold.retry(handler, { timeout: 60_000 });
   let served;
   const site = require("node:http").createServer((request, response) => {
     response.setHeader("Set-Cookie", ["before"]);
-    served = serve(response).catch(() => response.headersSent || response.writeHead(500).end("failed"));
+    served = serve(wrap(response)).catch(() => response.headersSent || response.writeHead(500).end("failed"));
   });
   await once(site.listen(0, "127.0.0.1"), "listening");
   const read = async (it) => [it.status, await it.text(), ...it.headers.getSetCookie()].join(" ");
@@ -255,6 +255,55 @@ test("a handler that closes its socket after the answer is still answered", asyn
     });
     assert.deepEqual([await answerOf(book), count()], ["201 try 2 before", 11]);
   }
+});
+
+const bookAndLoseOnce = db.transaction((reply) => {
+  db.prepare("UPDATE counter SET n = ?").run(count(db) + 1);
+  if (++attempts === 1) interfere();
+  reply(`try ${attempts}`);
+});
+
+test("an answer through Koa's context is held too, and the repeat finds that as it was", async () => {
+  const book = (context) => {
+    assert.deepEqual([context.respond, context.response._explicitStatus], [undefined, undefined]);
+    context.respond = false;
+    context.response._explicitStatus = true;
+    bookAndLoseOnce((text) => send(context.res, 201, text));
+  };
+  assert.deepEqual([await answerOf(book, (res) => ({ res, response: {} })), count()], ["201 try 2 before", 11]);
+});
+
+test("one through Fastify's reply, which writes the head first, is not sent if its transaction loses", async () => {
+  const asFastify = (raw) => Object.defineProperty({ raw }, "sent", { get: () => raw.writableEnded });
+  const book = ({ raw }) => bookAndLoseOnce((text) => raw.writeHead(201).end(text, null, null));
+  assert.deepEqual([await answerOf(book, asFastify), count()], ["none", 10]);
+  assert.deepEqual([await answerOf(book, asFastify), count()], ["201 try 2 before", 11]);
+});
+
+test("so it is with HTTP/2, where a stream whose head has gone ends with an error", async () => {
+  const http2 = require("node:http2");
+  for (const [reply, ...expected] of [
+    [(response, text) => response.end(text), "try 2", 11],
+    [(response, text) => response.writeHead(201).end(text), "none", 10],
+  ]) {
+    db.exec("UPDATE counter SET n = 0");
+    attempts = 0;
+    const serve = pagefold.retry((response) => bookAndLoseOnce((text) => reply(response, text)), { timeout: 60_000 });
+    let served;
+    const site = http2.createServer((_, response) => (served = serve(response).catch(() => {})));
+    await once(site.listen(0, "127.0.0.1"), "listening");
+    const client = http2.connect(`http://127.0.0.1:${site.address().port}`);
+    const answer = await require("node:stream/consumers").text(client.request()).catch(() => "none");
+    await served;
+    client.close(), site.close();
+    assert.deepEqual([answer, count()], expected);
+  }
+});
+
+test("a job that is given the context does not hold an answer that is not its own", async () => {
+  const job = pagefold.retry(() => byHand(() => bookAndLoseOnce(() => {})), { timeout: 60_000 });
+  const answer = await answerOf((res) => Promise.all([job({ res }), send(res, 202, "accepted")]));
+  assert.deepEqual([answer, count(), attempts], ["202 accepted before", 11, 2]);
 });
 
 test("a response can be given to any number of calls, in turn or at once", async () => {
