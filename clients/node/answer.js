@@ -50,6 +50,28 @@ function wrapEnd(response) {
   return answers;
 }
 
+// The replies of Fastify's that are watched.
+const replies = new WeakSet();
+
+// An `onSend` hook that awaits puts the `end` off until after the COMMIT. If that has lost, the answer must not go out.
+function watchReply(reply, answers) {
+  if (typeof reply?.send !== "function" || replies.has(reply)) return;
+  replies.add(reply);
+  const { raw, send } = reply;
+  const { end } = raw;
+  const atRisk = [];
+  reply.send = function (...args) {
+    if (!raw.headersSent) atRisk.push(...[...answers].flatMap((answer) => answer.risks()));
+    return send.apply(this, args);
+  };
+  raw.end = (...args) => {
+    if (atRisk.some((hasLost) => hasLost())) cutOff(raw);
+    // That then sends nothing, but keeps the request from being repeated and saved for a client that has gone.
+    return end.apply(raw, args);
+  };
+  wrappers.set(raw.end, answers);
+}
+
 // Puts off closing `socket` for any caller that `mustWait`. The function that it returns stops that, and gives the calls that were put off.
 function putOffClosing(socket, mustWait) {
   const calls = [];
@@ -76,18 +98,24 @@ class Answer {
     if (!isHttp2(response)) this.status.statusMessage = response.statusMessage;
     this.headers = Object.entries(response.getHeaders()).map(([name, value]) => [name, copy(value)]);
     this.peers = wrapEnd(response).add(this);
+    watchReply(args.find((it) => field(it, "raw") === response), this.peers);
+  }
+
+  // For each transaction that an answer given now depends on, a function that says whether it has lost.
+  risks() {
+    const { attempt, response } = this;
+    if (response.writableEnded || attempt.isOver || !(this.holdsAnyCaller || lineage().includes(attempt))) return [];
+    return [...attempt.transactions].flatMap((it) => it.watchForLoss([attempt, ...lineage()], response.statusCode >= 400) ?? []);
   }
 
   // Returns whether it has taken this call of `end` over.
   intercept(args, send) {
-    const { attempt, response } = this;
+    const { response } = this;
     // As in `response.json(order).end()`, where the second does nothing.
     if (this.held && !args.length && response.writableEnded) return true;
     this.settle();
-    if (!this.holdsAnyCaller && !lineage().includes(attempt)) return false;
     const isValid = isChunk(args[0]) && response.statusCode >= 100 && response.statusCode < 1000;
-    const watch = (connection) => connection.watchForLoss([attempt, ...lineage()], response.statusCode >= 400) ?? [];
-    const atRisk = isValid && !response.writableEnded && !attempt.isOver ? [...attempt.transactions].flatMap(watch) : [];
+    const atRisk = isValid ? this.risks() : [];
     if (atRisk.length) this.hold(send, () => atRisk.some((hasLost) => hasLost()));
     return atRisk.length > 0;
   }

@@ -43,6 +43,10 @@ With four processes on one row, 290 of Koa's 400 answers were false, and 246 of 
 Fastify calls `writeHead` first, so a request that loses is not repeated and its connection is closed, as 260 of the 400 were. If the program or an inner `retry` runs the transaction again, it is saved with no answer, where it had the lost one's.
 Tried with Fastify 5 and Koa 2 and 3, over both protocols. This needs the two fixes above. Tests: "an answer through Koa's context is held too, and the repeat finds that as it was", and those that follow.
 
+**An `onSend` hook of Fastify's that awaits** put the `end` off until the transaction had lost, and 238 of 400 answers were false. `reply.send` now notes the transactions that are open, and the connection is closed
+at the `end` if one has lost. A first form did not end the response, so 283 requests were then repeated and saved for clients that had gone. Now none is.
+Test: "nor is it if a hook of Fastify's has put it off until after the COMMIT".
+
 **Test.** In `tests/tests/clients/package.js`: "an answer inside a transaction is not sent if that loses, and the request is repeated", and the next five. Also "an answer is not dropped for a job that has its own retry", and the next.
 With Express, its sessions and compression, and four processes, 480 of 480 requests were answered and saved, under each of `db.transaction`, TypeORM and Knex.
 

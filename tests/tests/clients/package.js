@@ -280,6 +280,19 @@ test("one through Fastify's reply, which writes the head first, is not sent if i
   assert.deepEqual([await answerOf(book, asFastify), count()], ["201 try 2 before", 11]);
 });
 
+test("nor is it if a hook of Fastify's has put it off until after the COMMIT", async () => {
+  const asFastify = (raw) => ({
+    raw,
+    send: (text) => queueMicrotask(() => raw.writeHead(201).end(text)),
+    get sent() {
+      return raw.writableEnded;
+    },
+  });
+  const book = (reply) => bookAndLoseOnce((text) => reply.send(text));
+  assert.deepEqual([await answerOf(book, asFastify), count()], ["none", 10]);
+  assert.deepEqual([await answerOf(book, asFastify), count()], ["201 try 2 before", 11]);
+});
+
 test("so it is with HTTP/2, where a stream whose head has gone ends with an error", async () => {
   const http2 = require("node:http2");
   for (const [reply, ...expected] of [
