@@ -25,6 +25,8 @@ const WAYS_TO_BEGIN = ["default", "deferred", "immediate", "exclusive"];
 const TAKE_LOCK = "PRAGMA pagefold_take_lock";
 const LONGEST_HOLD_MS = 1500;
 const MOST_PLACES = 10_000;
+// A write beside an open query keeps that one's snapshot, and may never win.
+const MOST_REPEATS = 20;
 const IN_ANOTHERS = "the connection is in another request's transaction";
 const OVERTAKEN = "another writer has got ahead of the transaction, so roll back and try again";
 
@@ -35,6 +37,8 @@ const { get } = statements;
 scratch.close();
 
 const connections = new WeakMap();
+// The databases whose statements may call code of the program's that has effects.
+const mayHaveEffects = new WeakSet();
 // Those whose transaction has the lock by our choice, and not the program's.
 const holders = new Set();
 // The connection for which a function from `db.transaction` is about to begin. That can't await, so nobody joins it.
@@ -101,6 +105,7 @@ class Connection {
     if (this.isOwedRollback(kind) && !this.isOwn()) return run("SELECT 1");
     if (SAVING.includes(kind) || LOCKS.test(sql)) this.clearWay();
     if (kind !== "read") this.admit(kind);
+    if (!this.transaction && kind === "write") return this.open(kind, sql, (sql) => this.runLoneWrite(() => run(sql)));
     if (!this.transaction) return this.open(kind, sql, run);
     // A first read that is expected to lead to a write would wait for the lock.
     if (kind === "read" && this.otherHolders().length) this.ask("PRAGMA schema_version");
@@ -108,6 +113,22 @@ class Connection {
     if (kind === "savepoint") this.transaction.savepoints.add(sql);
     if (kind !== "read" && this.transaction) this.countGuests(kind, sql);
     return result;
+  }
+
+  // Runs a write outside a transaction, and again if it loses when its request can't be repeated. The extension does not do that
+  // for one which calls a function. To take the lock would put most requests in one line.
+  runLoneWrite(run) {
+    const began = performance.now();
+    for (let repeats = 0; repeats < MOST_REPEATS; repeats++) {
+      try {
+        return run();
+      } catch (error) {
+        const [attempt] = underWay();
+        if (!isBusy(error) || !attempt || attempt.canFailWhole() || this.db.inTransaction || mayHaveEffects.has(this.db)) throw error;
+        if (!this.hasManyWriters() || !(performance.now() - began < this.ask("PRAGMA busy_timeout"))) throw error;
+      }
+    }
+    return run();
   }
 
   // Counts the savepoints that others have open in the transaction. If in doubt it counts too many.
@@ -498,6 +519,13 @@ function watchDriver() {
     for (const [, { value }] of ways) Object.defineProperties(value, properties);
     return properties.default.value;
   };
+  for (const name of ["aggregate", "function", "loadExtension", "table"]) {
+    const method = Database.prototype[name];
+    Database.prototype[name] = function (...args) {
+      if (name !== "function" || args[1]?.deterministic !== true) mayHaveEffects.add(this);
+      return method.apply(this, args);
+    };
+  }
   Database.prototype.exec = function (script) {
     const kind = /;\s*\S/.test(script) ? "script" : kindOf(script);
     return watch(this, kind, script, (sql) => exec.call(this, sql));

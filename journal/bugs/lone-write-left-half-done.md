@@ -10,7 +10,12 @@
 The lock was rejected: by default every write in Django is a lone one, so most requests would take turns.
 
 **Still open.** `programs/lone_write_is_left_half_done`. A function of the program's may have effects, so nothing is run again on a connection that has one which is not `deterministic`.
-Node and SQLAlchemy's `AUTOCOMMIT` are as before.
+SQLAlchemy's `AUTOCOMMIT` is as before.
+
+**In Node** the package now does the same, unless the connection has an aggregate, a virtual table of the program's, an extension, or a function that is not `deterministic`.
+With Express and four processes, 107 of 400 requests were half done, and 53 with `PAGEFOLD_SQLITE_INTERNALS=off`. Now none is. For the other connections a trial put the write in `BEGIN EXCLUSIVE`.
+A function that logs through a second connection then waited for its own lock and failed, with no rival at all, and so did `VACUUM`. It was left out.
+Test: "nor is it left half done by a write outside a transaction, unless that may call a function with effects" in `tests/tests/clients/package.js`.
 
 **Test.** `test_nor_is_one_whose_write_outside_a_transaction_calls_a_function` in `tests/tests/clients/middleware.py`.
 

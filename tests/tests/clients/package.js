@@ -1091,6 +1091,22 @@ test("nor is it then left half done", async () => {
   assert.deepEqual([count(), lines()], [1, 1]);
 });
 
+test("nor is it left half done by a write outside a transaction, unless that may call a function with effects", async () => {
+  for (const [deterministic, ...expected] of [
+    [true, false, 11, 2],
+    [false, true, 10, 1],
+  ]) {
+    db.exec("UPDATE counter SET n = 0; DELETE FROM log");
+    attempts = 0;
+    const own = new Database("counter.db", { timeout: 60_000 });
+    own.function("one", { deterministic }, (_) => (++attempts === 1 && interfere(), 1));
+    const pay = pagefold.retry(() => void (insertLine(), own.prepare("UPDATE counter SET n = n * one(n) + 1").run()));
+    const wasBusy = await pay().then(() => false, pagefold.isBusy);
+    own.close();
+    assert.deepEqual([wasBusy, count(), attempts, lines()], [...expected, 1]);
+  }
+});
+
 test("a handler whose first effect comes inside a transaction is not left half done", async () => {
   const ledger = new Database(":memory:").exec("CREATE TABLE payment(x)");
   const pay = () => ledger.exec("INSERT INTO payment VALUES (1)");
