@@ -121,7 +121,8 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [After a cold copy was put back, a parent deleted a later fork's packs](bugs/cold-copy-destroys-fork.md)
 - [After a cold copy was put back, an undropped database was destroyed, or opened empty](bugs/cold-copy-forgets-undrop.md)
 - [After a cold copy was put back, names were wrong before and after `recover` (partly open)](bugs/cold-copy-has-wrong-names.md)
-- [A server that was paused in an `undrop` or a `fork` wakes and undoes a later drop (partly open)](bugs/paused-server-gives-name-back.md)
+- [A server that was paused in an `undrop` or a `fork` wakes and undoes a later drop](bugs/paused-server-gives-name-back.md)
+- [A paused server creates a database late, after it has been dropped (open)](bugs/paused-server-creates-database.md)
 - [After a cold copy of the first group and `recover`, `list` showed other groups' dropped databases](bugs/cold-catalog-lists-dropped.md)
 - [A cold copy from before a pack store was replaced refuses the new store (open)](bugs/cold-copy-misses-new-mark.md)
 - [After two disasters, `recover` fails for a database that is not missing (open)](bugs/release-fails-for-ever.md)
@@ -359,6 +360,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [`verify --all` failed on a busy database that was older than its window](bugs/verify-all-never-passes.md)
 - [`recover --verify` passed a database whose checkpoints were lost with its packs](bugs/verify-passes-lost-packs.md)
 - [`recover --verify` undid a drop](bugs/verify-undoes-drop.md)
+- [`recover --verify` failed for a database that was dropped for good while it ran](bugs/verify-fails-beside-drop.md)
 - [A dry run called a new database damaged](bugs/dry-run-calls-new-database-damaged.md)
 - [A container's uptime could end a window in a backup](bugs/virtual-uptime-ends-backup-window.md)
 - [`gc` on a machine whose date is ahead collected history inside the window](bugs/vouching-eats-the-window.md)

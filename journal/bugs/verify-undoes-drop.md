@@ -10,4 +10,4 @@
 
 **Test.** `a_repair_that_waits_for_the_pack_store_does_not_undo_a_drop`.
 
-**Cost.** None. A repair can still exit with 1 if a database is dropped for good while it runs. Run it again.
+**Cost.** None.

@@ -64,11 +64,11 @@ impl Admin {
         Ok(Partial { found, down })
     }
 
-    /// Gives a dropped database its name back.
-    pub fn undrop(&self, dropped: &Listing) -> Result<(), Error> {
-        self.ask(Cluster::Dropped(Dropped::Undo(dropped.id)))?;
+    /// Gives a dropped database its name back. It undoes the drop that was listed, and no later one.
+    pub fn undrop(&self, DroppedDatabase { listing, at, .. }: &DroppedDatabase) -> Result<(), Error> {
+        self.ask(Cluster::Dropped(Dropped::Undo { database: listing.id, at: Some(*at) }))?;
         // Its first owner tells the pack store.
-        self.info(dropped.name.as_str()).map(drop)
+        self.info(listing.name.as_str()).map(drop)
     }
 
     /// Deletes a dropped database for good.

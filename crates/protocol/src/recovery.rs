@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use pagefold_format::{DatabaseId, Timestamp};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::name::{Listing, Name};
 
@@ -31,11 +31,23 @@ pub enum Dropped {
     /// Waits until the pack store knows of a drop.
     Settle(DatabaseId),
     /// Gives one its name back.
-    Undo(DatabaseId),
+    Undo {
+        /// Which.
+        database: DatabaseId,
+        /// The date of the drop that is meant, so that a server which reads this late leaves a later drop alone.
+        /// Earlier commands send none, and earlier servers ignore it, as they do whatever follows a message.
+        #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "if_sent")]
+        at: Option<Timestamp>,
+    },
     /// Deletes one for good.
     Purge(DatabaseId),
     /// Drops a database for good that was lost, and frees its name.
     Forget(Name),
+}
+
+/// Reads a field at the very end of a frame, where an earlier release's message has ended already.
+fn if_sent<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Timestamp>, D::Error> {
+    Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
 /// The steps of a backup or a recovery. They need an admin's token for all databases.

@@ -151,7 +151,7 @@ impl admin::Cluster {
             | Self::Describe
             | Self::Activity => V2,
             Self::Actions { .. }
-            | Self::Dropped(D::List { .. } | D::Settle(_) | D::Undo(_) | D::Purge(_) | D::Forget(_))
+            | Self::Dropped(D::List { .. } | D::Settle(_) | D::Undo { .. } | D::Purge(_) | D::Forget(_))
             | Self::Recovery(
                 R::Inventory { .. }
                 | R::ListPacks { .. }

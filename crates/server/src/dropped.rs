@@ -62,8 +62,17 @@ impl Node {
                     ));
                 }
             }
-            recovery::Dropped::Undo(database) => {
+            recovery::Dropped::Undo { database, at: meant } => {
                 let (group, ownership) = find(database).await?;
+                if let State::Dropped { at, .. } = ownership.state.as_listed()
+                    && meant.is_some_and(|meant| meant != at)
+                {
+                    // Not `Invalid`, to which `--replace` would answer by dropping whatever has the name.
+                    return Err(Refusal::Unavailable(format!(
+                        "{} has been brought back and dropped again meanwhile; run this again to undo that drop too",
+                        ownership.listing.name
+                    )));
+                }
                 let undo = self.undrop(requester, &group, &ownership);
                 self.actions
                     .record(grant, &ownership.listing.name, "undrop", format!("id {database}"), undo)

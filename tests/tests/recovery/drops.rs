@@ -1,8 +1,13 @@
 //! Drops that can be undone, and holds.
 
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
+use pagefold_protocol::Request;
+use pagefold_protocol::frame::Decoder;
 use pagefold_tests::{Pagefold, Release, Sql, binary, connect};
 
 use crate::record::Record;
@@ -50,6 +55,75 @@ fn drops_and_undrops_that_race_never_lose_the_database_or_its_name() {
     }
     assert_eq!((names(&pagefold, &[]), names(&pagefold, &["--dropped"])), (vec!["shop".into()], vec![]));
     pagefold.open("shop").run("SELECT * FROM t");
+}
+
+#[test]
+fn an_undrop_that_is_read_late_does_not_undo_a_later_drop() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(x)");
+    pagefold.command(&["drop", "shop"]);
+    let admin = admin(&pagefold);
+    let first = admin.list_dropped().unwrap().found.remove(0);
+    admin.undrop(&first).unwrap();
+    admin.undrop(&first).expect("it is safe to repeat");
+    pagefold.command(&["drop", "shop"]);
+
+    // The same request, as a server reads it that was paused until now.
+    assert!(admin.undrop(&first).unwrap_err().to_string().contains("dropped again"));
+    assert!(names(&pagefold, &[]).is_empty());
+    pagefold.command(&["undrop", "shop"]);
+    pagefold.open("shop").run("SELECT * FROM t");
+}
+
+/// Passes on a connection's requests, and calls `before` ahead of each.
+fn relay(near: TcpStream, pagefold: &Pagefold, before: impl Fn()) {
+    let far = TcpStream::connect(pagefold.url.rsplit('/').next().unwrap()).unwrap();
+    [&near, &far].iter().for_each(|socket| socket.set_nodelay(true).unwrap());
+    thread::scope(|scope| {
+        scope.spawn(|| io::copy(&mut &far, &mut &near));
+        let (mut decoder, mut bytes) = (Decoder::default(), [0; 4096]);
+        while let Ok(count @ 1..) = (&near).read(&mut bytes) {
+            decoder.extend(&bytes[..count]);
+            while decoder.frame::<Request>().unwrap().is_some() {
+                before();
+            }
+            _ = (&far).write_all(&bytes[..count]);
+        }
+        _ = far.shutdown(Shutdown::Both);
+    });
+}
+
+#[test]
+fn a_repair_does_not_fail_for_a_database_that_is_dropped_for_good_meanwhile() {
+    for moment in 1.. {
+        let pagefold = Pagefold::serve();
+        pagefold.open("shop").run("CREATE TABLE t(x)");
+        pagefold.command(&["gc", "shop"]);
+        let (listener, requests) = (TcpListener::bind("127.0.0.1:0").unwrap(), AtomicUsize::new(0));
+        listener.set_nonblocking(true).unwrap();
+        let drop_if_due = || {
+            if requests.fetch_add(1, Relaxed) + 1 == moment {
+                pagefold.command(&["drop", "shop", "--forever", "--yes"]);
+            }
+        };
+        let mut repair = pagefold.client(binary());
+        repair.env("PAGEFOLD_URL", format!("pagefold://{}", listener.local_addr().unwrap()));
+        let result = thread::scope(|scope| {
+            let repair = scope.spawn(|| repair.args(["recover", "--verify"]).output().unwrap());
+            while !repair.is_finished() {
+                match listener.accept() {
+                    Ok((near, _)) => _ = scope.spawn(|| relay(near, &pagefold, drop_if_due)),
+                    Err(_) => sleep(Duration::from_millis(5)),
+                }
+            }
+            repair.join().unwrap()
+        });
+        assert!(result.status.success(), "at request {moment}: {result:?}");
+        if requests.into_inner() < moment {
+            break;
+        }
+        assert!(names(&pagefold, &[]).is_empty(), "at request {moment}");
+    }
 }
 
 #[test]

@@ -103,7 +103,7 @@ fn recovery(database: DatabaseId) -> impl Iterator<Item = Request> {
 fn about_the_dropped(database: DatabaseId) -> [Request; 4] {
     [
         Dropped::Settle(database),
-        Dropped::Undo(database),
+        Dropped::Undo { database, at: None },
         Dropped::Purge(database),
         Dropped::Forget(name("theirs/old")),
     ]

@@ -84,8 +84,8 @@ fn a_dropped_name_can_be_used_again_while_a_replica_is_silent() {
     let (admin, uri) = (admin(rack.address(0)), uri("shop", rack.address(0)));
     let create = |x: i64| connect(&uri).unwrap().run(&format!("CREATE TABLE t AS SELECT {x} AS x"));
     create(1);
-    let first = admin.list().unwrap().remove(0);
     admin.discard("shop").unwrap();
+    let first = admin.list_dropped().unwrap().found.remove(0);
     create(2);
     admin.drop("shop").unwrap();
     admin.undrop(&first).unwrap();

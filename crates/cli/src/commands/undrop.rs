@@ -32,7 +32,7 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
     let dropped = choose(&admin, found, &name, id)?;
     let mut replacements = if replace { REPLACEMENTS } else { 0 };
     while let Err(error) = admin.undrop(&dropped) {
-        let is_taken = admin.info(name.as_str()).is_ok_and(|info| info.listing.id != dropped.id);
+        let is_taken = admin.info(name.as_str()).is_ok_and(|info| info.listing.id != dropped.listing.id);
         if !(matches!(error, Error::Invalid(_)) && is_taken && replacements > 0) {
             return Err(error.into());
         }
@@ -49,7 +49,7 @@ pub fn find_dropped(admin: &Admin, name: &Name, id: Option<DatabaseId>) -> Resul
     let all = admin.list_dropped()?.whole()?;
     let is_plain = id.is_some() || all.iter().filter(|it| it.listing.name == *name).count() <= 1;
     ensure!(is_plain, SeveralDropped(name.clone()));
-    choose(admin, all, name, id)
+    Ok(choose(admin, all, name, id)?.listing)
 }
 
 /// The dropped database with this name and id, or else the last of that name to be dropped.
@@ -58,7 +58,7 @@ fn choose(
     mut all: Vec<DroppedDatabase>,
     name: &Name,
     id: Option<DatabaseId>,
-) -> Result<Listing> {
+) -> Result<DroppedDatabase> {
     all.retain(|it| it.listing.name == *name && id.is_none_or(|id| id == it.listing.id));
     let last = all.iter().max_by_key(|it| it.at).with_context(|| {
         format!("no such {name} can be brought back; `pagefold list --dropped` shows those that can")
@@ -68,7 +68,7 @@ fn choose(
         "a drop of {name} is dated in the future, so it is not clear which was the last; choose one with --id, \
          from `pagefold list --dropped`"
     );
-    Ok(last.listing.clone())
+    Ok(last.clone())
 }
 
 /// Whether a date has come, by this machine's clock or else by the cluster's.

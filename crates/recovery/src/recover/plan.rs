@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use pagefold_client::Listing;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Checkpoint, Folder, Supply};
@@ -183,8 +184,14 @@ impl Recovery<'_> {
                 self.warn(format!("{} is new and has no checkpoint, so it is not checked", listing.name));
             } else if is_repair {
                 // A pack store that is new or has gone back has no checkpoint that names the packs it lacks.
-                self.current(listing.id).await?;
-                self.repair(listing, others).await?;
+                let check = self.current(listing.id).and_then(|_| self.repair(listing, others));
+                if let Err(error) = check.await {
+                    let Ok(Condition::Destroyed) = self.examine(listing.id).await else { return Err(error) };
+                    self.warn(format!(
+                        "{} has just been dropped for good, so it is not checked",
+                        listing.name
+                    ));
+                }
             }
             return Ok(Vec::new());
         }

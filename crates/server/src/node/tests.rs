@@ -723,7 +723,9 @@ async fn is_back_after_a_late_write(name: &str, request: impl Fn(DatabaseId) -> 
 
 #[tokio::test(start_paused = true)]
 async fn a_paused_undrop_does_not_undo_a_later_drop() {
-    let undrop = |id| Request::Cluster(Cluster::Dropped(pagefold_protocol::recovery::Dropped::Undo(id)));
+    let undrop = |database| {
+        Request::Cluster(Cluster::Dropped(pagefold_protocol::recovery::Dropped::Undo { database, at: None }))
+    };
     assert!(!is_back_after_a_late_write("shop", undrop).await);
 }
 

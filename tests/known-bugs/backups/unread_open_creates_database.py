@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""A server is paused just before an `undrop` reaches it, and another completes that. The database is dropped again. The server wakes, reads the request, and undoes that drop.
+"""A server is paused just before an open reaches it, and another creates that database. It is then dropped. The server wakes, reads the request, and creates an empty one.
 
-A relay in front of each server pauses the first that is sent the database's id. It needs etcd."""
-import json, signal, socket, threading
+A relay in front of each server pauses the first that is sent the name. It needs etcd."""
+import signal, socket, threading
 from lib import *
 
 group = etcd('etcd')
@@ -38,14 +38,11 @@ for n in range(2):
     threading.Thread(target=relay, args=(listener, port, p), daemon=True).start()
     addresses.append('127.0.0.1:%d' % listener.getsockname()[1])
 os.environ['PAGEFOLD_URL'] = 'pagefold://' + ','.join(addresses)
+sought.append(b'shop')
 add_rows('shop', 3)
-number = int(json.loads(must('info', 'shop', '--json'))['id'], 16)
-must('drop', 'shop')
-sought.append(bytes(number >> shift & 127 | 128 for shift in range(0, 28, 7)))
-must('undrop', 'shop')
 paused or give_up('no server was paused')
 must('drop', 'shop')
 paused[0].send_signal(signal.SIGCONT)
-time.sleep(2)
-is_back = 'shop' in must('list')
-verdict(is_back, 'the last thing asked for was a drop, which succeeded, and shop is %s' % ('back' if is_back else 'dropped'))
+time.sleep(3)
+is_there = 'shop' in must('list')
+verdict(is_there, 'the last thing asked for was a drop, which succeeded, and there is %s shop' % ('a new' if is_there else 'no'))
