@@ -1,4 +1,4 @@
-# A thread with a very small stack crashes as it opens a database (partly open)
+# A thread with a very small stack crashes as it opens a database
 
 **Found by** an independent tester of the clients, on be8351f.
 
@@ -8,8 +8,15 @@
 
 **Fix.** Both are on the heap. A release build now opens and writes with 32 KB, where it needed 40.
 
-**Still open, with TLS.** A release build then needs 56 KB, where it needed 64. A cure must run the handshake on a stack of its own. That was not tried.
+With TLS it still needed 56 KB. So a thread that has under 64 KB left now has a new thread shake hands, and waits for that to end (`net/stack.rs`). All others shake hands themselves, as before.
 
-**Test.** `a_thread_with_a_small_stack_opens_and_writes_a_database`. `programs/small_stack_crashes` now uses TLS, and is expected to fail.
+**What was rejected.** The first form simply joined that thread. It hung for ever when a library's constructor opened a database on a stack of 56 to 80 KB, which had worked:
+no thread gets to its work while `dlopen` runs. So the caller now takes the work back if it has not been taken in 2 s.
 
-**Cost.** One allocation for each read under TLS.
+**Limits.** A caller that can start no thread, as in such a constructor, still needs 56 KB. So does a coroutine, whose stack can't be measured.
+
+**Test.** `a_thread_with_a_small_stack_opens_and_writes_a_database`, `a_thread_with_a_small_stack_writes_over_tls_before_and_after_a_fork` and
+`a_librarys_constructor_opens_a_database_over_tls_on_a_small_stack`. By hand, a release build with stacks of 32 to 256 KB: a host's name, the system's authorities, a wrong authority,
+forks, closed descriptors, eight threads at once, and a signal every millisecond.
+
+**Cost.** One allocation for each read under TLS. Each handshake asks for the bounds of the stack, and on a small one starts a thread. In a constructor on a small stack, it waits 2 s.

@@ -51,6 +51,7 @@ impl Identity {
 }
 
 /// The authorities that a client believes.
+#[derive(Clone)]
 pub struct Trust(Arc<ClientConfig>);
 
 impl Trust {

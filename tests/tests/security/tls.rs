@@ -45,6 +45,52 @@ fn threads_that_share_a_connection_get_right_answers_over_tls() {
     output(&mut client(&pagefold, &keys, "server.pem", &bench));
 }
 
+/// A release build does with 32 KB. The one that is tested has larger frames.
+#[test]
+fn a_thread_with_a_small_stack_writes_over_tls_before_and_after_a_fork() {
+    let keys = Keys::new();
+    let pagefold = serve(&keys, "127.0.0.1");
+    let program = "if True:
+        import os, sqlite3, threading
+        def write():
+            db = sqlite3.connect('app.db')
+            db.executescript('CREATE TABLE IF NOT EXISTS t(n); INSERT INTO t VALUES (1)')
+            print(*db.execute('SELECT count(*) FROM t').fetchone(), flush=True)
+            db.close()
+        def write_and_fork():
+            write()
+            if os.fork() == 0:
+                write()
+                os._exit(0)
+            os.wait()
+        threading.stack_size(40 * 1024)
+        threading.Thread(target=write_and_fork).start()";
+    let mut run = client(&pagefold, &keys, "server.pem", "run --files app.db=shop -- /usr/bin/python3 -c");
+    assert_eq!(output(run.arg(program)).trim(), "1\n2");
+}
+
+/// No new thread gets to its work meanwhile, so the handshake must not wait for one for ever.
+#[test]
+fn a_librarys_constructor_opens_a_database_over_tls_on_a_small_stack() {
+    let keys = Keys::new();
+    let pagefold = serve(&keys, "127.0.0.1");
+    let source = r#"int sqlite3_open(const char *, void **), sqlite3_exec(void *, const char *, void *, void *, void *);
+        int code = -1;
+        __attribute__((constructor)) static void start(void) {
+            void *db;
+            code = sqlite3_open("app.db", &db) || sqlite3_exec(db, "CREATE TABLE t(n)", 0, 0, 0);
+        }"#;
+    fs::write(pagefold.path("early.c"), source).unwrap();
+    output(pagefold.client("cc").args("-shared -fPIC early.c -o early.so -l:libsqlite3.so.0".split(' ')));
+    let program = "if True:
+        import ctypes, signal, threading
+        signal.alarm(120)
+        threading.stack_size(80 * 1024)
+        threading.Thread(target=lambda: print(ctypes.c_int.in_dll(ctypes.CDLL('./early.so'), 'code').value)).start()";
+    let mut run = client(&pagefold, &keys, "server.pem", "run --files app.db=shop -- /usr/bin/python3 -c");
+    assert_eq!(output(run.arg(program)).trim(), "0");
+}
+
 #[test]
 fn a_clusters_servers_find_files_that_are_named_relative_to_where_it_was_started() {
     let keys = Keys::new();

@@ -16,6 +16,7 @@ mod pins;
 mod remote;
 mod route;
 mod socket;
+mod stack;
 mod wire;
 
 pub use deadline::{Deadline, LONGEST_WORK};

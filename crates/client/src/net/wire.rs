@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use rustix::net::{RecvFlags, recv};
 
 use super::socket::Socket;
+use super::stack;
 use crate::{Error, Settings, fill_standard_streams, lock};
 
 /// The longest that one read blocks. It is fixed, because changing it would cost a system call.
@@ -49,17 +50,24 @@ pub struct Handshake {
 }
 
 impl Handshake {
-    fn start(address: &str, credentials: &Credentials) -> io::Result<Self> {
-        let socket = Socket::new(connect(address)?)?;
-        let session = credentials.trust.as_ref().map(|trust| trust.connect(address)).transpose()?;
-        Ok(Self { socket, session: session.map(Box::new), began: Instant::now() })
+    fn start(address: &str) -> io::Result<Self> {
+        Ok(Self { socket: Socket::new(connect(address)?)?, session: None, began: Instant::now() })
     }
 
-    fn finish_by(&mut self, deadline: Instant) -> io::Result<bool> {
-        let Some(session) = &mut self.session else { return Ok(true) };
-        session.shake_hands(self.socket.get()?, deadline).map_err(|error| {
-            io::Error::other(format!("TLS failed: {error}; check PAGEFOLD_CA, and that the server uses TLS"))
-        })
+    /// Goes on for a while, and says whether it is done. Not inlined, so that its frame is only on a stack that has room.
+    #[inline(never)]
+    fn go_on(mut self, trust: &Trust, address: &str) -> io::Result<(Self, bool)> {
+        let session = match &mut self.session {
+            Some(session) => session,
+            none => none.insert(Box::new(trust.connect(address)?)),
+        };
+        let is_done =
+            session.shake_hands(self.socket.get()?, Instant::now() + HANDSHAKE_TIMEOUT).map_err(|error| {
+                io::Error::other(format!(
+                    "TLS failed: {error}; check PAGEFOLD_CA, and that the server uses TLS"
+                ))
+            })?;
+        Ok((self, is_done))
     }
 }
 
@@ -78,12 +86,16 @@ impl Wire {
         credentials: &Credentials,
         unfinished: &mut Option<Handshake>,
     ) -> io::Result<(Self, Decoder)> {
-        let mut handshake = match unfinished.take().filter(|it| it.began.elapsed() < LONGEST_HANDSHAKE) {
+        let handshake = match unfinished.take().filter(|it| it.began.elapsed() < LONGEST_HANDSHAKE) {
             Some(handshake) => handshake,
-            None => Handshake::start(address, credentials)?,
+            None => Handshake::start(address)?,
         };
         let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
-        if !handshake.finish_by(deadline)? {
+        let (handshake, is_done) = match (credentials.trust.clone(), address.to_owned()) {
+            (Some(trust), address) => stack::with_room(move || handshake.go_on(&trust, &address))?,
+            (None, _) => (handshake, true),
+        };
+        if !is_done {
             *unfinished = Some(handshake);
             return Err(io::Error::other("the server is slow to shake hands"));
         }

@@ -1,0 +1,56 @@
+//! Room for work that may not fit on the stack of the application's thread.
+
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
+
+use super::background;
+use crate::lock;
+
+/// A TLS handshake takes some 40 KB.
+const ENOUGH: usize = 64 << 10;
+/// No thread gets to its work while a library's constructor is running, and that may be our caller.
+const LONGEST_START: Duration = Duration::from_secs(2);
+
+/// Does the work on a thread of its own if this one is known to be short of stack. Any other caller does it itself, as does
+/// one whose thread fails to start. A thread that takes the work has ended when this returns, so a later fork inherits
+/// none of its locks.
+pub fn with_room<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    if room().is_none_or(|room| room >= ENOUGH) {
+        return work();
+    }
+    let (waiting, (taken, was_taken)) = (Arc::new(Mutex::new(Some(work))), mpsc::channel::<()>());
+    let offered = waiting.clone();
+    let thread = background::spawn(move || {
+        let work = lock(&offered).take();
+        drop(taken);
+        work.map(|work| work())
+    });
+    _ = was_taken.recv_timeout(LONGEST_START);
+    let left = lock(&waiting).take();
+    let outcome = left.map(|work| work()).or_else(|| thread.ok()?.join().ok()?);
+    outcome.expect("the thread that took the work has done it")
+}
+
+/// How many bytes are left on this thread's stack. A coroutine's is elsewhere, and gives `None` or a large number.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn room() -> Option<usize> {
+    use nix::libc;
+
+    let (mut attributes, mut lowest, mut size) = (std::mem::MaybeUninit::uninit(), std::ptr::null_mut(), 0);
+    // SAFETY: the attributes are read and destroyed only if they have been filled in.
+    let is_known = unsafe {
+        if libc::pthread_getattr_np(libc::pthread_self(), attributes.as_mut_ptr()) != 0 {
+            return None;
+        }
+        let code = libc::pthread_attr_getstack(attributes.as_ptr(), &mut lowest, &mut size);
+        libc::pthread_attr_destroy(attributes.as_mut_ptr());
+        code == 0
+    };
+    (&raw const size).addr().checked_sub(lowest.addr()).filter(|_| is_known)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn room() -> Option<usize> {
+    None
+}
