@@ -14,6 +14,14 @@ A hook could read in the same way, and so could an application that had just res
 so we now listen to rows while any statement is followed. One that finds none leaves `SQLITE_ERROR` on the connection. Either sign sends the statement to pages.
 So does a pre-update hook that has been set since it began (`what_a_pre_update_hook_is_shown_is_validated_though_it_was_set_inside_the_statement`).
 **Still open:** a blob that finds no row in those two places, if another call clears the error before we look. SQLite's own flag for blobs is not set by a miss either.
+A progress handler can do the same as an update hook.
+
+**What was tried** for that, and not kept. Both cured the script, and neither cured the same calls in a progress handler. Neither touches a query whose counts have been reset, for which nothing was tried.
+
+- *Writes go by pages if the connection has an update hook.* Two writers with hooks that do nothing then lost 20 of 20 times on different rows of one page, where they had lost none.
+- *Our own function stands in for the hook during a write, and compares the counts of page accesses around it.* Those writers lost none. But it overwrites the hook and its argument in SQLite's private
+  memory at each write of every application that has one. If any path fails to put them back, `sqlite3_update_hook` hands the application our pointer as its own. Those paths were not tested.
+  That risk would fall on correct programs, to cure a part of what only those that break SQLite's rules can meet.
 
 **Test.** `what_a_deterministic_function_reads_through_a_blob_is_validated` and `what_a_blob_reads_inside_a_hook_or_after_a_reset_of_the_counts_is_validated`.
 What is still open is shown by `client/blob_read_is_not_validated`, which is expected to fail.
