@@ -25,7 +25,15 @@ A row that is added and deleted in one transaction is in no version, but it leav
 **Still open.** The clock alone decides if that transaction left the sequence higher still, if the snapshot has been collected, or if the search takes over a second. The script now shows the first, and is expected to fail.
 The history is then just what it would be had a true holder's neighbour taken a higher id. So to refuse would cost true holders their rows in any failover of over a second, which is worse.
 Nor does the claim say enough to do without the time of day: a holder that has gone unconfirmed for 10 s was either cut off, or has waited for a slow failover.
-The whole cure is a durable record of each lapse, made before the next commit, and a name for each predicate lock. That takes a new message, and has not been tried.
+
+**What was tried,** and not kept: a durable record of each lapse, made before the next commit. It needs no new message, since a lock's ids can name it. Before a lock with such ids lapses, and before a grace
+period ends, the owner writes to the manifest the newest version and the ids that are still held. A later owner refuses a claim if its snapshot is no newer than that version, there has been a commit since,
+and its ids are not listed.
+
+A prototype of some 60 lines cured the script, and also a cut by a proxy under one owner. A true holder kept its row through two failovers. The 18 tests of `writers/reclaiming.rs` passed.
+But it adds a field to the manifest, and no grace period can end until that has been written, whatever the database's ids. Writes came back 4.3 s after a restart, against 3.2 to 3.5 s (two samples each, on a busy machine).
+It also ends a lock whose holder is heard again during that write. It was not run in the simulation, with a failing store, or beside an earlier release. So it was too large a change to every failover to release
+untested, for a bug that takes four faults at once. It is the way to a cure.
 
 **Test.** `a_predicate_lock_that_has_lapsed_in_a_freeze_is_not_reclaimed_from_the_next_owner`, the same `…_in_a_partition_…`, those of `net/confidence.rs`,
 `a_lapsed_predicate_lock_is_not_reclaimed_though_the_last_owners_clock_was_behind`, `…_after_a_slow_clock_if_only_the_sequence_has_shown_its_id`, and
