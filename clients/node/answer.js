@@ -129,7 +129,7 @@ class Answer {
     // The program may answer again, with the same status or an error's.
     let [latest, isSetAgain] = [statusCode, false];
     const set = (code) => ([latest, isSetAgain] = [code, hasLost()]);
-    Object.defineProperty(response, "statusCode", { configurable: true, get: () => latest, set });
+    Object.defineProperty(response, "statusCode", { configurable: true, get: () => (hasLost() && !isSetAgain && latest < 400 ? this.status.statusCode : latest), set });
     const timer = setImmediate(() => this.settle());
     const { attempt } = this;
     // A close that follows the answer is sent or dropped with it.
@@ -158,7 +158,8 @@ class Answer {
 
   drop(keepsStatus) {
     const { response } = this;
-    if (response.headersSent) return cutOff(response);
+    // Fastify must go on taking it as sent. It would write a second head, and the request be saved for a client that has gone.
+    if (response.headersSent) return cutOff(Object.defineProperty(response, "writableEnded", { configurable: true, value: true }));
     this.wasDropped = true;
     if (!keepsStatus) Object.assign(response, this.status);
     for (const name of ["Content-Length", "ETag"]) response.removeHeader(name);

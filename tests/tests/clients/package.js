@@ -319,6 +319,34 @@ test("a job that is given the context does not hold an answer that is not its ow
   assert.deepEqual([answer, count(), attempts], ["202 accepted before", 11, 2]);
 });
 
+test("an error handler does not find the status of an answer that was dropped", async () => {
+  const answer = await answerOf((response) => {
+    assert.throws(() => bookAndLoseOnce((text) => send(response, 201, text)), pagefold.isBusy);
+    send(response, response.statusCode === 200 ? 500 : response.statusCode, "failed");
+  });
+  assert.deepEqual([answer, count()], ["500 failed before", 10]);
+});
+
+// Like Fastify's reply, which asks its response whether it has been sent.
+const asReply = (raw) => Object.defineProperty({ raw, send: (text) => raw.writeHead(201).end(text) }, "sent", { get: () => raw.writableEnded });
+
+test("a reply whose answer was dropped stays sent, so that a late error handler writes no second head", async () => {
+  let reply;
+  const answer = await answerOf((given) => bookAndLoseOnce((text) => (reply = given).send(text)), asReply);
+  assert.deepEqual([answer, count(), reply.sent], ["none", 10, true]);
+});
+
+test("nor is its request repeated for a client that has gone, if it waits before it throws", async () => {
+  const book = async (reply) => {
+    try {
+      bookAndLoseOnce(reply.send);
+    } finally {
+      await new Promise(setImmediate);
+    }
+  };
+  assert.deepEqual([await answerOf(book, asReply), count(), attempts], ["none", 10, 1]);
+});
+
 test("a response can be given to any number of calls, in turn or at once", async () => {
   const step = pagefold.retry(async () => {});
   const answer = await answerOf(async (response) => {
