@@ -67,9 +67,10 @@ def retry(function=None, *, timeout=30.0):
 
 def _watch_objects():
     """It does not wait for our backend or dialect to be loaded, since under `pagefold run` the usual ones reach Pagefold too."""
-    if "django.db.models" in sys.modules:
+    # Earlier releases lack what we hook, so their objects are left as they are.
+    if "django.db.models" in sys.modules and sys.modules["django"].VERSION >= (3, 2):
         from .django import _objects  # noqa: F401
-    if "sqlalchemy.orm" in sys.modules:
+    if "sqlalchemy.orm" in sys.modules and not sys.modules["sqlalchemy"].__version__.startswith(("0.", "1.0.", "1.1.", "1.2.", "1.3.")):
         from . import _mapped  # noqa: F401
 
 
