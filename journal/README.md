@@ -222,6 +222,8 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [`CREATE TABLE` was busy beside other writers, as if it were a rollback](bugs/new-table-is-taken-for-a-rollback.md)
 - [`pagefold.load` returned, and the program wrote a local file](bugs/node-load-writes-local-file.md)
 - [A Node request answered inside a transaction that then lost (partly open)](bugs/node-answer-before-lost-commit.md)
+- [A response that has begun through Koa's or Fastify's own object is repeated (open)](bugs/node-begun-response-is-repeated.md)
+- [A Node answer that is held can still go out, or be dropped for a request that succeeds (open)](bugs/node-held-answer-has-gaps.md)
 - [A script inside a Node transaction ruled out a repeat (open)](bugs/node-script-in-transaction.md)
 - [A Node request met another's transaction, with one writer or under Knex](bugs/node-request-meets-anothers-transaction.md)
 - [In Node, repeating one request erased another's write](bugs/node-retry-drops-other-request.md)
@@ -267,6 +269,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [Removing or replacing a listed file did nothing, and said nothing (partly open)](bugs/replaced-file-keeps-old-data.md)
 - [A request whose first effect came inside a transaction was left half done (partly open)](bugs/request-left-half-done.md)
 - [A repeated function saved its object over the winner's row](bugs/repeat-keeps-lost-id.md)
+- [`pagefold.retry` failed beside an old Django or SQLAlchemy (partly open)](bugs/retry-fails-beside-old-orm.md)
 - [`pagefold.transaction` could not win after a conflict (partly open)](bugs/transaction-helper-never-wins.md)
 - [Django kept the id of a content type that was never saved](bugs/repeat-keeps-lost-content-type.md)
 - [Django's repeat kept what the lost attempt had refreshed, and its parents (partly open)](bugs/repeat-keeps-refreshed-values.md)

@@ -47,6 +47,10 @@ Tried with Fastify 5 and Koa 2 and 3, over both protocols. This needs the two fi
 at the `end` if one has lost. A first form did not end the response, so 283 requests were then repeated and saved for clients that had gone. Now none is.
 Test: "nor is it if a hook of Fastify's has put it off until after the COMMIT".
 
+**A dropped answer still showed,** as a tester of those mends found. Its status could be read, so an error handler that keeps any status but 200 answered 201, with nothing saved. The earlier status is now read once the transaction has lost.
+And Fastify's `reply.sent` turned false again. A late error handler then wrote a second head, which ended the process, and a handler that waited before it threw was repeated and saved for a client that had gone. It now stays true.
+Tests: "an error handler does not find the status of an answer that was dropped", and the next two. Testers found [four more](node-held-answer-has-gaps.md), which are open.
+
 **Test.** In `tests/tests/clients/package.js`: "an answer inside a transaction is not sent if that loses, and the request is repeated", and the next five. Also "an answer is not dropped for a job that has its own retry", and the next.
 With Express, its sessions and compression, and four processes, 480 of 480 requests were answered and saved, under each of `db.transaction`, TypeORM and Knex.
 
