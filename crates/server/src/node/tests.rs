@@ -520,6 +520,37 @@ async fn a_transaction_that_is_open_while_its_database_is_folded_and_moved_loses
 }
 
 #[tokio::test(start_paused = true)]
+async fn commits_of_crashed_servers_that_owned_few_databases_reach_the_pack_store_though_nobody_asks() {
+    let (stores, mut databases) = (Stores::new(), Vec::new());
+    // The last has the address of the server that lives on, as after a restart.
+    for address in ["first", "second", "third", "here"] {
+        let node = start_on(&stores, address).await;
+        let database = Client::connect(&node, Arc::default()).create(address).await;
+        let owner = node.owner(database).unwrap();
+        owner.stop();
+        node.groups.first().leases.abandon();
+        databases.push(owner.ownership().listing.clone());
+        sleep(Duration::from_secs(11)).await;
+    }
+    let node = start_on(&stores, "here").await;
+    let group = node.groups.first();
+    // More than one round reads, in a state that the scan leaves alone.
+    for _ in 0..8000 {
+        let mut other = OwnershipRecord { listing: databases[0].clone(), state: OwnershipState::Recovering };
+        other.listing.id = group.database_id(fastrand::u64(..));
+        OwnershipRecord::key(&group, other.listing.id).set(Some(&other)).await.unwrap();
+    }
+    for listing in &databases {
+        assert!(node.archive.has_unfolded(listing.id).await.unwrap());
+    }
+    keep_house_late(&node, 0);
+    sleep(Duration::from_secs(90)).await;
+    for listing in &databases {
+        assert!(!node.archive.has_unfolded(listing.id).await.unwrap(), "{} is not folded", listing.name);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_database_is_handed_over_unasked_while_the_pack_store_is_down() {
     let stores = Stores::new();
     let first = start_on(&stores, "first").await;

@@ -5,17 +5,21 @@
 //! now and then, at a rate that does not depend on how many there are: in its home, and in groups with no server pool.
 //!
 //! Commits that a dead owner had not folded cannot wait for that, since a recovery would lose them. So whoever comes
-//! upon a dead owner looks once through all of its databases for those.
+//! upon a dead owner looks once through all of its databases for those. A sample seldom shows one that had few, so each
+//! server also reads the records in order, a few thousand at a time, only to see whose they are.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::mem::discriminant;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_access::Access;
-use pagefold_format::Timestamp;
+use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::Refusal;
+use pagefold_protocol::admin::MAX_ENTRIES;
 
+use super::lease::Verdict;
 use super::{LeaseId, OwnershipRecord, OwnershipState};
 use crate::groups::Group;
 use crate::node::Node;
@@ -23,27 +27,94 @@ use crate::refusal;
 
 const EVERY: Duration = Duration::from_secs(10);
 const OWNERSHIP_RECORDS: usize = 32;
+/// How many times [`MAX_ENTRIES`] records are read in one round, in the search for dead owners.
+const PAGES_IN_A_ROUND: usize = 5;
+/// Where there are more leases, there are also more servers to look into them.
+const LEASES_IN_A_ROUND: usize = 16;
 /// Longer than any request to a store can be on its way.
 const SETTLING: Duration = Duration::from_secs(600);
 
 impl Node {
     /// Scans for orphans until it is cancelled.
     pub async fn keep_patrolling(&self) {
-        let mut searched = HashSet::new();
+        let (mut searched, mut cursors) = (HashSet::new(), HashMap::new());
         loop {
             tokio::time::sleep(EVERY.mul_f64(0.5 + fastrand::f64())).await;
-            if let Err(refusal) = self.scan_for_orphans(&mut searched).await {
+            let group = self.group_to_scan().await;
+            if let Err(refusal) = self.scan_for_orphans(group.clone(), &mut searched).await {
                 tracing::debug!(%refusal, "could not look for databases without an owner");
+            }
+            let cursor = cursors.entry(group.number).or_insert(group.database_id(0));
+            if let Err(refusal) = self.scan_for_dead_owners(&group, cursor, &mut searched).await {
+                tracing::debug!(%refusal, "could not look for owners that have died");
             }
         }
     }
 
-    /// Looks into one ownership record. If it is an orphan's, takes it and those nearby that are in the same case.
-    async fn scan_for_orphans(&self, searched: &mut HashSet<LeaseId>) -> Result<(), Refusal> {
-        let mut group = fastrand::choice(self.groups.all()).expect("there is a first group");
+    async fn group_to_scan(&self) -> Arc<Group> {
+        let group = fastrand::choice(self.groups.all()).expect("there is a first group");
         if group.number != self.members.home.number && !self.members.server_pool(&group).await.is_empty() {
-            group = self.members.home.clone();
+            return self.members.home.clone();
         }
+        group
+    }
+
+    /// Reads on from `cursor`, and looks into the leases that it meets. It asks no live owner for a database.
+    async fn scan_for_dead_owners(
+        &self,
+        group: &Group,
+        cursor: &mut DatabaseId,
+        searched: &mut HashSet<LeaseId>,
+    ) -> Result<(), Refusal> {
+        let (mut met, mut owners) = (HashSet::new(), Vec::new());
+        for _ in 0..PAGES_IN_A_ROUND {
+            // After the last record, or one that can't be read, it begins again.
+            let after = std::mem::replace(cursor, group.database_id(0));
+            let ownership_records = OwnershipRecord::key(group, after).following(MAX_ENTRIES).await?;
+            for OwnershipRecord { listing, state } in &ownership_records {
+                if let OwnershipState::Held { lease, .. } = state
+                    && self.owner(listing.id).is_none()
+                    && !searched.contains(lease)
+                    && met.insert(*lease)
+                {
+                    owners.push((*lease, state.clone()));
+                }
+            }
+            let Some(last) = ownership_records.get(MAX_ENTRIES - 1) else { break };
+            *cursor = last.listing.id;
+        }
+        fastrand::shuffle(&mut owners);
+        for (lease, state) in owners.iter().take(LEASES_IN_A_ROUND) {
+            match self.take_unfolded_if_dead(group, state).await {
+                Ok(true) => _ = searched.insert(*lease),
+                Ok(false) => {}
+                Err(refusal) => tracing::debug!(%refusal, "could not look into an owner's lease"),
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether the owner in `state` was dead.
+    async fn take_unfolded_if_dead(&self, group: &Group, state: &OwnershipState) -> Result<bool, Refusal> {
+        let OwnershipState::Held { server, home, lease, .. } = state else { return Ok(false) };
+        let Some(home) = self.groups.numbered(*home) else { return Ok(false) };
+        let suspects = [server.clone()];
+        if !group.leases.is_over(*lease).await?
+            && (group.leases.own().is_some_and(|own| own.id == *lease)
+                || *server != self.address && self.members.is_reporting(&home, server).await?
+                || self.judge(group, *lease, server, &suspects).await? != Verdict::Over)
+        {
+            return Ok(false);
+        }
+        self.take_unfolded(group, state, &suspects).await.map(|()| true)
+    }
+
+    /// Looks into one ownership record. If it is an orphan's, takes it and those nearby that are in the same case.
+    async fn scan_for_orphans(
+        &self,
+        group: Arc<Group>,
+        searched: &mut HashSet<LeaseId>,
+    ) -> Result<(), Refusal> {
         let mut ownership_records = OwnershipRecord::key(&group, group.database_id(fastrand::u64(..)))
             .following(OWNERSHIP_RECORDS)
             .await?;

@@ -199,7 +199,7 @@ impl Node {
     }
 
     /// How `holder`'s lease stands. If there is reason to doubt it, this watches it until that is clear.
-    async fn judge(
+    pub(super) async fn judge(
         &self,
         group: &Group,
         lease: LeaseId,
