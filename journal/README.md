@@ -127,6 +127,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A cold copy from before a pack store was replaced refuses the new store (open)](bugs/cold-copy-misses-new-mark.md)
 - [After two disasters, `recover` fails for a database that is not missing (open)](bugs/release-fails-for-ever.md)
 - [After a clock step, `undrop` took an earlier drop of a name for the last (partly open)](bugs/undrop-takes-earlier-drop.md)
+- [An `undrop` during a `backup` failed it with a false report of damage](bugs/undrop-fails-backup.md)
 - [A recovery under a date that was behind the last commit used version numbers twice](bugs/second-recovery-reuses-versions.md)
 - [A new process gave up after 2 s if the first server that it tried was down](bugs/first-contact-cuts-timeout.md)
 - [A server's first creation failed for one damaged name, and held up other opens](bugs/first-creation-reads-too-much.md)

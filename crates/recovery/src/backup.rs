@@ -194,7 +194,7 @@ impl Pass<'_> {
         Ok(())
     }
 
-    async fn back_up(&self, listing: &Listing, state: State) -> Result<(), Error> {
+    async fn back_up(&self, listing: &Listing, mut state: State) -> Result<(), Error> {
         let mut attempt = 1;
         loop {
             let outcome = match self.borrow(listing, state).await? {
@@ -202,7 +202,10 @@ impl Pass<'_> {
                 None => self.copy_dropped(listing.id).await,
             };
             match outcome {
-                Err(Error::Store(pagefold_history::Error::Damaged(_))) if attempt < ATTEMPTS => attempt += 1,
+                Err(Error::Store(pagefold_history::Error::Damaged(_))) if attempt < ATTEMPTS => {
+                    // Its drop may have been undone since the inventory. If not, nobody lends a checkpoint.
+                    (attempt, state) = (attempt + 1, State::Live);
+                }
                 outcome => return outcome,
             }
         }

@@ -127,6 +127,39 @@ fn a_repair_does_not_fail_for_a_database_that_is_dropped_for_good_meanwhile() {
 }
 
 #[test]
+fn a_backup_does_not_fail_for_a_database_that_is_undropped_meanwhile() {
+    for moment in 1.. {
+        let pagefold = Pagefold::serve();
+        pagefold.open("shop").run("CREATE TABLE t(x)");
+        pagefold.command(&["drop", "shop"]);
+        let (listener, requests) = (TcpListener::bind("127.0.0.1:0").unwrap(), AtomicUsize::new(0));
+        listener.set_nonblocking(true).unwrap();
+        let undrop_if_due = || {
+            if requests.fetch_add(1, Relaxed) + 1 == moment {
+                pagefold.command(&["undrop", "shop"]);
+                pagefold.command(&["gc", "shop"]);
+            }
+        };
+        let mut backup = pagefold.client(binary());
+        backup.env("PAGEFOLD_URL", format!("pagefold://{}", listener.local_addr().unwrap()));
+        let result = thread::scope(|scope| {
+            let backup = scope.spawn(|| backup.args(["backup", "--to", "backup"]).output().unwrap());
+            while !backup.is_finished() {
+                match listener.accept() {
+                    Ok((near, _)) => _ = scope.spawn(|| relay(near, &pagefold, undrop_if_due)),
+                    Err(_) => sleep(Duration::from_millis(5)),
+                }
+            }
+            backup.join().unwrap()
+        });
+        assert!(result.status.success(), "at request {moment}: {result:?}");
+        if requests.into_inner() < moment {
+            break;
+        }
+    }
+}
+
+#[test]
 fn forever_asks_first_and_a_drop_becomes_final_when_the_window_has_passed() {
     let pagefold = Pagefold::serve();
     for name in ["brief", "purged", "deleted"] {
