@@ -160,6 +160,42 @@ fn a_backup_does_not_fail_for_a_database_that_is_undropped_meanwhile() {
 }
 
 #[test]
+fn a_recovery_says_what_came_back_even_if_its_release_fails() {
+    let mut pagefold = Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(x)");
+    for arguments in [&["gc", "shop"][..], &["fork", "shop", "trial"], &["gc", "trial"]] {
+        pagefold.command(arguments);
+    }
+    let trial = packs_of(&pagefold).join("checkpoints").join(id_of(&pagefold, "trial"));
+    lose_commit_store(&mut pagefold);
+    // The command does not see the fork, and the server that is to release its parent's packs does.
+    let aside = pagefold.path("aside");
+    fs::rename(&trial, &aside).unwrap();
+    let show_if_due = || {
+        if !names(&pagefold, &[]).is_empty() {
+            _ = fs::rename(&aside, &trial);
+        }
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let mut recovery = pagefold.client(binary());
+    recovery.env("PAGEFOLD_URL", format!("pagefold://{}", listener.local_addr().unwrap()));
+    let result = thread::scope(|scope| {
+        let recovery = scope.spawn(|| recovery.args(["recover", "--release"]).output().unwrap());
+        while !recovery.is_finished() {
+            match listener.accept() {
+                Ok((near, _)) => _ = scope.spawn(|| relay(near, &pagefold, show_if_due)),
+                Err(_) => sleep(Duration::from_millis(5)),
+            }
+        }
+        recovery.join().unwrap()
+    });
+    assert!(String::from_utf8_lossy(&result.stderr).contains("trial needs packs"), "{result:?}");
+    assert!(!result.status.success());
+    assert!(String::from_utf8_lossy(&result.stdout).contains("Recovered 1 database"), "{result:?}");
+}
+
+#[test]
 fn forever_asks_first_and_a_drop_becomes_final_when_the_window_has_passed() {
     let pagefold = Pagefold::serve();
     for name in ["brief", "purged", "deleted"] {

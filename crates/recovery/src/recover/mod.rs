@@ -232,8 +232,11 @@ async fn survey_and_recover(
     if let Some(from) = from.filter(|_| !options.dry_run && options.only.is_empty()) {
         recovery.attempt("some of the cluster's log", copy_shared(&**from, cluster)).await;
     }
-    if options.release && !options.dry_run {
-        recovery.release(&own_survey, &databases).await?;
+    if options.release
+        && !options.dry_run
+        && let Err(error) = recovery.release(&own_survey, &databases).await
+    {
+        recovery.note(format!("some packs are not released: {error}"));
     }
     let mut report = recovery.report.into_inner();
     report.recovered.sort_by(|a, b| a.name.cmp(&b.name));
