@@ -88,6 +88,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A transaction that had ended could be given the lock after a move](bugs/ended-transaction-gets-lock.md)
 - [`recover` leaves no tombstone for a drop whose time is up (open)](bugs/expired-drop-gets-no-tombstone.md)
 - [`recover --release` printed no report if the release failed](bugs/failed-release-hides-report.md)
+- [`recover --release` fails for a dropped fork that it has itself passed over (open)](bugs/release-waits-for-expired-fork.md)
 - [A large commit makes the open transactions of other tables busy (open)](bugs/large-commit-makes-others-busy.md)
 - [Many large commits of one tenant undid each other for minutes](bugs/large-commits-undo-each-other.md)
 - [Large commits to a hung cell shut out the tenant's large commits in a healthy one (partly open)](bugs/hung-cell-takes-upload-memory.md)
