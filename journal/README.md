@@ -143,6 +143,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A crafted file made `diff` and `blame` take quadratic time](bugs/crafted-file-stalls-diff-and-blame.md)
 - [A database of two pages took the console's memory](bugs/crafted-schema-kills-console.md)
 - [A crash forgot that commits were dated by a clock that is behind](bugs/crash-forgets-backdated-commits.md)
+- [A commit to large pages with millions of rows was refused under the lock, and lost returned rows](bugs/crowded-pages-refuse-holder.md)
 - [A power cut during the first start left something that never started](bugs/cut-in-first-start.md)
 - [One damaged pack in a backup kept a held database's later commits out (partly open)](bugs/damaged-backup-of-held-refused.md)
 - [A damaged page in one etcd member's store was copied to a second, and both crashed (partly open)](bugs/damaged-page-spreads.md)

@@ -17,6 +17,9 @@ pub const BATCH_BYTES: usize = 896 << 10;
 /// The most pages that a commit may write and free without being staged.
 pub const BATCH_PAGES: u64 = 4096;
 
+/// The most cells that the owner searches for links to new pages. A commit with more must be staged, or be made alone.
+pub const MOST_CELLS: usize = 4 << 20;
+
 /// The most bytes of pages in the answer to a [`Request::Prefetch`].
 pub const PREFETCH_BYTES: usize = 2 << 20;
 

@@ -7,12 +7,9 @@
 use foldhash::{HashMap, HashMapExt};
 use pagefold_format::btree::{Node, write_link};
 use pagefold_format::{PageNo, PageSet};
-use pagefold_protocol::transaction::AbortReason;
+use pagefold_protocol::transaction::{AbortReason, MOST_CELLS};
 
 use super::{MOST_DELTA_BYTES, Proposal, Repairs, Rewrite, Validator};
-
-/// A commit whose pages have more cells than this takes too long to search for links. It must be made alone.
-const MOST_CELLS: usize = 4 << 20;
 
 impl Validator {
     /// Rule 5. Returns the file's new length. A page that is taken and can't move counts as stale.

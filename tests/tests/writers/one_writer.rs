@@ -388,3 +388,54 @@ except sqlite3.OperationalError: print('one')";
     }
     assert!(connect(&format!("{}&writers=two", pagefold.uri("db"))).is_err());
 }
+
+/// A table of small rows in large pages, and a subquery for the ids of a row or two in each of them.
+fn crowded_pages() -> (Pagefold, String) {
+    let numbers = |step| {
+        format!(
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + {step} FROM n WHERE i < 4500000) SELECT i FROM n"
+        )
+    };
+    // Such a server always expects other writers.
+    let pagefold = Pagefold::serve_with(&["--force-rows"]);
+    pagefold.open("db").run(&format!(
+        "PRAGMA page_size = 65536; CREATE TABLE letters(body); CREATE TABLE t(id INTEGER PRIMARY KEY, v);
+         BEGIN EXCLUSIVE; INSERT INTO t SELECT i, 2 FROM ({}); COMMIT",
+        numbers(1)
+    ));
+    (pagefold, numbers(4000))
+}
+
+#[test]
+fn a_holder_that_changes_pages_with_millions_of_rows_is_not_busy() {
+    let (pagefold, ids) = crowded_pages();
+    let one = open_one(&pagefold);
+    for round in 1..=3 {
+        overlap(&pagefold.open("db"), &pagefold.open("db"));
+        one.run("BEGIN");
+        assert_eq!(one.number("SELECT count(*) FROM letters"), round - 1);
+        one.run(&format!(
+            "UPDATE t SET v = v + 1 WHERE id IN ({ids}); INSERT INTO letters VALUES (zeroblob(70000)); COMMIT"
+        ));
+    }
+    let db = pagefold.open("db");
+    assert_eq!(db.number("SELECT count(*) FROM t WHERE v = 5"), 1125);
+    assert_eq!(db.text("PRAGMA integrity_check"), "ok");
+}
+
+#[test]
+fn rows_that_are_returned_from_pages_with_millions_of_rows_are_saved() {
+    let (pagefold, ids) = crowded_pages();
+    let update =
+        format!("UPDATE t SET v = iif(id = 1, zeroblob(?), v + 1) WHERE id IN ({ids}) RETURNING length(v)");
+    for size in [70_000, 140_000, 210_000] {
+        let db = pagefold.open("db");
+        db.busy_timeout(Duration::from_secs(120)).unwrap();
+        // With a second database, the statement takes the lock only after its snapshot.
+        db.run("CREATE TEMP TABLE scratch(x)");
+        overlap(&db, &pagefold.open("db"));
+        assert_eq!(db.query_row(&update, [size], |row| row.get(0)), Ok(size));
+        assert_eq!(db.number("SELECT length(v) FROM t WHERE id = 1"), size);
+    }
+    assert_eq!(pagefold.open("db").text("PRAGMA integrity_check"), "ok");
+}

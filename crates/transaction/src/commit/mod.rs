@@ -7,7 +7,7 @@ mod relocate;
 use pagefold_format::btree::Node;
 use pagefold_format::{Delta, Page, PageNo, PageSet, PageSize};
 use pagefold_protocol::rows::Rows;
-use pagefold_protocol::transaction::{BATCH_BYTES, BATCH_PAGES, Footprint, Snapshot};
+use pagefold_protocol::transaction::{BATCH_BYTES, BATCH_PAGES, Footprint, MOST_CELLS, Snapshot};
 
 pub use self::conversion::Conversion;
 pub use self::plan::Plan;
@@ -81,7 +81,9 @@ impl Plan {
         let drops_pages = footprint.reshapes && transaction.file.snapshot.shape.page_count > 0;
         if !drops_pages && written.len() + footprint.freed.len() <= BATCH_PAGES {
             let inline = self.encode(transaction, written, context)?;
-            if inline.iter().map(|(_, delta)| delta.as_bytes().len()).sum::<usize>() <= BATCH_BYTES {
+            if inline.iter().map(|(_, delta)| delta.as_bytes().len()).sum::<usize>() <= BATCH_BYTES
+                && !self.is_too_hard_to_renumber(&transaction.file, &inline)?
+            {
                 // Only a change of the schema, which changes page 1, makes a root.
                 if inline.first().is_some_and(|(number, _)| *number == PageNo::FIRST) {
                     self.check_roots(transaction, context)?;
@@ -106,6 +108,18 @@ impl Plan {
         let mut staged = (written - &mergeable) | &footprint.freed;
         staged.remove_range(footprint.page_count.saturating_add(1)..);
         Ok(Parcel { inline: self.encode(transaction, &mergeable, context)?, staged })
+    }
+
+    /// Whether the owner would have to move its new pages, and would refuse to search so many cells for the links.
+    fn is_too_hard_to_renumber(&self, file: &FileState, writes: &[(PageNo, Delta)]) -> Result<bool, Error> {
+        if self.footprint.exact || self.footprint.opaque || self.footprint.allocated.is_empty() {
+            return Ok(false);
+        }
+        let mut cells = 0;
+        for (number, _) in writes {
+            cells += Node::guess(*number, &self.page(file, *number)?).cell_count();
+        }
+        Ok(cells > MOST_CELLS)
     }
 
     /// Those of `pages` that changed, as the owner wants them.
