@@ -94,6 +94,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [Large commits to a hung cell shut out the tenant's large commits in a healthy one (partly open)](bugs/hung-cell-takes-upload-memory.md)
 - [An insert of a row of over 4 MB was busy at once beside other writers](bugs/long-row-with-early-id-is-busy.md)
 - [Beside other writers, a transaction could not delete a row of over 4 MiB](bugs/long-row-cannot-be-deleted.md)
+- [A lone insert whose row was left out of a partial unique index was busy at once](bugs/partial-index-insert-is-busy.md)
 - [After `ROLLBACK TO` of a large statement, the next write is busy (open)](bugs/large-rollback-to-is-busy.md)
 - [After a move or a restart, a large transaction that is alone can be busy (open)](bugs/cold-owner-refuses-transaction.md)
 - [Large commits still undid each other if their writers held locks](bugs/holders-large-commits-undo-each-other.md)

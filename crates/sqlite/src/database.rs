@@ -875,6 +875,7 @@ impl Database {
             return Err(Failure::new(ffi::ERROR, FORKED));
         }
         let is_for_another = self.host.is_some_and(|host| self.machine.commits_for_another(&host));
+        let had_failed = self.machine.check().is_err();
         if let Some(host) = &self.host {
             let answered = host.running().find(|it| it.answers_before_it_ends()).and_then(Statement::sql);
             if let Some(text) = answered {
@@ -892,6 +893,15 @@ impl Database {
         }
         self.heed_tracker();
         if let Err(reason) = self.machine.check() {
+            // It has failed only now, as it ended, and only for going as rows. Nothing has been sent.
+            let needs_pages =
+                !had_failed && matches!(reason, Error::Busy(_)) && self.connection.retries_by_pages();
+            if let (true, Some(host)) = (needs_pages && !is_for_another, &self.host)
+                && self.rerun.allows(host, &mut self.waiter)
+            {
+                self.machine.tracker.expect_rerun();
+                return Err(Failure::quiet(ffi::SCHEMA));
+            }
             return Err(self.commit_failed(reason));
         }
         if header.auto_vacuum {

@@ -153,6 +153,30 @@ fn a_lone_insert_that_turns_out_to_add_no_row_is_not_busy_beside_another() {
 }
 
 #[test]
+fn a_lone_insert_whose_row_is_left_out_of_a_partial_index_is_not_busy() {
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "1s"]);
+    let (db, other) = (pagefold.open("db"), pagefold.open("db"));
+    db.busy_timeout(Duration::from_secs(600)).unwrap();
+    db.run(
+        "CREATE TABLE users(id INTEGER PRIMARY KEY, doc);
+         CREATE UNIQUE INDEX emails ON users(json_extract(doc, '$.email'))
+         WHERE json_extract(doc, '$.email') IS NOT NULL",
+    );
+    overlap(&db, &other);
+    for round in 1..=4 {
+        // It holds the next id, so the lone insert is given one that is further ahead.
+        other.run(&format!("BEGIN IMMEDIATE; INSERT INTO users(doc) VALUES ('{{\"email\": {round}}}')"));
+        assert_eq!(db.execute(r#"INSERT INTO users(doc) VALUES ('{"phone": 1}')"#, []), Ok(1));
+        let id = db.last_insert_rowid();
+        // It has been overtaken, and may lose.
+        let _ = other.execute_batch("COMMIT").or_else(|_| other.execute_batch("ROLLBACK"));
+        let saved = "SELECT count(*) || ':' || max(id) FROM users WHERE doc LIKE '%phone%'";
+        assert_eq!(db.text(saved), format!("{round}:{id}"));
+    }
+    assert_eq!(db.text("PRAGMA integrity_check"), "ok");
+}
+
+#[test]
 fn the_first_write_of_a_process_beside_other_writers_goes_as_rows() {
     // Such a server always expects other writers.
     let pagefold = pagefold_tests::Pagefold::serve_with(&["--force-rows"]);
