@@ -97,6 +97,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A lone insert whose row was left out of a partial unique index was busy at once](bugs/partial-index-insert-is-busy.md)
 - [After `ROLLBACK TO` of a large statement, the next write is busy (open)](bugs/large-rollback-to-is-busy.md)
 - [After a move or a restart, a large transaction that is alone can be busy (open)](bugs/cold-owner-refuses-transaction.md)
+- [The one writer's new table is busy in a file that is mostly free pages (open)](bugs/holder-is-busy-in-hollow-file.md)
 - [Large commits still undid each other if their writers held locks](bugs/holders-large-commits-undo-each-other.md)
 - [After a restore, an open connection kept a setting of FTS5 that had been undone](bugs/restore-leaves-stale-fts5-setting.md)
 - [A log that was not being read stopped the server by halves](bugs/stalled-log-stops-server.md)
