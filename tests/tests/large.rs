@@ -135,3 +135,20 @@ fn a_spill_that_fails_says_why_and_saves_nothing() {
     assert!(errors.contains("set TMPDIR"), "{errors}");
     assert_eq!(whole_inserts(&pagefold), 0);
 }
+
+#[test]
+fn a_row_that_has_been_returned_is_saved_though_its_last_pages_cannot_be_spilled() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run(SETUP);
+    let (load, open) =
+        (format!(".load {}", extension().display()), format!(".open {}", pagefold.uri("shop")));
+    // Only what SQLite still has in its cache at the commit takes this past what a client keeps in memory.
+    let insert = "INSERT INTO t(body) VALUES (zeroblob(17 << 20)) RETURNING id";
+    let mut shell = pagefold.client("sqlite3");
+    let output =
+        shell.env("TMPDIR", "/nonexistent").args([":memory:", &load, &open, insert]).output().unwrap();
+    assert_eq!(output.stdout, b"2\n");
+    let db = pagefold.open("shop");
+    assert_eq!(db.number("SELECT total(length(body)) = 17 << 20 FROM t WHERE id = 2"), 1);
+    db.check();
+}

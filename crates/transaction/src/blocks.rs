@@ -27,11 +27,23 @@ pub struct Blocks {
     /// Has each block at its own offset, so it needs no index, and holes for the rest.
     spilled: Option<SpillFile>,
     open_spill_file: OpenSpillFile,
+    /// Whether nobody would hear that a block has been refused.
+    is_owed: bool,
+    /// Whether the file has failed since then, so that the rest stay in memory.
+    stays_in_memory: bool,
 }
 
 impl Blocks {
     pub fn new(size: PageSize, open_spill_file: OpenSpillFile) -> Self {
-        Self { size, numbers: PageSet::new(), recent: BTreeMap::new(), spilled: None, open_spill_file }
+        Self {
+            size,
+            numbers: PageSet::new(),
+            recent: BTreeMap::new(),
+            spilled: None,
+            open_spill_file,
+            is_owed: false,
+            stays_in_memory: false,
+        }
     }
 
     pub fn open_spill_file(&self) -> OpenSpillFile {
@@ -53,10 +65,19 @@ impl Blocks {
         Ok(Some(block.into()))
     }
 
+    /// From now on, a block is not refused for want of a file.
+    pub fn note_owed(&mut self) {
+        self.is_owed = true;
+    }
+
     /// After an error, the blocks are as they were.
     pub fn insert(&mut self, number: PageNo, block: Page) -> Result<(), Error> {
-        if self.recent.len() * self.size.bytes() >= IN_MEMORY_BYTES && !self.recent.contains_key(&number) {
-            self.spill().map_err(cannot_spill)?;
+        let is_full = self.recent.len() * self.size.bytes() >= IN_MEMORY_BYTES && !self.stays_in_memory;
+        if is_full && !self.recent.contains_key(&number) {
+            match self.spill() {
+                Err(_) if self.is_owed => self.stays_in_memory = true,
+                spilled => spilled.map_err(cannot_spill)?,
+            }
         }
         self.numbers.insert(number.0);
         self.recent.insert(number, block);

@@ -394,6 +394,11 @@ impl Transaction {
         Ok(())
     }
 
+    /// Tells that it has handed out rows. What SQLite has yet to write is then kept in memory if no temporary file takes it.
+    pub fn note_owed(&mut self) {
+        self.file.write_set.blocks.note_owed();
+    }
+
     fn write_block(&mut self, number: PageNo, block: Page, context: &mut dyn Context) -> Result<(), Error> {
         let is_buffered = match self.rows_of(number) {
             Some((rows, file)) => rows.note_write(file, context, number, &block)?,

@@ -257,6 +257,9 @@ impl Connection {
         self.begin_write()?;
         self.check_growth(offset + bytes.len() as u64)?;
         let (transaction, mut context) = self.require_active()?;
+        if context.session.remote.has_answered() {
+            transaction.note_owed();
+        }
         transaction.write(bytes, offset, &mut context)
     }
 
