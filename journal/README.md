@@ -129,6 +129,8 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [After a cold copy was put back, names were wrong before and after `recover` (partly open)](bugs/cold-copy-has-wrong-names.md)
 - [A server that was paused in an `undrop` or a `fork` wakes and undoes a later drop](bugs/paused-server-gives-name-back.md)
 - [A paused server creates a database late, after it has been dropped (open)](bugs/paused-server-creates-database.md)
+- [A paused server carries out an `undrop` that another has refused (open)](bugs/refused-undrop-is-carried-out.md)
+- [A drop that got the date of an earlier one was undone by the next open](bugs/drop-with-same-date-is-undone.md)
 - [After a cold copy of the first group and `recover`, `list` showed other groups' dropped databases](bugs/cold-catalog-lists-dropped.md)
 - [A cold copy from before a pack store was replaced refuses the new store (open)](bugs/cold-copy-misses-new-mark.md)
 - [After two disasters, `recover` fails for a database that is not missing (open)](bugs/release-fails-for-ever.md)
@@ -300,6 +302,8 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [In Python, work ran again though its thread had saved something, or would](bugs/restart-repeats-threads-commit.md)
 - [A server that had just started was not overruled when its date stepped (partly open)](bugs/restarted-server-not-overruled.md)
 - [A date that is a little ahead refuses the oldest part of the window (open)](bugs/fast-clock-refuses-window.md)
+- [With one of three dates behind, versions are refused seconds before the window ends (open)](bugs/slow-clock-refuses-window.md)
+- [After a restart with a date that is behind, a lone server refuses fresh versions (open)](bugs/restart-behind-refuses-window.md)
 - [A lone server that kept crashing never took a write](bugs/restarts-keep-writers-out.md)
 - [Pages that a file lost before a base were in no commit's list](bugs/restore-across-lost-interval-corrupts.md)
 - [`import --retire` left the old file usable, and trusted its folder](bugs/retire-loses-writes.md)

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_access::Scope;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Checkpoint, Folder};
+use pagefold_history::{Checkpoint, Dropped, Folder};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Condition, State};
 use pagefold_protocol::{Name, ProtocolVersion, Refusal};
@@ -56,6 +56,11 @@ pub struct Tally {
 
 fn key<'a>(first: &'a Group, name: &str) -> Key<'a, Listing> {
     Key::new(&first.records, format!("name/{name}"))
+}
+
+/// Says that the drop at `at` has freed its name.
+fn unnamed(first: &Group, id: DatabaseId, at: Timestamp) -> Key<'_, ()> {
+    Key::new(&first.records, format!("unnamed/{id}/{at}"))
 }
 
 impl Node {
@@ -378,11 +383,20 @@ impl Node {
         Ok(())
     }
 
+    /// Gives a new drop a date that no earlier one of this database had, or it would seem to have been undone already.
+    pub async fn with_unused_date(&self, id: DatabaseId, mut dropped: Dropped) -> Result<Dropped, Refusal> {
+        let first = self.groups.first();
+        while unnamed(&first, id, dropped.at).get().await?.is_some() {
+            dropped.at.0 += 1;
+        }
+        Ok(dropped)
+    }
+
     /// Frees a database's name, unless the drop at `at` has done so already.
     pub async fn free_name_once(&self, listing: &Listing, at: Timestamp) -> Result<(), Refusal> {
         let first = self.groups.first();
         let key = key(&first, listing.name.as_str());
-        let done = Key::new(&first.records, format!("unnamed/{}/{at}", listing.id));
+        let done = unnamed(&first, listing.id, at);
         match key.get().await?.filter(|named| named.id == listing.id) {
             Some(named) => _ = done.create_and_remove(&(), &key, &named).await?,
             None => done.set(Some(&())).await?,

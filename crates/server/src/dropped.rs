@@ -34,7 +34,8 @@ impl Node {
     /// Drops a database so that it can be brought back.
     pub async fn discard(&self, owner: &Arc<Owner>) -> Result<(), Refusal> {
         self.require_upgrade(ProtocolVersion::V3, "a drop that can be undone").await?;
-        self.give_up(owner, OwnershipState::Discarding(owner.history().drop_now())).await
+        let dropped = self.with_unused_date(owner.ownership().listing.id, owner.history().drop_now()).await?;
+        self.give_up(owner, OwnershipState::Discarding(dropped)).await
     }
 
     pub async fn answer_for_dropped(

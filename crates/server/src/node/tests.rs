@@ -26,13 +26,15 @@ struct Stores {
     commits: Arc<Memory>,
     packs: Arc<Packs>,
     made: Instant,
+    /// The date, if it has been set to stand still.
+    date: parking_lot::Mutex<Option<Timestamp>>,
 }
 
 impl Stores {
     fn new() -> Arc<Self> {
         let packs =
             Packs { objects: Objects::memory(), is_hung: false.into(), refuses_reads: false.into() }.into();
-        Arc::new(Self { commits: Arc::default(), packs, made: Instant::now() })
+        Arc::new(Self { commits: Arc::default(), packs, made: Instant::now(), date: None.into() })
     }
 }
 
@@ -80,7 +82,7 @@ impl PackStore for Packs {
 
 impl Clock for Stores {
     fn wall(&self) -> Timestamp {
-        Timestamp(1_800_000_000_000_000 + self.steady().as_micros() as u64)
+        self.date.lock().unwrap_or(Timestamp(1_800_000_000_000_000 + self.steady().as_micros() as u64))
     }
 
     fn steady(&self) -> Duration {
@@ -758,6 +760,23 @@ async fn a_paused_undrop_does_not_undo_a_later_drop() {
         Request::Cluster(Cluster::Dropped(pagefold_protocol::recovery::Dropped::Undo { database, at: None }))
     };
     assert!(!is_back_after_a_late_write("shop", undrop).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drop_at_the_date_of_an_earlier_one_stays_dropped() {
+    let stores = Stores::new();
+    let node = start_on(&stores, "here").await;
+    let mut client = Client::connect(&node, Arc::default()).joining(&node, "*");
+    let database = client.create("shop").await;
+    let now = stores.wall();
+    *stores.date.lock() = Some(now);
+    for round in 0..3 {
+        node.route(database, Vec::new(), true, Access::Admin).await.unwrap();
+        node.discard(&node.owner(database).unwrap()).await.unwrap();
+        assert_eq!(node.look_up(&"shop".parse().unwrap()).await.unwrap(), None, "drop {round} was undone");
+        let undo = pagefold_protocol::recovery::Dropped::Undo { database, at: None };
+        client.ask(Request::Cluster(Cluster::Dropped(undo))).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -329,10 +329,10 @@ impl Node {
         let drop = async {
             let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
             let state = match request {
-                Manage::Discard => self
-                    .upgrade
-                    .require(ProtocolVersion::V3, "a drop that can be undone")
-                    .map(|()| OwnershipState::Discarding(dropped))?,
+                Manage::Discard => {
+                    self.upgrade.require(ProtocolVersion::V3, "a drop that can be undone")?;
+                    OwnershipState::Discarding(self.with_unused_date(database, dropped).await?)
+                }
                 _ => OwnershipState::Dropping,
             };
             // A write that timed out may have marked the ownership record all the same.
