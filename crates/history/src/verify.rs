@@ -43,6 +43,9 @@ impl History {
                 return Err(forged(format!("a false gap after version {}", gap.after)));
             }
         }
+        if !manifest.is_ordered() {
+            return Err(forged("layers that are out of order".into()));
+        }
         Ok(())
     }
 

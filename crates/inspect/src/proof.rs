@@ -359,12 +359,14 @@ impl Content {
         let unused = pages_above(0, shape.page_count) - &self.pages;
         let mut disputed = unused ^ &self.free;
         disputed.remove(shape.page_size.lock_page().0);
-        match disputed.min() {
-            Some(page) => {
-                Err(rewritten(format!("version {version} is wrong about whether page {page} is free")))
-            }
-            None => Ok(()),
+        if let Some(page) = disputed.min() {
+            return Err(rewritten(format!("version {version} is wrong about whether page {page} is free")));
         }
+        // These two go into the file's header.
+        if (shape.free_count, shape.first_free) != (self.free.len() as u32, self.free.min().map(PageNo)) {
+            return Err(rewritten(format!("version {version} has a false summary of its free pages")));
+        }
+        Ok(())
     }
 }
 

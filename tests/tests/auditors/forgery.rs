@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::thread;
 
-use pagefold_format::Version;
+use pagefold_format::{PageNo, Version};
 use pagefold_protocol::audit::Finding;
 use pagefold_protocol::{Answer, Response, admin, frame, transaction};
 use pagefold_tests::*;
@@ -64,7 +64,7 @@ fn verify_catches_what_would_mislead_at_diff_or_blame() {
         format!("verify shop --all --digest {}", json(&pagefold, "log shop")[0]["digest"].as_str().unwrap());
     run(&pagefold, &verify);
 
-    let lies: [(Lie, &str); 6] = [
+    let lies: [(Lie, &str); 8] = [
         (
             |answer| {
                 let Some(Finding::Versions(all)) = finding(answer) else { return };
@@ -110,6 +110,20 @@ fn verify_catches_what_would_mislead_at_diff_or_blame() {
                 free.extend(IS_LATER.swap(true, Ordering::Relaxed).then_some(2));
             },
             "whether page 2 is free",
+        ),
+        (
+            |answer| {
+                let Some(Finding::Commits(all)) = finding(answer) else { return };
+                all.iter_mut().for_each(|it| it.entry.shape.free_count = 1);
+            },
+            "a false summary of its free pages",
+        ),
+        (
+            |answer| {
+                let Some(Finding::Commits(all)) = finding(answer) else { return };
+                all.iter_mut().for_each(|it| it.entry.shape.first_free = Some(PageNo(2)));
+            },
+            "a false summary of its free pages",
         ),
     ];
     for (told, words) in lies {

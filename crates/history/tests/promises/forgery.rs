@@ -43,6 +43,19 @@ async fn a_manifest_with_a_false_copy_of_its_first_or_last_commit_is_found() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_manifest_whose_layers_overlap_is_found() {
+    let outcome = check(|manifest, commits| {
+        // The last that names this commit is the end of a layer.
+        let [old, new] =
+            [4, 6].map(|it| postcard::to_stdvec(&(commits[it].version, commits[it].time)).unwrap());
+        let at = manifest.windows(old.len()).rposition(|it| it == old).unwrap();
+        [&manifest[..at], &new, &manifest[at + old.len()..]].concat()
+    });
+    let refusal = outcome.await.unwrap_err();
+    assert!(refusal.contains("layers that are out of order"), "{refusal}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_manifest_that_calls_kept_history_lost_is_found() {
     // The versions at a gap's ends, those whose times it has for its ends, and whether it hides nothing.
     let gaps = [
