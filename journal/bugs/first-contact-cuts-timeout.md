@@ -9,6 +9,9 @@ answered probes, or asked it to wait, but needed longer for the request.
 
 **Fix.** The first frame from any server gives the operation its full time again.
 
-**Test.** `a_new_process_that_first_tries_a_dead_server_waits_for_one_that_is_slow`.
+An independent tester of that fix found that a new process could still give up without trying a live server, if a dead one's name took 3 s to fail: 7 of 12 opens did.
+So the timeout is now cut only once every server in the URL has failed.
 
-**Cost.** None where no server answers. If one does but can't serve, a new process waits out `PAGEFOLD_TIMEOUT`, as it did when it happened to try that one first.
+**Test.** `a_new_process_that_first_tries_a_dead_server_waits_for_one_that_is_slow` and `a_new_process_does_not_give_up_before_it_has_tried_every_server`.
+
+**Cost.** A wrong URL is reported after one try of each of its servers, and 2 s more. If one answers but can't serve, a new process waits out `PAGEFOLD_TIMEOUT`, as it did when it happened to try that one first.

@@ -255,7 +255,8 @@ impl Network {
     }
 
     fn hurry_if_unreached(&self, deadline: &mut Deadline) {
-        if !self.contact.was_made() {
+        let Servers { seeds, suspects, .. } = &*lock(&self.servers);
+        if !self.contact.was_made() && seeds.iter().all(|seed| suspects.contains_key(seed)) {
             deadline.shorten(FIRST_CONTACT);
         }
     }
@@ -317,8 +318,22 @@ mod tests {
         let credentials = Credentials::new(&Settings::new(&slow)).unwrap();
         let network = Network::new(vec![dead.clone(), slow.clone()], credentials, Duration::from_secs(120));
         let (request, mut deadline) = (Request::Cluster(Cluster::Status), network.deadline());
+        network.suspect(&slow);
         network.ask_at(&dead, &request, &mut deadline).unwrap_err();
         while let Err(reason) = network.ask_at(&slow, &request, &mut deadline) {
+            deadline.retry(&reason).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_new_process_does_not_give_up_before_it_has_tried_every_server() {
+        let (dead, untried) = ("127.0.0.1:1".to_owned(), "127.0.0.1:2".to_owned());
+        let credentials = Credentials::new(&Settings::new(&dead)).unwrap();
+        let network = Network::new(vec![dead.clone(), untried], credentials, Duration::from_secs(120));
+        let (request, mut deadline) = (Request::Cluster(Cluster::Status), network.deadline());
+        let until = Instant::now() + 2 * FIRST_CONTACT;
+        while Instant::now() < until {
+            let reason = network.ask_at(&dead, &request, &mut deadline).unwrap_err();
             deadline.retry(&reason).unwrap();
         }
     }
