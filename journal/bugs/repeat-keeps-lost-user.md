@@ -9,6 +9,7 @@
 **Fix.** If the attempt loaded the user, the repeat loads it again. The session's login is put back too, or a lost change of password would log the user out.
 So are its other values if its key has changed. An independent tester of the first fix found that a lost logout had wiped a time limit, so that the repeat left the browser logged in.
 Lists and dictionaries are put back in place: a third found that copies dropped the edit to a cart that had been fetched before.
+A fourth found that a second lost logout was missed, since the key was empty both before and after it. A login that has no key now counts as changed.
 
 **Tried and undone.** Another found that a repeated logout leaves the old session valid, as on be8351f. 98c29cd put the key back too. A repeat that did not change it again then saved a new right
 under the old key, which is worse, and putting back the values did not cure that.

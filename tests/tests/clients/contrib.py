@@ -104,6 +104,20 @@ class RequestUser(Case):
         self.lose_once(work)
         self.assertEqual(self.serve(lambda request: request.user.username), "")
 
+    def test_logouts_that_all_lose_leave_the_session_its_time_limit(self):
+        @pagefold.retry
+        @transaction.atomic
+        def view(request):
+            self.attempts += 1
+            if request.user.is_authenticated and self.attempts <= 2:
+                another_server.apply(run_as_rival, ["UPDATE auth_user SET is_staff = NOT is_staff"])
+                auth.logout(request)
+            User.objects.update(first_name="Ann")
+
+        self.serve(lambda request: request.session.set_expiry(60))
+        self.serve(view)
+        self.assertEqual(self.serve(lambda request: (request.user.username, request.session.get_expiry_age())), "('ann', 60)")
+
     def test_a_right_that_came_with_a_new_key_is_not_saved_under_the_old(self):
         def work(request):
             if request.user.is_authenticated and not request.session.get("sudo"):

@@ -242,7 +242,8 @@ def _forget_user(attempt, remembered):
         vars(request).pop("_cached_user", None)
         request.user, lazy._wrapped = lazy, empty
         # A logout has wiped more than the login, such as its time limit. The old key must not come back: the repeat might not change it again.
-        if getattr(request.session, "session_key", None) != session_key:
+        # A login that has no key is one that was put back, and a second logout leaves it none.
+        if getattr(request.session, "session_key", None) != session_key or (not session_key and auth.SESSION_KEY in values):
             for it, before in contents:
                 it.clear()
                 (it.update if type(it) is dict else it.extend)(before)
