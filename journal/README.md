@@ -279,7 +279,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [Removing or replacing a listed file did nothing, and said nothing (partly open)](bugs/replaced-file-keeps-old-data.md)
 - [A request whose first effect came inside a transaction was left half done (partly open)](bugs/request-left-half-done.md)
 - [A repeated function saved its object over the winner's row](bugs/repeat-keeps-lost-id.md)
-- [`pagefold.retry` failed beside an old Django or SQLAlchemy (partly open)](bugs/retry-fails-beside-old-orm.md)
+- [`pagefold.retry` failed beside an old Django or SQLAlchemy](bugs/retry-fails-beside-old-orm.md)
 - [`pagefold.transaction` could not win after a conflict (partly open)](bugs/transaction-helper-never-wins.md)
 - [Django kept the id of a content type that was never saved](bugs/repeat-keeps-lost-content-type.md)
 - [Django's repeat kept what the lost attempt had refreshed, and its parents (partly open)](bugs/repeat-keeps-refreshed-values.md)
@@ -373,6 +373,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [VACUUM failed after a recovery around a missing pack](bugs/vacuum-fails-after-salvage.md)
 - [A name that had vanished from one store and its copy was created anew](bugs/vanished-name-is-created-anew.md)
 - [A record that vanished from one store spread to a second, and the sound one was erased (partly open)](bugs/vanished-record-spreads.md)
+- [Layers that overlapped, or a false count of free pages, passed `verify --all`](bugs/forged-manifest-passes-verify.md)
 - [`verify --all` failed on a busy database that was older than its window](bugs/verify-all-never-passes.md)
 - [`recover --verify` passed a database whose checkpoints were lost with its packs](bugs/verify-passes-lost-packs.md)
 - [`recover --verify` undid a drop](bugs/verify-undoes-drop.md)

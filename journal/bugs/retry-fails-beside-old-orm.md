@@ -6,10 +6,10 @@
 
 **Cause.** The hooks that [take back a lost attempt's ids](repeat-keeps-lost-id.md) use names that those releases lack.
 
-**Fix.** They are installed only from Django 3.2 and SQLAlchemy 1.4 on. A lost transaction was repeated with Django 2.2, 3.0, 3.1 and 3.2, and SQLAlchemy 1.3 and 1.4.
+**Fix.** `retry` says which release it needs, before the work begins.
 
-**Still open** (`programs/old_orm_keeps_lost_id`). With the earlier releases nothing is taken back, as on 0f4ad6b, so an object from outside the function can be saved over the winner's row. Hooks for them have not been tried.
+**Tried and undone.** 4efcd9f went on without the hooks, as 0f4ad6b does. With Django 2.2 an object was then saved over the winner's row, with no error, which is worse than a refusal.
 
-**Test.** `test_retry_works_beside_an_orm_that_is_too_old_for_its_hooks` in `tests/tests/clients/package.py`. It makes the installed releases look old.
+**Test.** `test_retry_refuses_an_orm_that_is_too_old_for_its_hooks` in `tests/tests/clients/package.py`. It makes the installed releases look old.
 
-**Cost.** None for later releases.
+**Cost.** Programs on those releases, which their makers no longer support, must upgrade or do without `retry`.

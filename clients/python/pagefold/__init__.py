@@ -65,12 +65,18 @@ def retry(function=None, *, timeout=30.0):
     return retried
 
 
+_TOO_OLD = "pagefold.retry needs %s or later: with an earlier one, a repeat could save an object over another's row"
+
+
 def _watch_objects():
     """It does not wait for our backend or dialect to be loaded, since under `pagefold run` the usual ones reach Pagefold too."""
-    # Earlier releases lack what we hook, so their objects are left as they are.
-    if "django.db.models" in sys.modules and sys.modules["django"].VERSION >= (3, 2):
+    if "django.db.models" in sys.modules:
+        if sys.modules["django"].VERSION < (3, 2):
+            raise ImportError(_TOO_OLD % "Django 3.2")
         from .django import _objects  # noqa: F401
-    if "sqlalchemy.orm" in sys.modules and not sys.modules["sqlalchemy"].__version__.startswith(("0.", "1.0.", "1.1.", "1.2.", "1.3.")):
+    if "sqlalchemy.orm" in sys.modules:
+        if sys.modules["sqlalchemy"].__version__.startswith(("0.", "1.0.", "1.1.", "1.2.", "1.3.")):
+            raise ImportError(_TOO_OLD % "SQLAlchemy 1.4")
         from . import _mapped  # noqa: F401
 
 

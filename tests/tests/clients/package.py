@@ -294,14 +294,17 @@ assert pagefold._load.unreported_commits(False) == 1
         past = pagefold.connect("counter", at=datetime.fromisoformat(time))
         self.assertEqual(past.execute("SELECT n FROM counter").fetchall(), [(1,)])
 
-    def test_retry_works_beside_an_orm_that_is_too_old_for_its_hooks(self):
+    def test_retry_refuses_an_orm_that_is_too_old_for_its_hooks(self):
         for setup in [
             "import django.db.models as it; sys.modules['django'].VERSION = (2, 2, 28); del it.ForeignObjectRel",
             "import django.db.models as it; sys.modules['django'].VERSION = (3, 1, 14); del it.Model._prepare_related_fields_for_save",
             "import sqlalchemy.orm as it; sys.modules['sqlalchemy'].__version__ = '1.3.24'; del it.InstanceState",
         ]:
             with self.subTest(setup):
-                subprocess.run([sys.executable, "-c", f"import sys, pagefold; {setup}; pagefold.retry(int)()"], check=True)
+                program = f"import sys, pagefold; {setup}; pagefold.retry(print)('begun')"
+                done = subprocess.run([sys.executable, "-c", program], capture_output=True, text=True)
+                self.assertEqual(done.stdout, "")
+                self.assertIn("pagefold.retry needs", done.stderr)
 
     def test_it_loads_into_a_python_that_cannot_load_extensions(self):
         program = """if True:
