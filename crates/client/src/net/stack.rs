@@ -10,22 +10,24 @@ use crate::lock;
 const ENOUGH: usize = 64 << 10;
 /// No thread gets to its work while a library's constructor is running, and that may be our caller.
 const LONGEST_START: Duration = Duration::from_secs(2);
+const STEPS: u32 = 20;
 
 /// Does the work on a thread of its own if this one is known to be short of stack. Any other caller does it itself, as does
 /// one whose thread fails to start. A thread that takes the work has ended when this returns, so a later fork inherits
 /// none of its locks.
 pub fn with_room<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    if room().is_none_or(|room| room >= ENOUGH) {
-        return work();
-    }
+    let Some(own) = room().filter(|&room| room < ENOUGH) else { return work() };
     let (waiting, (taken, was_taken)) = (Arc::new(Mutex::new(Some(work))), mpsc::channel::<()>());
     let offered = waiting.clone();
     let thread = background::spawn(move || {
-        let work = lock(&offered).take();
+        // A program's thread-local data comes out of each stack, and may leave this one less than its caller.
+        let work = room().is_none_or(|room| room > own).then(|| lock(&offered).take()).flatten();
         drop(taken);
         work.map(|work| work())
     });
-    _ = was_taken.recv_timeout(LONGEST_START);
+    // In steps, so that a pause of the whole process costs only one.
+    _ = (0..STEPS)
+        .find(|_| was_taken.recv_timeout(LONGEST_START / STEPS) != Err(mpsc::RecvTimeoutError::Timeout));
     let left = lock(&waiting).take();
     let outcome = left.map(|work| work()).or_else(|| thread.ok()?.join().ok()?);
     outcome.expect("the thread that took the work has done it")
