@@ -310,7 +310,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A wrong pattern gave a retired file a new, empty database](bugs/retired-file-opens-empty-database.md)
 - [A file that was never imported opened as empty, with no warning](bugs/unimported-file-opens-empty-in-silence.md)
 - [A local file among databases could not be written (partly open)](bugs/local-file-among-databases-cannot-write.md)
-- [A thread with a very small stack crashes as it opens a database](bugs/small-stack-crashes.md)
+- [A thread with a very small stack crashes as it opens a database (partly open)](bugs/small-stack-crashes.md)
 - [`@pagefold.retry` ran a function again after it had committed](bugs/retry-repeats-saved-transaction.md)
 - [A row that Django saved outside a transaction kept other requests from being served again](bugs/returning-keeps-other-requests-from-repeating.md)
 - [With loose ids, `RETURNING` stayed under the exclusive lock](bugs/returning-stays-under-lock.md)

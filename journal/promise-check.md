@@ -41,6 +41,13 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | 5e22fbc, after the last fixes but one to the Django package | all 12 | 792995 | 337 | 297,136 | Held. X10 and X43: 0. |
 | 5e22fbc | `big` | 389343 | | | Held. |
 | 5e22fbc, from version 3 | `upgrade` | 908531 | 57 | 29,839 | **Failed**: D10 once, and D55 for the same event, by the extension of version 3 (11). |
+| be8351f | all 12 | 44148202 | 340 | 143,529 | Held. |
+| be8351f | `big` | 718311 | | | Held. |
+| be8351f, from version 3 | `upgrade` | 20439060 | 57 | 20,210 | Held. |
+| be8351f, from 0f4ad6b | `upgrade` | 227025938 | 59 | 29,544 | **Failed**, by mistake 4 alone. |
+| d68c7c0, at a load of 55 to 180 | all 12 | 251621 | 308 | 57,506 | Every promise held, but **the harness failed** in `doctor` (8, 9). X10 and X43: 0. |
+| d68c7c0 | `outages`, and `upgrade` from version 3 | 73372 | 94 | 11,927 | Held. |
+| d68c7c0 | `lock` with no faults, for D19 and D30 | 8101 | 1 | 1,348 | Held. |
 
 D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
 and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
@@ -264,6 +271,17 @@ Each bug's entry says who found it. They all found new bugs, so more are likely,
 Two failures are **not explained**. One TypeORM run ended with a wrong counter, probably from a request that joined another's transaction, which has been fixed. In one run of partitions with Ceph
 (11 faults, 15,856 commits) a last read failed after `status` had passed. Neither the error nor the data was kept, and two runs with the same seed passed.
 
+Four more took be8351f, and four more d68c7c0. These too all found new bugs. The records of the runs on be8351f were not kept.
+
+| commit | part | what held | what did not |
+| --- | --- | --- | --- |
+| be8351f | The commit path | About 661,000 commits in 371 runs, with 1,842 faults. | Several bugs, since fixed or listed. |
+| be8351f | The promises | About 365,000 commits in ten scenarios, with some 780 faults. | B6, B7, D11, D31, D33, D37, D39, D42, D43 and D45. Each is fixed or a known issue. Wrong clocks (seed 59775584) still break D32. |
+| d68c7c0 | The commit path | About 199,000 commits on random schemas, replayed on plain SQLite, with kills, pauses, moves and resets. One mismatch (seed 22052) is only presumed to be the harness's. | 2 bugs of rank 2, and 3 of rank 3. |
+| d68c7c0 | The promises | 37,914 commits through 96 cuts of links between machines, 31,467 through 49 floods by strangers and tenants, 3,840 in 9 overloads, and 5,996 through 60 other faults. | D38: four of 38 forgeries [passed `verify`](bugs/forged-manifest-passes-verify.md). |
+| d68c7c0 | Clients | Twenty runs of Express, Django and Flask with kills and pauses. `run` with 2,500 databases. | 3 bugs in Node's `retry`. |
+| d68c7c0 | Operators' tools | About 25 runs of random commands against a model, 270 damaged backups, and the recovery of 4,500 databases. | 1 of rank 2, and 3 of rank 3. |
+
 ## The other checks
 
 All are release builds, unless the row says otherwise, and ran at a load of 40 to 280.
@@ -276,6 +294,11 @@ All are release builds, unless the row says otherwise, and ran at a load of 40 t
 | The same with Ceph, seed 524258 | fef59dd | Held through 5 cuts. |
 | `scripts/fault-check 1 4` | 65cd63e | Held: 123 faults and 1,041,633 transactions. That is four of its eight rounds, and without full disks, which take a capability that the machine lacks. |
 | `scripts/fault-check 5 2` | ce20b3f | Held: 66 faults and 1,148,241 transactions, in two rounds and without full disks. |
+| Power cuts, seed 423022 | 5e22fbc | Held through 19 cuts. |
+| `scripts/fault-check 7 1` | be8351f | Held: 38 faults, in one round and without full disks. |
+| `scripts/test`, at a load of 90 | 63a92c4 | **Failed** in one of 1,691 tests. [Fixed](bugs/first-contact-cuts-timeout.md). |
+| `scripts/test`, at a load of 120 to 240 | d68c7c0 | **Failed** in five tests with Ceph, which gave up waiting. In three, its daemons did not answer their checks in time, and the other two were not looked into. The run was stopped after 49 tests. |
+| The demo in a fresh clone, the TCL suite and Django's | be8351f or 5e22fbc | Passed, with 188,099 and 13,635 tests. |
 | `tests/programs/run` | fef59dd | All 12 passed. |
 | | c77eb6e | **Failed**: `wagtail-retry`, by 25 requests, and by 26 when run alone. 65cd63e lost none beside it. [Fixed](bugs/returning-keeps-other-requests-from-repeating.md), and it then lost none. |
 | | between 6f340fd and 120c7ca | **Failed** once: in `wagtail-retry` 9 requests got an error and left a page, against 3 errors and 1 page on a local file. Its log was not kept. [The program's own timeout](#wagtail-on-a-starved-machine) gives the same. |

@@ -91,6 +91,31 @@ fn a_librarys_constructor_opens_a_database_over_tls_on_a_small_stack() {
     assert_eq!(output(run.arg(program)).trim(), "0");
 }
 
+/// That comes out of every new thread's stack.
+#[test]
+fn a_program_with_much_thread_local_data_opens_a_database_over_tls_on_a_small_stack() {
+    let keys = Keys::new();
+    let pagefold = serve(&keys, "127.0.0.1");
+    let source = r#"#include <pthread.h>
+        int sqlite3_open(const char *, void **), sqlite3_exec(void *, const char *, void *, void *, void *), code = 1;
+        __thread volatile char data[2 << 20];
+        void *work(void *db) {
+            data[0] = 1;
+            code = sqlite3_open("app.db", &db) || sqlite3_exec(db, "CREATE TABLE t(n)", 0, 0, 0);
+            return 0;
+        }
+        int main(void) {
+            pthread_attr_t attributes;
+            pthread_t thread;
+            pthread_attr_init(&attributes);
+            pthread_attr_setstacksize(&attributes, sizeof data + 76 * 1024);
+            return pthread_create(&thread, &attributes, work, 0) || pthread_join(thread, 0) || code;
+        }"#;
+    fs::write(pagefold.path("program.c"), source).unwrap();
+    output(pagefold.client("cc").args("program.c -o program -pthread -l:libsqlite3.so.0".split(' ')));
+    output(&mut client(&pagefold, &keys, "server.pem", "run --files app.db=shop -- ./program"));
+}
+
 #[test]
 fn a_clusters_servers_find_files_that_are_named_relative_to_where_it_was_started() {
     let keys = Keys::new();
