@@ -12,4 +12,4 @@
 
 **Test.** `test_retry_refuses_an_orm_that_is_too_old_for_its_hooks` in `tests/tests/clients/package.py`. It makes the installed releases look old.
 
-**Cost.** Programs on those releases, which their makers no longer support, must upgrade or do without `retry`.
+**Cost.** Programs on those releases, which their makers no longer support, must upgrade or do without `retry`. A tester found that this goes for `pagefold.transaction` too, even if its work uses no ORM.
