@@ -91,7 +91,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [`recover --release` fails for a dropped fork that it has itself passed over (open)](bugs/release-waits-for-expired-fork.md)
 - [A large commit makes the open transactions of other tables busy (open)](bugs/large-commit-makes-others-busy.md)
 - [Many large commits of one tenant undid each other for minutes](bugs/large-commits-undo-each-other.md)
-- [A returned row of just over 16 MiB was lost if `TMPDIR` was unusable](bugs/failed-spill-loses-returned-row.md)
+- [A returned row of just over 16 MiB was lost if `TMPDIR` was unusable (partly open)](bugs/failed-spill-loses-returned-row.md)
 - [Large commits to a hung cell shut out the tenant's large commits in a healthy one (partly open)](bugs/hung-cell-takes-upload-memory.md)
 - [An insert of a row of over 4 MB was busy at once beside other writers](bugs/long-row-with-early-id-is-busy.md)
 - [Beside other writers, a transaction could not delete a row of over 4 MiB](bugs/long-row-cannot-be-deleted.md)

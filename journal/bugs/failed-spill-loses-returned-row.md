@@ -1,4 +1,4 @@
-# A returned row of just over 16 MiB was lost if `TMPDIR` was unusable
+# A returned row of just over 16 MiB was lost if `TMPDIR` was unusable (partly open)
 
 **Found by** an independent tester of the core. 0f4ad6b has it too.
 
@@ -8,6 +8,10 @@
 
 **Fix.** Once a commit is owed, pages that the file won't take stay in memory. Before the first row, the statement fails as it did.
 
-**Test.** `a_row_that_has_been_returned_is_saved_though_its_last_pages_cannot_be_spilled`.
+An independent tester of the fix found the same for the rollback journal, at 1,021 changed pages. A journal for which no file can be made now stays in memory.
 
-**Cost.** Memory for what is written after the first row, when the file has failed. That is SQLite's cache, and any other write that joins the open statement.
+**Still open** (`client/full_disk_loses_returned_row`). A journal that is in its file already can fail at its last page, if that disk fills up just then. To read it back into memory was not tried: it can be gigabytes.
+
+**Test.** `a_row_that_has_been_returned_is_saved_though_its_last_pages_cannot_be_spilled`, and `…_though_its_journal_cannot_be_spilled`.
+
+**Cost.** Memory for what is written after the first row, when the file has failed. That is SQLite's cache, and any other write that joins the open statement. The journal takes as much again as the changed pages.

@@ -152,3 +152,26 @@ fn a_row_that_has_been_returned_is_saved_though_its_last_pages_cannot_be_spilled
     assert_eq!(db.number("SELECT total(length(body)) = 17 << 20 FROM t WHERE id = 2"), 1);
     db.check();
 }
+
+#[test]
+fn a_row_that_has_been_returned_is_saved_though_its_journal_cannot_be_spilled() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run(
+        "CREATE TABLE t(id INTEGER PRIMARY KEY, hits, body);
+         WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1100)
+         INSERT INTO t SELECT i, 2, zeroblob(3000) FROM n",
+    );
+    let (load, open) =
+        (format!(".load {}", extension().display()), format!(".open {}", pagefold.uri("shop")));
+    // For one of these, only the page that SQLite adds at the commit takes the journal past what is kept in memory.
+    for pages in 1018..1025 {
+        let update = format!("UPDATE t SET hits = {pages} WHERE id <= {pages} RETURNING hits");
+        let mut shell = pagefold.client("sqlite3");
+        let output =
+            shell.env("TMPDIR", "/nonexistent").args([":memory:", &load, &open, &update]).output().unwrap();
+        let is_saved = db.number("SELECT hits FROM t WHERE id = 1") == pages;
+        assert_eq!(is_saved, !output.stdout.is_empty(), "{pages} pages");
+    }
+    db.check();
+}

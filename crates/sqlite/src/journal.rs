@@ -14,8 +14,8 @@ use pagefold_client::fill_standard_streams;
 use crate::ffi;
 use crate::file::Contents;
 
-/// Above this, a journal moves to an unnamed temporary file.
-const IN_MEMORY_BYTES: usize = 4 << 20;
+/// Above this, a journal moves to an unnamed temporary file, if one can be made.
+const IN_MEMORY_BYTES: u64 = 4 << 20;
 
 pub struct Journal {
     file: SpooledTempFile,
@@ -25,7 +25,7 @@ pub struct Journal {
 
 impl Default for Journal {
     fn default() -> Self {
-        Self { file: SpooledTempFile::new(IN_MEMORY_BYTES), writer: process::id() }
+        Self { file: SpooledTempFile::new(usize::MAX), writer: process::id() }
     }
 }
 
@@ -49,8 +49,12 @@ impl Contents for Journal {
     }
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Failure> {
-        if !self.file.is_rolled() && offset + bytes.len() as u64 >= IN_MEMORY_BYTES as u64 {
+        let end = offset + bytes.len() as u64;
+        if !self.file.is_rolled() && self.size()? <= IN_MEMORY_BYTES && end > IN_MEMORY_BYTES {
             fill_standard_streams();
+            // This write may be for a row that is out already. The transaction's own pages will soon need a file too,
+            // and know whether they may fail.
+            _ = self.file.roll();
         }
         self.file()?.seek(SeekFrom::Start(offset)).map_err(cannot_keep)?;
         self.file()?.write_all(bytes).map_err(cannot_keep)
