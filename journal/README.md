@@ -335,7 +335,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A clock that had been behind made collection delete young versions](bugs/slow-clock-eats-the-window.md)
 - [One date could end a drop's window](bugs/slow-clock-makes-drop-final.md)
 - [A slow disk wedged a lone server that had many databases](bugs/slow-disk-wedges-lone-server.md)
-- [The last commits of a crashed server that owned few databases reached no pack for minutes](bugs/small-dead-owner-goes-unnoticed.md)
+- [The last commits of a crashed server that owned few databases reached no pack for minutes (partly open)](bugs/small-dead-owner-goes-unnoticed.md)
 - [A conflict was an I/O error for a large blob behind a local file](bugs/spilling-blob-is-io-error.md)
 - [`pagefold sql` treated foreign keys otherwise than SQLite](bugs/sql-commits-broken-foreign-keys.md)
 - [`pagefold sql` reported a failure for a file that it had applied](bugs/sql-fails-though-applied.md)

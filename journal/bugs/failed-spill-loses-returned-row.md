@@ -11,6 +11,8 @@
 An independent tester of the fix found the same for the rollback journal, at 1,021 changed pages. A journal for which no file can be made now stays in memory.
 
 **Still open** (`client/full_disk_loses_returned_row`). A journal that is in its file already can fail at its last page, if that disk fills up just then. To read it back into memory was not tried: it can be gigabytes.
+Another tester found that a journal which has missed its file grows in memory without limit (`client/journal_stays_in_memory`). A limit would only move the lost row there, so that is kept.
+And a transaction that is too large for an unusable `TMPDIR` now fails at its own pages, which can be a busy error, where its journal gave an I/O error.
 
 **Test.** `a_row_that_has_been_returned_is_saved_though_its_last_pages_cannot_be_spilled`, and `…_though_its_journal_cannot_be_spilled`.
 

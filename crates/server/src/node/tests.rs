@@ -552,6 +552,56 @@ async fn commits_of_crashed_servers_that_owned_few_databases_reach_the_pack_stor
     }
 }
 
+/// A server that has made these many databases, and crashed.
+async fn crash_with_commits(node: Arc<Node>, count: usize) -> Vec<DatabaseId> {
+    let mut databases = Vec::new();
+    for name in 0..count {
+        databases.push(Client::connect(&node, Arc::default()).create(&format!("shop{name}")).await);
+    }
+    databases.iter().for_each(|database| node.owner(*database).unwrap().stop());
+    node.groups.all().iter().for_each(|group| _ = group.leases.abandon());
+    sleep(Duration::from_secs(11)).await;
+    databases
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_survivor_folds_a_crashed_servers_commits_in_all_of_many_groups() {
+    let stores = Stores::new();
+    let groups: Vec<_> = (0..16).map(|_| Arc::new(Memory::default()) as Arc<dyn CommitStore>).collect();
+    let [first, second] = ["first", "second"].map(|address| unannounced(&stores, address, groups.clone()));
+    first.announce().await.unwrap();
+    let databases = crash_with_commits(first, 48).await;
+    second.announce().await.unwrap();
+    keep_house_late(&second, 0);
+    sleep(Duration::from_secs(90)).await;
+    for database in databases {
+        assert!(!second.archive.has_unfolded(database).await.unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_are_folded_unasked_after_a_takeover_that_did_not_get_to_open_them() {
+    let stores = Stores::new();
+    let database = crash_with_commits(start_on(&stores, "first").await, 1).await[0];
+    let node = start_on(&stores, "here").await;
+    let group = node.groups.first();
+    let key = OwnershipRecord::key(&group, database);
+    let old = key.get().await.unwrap().unwrap();
+    // So many that the sample does not come upon it.
+    for _ in 0..4000 {
+        let mut other = old.with(OwnershipState::Recovering);
+        other.listing.id = group.database_id(fastrand::u64(..));
+        OwnershipRecord::key(&group, other.listing.id).set(Some(&other)).await.unwrap();
+    }
+    keep_house_late(&node, 0);
+    let lease = group.leases.take().await.unwrap().id;
+    let claimed = OwnershipState::Held { server: "here".into(), home: group.number, lease, nonce: 1 };
+    key.set(Some(&old.with(claimed))).await.unwrap();
+    assert!(node.archive.has_unfolded(database).await.unwrap());
+    sleep(Duration::from_secs(90)).await;
+    assert!(!node.archive.has_unfolded(database).await.unwrap());
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_database_is_handed_over_unasked_while_the_pack_store_is_down() {
     let stores = Stores::new();

@@ -8,7 +8,7 @@
 //! upon a dead owner looks once through all of its databases for those. A sample seldom shows one that had few, so each
 //! server also reads the records in order, a few thousand at a time, only to see whose they are.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,30 +33,51 @@ const PAGES_IN_A_ROUND: usize = 5;
 const LEASES_IN_A_ROUND: usize = 16;
 /// Longer than any request to a store can be on its way.
 const SETTLING: Duration = Duration::from_secs(600);
+/// These would leave groups out for minutes if each searched only one in a round.
+const FEW_SERVERS: usize = 16;
+
+/// How far the search for dead owners has come in one group.
+struct Search {
+    group: Arc<Group>,
+    cursor: DatabaseId,
+    searched: HashSet<LeaseId>,
+}
 
 impl Node {
     /// Scans for orphans until it is cancelled.
     pub async fn keep_patrolling(&self) {
-        let (mut searched, mut cursors) = (HashSet::new(), HashMap::new());
+        let mut searches = BTreeMap::new();
         loop {
             tokio::time::sleep(EVERY.mul_f64(0.5 + fastrand::f64())).await;
-            let group = self.group_to_scan().await;
-            if let Err(refusal) = self.scan_for_orphans(group.clone(), &mut searched).await {
+            for group in self.groups.all() {
+                let cursor = group.database_id(0);
+                searches.entry(group.number).or_insert(Search { group, cursor, searched: HashSet::new() });
+            }
+            let chosen = self.group_to_scan().await;
+            if let Some(search) = searches.get_mut(&chosen.number)
+                && let Err(refusal) = self.scan_for_orphans(chosen.clone(), &mut search.searched).await
+            {
                 tracing::debug!(%refusal, "could not look for databases without an owner");
             }
-            let cursor = cursors.entry(group.number).or_insert(group.database_id(0));
-            if let Err(refusal) = self.scan_for_dead_owners(&group, cursor, &mut searched).await {
-                tracing::debug!(%refusal, "could not look for owners that have died");
-            }
+            let are_few = self.members.addresses().len() < FEW_SERVERS;
+            join_all(searches.values_mut().map(async |Search { group, cursor, searched }| {
+                if (group.number == chosen.number || are_few && self.looks_after(group).await)
+                    && let Err(refusal) = self.scan_for_dead_owners(group, cursor, searched).await
+                {
+                    tracing::debug!(%refusal, "could not look for owners that have died");
+                }
+            }))
+            .await;
         }
     }
 
     async fn group_to_scan(&self) -> Arc<Group> {
         let group = fastrand::choice(self.groups.all()).expect("there is a first group");
-        if group.number != self.members.home.number && !self.members.server_pool(&group).await.is_empty() {
-            return self.members.home.clone();
-        }
-        group
+        if self.looks_after(&group).await { group } else { self.members.home.clone() }
+    }
+
+    async fn looks_after(&self, group: &Group) -> bool {
+        group.number == self.members.home.number || self.members.server_pool(group).await.is_empty()
     }
 
     /// Reads on from `cursor`, and looks into the leases that it meets. It asks no live owner for a database.
@@ -66,17 +87,20 @@ impl Node {
         cursor: &mut DatabaseId,
         searched: &mut HashSet<LeaseId>,
     ) -> Result<(), Refusal> {
-        let (mut met, mut owners) = (HashSet::new(), Vec::new());
+        let (mut met, mut owners, mut unopened) = (HashSet::new(), Vec::new(), Vec::new());
         for _ in 0..PAGES_IN_A_ROUND {
             // After the last record, or one that can't be read, it begins again.
             let after = std::mem::replace(cursor, group.database_id(0));
             let ownership_records = OwnershipRecord::key(group, after).following(MAX_ENTRIES).await?;
             for OwnershipRecord { listing, state } in &ownership_records {
-                if let OwnershipState::Held { lease, .. } = state
-                    && self.owner(listing.id).is_none()
-                    && !searched.contains(lease)
-                    && met.insert(*lease)
-                {
+                let OwnershipState::Held { lease, .. } = state else { continue };
+                if self.owner(listing.id).is_some() {
+                    continue;
+                }
+                if group.leases.own().is_some_and(|own| own.id == *lease) {
+                    unopened.push(listing.id);
+                }
+                if !searched.contains(lease) && met.insert(*lease) {
                     owners.push((*lease, state.clone()));
                 }
             }
@@ -89,6 +113,13 @@ impl Node {
                 Ok(true) => _ = searched.insert(*lease),
                 Ok(false) => {}
                 Err(refusal) => tracing::debug!(%refusal, "could not look into an owner's lease"),
+            }
+        }
+        // Our own takeover can fail after its claim, as while the pack store is down. Nobody else will try again.
+        fastrand::shuffle(&mut unopened);
+        for database in unopened.into_iter().take(OWNERSHIP_RECORDS) {
+            if self.archive.has_unfolded(database).await.map_err(refusal::of)? {
+                self.route(database, Vec::new(), true, Access::Admin).await?;
             }
         }
         Ok(())
