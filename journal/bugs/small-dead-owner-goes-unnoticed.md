@@ -15,6 +15,7 @@ now searches its home and every group with no pool in each round. And a takeover
 
 **Still open** (`backups/restarted_guest_leaves_commits_unfolded`). A server that restarts at once is not taken for dead, and does not itself search a group that has another pool.
 To have each server search every group as it starts was weighed and not built: after a power cut, every server of a large cluster would read every record. Nor is a dead owner found while its home group is down.
+And a round waits for every group, and 30 s for each dead owner in a cell whose pack store hangs (`backups/hung_cell_delays_others_packs`). A second tester found that, and it was so before. A loop for each group has not been tried.
 
 **Test.** `commits_of_crashed_servers_that_owned_few_databases_reach_the_pack_store_though_nobody_asks`, and the two after it.
 
