@@ -298,6 +298,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [`run` gives each machine every tenant's file (open)](bugs/each-machine-gets-every-tenant.md)
 - [In an outage `run` did not count notes that were written by hand](bugs/handwritten-note-in-outage.md)
 - [After one boot in 1970, no drop ever ended (partly open)](bugs/reset-clock-keeps-drops-for-ever.md)
+- [After a reset, a holder's commit waited for its own lock](bugs/grant-on-replaced-link.md)
 - [A live holder lost its lock with its connection (partly open)](bugs/reset-connection-loses-lock.md)
 - [In Python, work ran again though its thread had saved something, or would](bugs/restart-repeats-threads-commit.md)
 - [A server that had just started was not overruled when its date stepped (partly open)](bugs/restarted-server-not-overruled.md)

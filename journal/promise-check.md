@@ -48,6 +48,14 @@ The rounds take turns with SQLite 3.40.1, 3.44.0 and 3.55.0. All ran on one mach
 | d68c7c0, at a load of 55 to 180 | all 12 | 251621 | 308 | 57,506 | Every promise held, but **the harness failed** in `doctor` (8, 9). X10 and X43: 0. |
 | d68c7c0 | `outages`, and `upgrade` from version 3 | 73372 | 94 | 11,927 | Held. |
 | d68c7c0 | `lock` with no faults, for D19 and D30 | 8101 | 1 | 1,348 | Held. |
+| 634d205 | all 12 | 935930 | 360 | 158,646 | Every promise held, but **the harness failed** in `doctor` (12). X10 and X43: 0. |
+| 634d205 | `big` | 887204 | 0 | | Held. |
+| 634d205, from 0f4ad6b | `upgrade` | 597133 | 66 | 30,610 | Held. |
+| 634d205, from version 3 | `upgrade` | 599798 | 64 | 24,591 | Held, but X10: 1. No record was kept. |
+| 634d205, from version 3 | `upgrade` again, to catch that | 9401 | 59 | 45,882 | Held, but X10: 1, which was [a bug](bugs/grant-on-replaced-link.md). |
+| 634d205 | `lock` with no faults | 9301 | 1 | 4,085 | Held. |
+| 634d205 | cut links, floods, overload, Ceph and forgeries, [as on d68c7c0](#testers) | 1438 | 84 | 66,599 | Held. |
+| 634d205 | requests for the newest fixes | 9101 | 19 | 22,669 | **Failed**, by its own misuse of `verify`. The data that it kept then passed. |
 
 D10 says that errors are the documented ones. D27 and D28 say that the exclusive lock has one holder, who keeps it. The check counts, and lets pass, rows of `RETURNING` that a fault lost (X10)
 and locks lost near a reset connection (X43). No run lost a commit, or gave a wrong row.
@@ -72,13 +80,15 @@ and locks lost near a reset connection (X43). No run lost a commit, or gave a wr
     in WAL mode. The rows were right. The replay of that one fork stopped there. It is a known issue, and the round was not run again.
 11. As an owner restarted, a client with the extension of 9bf803e got `SQLITE_SCHEMA`, "no such table: rt", on SQLite 3.40.1. Nothing was lost. That matches [a bug of that extension](failed-operations.md),
     which 946dec6 fixed before 0f4ad6b. The cause is inferred, and was not reproduced. No newer extension met it, and the round was not run again.
+12. One of 57 spoiled records was missed. That way edits only the first 30 merges, and its statement first came in the 31st. Spoiled there, it is caught.
 
 The runs of 5c1d331 and ad9076c had no read beside a long hold with no fault, so they did not test D19 and D30. That of 633c495 had 108. Staged on ad9076c, none of 894 reads waited for a holder who had written 40 MB.
 The lock was free 0.02 s after its holder's death, and 2.94 s after a freeze.
 
 `doctor` spoils a good record to test the checkers. On fef59dd, 633c495, f29a7b6, 31d5812 and 1c80c4c they caught every spoiled record. On 72b4712 and 724c469 it did not get that far, since its record was not good.
-The 3 GB index build was last run on 5e22fbc.
+The 3 GB index build was last run on 634d205.
 The check says nothing of B16, D11, D15, D17, D32, D36, D38, D39, D41, D43, D44, D48 to D54, D57 to D59, D61 and D62.
+On 634d205 other runs checked D11, D38 and D39, and in part D15, D17, D32, D41, D43, D48, D49, D53 and D62. None checked B16, D36, D44, D50, D52, D54, D57 to D59 or D61.
 
 ## Crowds under TLS and tokens
 
@@ -299,6 +309,10 @@ All are release builds, unless the row says otherwise, and ran at a load of 40 t
 | `scripts/test`, at a load of 90 | 63a92c4 | **Failed** in one of 1,691 tests. [Fixed](bugs/first-contact-cuts-timeout.md). |
 | `scripts/test`, at a load of 120 to 240 | d68c7c0 | **Failed** in five tests with Ceph, which gave up waiting. In three, its daemons did not answer their checks in time, and the other two were not looked into. The run was stopped after 49 tests. |
 | The demo in a fresh clone, the TCL suite and Django's | be8351f or 5e22fbc | Passed, with 188,099 and 13,635 tests. |
+| `scripts/test` | c66d3a1 | Passed, with 1,715 tests, those five among them. |
+| Power cuts, seed 455596 | 634d205 | Held through 30 cuts. Both controls lost commits. |
+| `scripts/fault-check 9 1` | 634d205 | Held: 41 faults and 638,122 transactions, in one round and without full disks. |
+| The TCL suite, Django's and the 12 programs | 634d205 | Passed. |
 | `tests/programs/run` | fef59dd | All 12 passed. |
 | | c77eb6e | **Failed**: `wagtail-retry`, by 25 requests, and by 26 when run alone. 65cd63e lost none beside it. [Fixed](bugs/returning-keeps-other-requests-from-repeating.md), and it then lost none. |
 | | between 6f340fd and 120c7ca | **Failed** once: in `wagtail-retry` 9 requests got an error and left a page, against 3 errors and 1 page on a local file. Its log was not kept. [The program's own timeout](#wagtail-on-a-starved-machine) gives the same. |
@@ -353,4 +367,4 @@ control needs a saved commit to be repeated. With its rival in another process i
 In 24 more runs it passed 21 times and missed its set-up 3 times, against 22 and 2 on fef59dd. No server died.
 
 On a release build of ce20b3f, 137 passed, and all 58. `client/known_returning_row_is_lost` still shows for the frozen process, and the same three can't reach their faults.
-So it was on 5e22fbc.
+So it was on 5e22fbc and on 634d205.

@@ -1,8 +1,10 @@
 //! A live holder keeps its reservation through a reset connection, a paused server and a failover.
 
+use std::cell::Cell;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Stdio};
+use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread;
@@ -222,6 +224,32 @@ fn a_commit_straight_after_a_reset_does_not_wait_for_its_own_lock() {
         db.busy_timeout(Duration::ZERO).unwrap();
         shop.relay.reset();
         db.run("COMMIT");
+    }
+}
+
+#[test]
+fn nor_does_one_whose_grant_lay_unread_while_another_connection_replaced_the_link() {
+    thread_local!(static MEANWHILE: Cell<Option<Box<dyn FnOnce()>>> = const { Cell::new(None) });
+    let shop = Shop::new("exact");
+    let (mut db, rival) = (shop.open(), Rc::new(shop.open()));
+    db.busy_handler(Some(|_| MEANWHILE.take().map(|work| work()).is_some())).unwrap();
+    // At every point between two heartbeats, since one that comes soon reclaims the lock and hides the mistake.
+    for pause in (0..100).step_by(5) {
+        thread::sleep(Duration::from_millis(pause));
+        rival.run("BEGIN EXCLUSIVE");
+        let (rival, relay) = (rival.clone(), shop.relay.clone());
+        MEANWHILE.set(Some(Box::new(move || {
+            rival.run("COMMIT");
+            thread::sleep(Duration::from_millis(20));
+            rival.run("SELECT count(*) FROM orders");
+            relay.reset();
+            rival.run("SELECT count(*) FROM orders");
+        })));
+        // The reset may have come before the grant.
+        if db.execute_batch("BEGIN EXCLUSIVE").is_ok() {
+            db.run("INSERT INTO orders(who) VALUES ('holder'); COMMIT");
+        }
+        assert!(MEANWHILE.take().is_none());
     }
 }
 

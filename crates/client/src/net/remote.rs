@@ -254,7 +254,8 @@ impl Remote {
     pub fn keep_reclaiming(&mut self, name: LockName, description: Option<transaction::Request>) {
         let (network, description) = (Arc::downgrade(&self.network), description.map(Arc::new));
         self.network.heartbeat.watch(self.handle, KeptLock { network, name, description });
-        self.claim = Some((name, self.route.current().as_ref().map(Arc::downgrade).unwrap_or_default()));
+        // The link that brought the grant may have been replaced since, so the next request reclaims in any case.
+        self.claim = Some((name, Weak::new()));
     }
 
     /// Whether it has been granted a lock that it would reclaim, or on which rows rest.
