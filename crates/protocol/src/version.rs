@@ -1,7 +1,7 @@
 //! The protocol's versions, and which messages each has.
 //!
 //! A message is never changed, and a new variant goes at the end of its enum. The lists here name the variants of
-//! versions 2 and 3, so whatever has been added since counts as version 4 without being mentioned.
+//! versions 2 to 4, so whatever has been added since counts as version 5 without being mentioned.
 
 #![allow(unreachable_patterns, reason = "each list has an arm for the variants that are yet to be added")]
 
@@ -26,8 +26,10 @@ impl ProtocolVersion {
     pub const V3: Self = Self(3);
     /// The first version whose clients are trusted to validate by rows.
     pub const V4: Self = Self(4);
+    /// The version after that.
+    pub const V5: Self = Self(5);
     /// This release's.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 }
 
 impl std::fmt::Display for ProtocolVersion {
@@ -38,11 +40,12 @@ impl std::fmt::Display for ProtocolVersion {
 
 const V2: ProtocolVersion = ProtocolVersion::V2;
 const V3: ProtocolVersion = ProtocolVersion::V3;
+const V4: ProtocolVersion = ProtocolVersion::V4;
 /// The version of every variant that is not listed.
 const NEW: ProtocolVersion = ProtocolVersion::CURRENT;
 
 fn v3_if(is_listed: bool) -> ProtocolVersion {
-    if is_listed { V3 } else { NEW }
+    if is_listed { V3 } else { V4 }
 }
 
 impl<T: Borrow<transaction::Request>> Request<T> {
@@ -82,6 +85,12 @@ impl transaction::Request {
             Self::Acquire(acquire) => acquire.needs.since().max(v3_if(are_of_v3(&acquire.ranges))),
             Self::CommitRows(_, rows) => rows.since(),
             Self::PredicateLock(wanted) => wanted.rows.since(),
+            Self::Lock { .. }
+            | Self::CommitLocked(..)
+            | Self::ConvertLock { .. }
+            | Self::ConfirmReservation
+            | Self::Heartbeat
+            | Self::ReclaimLock(_) => V4,
             _ => NEW,
         }
     }
@@ -135,6 +144,7 @@ impl admin::Manage {
             | Self::RenewLoan { .. }
             | Self::Validation => V3,
             Self::Set(setting) => setting.since(),
+            Self::Inquire(I::LastRecovered | I::Gaps) | Self::VerifyIndexes => V4,
             _ => NEW,
         }
     }
@@ -167,6 +177,9 @@ impl admin::Cluster {
                 | R::Release(_)
                 | R::NoteBackup { .. },
             ) => V3,
+            Self::Recovery(R::Time | R::Lock | R::Unlock | R::Mend { .. })
+            | Self::ActionLog { .. }
+            | Self::DigestActionLog => V4,
             _ => NEW,
         }
     }
@@ -213,6 +226,7 @@ impl AbortReason {
 
 impl transaction::Answer {
     fn since(&self) -> ProtocolVersion {
+        use AbortReason as R;
         match self {
             Self::Begun { .. }
             | Self::Page(_)
@@ -224,6 +238,21 @@ impl transaction::Answer {
             | Self::Lost(AbortReason::Stale(_) | AbortReason::NoTurn)
             | Self::NotSaved(_) => V2,
             Self::BegunWriting { .. } | Self::Acquired { .. } | Self::PredicateLocked => V3,
+            Self::Lost(
+                R::SnapshotTooOld
+                | R::CannotMove
+                | R::NotAlone
+                | R::LockLost
+                | R::TooHardToFit
+                | R::SecondGap
+                | R::TreeDropped
+                | R::ModeLapsed(_)
+                | R::Unchecked(_)
+                | R::TooMuchWork(_)
+                | R::WrongIds(_),
+            )
+            | Self::Locked { .. }
+            | Self::Reserved(_) => V4,
             _ => NEW,
         }
     }
@@ -261,6 +290,10 @@ impl admin::Answer {
             )
             | Self::Validation(_) => V3,
             Self::Settings(settings) => settings.each().map(Setting::since).into_iter().fold(V3, Ord::max),
+            Self::Finding(Finding::Gaps(_))
+            | Self::Recovery(R::Time { .. })
+            | Self::ActionLog(..)
+            | Self::Digest(_) => V4,
             _ => NEW,
         }
     }

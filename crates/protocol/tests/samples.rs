@@ -5,7 +5,8 @@ use pagefold_protocol::{ProtocolVersion, Request, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-const VERSIONS: [ProtocolVersion; 3] = [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4];
+const VERSIONS: [ProtocolVersion; 4] =
+    [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4, ProtocolVersion::V5];
 
 fn frames<T: Serialize + DeserializeOwned>(version: u8, kind: &str) -> Vec<T> {
     let decode = |bytes: &[u8]| {
@@ -45,5 +46,5 @@ fn every_refusal_can_be_told_to_an_old_client() {
 
 #[test]
 fn the_greeting_keeps_its_bytes() {
-    assert_eq!(&frame::GREETING, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x04");
+    assert_eq!(&frame::GREETING, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x05");
 }

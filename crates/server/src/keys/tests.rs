@@ -116,7 +116,7 @@ async fn rewriting_reaches_every_record_and_keeps_its_value() {
     }
     records.rewrite_all(V4).await.unwrap();
     for number in 0..count {
-        assert_eq!(format_of(lease(&records, number)).await, Format::CURRENT);
+        assert_eq!(format_of(lease(&records, number)).await, Format::of(V4));
         assert_eq!(lease(&records, number).get().await.unwrap(), Some(number as u64));
     }
 }
