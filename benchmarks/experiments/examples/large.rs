@@ -1,6 +1,6 @@
 //! A huge insert, index build and `VACUUM` beside 16 writers: do they commit at once, and at what cost?
 //!
-//! `cargo run --release -p pagefold-tests --example large -- MEGABYTES serve|cluster [ARGUMENTS...]`
+//! `cargo run --release --example large -- MEGABYTES serve|cluster [ARGUMENTS...]`
 //!
 //! The table and its index each take about that many megabytes. `TMPDIR` needs room for ten times as much.
 

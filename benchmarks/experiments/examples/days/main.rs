@@ -1,6 +1,6 @@
 //! Seventy simulated days of a 30-day window, through stock SQLite: is history exact, and what does it cost?
 //!
-//! `cargo run --release -p pagefold-tests --example days -- PLOT.svg`
+//! `cargo run --release --example days -- PLOT.svg`
 //!
 //! Each day a tenth of the rows, drawn at random, get new text. The independent record is the sum of all
 //! rows' hashes after each commit, worked out without reading the database.
