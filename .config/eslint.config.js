@@ -1,0 +1,9 @@
+// For scripts/lint.
+const js = require("@eslint/js");
+const globals = require("globals");
+
+module.exports = [
+  js.configs.recommended,
+  { languageOptions: { sourceType: "commonjs", globals: globals.node } },
+  { files: ["crates/cli/**/*.js"], languageOptions: { sourceType: "module", globals: globals.browser } },
+];
