@@ -13,15 +13,17 @@ fn built_already() -> Option<PathBuf> {
     env::var_os("PAGEFOLD_TEST_PROGRAMS").map(PathBuf::from)
 }
 
-/// Builds in the profile of this test program, and returns that profile's folder.
-fn build(targets: &[&str]) -> PathBuf {
+/// The folder of the profile in which this test program was built.
+fn own_profile() -> PathBuf {
     let program = env::current_exe().unwrap();
     let parent = program.parent().unwrap();
-    let folder = if parent.ends_with("deps") || parent.ends_with("examples") {
-        parent.parent().unwrap()
-    } else {
-        parent
-    };
+    let is_below = parent.ends_with("deps") || parent.ends_with("examples");
+    if is_below { parent.parent().unwrap() } else { parent }.into()
+}
+
+/// Builds in that profile, and returns its folder.
+fn build(targets: &[&str]) -> PathBuf {
+    let folder = own_profile();
     let mut cargo = Command::new(env!("CARGO"));
     cargo.args(["build", "--quiet", "--workspace"]).args(targets).current_dir(repository());
     if folder.ends_with("release") {
@@ -34,7 +36,7 @@ fn build(targets: &[&str]) -> PathBuf {
         }
     }
     assert!(cargo.status().unwrap().success(), "the workspace does not build");
-    folder.into()
+    folder
 }
 
 /// The root of the repository.
@@ -54,5 +56,7 @@ pub fn extension() -> PathBuf {
 
 /// A program from examples/ that is written in Rust.
 pub fn rust_example(name: &str) -> PathBuf {
-    built_already().unwrap_or_else(|| build(&["--example", name])).join("examples").join(name)
+    // Examples are built along with the tests.
+    let folder = if built_already().is_some() { own_profile() } else { build(&["--example", name]) };
+    folder.join("examples").join(name)
 }

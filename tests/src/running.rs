@@ -1,5 +1,6 @@
 //! A server or a cluster, in processes of its own, for the length of one test.
 
+use std::env;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
@@ -48,11 +49,17 @@ impl Pagefold {
 
     /// The same, at the first of these ports. The test may use the others.
     pub fn serve_at(ports: Ports, release: &Release, more: &[&str]) -> Self {
-        Self::launch(
-            release,
-            &[&["serve", "--listen", &format!("127.0.0.1:{}", ports.first)], more].concat(),
-            ports,
-        )
+        Self::serve_in(&env::temp_dir(), ports, release, more)
+    }
+
+    /// The same, with its data in memory. That is for a test that commits thousands of times, and is not about disks.
+    pub fn serve_in_memory(ports: Ports, more: &[&str]) -> Self {
+        Self::serve_in(Path::new("/dev/shm"), ports, &Release::current(), more)
+    }
+
+    fn serve_in(place: &Path, ports: Ports, release: &Release, more: &[&str]) -> Self {
+        let address = format!("127.0.0.1:{}", ports.first);
+        Self::launch(place, release, &[&["serve", "--listen", &address], more].concat(), ports)
     }
 
     /// Starts a replicated cluster, with more arguments such as `--servers 1`.
@@ -63,11 +70,12 @@ impl Pagefold {
     /// The same, of any release.
     pub fn cluster_release(release: &Release, more: &[&str]) -> Self {
         let ports = Ports::claim();
-        Self::launch(release, &[&["cluster", "up", "--port", &ports.first.to_string()], more].concat(), ports)
+        let port = ports.first.to_string();
+        Self::launch(&env::temp_dir(), release, &[&["cluster", "up", "--port", &port], more].concat(), ports)
     }
 
-    fn launch(release: &Release, arguments: &[&str], ports: Ports) -> Self {
-        let folder = tempfile::Builder::new().prefix("pagefold-test-").tempdir().unwrap();
+    fn launch(place: &Path, release: &Release, arguments: &[&str], ports: Ports) -> Self {
+        let folder = tempfile::Builder::new().prefix("pagefold-test-").tempdir_in(place).unwrap();
         let arguments = arguments.iter().map(ToString::to_string).collect();
         let mut this = Self {
             url: String::new(),

@@ -5,12 +5,12 @@
 //! `cases.py` has what a trial can't stage, such as two failures in a row, and runs in the same ways.
 //! So does `refusals.py`, which is about what the application does next.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
 
-use pagefold_tests::{Pagefold, Ports, Release, extension, output, repository};
+use pagefold_tests::{Pagefold, Ports, extension, output, repository};
 
 /// A folder with the newest SQLite in it, under the name by which Python asks for the system's.
 static NEWEST_SQLITE: LazyLock<PathBuf> = LazyLock::new(|| build_sqlite(&[]));
@@ -19,9 +19,12 @@ fn build_sqlite(options: &[&str]) -> PathBuf {
     let source = bundled_sqlite();
     let folder =
         Path::new(env!("CARGO_TARGET_TMPDIR")).join(source.file_name().unwrap()).join(options.concat());
-    let (library, unfinished) = (folder.join("libsqlite3.so.0"), folder.join(std::process::id().to_string()));
+    let (library, unfinished) = (folder.join("libsqlite3.so.0"), folder.join("unfinished"));
+    fs::create_dir_all(&folder).unwrap();
+    // Each test is a process, and one of them compiles for all.
+    let lock = File::create(folder.join("lock")).unwrap();
+    lock.lock().unwrap();
     if !library.exists() {
-        fs::create_dir_all(&folder).unwrap();
         let mut compiler = Command::new("cc");
         compiler.args(["FTS4", "FTS5", "RTREE"].map(|module| format!("-DSQLITE_ENABLE_{module}")));
         compiler.args(options).args(["-shared", "-fPIC"]).arg(source.join("sqlite3/sqlite3.c"));
@@ -55,7 +58,7 @@ fn run_on<const N: usize>(libraries: [Option<&PathBuf>; N], program: &str, scena
         let proxy = ports.first + 1;
         let address = format!("127.0.0.1:{proxy}");
         let arguments = [&["--advertise", &address], option.as_slice()].concat();
-        let pagefold = Pagefold::serve_at(ports, &Release::current(), &arguments);
+        let pagefold = Pagefold::serve_in_memory(ports, &arguments);
         let mut python = pagefold.client("/usr/bin/python3");
         python.arg("-B").arg(repository().join("tests/tests/failed_requests").join(program)).arg(extension());
         python.args([proxy, pagefold.port()].map(|port| port.to_string())).arg(scenario);

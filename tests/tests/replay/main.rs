@@ -6,13 +6,13 @@
 //! `SEEDS=0..500` chooses the rounds, and `JOBS=6` how many run at once. With `KEEP_GOING=1`, a round that
 //! fails does not stop the others. `scripts/replay` makes a long run.
 
-mod actor;
-mod pauses;
-mod record;
-mod round;
-mod rows;
-mod serial;
-mod workload;
+pub(crate) mod actor;
+pub(crate) mod pauses;
+pub(crate) mod record;
+pub(crate) mod round;
+pub(crate) mod rows;
+pub(crate) mod serial;
+pub(crate) mod workload;
 
 use std::env;
 use std::ops::Range;
@@ -70,7 +70,7 @@ fn play(options: &[&str], order: Order, usual_seeds: Range<u64>) -> Counts {
 }
 
 /// Plays a round for each seed, until one fails.
-fn play_rounds(usual_seeds: Range<u64>, play_round: impl Fn(u64) -> Counts + Sync) -> Counts {
+pub(crate) fn play_rounds(usual_seeds: Range<u64>, play_round: impl Fn(u64) -> Counts + Sync) -> Counts {
     let seeds = env::var("SEEDS").map_or(usual_seeds, |text| {
         let (first, end) = text.split_once("..").expect("write SEEDS as 0..500");
         first.parse().unwrap()..end.parse().unwrap()
