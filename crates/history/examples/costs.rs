@@ -51,7 +51,7 @@ async fn main() {
 async fn commit(history: &History, store: &dyn CommitStore, pages: impl Iterator<Item = u32>) -> Duration {
     let (head, mut changes, mut images) = (history.head().version, Vec::new(), Vec::new());
     for number in pages.map(PageNo) {
-        let old = history.read(number, head).await.unwrap().map(|stored| stored.page);
+        let old = history.versions().read(number, head).await.unwrap().map(|stored| stored.page);
         let mut page = old.as_ref().map_or(vec![0; 4096], |old| old.to_vec());
         fastrand::fill(&mut page[fastrand::usize(..3900)..][..100]);
         let delta = old.map(|old| Change::Delta(Delta::between(&old, &page)));

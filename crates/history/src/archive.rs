@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use pagefold_format::proof::ORIGIN;
 use pagefold_format::{DatabaseId, Epoch};
 use pagefold_store::{CommitStore, Guard, Op, PackStore, Write};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use crate::cache::PageCache;
@@ -19,7 +19,6 @@ use crate::layer::Packs;
 use crate::log::{self, Log};
 use crate::maintenance::Maintenance;
 use crate::manifest::{Manifest, Publisher};
-use crate::pins::Pins;
 use crate::proof::{Anchor, Prover};
 use crate::replayed::Replayed;
 use crate::time::Timeline;
@@ -226,6 +225,7 @@ impl Archive {
             return Err(Error::Deposed);
         }
         let history = Arc::new(opened?);
+        history.versions.keeper.get_or_init(|| Arc::<History>::downgrade(&history));
         history.start_maintenance();
         Ok(history)
     }
@@ -266,7 +266,8 @@ impl Archive {
             _ => None,
         };
         Replayed::catch_up(&mut replayed, self, &*store, &keys, Log::Fenced).await?;
-        let Replayed { stored, layer_refs, state } = replayed.expect("it has caught up");
+        let Replayed { stored, layer_refs, versions } = replayed.expect("it has caught up");
+        let state = versions.state.read();
         let checkpointer = label.map(|label| Checkpointer::new(label, folder, &state.manifest));
 
         self.recount(id, 0, state.unfolded);
@@ -280,7 +281,6 @@ impl Archive {
             timeline: Mutex::new(Timeline::new(&state, self)),
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
             prover: Prover::after(&state.manifest).into(),
-            pins: Pins::above(state.manifest.gc_horizon.version),
             layer_refs: layer_refs.into(),
             maintenance: Maintenance::new(if epoch > Epoch(1) {
                 self.options.pin_grace
@@ -288,8 +288,7 @@ impl Archive {
                 Duration::ZERO
             }),
             checkpointer,
-            published: state.published_head().into(),
-            state: crate::SpinThenPark::new(RwLock::new(state)),
+            versions: versions.clone(),
         })
     }
 

@@ -18,7 +18,7 @@ const WASTE: f64 = 1.2;
 impl History {
     /// The oldest layers, as far as neither the window nor a reader needs any version in them but the last.
     pub(crate) fn expired<'a>(&self, manifest: &'a Manifest) -> &'a [Layer] {
-        let (horizon, pinned) = (self.horizon(), self.pins.oldest().unwrap_or(Version(u64::MAX)));
+        let (horizon, pinned) = (self.horizon(), self.versions.pins.oldest().unwrap_or(Version(u64::MAX)));
         let layers = &manifest.layers;
         let count = layers.partition_point(|layer| layer.last_time <= horizon && layer.last <= pinned);
         &layers[..manifest.whole_commits(count)]
@@ -36,7 +36,7 @@ impl History {
         let root = self.archive.packs.root(largest).await?;
         let mut needed = &root.pages - &root.freed;
         let stored = needed.len();
-        let shape = self.commit(last.last).await?.shape;
+        let shape = self.versions.commit(last.last).await?.shape;
         truncate_set(&mut needed, shape.page_count);
         let mut untouched = needed.clone();
         for layer in &layers[at + 1..] {
@@ -57,8 +57,8 @@ impl History {
 
     /// Replaces the oldest layers with a base of their last version, unless a reader has come for an older one.
     pub(crate) async fn flatten(&self, layers: Vec<Layer>) -> Result<(), Error> {
-        let gc_horizon = self.commit(layers[layers.len() - 1].last).await?;
-        if self.hold().is_some() || !self.pins.raise_gc_horizon(gc_horizon.version) {
+        let gc_horizon = self.versions.commit(layers[layers.len() - 1].last).await?;
+        if self.hold().is_some() || !self.versions.pins.raise_gc_horizon(gc_horizon.version) {
             return Ok(());
         }
         let mut writer = LayerWriter::new(self);
@@ -68,15 +68,15 @@ impl History {
             write_by_scan(&self.archive.packs, &mut writer, &layers, &gc_horizon).await?;
         }
 
-        let metadata = base_commit(self.summary(gc_horizon.version).await?);
-        writer.push_commits(&*self.free_pages(gc_horizon.version).await?, &[metadata]).await?;
+        let metadata = base_commit(self.versions.summary(gc_horizon.version).await?);
+        writer.push_commits(&*self.versions.free_pages(gc_horizon.version).await?, &[metadata]).await?;
         let (mut base, _) = writer.finish(Kind::Base).await?;
         base.date(&gc_horizon, &gc_horizon);
         self.announce(&base).await;
         self.publish(|manifest| {
             if self.hold().is_some() {
                 // It was placed while the base was being written.
-                return self.pins.restore_gc_horizon(manifest.gc_horizon.version);
+                return self.versions.pins.restore_gc_horizon(manifest.gc_horizon.version);
             }
             manifest.layers.splice(manifest.place_of(&layers), [base]);
             manifest.forget_old_damage();
@@ -92,9 +92,9 @@ impl History {
 
     /// Like [`write_by_scan`] with many more requests, but it reads only what that version needs.
     async fn write_by_page(&self, writer: &mut LayerWriter, gc_horizon: &Commit) -> Result<(), Error> {
-        let pages: Vec<_> = self.used_above(0, gc_horizon).await?.into_iter().map(PageNo).collect();
+        let pages: Vec<_> = self.versions.used_above(0, gc_horizon).await?.into_iter().map(PageNo).collect();
         for batch in pages.chunks(BATCH_BYTES / gc_horizon.shape.page_size.bytes()) {
-            for (page, built) in self.build(&self.archive.packs, batch, gc_horizon.version).await? {
+            for (page, built) in self.versions.build(&self.archive.packs, batch, gc_horizon.version).await? {
                 writer.push((page, built.stored.written), &Revision::Image(built.stored.page)).await?;
             }
         }

@@ -8,12 +8,12 @@ use pagefold_format::{CommitId, PageSet, Timestamp, Version, pages_above};
 use crate::layer::{CommitBlock, Kind, Layer, Packs};
 use crate::manifest::Manifest;
 use crate::record::CommitMetadata;
-use crate::{Commit, Error, History, Summary};
+use crate::{Commit, Error, Summary, Versions};
 
 /// Past this many commits in one layer, `changed` answers with all that the layer changed.
 const MOST_COMMITS_TO_LIST: u64 = 500_000;
 
-impl History {
+impl Versions {
     /// The commit that made a version.
     pub async fn commit(&self, version: Version) -> Result<Commit, Error> {
         let commit = self.commit_up_to(version).await?;
@@ -33,7 +33,7 @@ impl History {
         }
     }
 
-    /// The last kept commit at or before a time, if there is one. Unlike [`version_at`](Self::version_at) this
+    /// The last kept commit at or before a time, if there is one. Unlike [`version_at`](crate::History::version_at) this
     /// writes nothing, and so its answer about the present may change.
     pub async fn commit_before(&self, time: Timestamp) -> Result<Option<Commit>, Error> {
         self.last_commit(|_, at| at <= time).await

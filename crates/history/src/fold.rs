@@ -26,7 +26,7 @@ impl History {
             self.list_checkpoints().await?;
             // Sealing as late as possible keeps an outage from leaving a small segment for each attempt.
             let segment = {
-                let mut state = self.state.write();
+                let mut state = self.versions.state.write();
                 if state.memtable.sealed_after(folded).is_none() {
                     state.memtable.seal();
                 }
@@ -76,23 +76,24 @@ impl History {
         if pages.is_empty() {
             return Ok(PageSet::new());
         }
-        self.reread(|| async {
-            let mut stored = PageSet::new();
-            let manifest = self.manifest();
-            if manifest.damaged_layers().next().is_some() {
-                return Ok(pages.clone());
-            }
-            for layer in &manifest.layers {
-                stored |= &self.archive.packs.root(layer).await?.pages & pages;
-            }
-            Ok(stored)
-        })
-        .await
+        self.versions
+            .reread(|| async {
+                let mut stored = PageSet::new();
+                let manifest = self.manifest();
+                if manifest.damaged_layers().next().is_some() {
+                    return Ok(pages.clone());
+                }
+                for layer in &manifest.layers {
+                    stored |= &self.archive.packs.root(layer).await?.pages & pages;
+                }
+                Ok(stored)
+            })
+            .await
     }
 
     /// Frees the memory of commits that are folded.
     pub(crate) async fn forget_memtable_through(&self, version: Version) -> Result<(), Error> {
-        let segments = self.state.write().memtable.drain_through(version);
+        let segments = self.versions.state.write().memtable.drain_through(version);
         if !segments.is_empty() {
             // That takes milliseconds, for which commits should not wait.
             offload(move || drop(segments)).await?;

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagefold_format::{DatabaseId, PageNo, PageSet, Version};
+use pagefold_format::{DatabaseId, PageNo, Version};
 use pagefold_store::{CommitStore, Op, Write};
 use tokio::task::{Id, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -20,7 +20,7 @@ use crate::keys::{self, Keys, only};
 use crate::layer::{Layer, LayerId};
 use crate::log::Log;
 use crate::replayed::Replayed;
-use crate::{Archive, Error, History};
+use crate::{Archive, Error, History, Versions};
 
 /// An owner waits this long for an answer to an announcement, and as long again for each [`COPY_RATE`] bytes.
 const ANSWER_LIMIT: Duration = Duration::from_secs(1);
@@ -72,6 +72,11 @@ impl Follower {
         }
     }
 
+    /// What it has read, once it has found the manifest. They follow each later step, and a takeover.
+    pub fn versions(&self) -> Option<&Arc<Versions>> {
+        self.replayed.as_ref().map(|replayed| &replayed.versions)
+    }
+
     /// Catches up, and says whether it is warm. It may be cancelled at any point, and repeated after any error:
     /// the owner can trim the log or delete a pack under it.
     pub async fn step(&mut self) -> Result<bool, Error> {
@@ -80,9 +85,10 @@ impl Follower {
         let announced = announcements.iter().map(|(_, layer)| keys::decode::<Layer>(layer));
         let announced = announced.collect::<Result<Vec<_>, _>>()?;
         Replayed::catch_up(&mut self.replayed, &self.archive, &*self.store, &self.keys, Log::Live).await?;
-        let Replayed { state, .. } = self.replayed.as_ref().expect("it has caught up");
+        let versions = self.versions().expect("it has caught up").clone();
 
-        self.copies.start(&self.archive, state.layers(), &announced);
+        let layers = versions.state.read().layers();
+        self.copies.start(&self.archive, layers, &announced);
         _ = timeout(COPY_WAIT, self.copies.finish()).await;
         let copied = announcements.iter().zip(&announced).filter(|(_, layer)| self.copies.has(layer));
         let ops: Vec<_> = copied.map(|((key, _), _)| Op::Delete(only(key))).collect();
@@ -91,34 +97,21 @@ impl Follower {
         }
         let is_copied = self.copies.published.iter().all(|layer| self.copies.has(layer));
         if is_copied {
-            self.build_written_pages().await?;
+            self.build_written_pages(&versions).await?;
         }
         Ok(is_copied)
     }
 
     /// Brings the pages that have been written lately into the cache, where replay then keeps them current.
-    async fn build_written_pages(&mut self) -> Result<(), Error> {
-        let (Some(Replayed { state, .. }), cache) = (&self.replayed, &self.archive.pages) else {
-            return Ok(());
-        };
-        let (head, mut written) = (state.head, PageSet::new());
-        state
-            .memtable
-            .commits(self.built_through, head.version)
-            .for_each(|each| each.touched.add_to(&mut written));
+    async fn build_written_pages(&mut self, versions: &Versions) -> Result<(), Error> {
+        let head = versions.head().version;
+        let from = self.built_through.max(versions.state.read().memtable.start());
+        let written = versions.changed_lately(from, head).unwrap_or_default();
         // One commit can touch a billion pages.
         let written = written.iter().take(16 * MOST_TO_BUILD).map(PageNo);
-        let missing = written.filter(|page| cache.live(state.cache_generation, *page).is_none());
-        let missing: Vec<_> = missing.take(MOST_TO_BUILD).collect();
-        let mut chains = state.chains(&missing, head.version, head.shape.page_count);
-        self.archive.packs.complete(&state.layers(), head.version, &mut chains).await?;
-        for (page, chain) in chains {
-            if let Some(built) = chain.build()? {
-                cache.set_live(state.cache_generation, page, built);
-            }
-            tokio::task::consume_budget().await;
-        }
-        self.built_through = head.version;
+        let missing = written.filter(|page| versions.cached(*page, head).is_none());
+        versions.read_many(&Vec::from_iter(missing.take(MOST_TO_BUILD)), head).await?;
+        self.built_through = head;
         Ok(())
     }
 }
@@ -178,7 +171,7 @@ impl History {
 
     /// Gives the follower time to copy a layer that is about to be published, unless fold is falling behind.
     pub(crate) async fn announce(&self, layer: &Layer) {
-        let is_behind = self.state.read().unfolded > 2 * self.archive.options.fold_bytes;
+        let is_behind = self.versions.state.read().unfolded > 2 * self.archive.options.fold_bytes;
         if is_behind || !self.maintenance.is_followed.load(Relaxed) {
             return;
         }

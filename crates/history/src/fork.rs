@@ -13,8 +13,8 @@ impl History {
     /// The child must be placed in this database's commit store. If this fails, destroy the child.
     pub async fn fork(&self, version: Version, child: DatabaseId) -> Result<Commit, Error> {
         self.unless_superseded()?;
-        let _pin = self.pin(version)?;
-        let commit = self.commit(version).await?;
+        let _pin = self.versions.pin(version)?;
+        let commit = self.versions.commit(version).await?;
         self.fold_through(version).await?;
         let anchor = self.anchor_for_fork(&commit).await?;
 

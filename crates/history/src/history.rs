@@ -1,41 +1,21 @@
-//! One database's versions, and what happens in memory when a commit becomes durable.
+//! A database's history as its owner has it: the versions, and the right to add to them, fold them and collect them.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
-use pagefold_format::{
-    DatabaseId, Epoch, Page, PageNo, PageSet, PageSize, Shape, Version, pages_above, truncate_set,
-};
+use pagefold_format::{DatabaseId, Epoch, Page, PageNo, Version};
 use pagefold_store::{CommitStore, space};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
-use crate::cache::{CacheGeneration, PageCache};
 use crate::checkpoint::Checkpointer;
-use crate::extras::Backdated;
 use crate::keys::Keys;
 use crate::layer_refs::LayerRefs;
 use crate::maintenance::Maintenance;
 use crate::manifest::{Manifest, Publisher};
-use crate::memtable::Memtable;
-use crate::pins::Pins;
 use crate::proof::Prover;
-use crate::record::{CommitMetadata, Runs, flip};
-use crate::revision::{Built, Revision};
+use crate::state::UNWRITTEN_PAGES_IN_A_BYTE;
 use crate::time::Timeline;
-use crate::{Archive, Change, Commit, Error, Pin, Pressure, Record, Reservation, Staged, Stored};
-
-/// The memory that a page's place in the memtable's index takes.
-const INDEX_WEIGHT: usize = 256;
-
-/// Pages that enter the file unwritten take next to no memory, but each question about the memtable spends time on them.
-const UNWRITTEN_PAGES_IN_A_BYTE: u64 = 16;
-
-/// More of them than this in one commit start a segment, which keeps them as a set.
-const MOST_UNWRITTEN_TO_INDEX: u64 = 256;
-
-/// Taking more pages than this out of the cache one by one would keep readers waiting.
-const MOST_PAGES_TO_FORGET: u64 = 32_768;
+use crate::{Archive, Commit, Pressure, Record, Reservation, Versions};
 
 /// One database's versions, as its owner sees them. It folds and collects until it is closed or dropped.
 pub struct History {
@@ -46,26 +26,14 @@ pub struct History {
     pub(crate) keys: Keys,
     /// The head when this epoch began.
     pub(crate) inherited: Version,
-    /// Held for microseconds, and never across I/O.
-    pub(crate) state: crate::SpinThenPark<RwLock<State>>,
-    /// It is replaced under the lock of the state, once the cache has all of a commit's pages.
-    pub(crate) published: ArcSwap<PublishedHead>,
+    pub(crate) versions: Arc<Versions>,
     pub(crate) timeline: Mutex<Timeline>,
     pub(crate) publisher: tokio::sync::Mutex<Publisher>,
     pub(crate) prover: tokio::sync::Mutex<Option<Prover>>,
-    pub(crate) pins: Arc<Pins>,
     pub(crate) layer_refs: Arc<LayerRefs>,
     pub(crate) maintenance: Maintenance,
     /// A database without a name has no checkpoints.
     pub(crate) checkpointer: Option<Checkpointer>,
-}
-
-/// A copy of what nearly every request needs of the [`State`]. A busy database is appending for a fifth of the time, and
-/// these readers need not wait for that.
-pub(crate) struct PublishedHead {
-    pub head: Commit,
-    pub cache_generation: CacheGeneration,
-    resized: Version,
 }
 
 /// What a database takes up.
@@ -87,7 +55,12 @@ impl History {
 
     /// The newest durable commit.
     pub fn head(&self) -> Commit {
-        self.published.load().head
+        self.versions.head()
+    }
+
+    /// What reads the database.
+    pub fn versions(&self) -> &Arc<Versions> {
+        &self.versions
     }
 
     /// Makes a durable record the head. `images` are the new contents of its changed pages.
@@ -95,9 +68,9 @@ impl History {
         if record.staged.is_some() {
             self.layer_refs.settle_offers(record.commit.version);
         }
-        let mut state = self.state.write();
+        let mut state = self.versions.state.write();
         let weight = state.append(record, images, &self.archive);
-        self.published.store(state.published_head());
+        self.versions.publish(&state);
         self.archive.recount(self.id, state.unfolded - weight, state.unfolded);
         let limit = self.archive.options.fold_bytes;
         if state.unfolded == weight || (limit..limit + weight).contains(&state.unfolded) {
@@ -107,14 +80,9 @@ impl History {
         self.maintenance.prove_soon();
     }
 
-    /// Keeps a version from being collected, if it has not been yet.
-    pub fn pin(&self, version: Version) -> Result<Pin, Error> {
-        self.pins.pin(version).ok_or_else(|| self.no_such_version(version))
-    }
-
     /// How to treat the next commit.
     pub fn pressure(&self) -> Pressure {
-        self.archive.pressure(self.id, self.state.read().unfolded)
+        self.archive.pressure(self.id, self.versions.state.read().unfolded)
     }
 
     /// Keeps room in the log for a commit, if there is any. It has at most this many bytes of whole pages apart
@@ -122,7 +90,7 @@ impl History {
     pub fn reserve(&self, bytes: u64, new_pages: u32, is_staged: bool) -> Option<Reservation> {
         let segment = if is_staged { self.archive.segment_weight() } else { 0 };
         let weight = bytes + segment + u64::from(new_pages) / UNWRITTEN_PAGES_IN_A_BYTE;
-        self.archive.reserve(self.id, self.state.read().unfolded, weight)
+        self.archive.reserve(self.id, self.versions.state.read().unfolded, weight)
     }
 
     /// Fails if the commit store is on this machine's disk, and that is too full for commits of any size.
@@ -134,20 +102,14 @@ impl History {
             .map_or(Ok(()), |folder| space::check(folder, space::LEFT_BY_COMMITS))
     }
 
-    /// No page of this version is larger. It takes no I/O.
-    pub fn page_size_at_most(&self, version: Version) -> PageSize {
-        let PublishedHead { head, resized, .. } = **self.published.load();
-        if version >= resized { head.shape.page_size } else { PageSize::LARGEST }
-    }
-
     /// How long a version stays open to users after it has been superseded.
     pub fn retention(&self) -> Duration {
-        self.state.read().manifest.retention
+        self.versions.state.read().manifest.retention
     }
 
     /// What the database takes up.
     pub fn usage(&self) -> Usage {
-        let state = self.state.read();
+        let state = self.versions.state.read();
         let unfolded = state.memtable.segments_after(state.manifest.folded.version);
         Usage {
             layers: state.manifest.layers.len(),
@@ -162,245 +124,13 @@ impl History {
     }
 
     pub(crate) fn manifest(&self) -> Arc<Manifest> {
-        self.state.read().manifest.clone()
-    }
-
-    pub(crate) fn no_such_version(&self, version: Version) -> Error {
-        if let Some(gap) = self.gaps().iter().find(|gap| gap.has_version(version)) {
-            return gap.refuse(&format!("version {version}"));
-        }
-        let (gc_horizon, head) = (self.pins.gc_horizon(), self.head().version);
-        let why = if version > head { "is in the future" } else { "has expired" };
-        Error::OutOfRange(format!("version {version} {why}; versions {gc_horizon} to {head} are kept"))
+        self.versions.manifest()
     }
 }
 
 impl Drop for History {
     fn drop(&mut self) {
         self.close();
-        self.archive.recount(self.id, self.state.read().unfolded, 0);
+        self.archive.recount(self.id, self.versions.state.read().unfolded, 0);
     }
-}
-
-/// Where every version is.
-pub(crate) struct State {
-    pub head: Commit,
-    /// The head's free pages.
-    pub free: Arc<PageSet>,
-    pub memtable: Memtable,
-    pub manifest: Arc<Manifest>,
-    pub cache_generation: CacheGeneration,
-    /// The last commit that replaced or dropped pages without a revision in the memtable for each.
-    pub reshaped: Version,
-    /// The page size has been the head's since this version at least.
-    resized: Version,
-    /// The weight of the segments that are not folded yet.
-    pub unfolded: u64,
-    /// What the log said of its commits' dates when it was read back.
-    pub backdated: Option<Backdated>,
-}
-
-impl State {
-    pub fn new(manifest: Arc<Manifest>, free: PageSet, cache_generation: CacheGeneration) -> Self {
-        let head = manifest.folded;
-        let memtable = Memtable::after(head.version);
-        let (reshaped, resized) = (Version(0), head.version);
-        Self {
-            head,
-            free: free.into(),
-            memtable,
-            manifest,
-            cache_generation,
-            reshaped,
-            resized,
-            unfolded: 0,
-            backdated: None,
-        }
-    }
-
-    pub fn published_head(&self) -> Arc<PublishedHead> {
-        Arc::new(PublishedHead {
-            head: self.head,
-            cache_generation: self.cache_generation,
-            resized: self.resized,
-        })
-    }
-
-    /// The version of the record after the head.
-    pub fn next_version(&self) -> Version {
-        let gap = self.manifest.extras.gaps.last().filter(|gap| gap.after == self.head.version);
-        gap.map_or(self.head.version.next(), |gap| gap.resumes)
-    }
-
-    pub fn has(&self, version: Version) -> bool {
-        (self.manifest.gc_horizon.version..=self.head.version).contains(&version)
-    }
-
-    /// Returns the weight that the record adds. An image that is left out is not cached; it may be left
-    /// out only for a delta.
-    pub fn append(&mut self, record: Record, mut images: Vec<(PageNo, Page)>, archive: &Archive) -> u64 {
-        let (cache, segment_weight) = (&archive.pages, archive.segment_weight());
-        let Record { commit, mut changes, mut staged, author } = record;
-        assert_eq!(commit.version, self.next_version(), "records are appended in order");
-        let (before, after) = (self.head.shape, commit.shape);
-        let kept =
-            if before.page_size == after.page_size { before.page_count.min(after.page_count) } else { 0 };
-
-        // A few bytes can add or drop a billion pages, so nothing here may take a step for each of those.
-        let mut unwritten = unwritten(kept, after, &changes, staged.as_ref());
-        if unwritten.len() <= MOST_UNWRITTEN_TO_INDEX.min(segment_weight / INDEX_WEIGHT as u64) {
-            changes.extend(std::mem::take(&mut unwritten).iter().map(|page| (PageNo(page), Change::Free)));
-        }
-        changes.sort_unstable_by_key(|(page, _)| *page);
-        images.sort_unstable_by_key(|(page, _)| *page);
-        if staged.is_some() || kept < before.page_count {
-            self.forget_replaced(kept, staged.as_ref(), cache);
-            self.reshaped = commit.version;
-        }
-        if before.page_size != after.page_size && commit.version > Version(1) {
-            self.resized = commit.version;
-        }
-        let starts_segment = staged.is_some() || !unwritten.is_empty();
-        if starts_segment {
-            staged.iter_mut().for_each(|staged| staged.layer.date(&commit, &commit));
-            self.memtable.seal();
-            (self.memtable.open.staged, self.memtable.open.unwritten) = (staged.clone(), unwritten.clone());
-        }
-        if self.memtable.open.commits.is_empty() {
-            self.memtable.open.free = self.free.clone();
-        }
-
-        let inline = changes.iter().map(|(page, _)| page.0);
-        let (touched, flipped) = if starts_segment || kept < before.page_count {
-            let mut pages = pages_above(kept, before.page_count) | &unwritten;
-            staged.iter().for_each(|staged| pages |= staged.pages());
-            pages.extend(inline);
-            (Runs::of(&pages), self.replace_free(kept, after, &unwritten, staged.as_ref()))
-        } else {
-            (Runs::from_sorted(inline), PageSet::new())
-        };
-        let flipped = self.update_free(after, &changes, flipped);
-        let metadata = CommitMetadata { commit, touched, flipped, author, proof: Default::default() };
-        let mut weight = metadata.weight();
-        if starts_segment {
-            weight += (segment_weight + unwritten.len() / UNWRITTEN_PAGES_IN_A_BYTE) as usize;
-        }
-        self.memtable.open.commits.push(metadata);
-        for (page, change) in changes {
-            let image = images.binary_search_by_key(&page, |(page, _)| *page).ok().map(|at| &images[at].1);
-            let logged = change.weight();
-            let revision = self.revise(page, commit.version, change, image, cache);
-            // A commit can free thousands of pages for a few bytes, so what indexes them has to count.
-            let in_memory = if matches!(revision, Revision::Free) { INDEX_WEIGHT } else { revision.weight() };
-            weight += in_memory.max(logged);
-            self.memtable.open.pages.entry(page).or_default().push((commit.version, revision));
-        }
-        self.memtable.open.weight += weight as u64;
-        self.unfolded += weight as u64;
-        self.head = commit;
-        weight as u64
-    }
-
-    /// Updates the cache, and chooses how the change is kept. A delta whose chain is long, or of unknown
-    /// length, becomes an image here, where the page is at hand, so that fold never has to read one.
-    fn revise(
-        &self,
-        page: PageNo,
-        version: Version,
-        change: Change,
-        image: Option<&Page>,
-        cache: &PageCache,
-    ) -> Revision {
-        let old = cache.live(self.cache_generation, page);
-        let (revision, chain) = match (change, image) {
-            (Change::Free, _) => (Revision::Free, None),
-            (Change::Delta(delta), None) => (Revision::Delta(delta), None),
-            (Change::Delta(delta), Some(image)) => {
-                let delta = Revision::Delta(delta);
-                match old
-                    .as_ref()
-                    .filter(|old| old.has_room_for(&delta))
-                    .map(|old| old.chain + delta.weight())
-                {
-                    Some(chain) => (delta, Some(chain)),
-                    None => (Revision::Image(image.clone()), Some(0)),
-                }
-            }
-            (Change::Image(_), image) => {
-                (Revision::Image(image.expect("an image comes expanded").clone()), Some(0))
-            }
-        };
-        match image.cloned().zip(chain) {
-            Some((image, chain)) => {
-                cache.set_live(
-                    self.cache_generation,
-                    page,
-                    Built { stored: Stored { written: version, page: image }, chain },
-                );
-            }
-            None => cache.forget_live(self.cache_generation, page),
-        }
-        if let Some(old) = old {
-            cache.set_superseded(self.cache_generation, page, version, old);
-        }
-        revision
-    }
-
-    fn forget_replaced(&mut self, kept: u32, staged: Option<&Staged>, cache: &PageCache) {
-        let mut replaced = staged.map(|staged| staged.pages().clone()).unwrap_or_default();
-        replaced |= pages_above(kept, self.head.shape.page_count);
-        truncate_set(&mut replaced, self.head.shape.page_count);
-        if replaced.len() > MOST_PAGES_TO_FORGET {
-            self.cache_generation = cache.new_cache_generation();
-        } else {
-            replaced.iter().for_each(|page| cache.forget_live(self.cache_generation, PageNo(page)));
-        }
-    }
-
-    /// Applies to the free pages what a commit does in bulk, and returns those that joined or left them.
-    fn replace_free(
-        &mut self,
-        kept: u32,
-        shape: Shape,
-        unwritten: &PageSet,
-        staged: Option<&Staged>,
-    ) -> PageSet {
-        let mut free = PageSet::clone(&self.free);
-        truncate_set(&mut free, kept);
-        free |= unwritten;
-        if let Some(staged) = staged {
-            free -= staged.pages();
-            free |= staged.freed();
-        }
-        truncate_set(&mut free, shape.page_count);
-        free.remove(shape.page_size.lock_page().0);
-        let flipped = &free ^ &*self.free;
-        self.free = Arc::new(free);
-        flipped
-    }
-
-    /// Applies its other changes, and returns all that it has flipped.
-    fn update_free(&mut self, shape: Shape, changes: &[(PageNo, Change)], mut flipped: PageSet) -> Runs {
-        for (PageNo(page), change) in changes {
-            let is_in_file = *page <= shape.page_count && *page != shape.page_size.lock_page().0;
-            if (*change == Change::Free && is_in_file) != self.free.contains(*page) {
-                flip(Arc::make_mut(&mut self.free), *page);
-                flip(&mut flipped, *page);
-            }
-        }
-        Runs::of(&flipped)
-    }
-}
-
-/// The pages that enter the file unwritten. They are recorded as free, which hides whatever they held before
-/// the file last shrank. So a truncation needs no revisions at all.
-fn unwritten(kept: u32, shape: Shape, changes: &[(PageNo, Change)], staged: Option<&Staged>) -> PageSet {
-    let mut pages = pages_above(kept, shape.page_count);
-    for (page, _) in changes {
-        pages.remove(page.0);
-    }
-    if let Some(staged) = staged {
-        pages -= staged.pages();
-    }
-    pages
 }

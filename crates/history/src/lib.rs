@@ -12,6 +12,9 @@
 //! that have left the window into a *base* with one image of each page, and the *sweep* deletes the packs
 //! that nobody needs any more. A *checkpoint* copies the manifest to the pack store, for recovery.
 //! `docs/formats.md` has every byte.
+//!
+//! [`Versions`] reads all of this. A [`History`] is the owner's, and changes it. A [`Follower`] replays what another
+//! server changes. Each of the two has a `Versions`.
 
 mod archive;
 mod cache;
@@ -45,9 +48,11 @@ mod reread;
 mod revision;
 mod spin_then_park;
 mod stage;
+mod state;
 mod sweep;
 mod time;
 mod verify;
+mod versions;
 
 pub use archive::{Archive, EveryStore, Options, Placement, Pressure, Reservation};
 pub use checkpoint::{
@@ -65,3 +70,4 @@ pub use pins::Pin;
 pub use record::{Change, Commit, MAX_INLINE_BYTES, Record, Stored, Summary};
 pub use spin_then_park::SpinThenPark;
 pub use stage::{Staged, Staging};
+pub use versions::Versions;

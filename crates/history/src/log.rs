@@ -8,13 +8,12 @@ use pagefold_store::{CommitStore, Guard, Op, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::extras::Backdated;
-use crate::history::State;
 use crate::keys::{self, Head, Keys};
 use crate::layer::Layer;
 use crate::layer_refs::LayerRefs;
 use crate::manifest::Manifest;
 use crate::revision::Built;
-use crate::{Archive, Change, Commit, Error, History, Record, Staged};
+use crate::{Change, Commit, Error, History, Record, Staged, Versions};
 
 /// How many log writes are read back at a time: few at first, and then as many as make about this many bytes.
 const REPLAY_BATCH: RangeInclusive<usize> = 32..=1024;
@@ -104,19 +103,18 @@ pub(crate) enum Log {
     Fenced,
 }
 
-/// Appends to `state` all that the log has after its head, up to `last`.
+/// Appends to `versions` all that the log has after their head, up to `last`. Nothing else may append meanwhile.
 pub(crate) async fn replay(
-    archive: &Archive,
     store: &dyn CommitStore,
     keys: &Keys,
     layer_refs: &LayerRefs,
-    state: &mut State,
+    versions: &Versions,
     last: Version,
     log: Log,
 ) -> Result<(), Error> {
-    let (mut batch, mut largest) = (*REPLAY_BATCH.start(), 1);
+    let (archive, mut batch, mut largest) = (&*versions.archive, *REPLAY_BATCH.start(), 1);
     loop {
-        let rest = keys.log_from(state.head.version.next());
+        let rest = keys.log_from(versions.head().version.next());
         let writes = match log {
             Log::Live => store.scan(rest, batch).await?,
             Log::Fenced => store.scan_confirmed(rest, batch).await?,
@@ -125,12 +123,13 @@ pub(crate) async fn replay(
             largest = value.len().max(largest);
             let (records, authors, rest) = keys::take_extended::<Vec<Logged>, Vec<Author>>(value)?;
             if !rest.is_empty() {
+                let mut state = versions.state.write();
                 state.backdated = Some(keys::decode::<Backdated>(rest)?.and(state.backdated));
             }
             let mut authors = authors.into_iter().flatten();
             for Logged { commit, changes, staged } in records {
                 let author = authors.next().unwrap_or_default();
-                let expected = state.next_version();
+                let expected = versions.state.read().next_version();
                 if commit.version < expected {
                     continue;
                 } else if expected > last {
@@ -146,9 +145,7 @@ pub(crate) async fn replay(
                     None => None,
                 };
                 let record = Record { commit, changes: changes.into_owned(), staged, author };
-                let images = expand_images(&record, |page| archive.pages.live(state.cache_generation, page))?;
-                state.append(record, images, archive);
-                if state.unfolded > archive.options.replay_bytes {
+                if append(versions, record)? > archive.options.replay_bytes {
                     return Err(Error::Invalid(format!(
                         "its log needs more than the {} MiB of memory that --replay-memory allows",
                         archive.options.replay_bytes >> 20
@@ -162,6 +159,16 @@ pub(crate) async fn replay(
         }
         batch = (REPLAY_BATCH_BYTES / largest).clamp(*REPLAY_BATCH.start(), *REPLAY_BATCH.end());
     }
+}
+
+/// Makes a record the head, and returns the weight of all that is not folded.
+fn append(versions: &Versions, record: Record) -> Result<u64, Error> {
+    let (archive, cache_generation) = (&versions.archive, versions.published.load().cache_generation);
+    let images = expand_images(&record, |page| archive.pages.live(cache_generation, page))?;
+    let mut state = versions.state.write();
+    state.append(record, images, archive);
+    versions.publish(&state);
+    Ok(state.unfolded)
 }
 
 /// The new contents of the pages that a record has whole, and of those whose last version is `cached`.

@@ -185,7 +185,7 @@ impl History {
             let mut damaged = self.maintenance.damaged.lock();
             *damaged = last.max(*damaged);
         }
-        Err(self.unless_deposed(error).await)
+        Err(self.versions.unless_deposed(error).await)
     }
 
     /// Collects, or else merges, if either is worthwhile. Says whether it was.
@@ -199,7 +199,8 @@ impl History {
             let expired =
                 if Instant::now() < self.maintenance.grace_ends { &[] } else { self.expired(&manifest) };
             let last = expired.last().map(|layer| (layer.last, limit));
-            let collect = last != *judged && self.reread(|| self.is_wasteful(expired, limit)).await?;
+            let collect =
+                last != *judged && self.versions.reread(|| self.is_wasteful(expired, limit)).await?;
             let layers = if collect {
                 Some(expired.to_vec())
             } else {
@@ -219,7 +220,7 @@ impl History {
             if let Error::Damaged(_) = error {
                 *judged = last;
             }
-            return Err(self.unless_deposed(error).await);
+            return Err(self.versions.unless_deposed(error).await);
         }
         Ok(true)
     }
@@ -228,7 +229,7 @@ impl History {
 async fn fold_loop(mut pacer: Pacer) {
     let (mut waiting_since, mut checkpointed) = (None, None);
     while let Some(history) = pacer.next().await {
-        let (options, unfolded) = (&history.archive.options, history.state.read().unfolded);
+        let (options, unfolded) = (&history.archive.options, history.versions.state.read().unfolded);
         waiting_since = (unfolded > 0).then(|| waiting_since.unwrap_or_else(Instant::now));
         // A commit must be folded before it can be collected, so a short window calls for early folds.
         // Each database has a period of its own, or those that woke together would fold together for ever.

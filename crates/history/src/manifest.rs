@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ use crate::keys::{self, Fence, Keys};
 use crate::layer::{Layer, LayerId};
 use crate::layer_refs::LayerRef;
 use crate::proof::Anchor;
+use crate::reread::Keeper;
 use crate::time::Believed;
 use crate::{Commit, Error, History};
 
@@ -167,6 +169,16 @@ pub(crate) struct Publisher {
     pub unsettled: Option<Arc<Manifest>>,
 }
 
+impl Keeper for History {
+    fn settled_sequence(&self) -> BoxFuture<'_, Result<u64, Error>> {
+        Box::pin(async { self.settled().await.map(|_| self.manifest().sequence) })
+    }
+
+    fn confirm(&self) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(self.confirm_ownership())
+    }
+}
+
 impl History {
     /// Changes the manifest, and trims the log to match. After an error the change may still be made.
     pub(crate) async fn publish(&self, change: impl FnOnce(&mut Manifest)) -> Result<(), Error> {
@@ -204,7 +216,7 @@ impl History {
         }
         *publisher = Publisher { stored: value, unsettled: None };
 
-        let mut state = self.state.write();
+        let mut state = self.versions.state.write();
         let weight_after = |manifest: &Manifest| -> u64 {
             state.memtable.segments_after(manifest.folded.version).map(|segment| segment.weight).sum()
         };

@@ -53,7 +53,7 @@ impl Pins {
         unread
     }
 
-    /// Takes back the versions that a collection has given up, and then not collected after all.
+    /// Goes by a manifest, whatever is pinned: after a collection that has failed, or after another server's.
     pub fn restore_gc_horizon(&self, gc_horizon: Version) {
         self.0.lock().gc_horizon = gc_horizon;
     }

@@ -10,10 +10,10 @@ use pagefold_format::proof::{ContentHash, Digest, ORIGIN, Proof};
 use pagefold_format::{Author, Page, PageNo, PageSet, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::history::State;
 use crate::manifest::Manifest;
 use crate::offload::offload;
 use crate::revision::Revision;
+use crate::state::State;
 use crate::{Commit, Error, History, Staged};
 
 /// A fold or a fork may wait for this much to be read and hashed.
@@ -135,10 +135,10 @@ impl History {
 
     /// The anchor at a pinned version that has been folded. Little is read, whatever the database's size.
     pub(crate) async fn anchor_for_fork(&self, commit: &Commit) -> Result<Option<Anchor>, Error> {
-        let Some(digest) = self.summary(commit.version).await?.digest() else { return Ok(None) };
+        let Some(digest) = self.versions.summary(commit.version).await?.digest() else { return Ok(None) };
         let Manifest { anchor, folded, .. } = Manifest::clone(&self.manifest());
         if let Some(Anchor { content: Content::Known(mut content), .. }) = anchor
-            && let Some(changed) = self.changed(commit.version, folded.version).await?
+            && let Some(changed) = self.versions.changed(commit.version, folded.version).await?
             && changed.len() * commit.shape.page_size.bytes() as u64 <= SMALL_BYTES
             && self.rehash(&mut content, &changed, &folded, commit).await.is_ok()
         {
@@ -176,7 +176,7 @@ impl History {
     pub(crate) async fn start_chain(&self) -> Result<(), Error> {
         let _permit = self.archive.cell(self.id).scans.acquire().await;
         let mut at = self.manifest().folded;
-        let _pin = self.pin(at.version)?;
+        let _pin = self.versions.pin(at.version)?;
         let mut content = self.hash_whole(&at).await?;
         self.catch_up(&mut content, &mut at).await?;
         let _folding = self.maintenance.folding.lock().await;
@@ -187,8 +187,8 @@ impl History {
 
     async fn catch_up(&self, content: &mut ContentHash, at: &mut Commit) -> Result<(), Error> {
         let folded = self.manifest().folded;
-        let changed = self.changed(at.version, folded.version).await?;
-        let changed = changed.ok_or_else(|| self.no_such_version(at.version))?;
+        let changed = self.versions.changed(at.version, folded.version).await?;
+        let changed = changed.ok_or_else(|| self.versions.no_such_version(at.version))?;
         self.rehash(content, &changed, &std::mem::replace(at, folded), &folded).await
     }
 
@@ -206,7 +206,7 @@ impl History {
     /// It may be cancelled, or fail, at any point: the prover changes only at the end of a round.
     async fn advance(&self, prover: &mut Prover, to: Version) -> Result<(), Error> {
         while prover.version < to {
-            let Round { starts_segment, commits, changes } = self.state.read().round(prover.version);
+            let Round { starts_segment, commits, changes } = self.versions.state.read().round(prover.version);
             let mut anchor = prover.anchor.clone();
             match self.hash_round(prover, &commits, changes).await {
                 Ok(None) => {}
@@ -242,7 +242,9 @@ impl History {
         };
         let proofs: Vec<_> = commits.iter().zip(contents).map(link).collect();
         let (first, last) = (commits[0].0.version, commits[commits.len() - 1].0.version);
-        for (metadata, proof) in self.state.read().memtable.commits(Version(first.0 - 1), last).zip(proofs) {
+        for (metadata, proof) in
+            self.versions.state.read().memtable.commits(Version(first.0 - 1), last).zip(proofs)
+        {
             assert_eq!(*metadata.proof.get_or_init(|| proof), proof, "a digest never changes");
         }
         digest
@@ -255,7 +257,7 @@ impl History {
         commits: &[(Commit, Author)],
         changes: Changes,
     ) -> Result<Option<(ContentHash, Vec<Digest>)>, Error> {
-        let before = self.commit(prover.version).await?;
+        let before = self.versions.commit(prover.version).await?;
         let mut content = match &prover.anchor.content {
             Content::Known(content) => content.clone(),
             Content::Due => Box::pin(self.hash_whole(&before)).await?,
@@ -292,19 +294,23 @@ impl History {
         before: &Commit,
         changes: &[Vec<(PageNo, Revision)>],
     ) -> Result<Vec<(PageNo, Page)>, Error> {
-        let free = self.free_pages(before.version).await?;
+        let free = self.versions.free_pages(before.version).await?;
         let mut pages: Vec<_> = changes.iter().flatten().map(|(page, _)| *page).collect();
         pages.retain(|page| page.0 <= before.shape.page_count && !free.contains(page.0));
         // While this is held, a commit that takes or frees a page has to copy the set.
         drop(free);
         pages.sort_unstable();
         pages.dedup();
-        let stored = self.read_many(&pages, before.version).await?;
+        let stored = self.versions.read_many(&pages, before.version).await?;
         Ok(pages.into_iter().zip(stored).filter_map(|(page, stored)| Some((page, stored?.page))).collect())
     }
 
     async fn hash_whole(&self, commit: &Commit) -> Result<ContentHash, Error> {
-        Ok(self.hash(&self.archive.packs, self.used_above(0, commit).await?.into_iter(), commit).await?.1)
+        Ok(self
+            .versions
+            .hash(&self.archive.packs, self.versions.used_above(0, commit).await?.into_iter(), commit)
+            .await?
+            .1)
     }
 
     /// Turns the hash of one version into that of another, which differs from it only in `pages`.
@@ -316,8 +322,8 @@ impl History {
         to: &Commit,
     ) -> Result<(), Error> {
         let hash = async |commit: &Commit| {
-            let pages = self.used_above(0, commit).await? & pages;
-            Ok::<_, Error>(self.hash(&self.archive.packs, pages.into_iter(), commit).await?.1)
+            let pages = self.versions.used_above(0, commit).await? & pages;
+            Ok::<_, Error>(self.versions.hash(&self.archive.packs, pages.into_iter(), commit).await?.1)
         };
         content.remove(&hash(from).await?);
         content.add(&hash(to).await?);

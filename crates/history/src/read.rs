@@ -5,18 +5,18 @@ use std::collections::VecDeque;
 use pagefold_format::proof::ContentHash;
 use pagefold_format::{Checksum, PageNo, PageSet, Version, pages_above};
 
-use crate::history::{PublishedHead, State};
 use crate::layer::{Layer, Packs};
 use crate::offload::offload;
 use crate::revision::{Built, Chain};
-use crate::{Commit, Error, History, Stored, Summary};
+use crate::state::{PublishedHead, State};
+use crate::{Commit, Error, Stored, Versions};
 
 /// How much a pass over many pages reads at a time.
 pub(crate) const BATCH_BYTES: usize = 8 << 20;
 /// `verify` has a cache of its own, so that it really reads the packs.
 pub(crate) const VERIFY_CACHE_BYTES: u64 = 64 << 20;
 
-impl History {
+impl Versions {
     /// What [`read`](Self::read) would say, if the cache knows.
     pub fn cached(&self, page: PageNo, version: Version) -> Option<Option<Stored>> {
         let PublishedHead { head, cache_generation, .. } = **self.published.load();
@@ -66,27 +66,6 @@ impl History {
             built.binary_search_by_key(page, |(page, _)| *page).ok().map(|at| built[at].1.stored.clone())
         };
         Ok(pages.iter().zip(cached).map(|(page, hit)| hit.unwrap_or_else(|| find(page))).collect())
-    }
-
-    /// Reads a whole version back from the pack store, and compares it with the checksum and the digest of its commit.
-    pub async fn verify(&self, version: Version) -> Result<Commit, Error> {
-        let _pin = self.pin(version)?;
-        self.fold_through(version).await?;
-        let Summary { commit, proof, .. } = self.summary(version).await?;
-        let packs = Packs::new(self.archive.packs.store.clone(), None, VERIFY_CACHE_BYTES);
-        packs.expect_damage(self.manifest().damaged_layers());
-        let (found, content) =
-            self.hash(&packs, self.used_above(0, &commit).await?.into_iter(), &commit).await?;
-        if found != commit.checksum {
-            let recorded = commit.checksum;
-            return Err(Error::Damaged(format!(
-                "version {version} has the checksum {found}, not {recorded}"
-            )));
-        }
-        if proof.is_some_and(|proof| proof.content != content.digest(&commit.shape)) {
-            return Err(Error::Damaged(format!("the pages of version {version} do not match its digest")));
-        }
-        Ok(commit)
     }
 
     /// The pages of a commit, above a length, that are not free.
@@ -198,8 +177,9 @@ impl State {
             .collect()
     }
 
-    /// Whether the memtable has a revision for every change to a page since `version`.
+    /// Whether the memtable has a revision for every change to a page since `version`. A follower's head can go back
+    /// when it starts again from a new manifest.
     fn is_quiet_since(&self, version: Version) -> bool {
-        self.memtable.covers(version) && self.reshaped <= version
+        self.memtable.covers(version) && (self.reshaped..=self.head.version).contains(&version)
     }
 }

@@ -6,12 +6,12 @@ use bytes::Bytes;
 use pagefold_format::Version;
 use pagefold_store::CommitStore;
 
-use crate::history::State;
 use crate::keys::Keys;
 use crate::layer_refs::LayerRefs;
 use crate::log::{self, Log};
 use crate::manifest::Manifest;
-use crate::{Archive, Error, commits};
+use crate::state::State;
+use crate::{Archive, Error, Versions, commits};
 
 /// One manifest, and some of the log after it. Both are facts whoever owns the database, so this can be read
 /// without a fence, and be brought up to date after one.
@@ -19,14 +19,14 @@ pub(crate) struct Replayed {
     /// The manifest's bytes.
     pub stored: Bytes,
     pub layer_refs: LayerRefs,
-    pub state: State,
+    pub versions: Arc<Versions>,
 }
 
 impl Replayed {
     /// Brings `slot` to the end of the log. If that fails or is cancelled, what it leaves is still right.
     pub async fn catch_up(
         slot: &mut Option<Self>,
-        archive: &Archive,
+        archive: &Arc<Archive>,
         store: &dyn CommitStore,
         keys: &Keys,
         log: Log,
@@ -38,40 +38,42 @@ impl Replayed {
         }
         // Any other new manifest mostly comes of a fold, and then little of the log is left to read again.
         if slot.as_ref().is_none_or(|old| old.stored != stored) {
-            let mut new = Self::of_manifest(archive, stored).await?;
-            if let Some(Self { state: old, .. }) = slot {
-                log::replay(archive, store, keys, &new.layer_refs, &mut new.state, old.head.version, log)
-                    .await?;
-                if new.state.head == old.head {
-                    new.state.cache_generation = old.cache_generation;
+            let (layer_refs, new) = read_manifest(archive, &stored).await?;
+            let versions = match slot {
+                Some(Self { versions: old, .. }) => {
+                    log::replay(store, keys, &layer_refs, &new, old.head().version, log).await?;
+                    if new.head() == old.head() {
+                        new.state.write().cache_generation = old.published.load().cache_generation;
+                    }
+                    old.replace_with(new);
+                    old.clone()
                 }
-            }
-            *slot = Some(new);
+                None => Arc::new(new),
+            };
+            *slot = Some(Self { stored, layer_refs, versions });
         }
-        let Self { layer_refs, state, .. } = slot.as_mut().expect("it has just been filled");
-        log::replay(archive, store, keys, layer_refs, state, Version(u64::MAX), log).await
+        let Self { layer_refs, versions, .. } = slot.as_mut().expect("it has just been filled");
+        log::replay(store, keys, layer_refs, versions, Version(u64::MAX), log).await
     }
 
     /// Puts another manifest under the same memtable, if it fits there and the memtable has no layers of its own.
     fn replace_manifest(&mut self, stored: &Bytes) -> Result<(), Error> {
-        let ((manifest, layer_refs), old) = (decode_with_refs(stored)?, &self.state.manifest);
-        if manifest.folded == old.folded && self.state.layers().len() == old.layers.len() {
-            (self.stored, self.layer_refs, self.state.manifest) =
-                (stored.clone(), layer_refs, Arc::new(manifest));
+        let ((manifest, layer_refs), mut state) = (decode_with_refs(stored)?, self.versions.state.write());
+        if manifest.folded == state.manifest.folded && state.layers().len() == state.manifest.layers.len() {
+            self.versions.pins.restore_gc_horizon(manifest.gc_horizon.version);
+            (self.stored, self.layer_refs, state.manifest) = (stored.clone(), layer_refs, Arc::new(manifest));
         }
         Ok(())
     }
+}
 
-    async fn of_manifest(archive: &Archive, stored: Bytes) -> Result<Self, Error> {
-        let (manifest, layer_refs) = decode_with_refs(&stored)?;
-        archive.packs.expect_damage(manifest.damaged_layers());
-        let free = commits::free_in_layers(&archive.packs, &manifest, manifest.folded.version).await?;
-        Ok(Self {
-            stored,
-            layer_refs,
-            state: State::new(Arc::new(manifest), free, archive.pages.new_cache_generation()),
-        })
-    }
+/// The versions that a manifest has in its layers.
+async fn read_manifest(archive: &Arc<Archive>, stored: &[u8]) -> Result<(LayerRefs, Versions), Error> {
+    let (manifest, layer_refs) = decode_with_refs(stored)?;
+    archive.packs.expect_damage(manifest.damaged_layers());
+    let free = commits::free_in_layers(&archive.packs, &manifest, manifest.folded.version).await?;
+    let state = State::new(Arc::new(manifest), free, archive.pages.new_cache_generation());
+    Ok((layer_refs, Versions::new(archive.clone(), state)))
 }
 
 fn decode_with_refs(stored: &[u8]) -> Result<(Manifest, LayerRefs), Error> {

@@ -4,12 +4,25 @@
 //! all go by what the commit store says, so each may delete a layer that a reader here is still using.
 //! That is not damage: the layer has been rewritten, or the database is no longer this owner's.
 
-use crate::{Error, History};
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+
+use crate::{Error, Versions};
 
 /// Each attempt after the second takes a rewrite of its own to defeat.
 const MOST_ATTEMPTS: usize = 8;
 
-impl History {
+/// Whoever writes the manifest, and so knows when a layer is gone for a reason.
+pub(crate) trait Keeper: Send + Sync {
+    /// The manifest's sequence number, once the one in memory is the one in the store.
+    fn settled_sequence(&self) -> BoxFuture<'_, Result<u64, Error>>;
+
+    /// Succeeds if nobody had taken over at some moment during the call.
+    fn confirm(&self) -> BoxFuture<'_, Result<(), Error>>;
+}
+
+impl Versions {
     /// Runs `read`, which takes the manifest afresh each time, until it has an answer or meets real damage.
     pub(crate) async fn reread<T, F>(&self, read: impl Fn() -> F) -> Result<T, Error>
     where
@@ -20,7 +33,7 @@ impl History {
             match read().await {
                 Err(damage @ Error::Damaged(_)) => {
                     // The store may have had the new manifest for a while before this owner hears so.
-                    let sequence = Box::pin(self.settled()).await.map(|_| self.manifest().sequence)?;
+                    let sequence = self.keeper(&damage)?.settled_sequence().await?;
                     if tried.replace(sequence) == Some(sequence) {
                         return Err(self.unless_deposed(damage).await);
                     }
@@ -34,8 +47,14 @@ impl History {
     /// Only an owner can tell damage from what its successor has deleted.
     pub(crate) async fn unless_deposed(&self, error: Error) -> Error {
         match error {
-            Error::Damaged(_) => self.confirm_ownership().await.err().unwrap_or(error),
+            Error::Damaged(_) => async { self.keeper(&error)?.confirm().await }.await.err().unwrap_or(error),
             _ => error,
         }
+    }
+
+    /// The one to ask about what looks like `damage`.
+    fn keeper(&self, damage: &Error) -> Result<Arc<dyn Keeper>, Error> {
+        let unsure = || Error::Unavailable(format!("either this follower is behind, or {damage}"));
+        self.keeper.get().ok_or_else(unsure)?.upgrade().ok_or(Error::Deposed)
     }
 }

@@ -19,6 +19,10 @@ impl<L> SpinThenPark<L> {
     pub fn new(lock: L) -> Self {
         Self(lock)
     }
+
+    pub(crate) fn into_inner(self) -> L {
+        self.0
+    }
 }
 
 impl<T> SpinThenPark<Mutex<T>> {

@@ -35,8 +35,8 @@ pub struct Staged {
 impl History {
     /// Starts a large commit on top of `base`. It may be logged only if none of its pages has changed since.
     pub async fn stage(self: &Arc<Self>, base: Version, page_size: PageSize) -> Result<Staging, Error> {
-        let _pin = self.pin(base)?;
-        let base = self.commit(base).await?;
+        let _pin = self.versions.pin(base)?;
+        let base = self.versions.commit(base).await?;
         // A new page size replaces every page, so there is no need to read them.
         let checksum_change =
             if page_size == base.shape.page_size { Checksum::default() } else { base.checksum };
@@ -89,7 +89,7 @@ impl Staging {
             return Err(Error::Invalid(format!("staged page {} is past the database's end", self.last)));
         }
         if page_count < self.kept() {
-            let dropped = self.history.used_above(page_count, &self.base).await?;
+            let dropped = self.history.versions.used_above(page_count, &self.base).await?;
             self.take_out(dropped.into_iter()).await?;
         }
         let (layer, root) = self.writer.finish(Kind::Staged).await?;
@@ -107,7 +107,8 @@ impl Staging {
     }
 
     async fn take_out(&mut self, pages: impl Iterator<Item = u32>) -> Result<ContentHash, Error> {
-        let (checksum, content) = self.history.hash(&self.history.archive.packs, pages, &self.base).await?;
+        let (checksum, content) =
+            self.history.versions.hash(&self.history.archive.packs, pages, &self.base).await?;
         self.checksum_change.0 ^= checksum.0;
         Ok(content)
     }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{Count, after, micros};
 use crate::extras::Backdated;
-use crate::history::State;
 use crate::manifest::Manifest;
+use crate::state::State;
 use crate::{Archive, Commit, Error, History};
 
 /// The shortest window. A reader needs a moment between learning the head and pinning it.
@@ -205,7 +205,10 @@ impl History {
         if !(start..=end).contains(&time) {
             let why = match time > end {
                 true => "is in the future",
-                false if start == self.manifest().gc_horizon.time && self.pins.gc_horizon() == Version(0) => {
+                false
+                    if start == self.manifest().gc_horizon.time
+                        && self.versions.pins.gc_horizon() == Version(0) =>
+                {
                     "is before the database was created"
                 }
                 false => "has expired",
@@ -219,14 +222,18 @@ impl History {
             return Err(gap.refuse(&format!("what happened at {}", words::time(time))));
         }
         self.close_time(time).await?;
-        let commit = self.last_commit(|_, at| at <= time).await?;
+        let commit = self.versions.last_commit(|_, at| at <= time).await?;
         commit.ok_or_else(|| Error::OutOfRange(format!("{} has just expired", words::time(time))))
     }
 
     /// The oldest commit that the window lets a user open.
     pub async fn oldest(&self) -> Result<Commit, Error> {
         let (start, _) = self.window().await?;
-        Ok(self.last_commit(|_, at| at <= start).await?.unwrap_or_else(|| self.manifest().gc_horizon))
+        Ok(self
+            .versions
+            .last_commit(|_, at| at <= start)
+            .await?
+            .unwrap_or_else(|| self.manifest().gc_horizon))
     }
 
     /// Sets how long a version stays open to users after it has been superseded.
@@ -256,8 +263,9 @@ impl History {
         let date = self.archive.trusted_clock().date();
         let now = date.0.min(self.believed().time.0 + micros(SMALL_STEP));
         let start = self.start_of_window(Timestamp(now));
-        let gc_horizon = self.pins.gc_horizon();
+        let gc_horizon = self.versions.pins.gc_horizon();
         let gc_horizon = self
+            .versions
             .last_commit(|version, _| version <= gc_horizon)
             .await?
             .unwrap_or_else(|| self.manifest().gc_horizon);
@@ -290,7 +298,7 @@ impl History {
 
     pub(crate) fn believed(&self) -> Believed {
         let (retention, hold) = {
-            let manifest = &self.state.read().manifest;
+            let manifest = &self.versions.state.read().manifest;
             (manifest.retention, manifest.extras.hold)
         };
         let clock = &self.archive.options.clock;

@@ -5,25 +5,50 @@ use std::collections::HashSet;
 use pagefold_format::Version;
 use parking_lot::Mutex;
 
-use crate::layer::Kind;
+use crate::layer::{Kind, Packs};
 use crate::manifest::Manifest;
-use crate::{Error, Gap, History};
+use crate::read::VERIFY_CACHE_BYTES;
+use crate::{Commit, Error, Gap, History, Summary};
 
 impl History {
+    /// Reads a whole version back from the pack store, and compares it with the checksum and the digest of its commit.
+    pub async fn verify(&self, version: Version) -> Result<Commit, Error> {
+        let _pin = self.versions.pin(version)?;
+        self.fold_through(version).await?;
+        let Summary { commit, proof, .. } = self.versions.summary(version).await?;
+        let packs = Packs::new(self.archive.packs.store.clone(), None, VERIFY_CACHE_BYTES);
+        packs.expect_damage(self.manifest().damaged_layers());
+        let (found, content) = self
+            .versions
+            .hash(&packs, self.versions.used_above(0, &commit).await?.into_iter(), &commit)
+            .await?;
+        if found != commit.checksum {
+            let recorded = commit.checksum;
+            return Err(Error::Damaged(format!(
+                "version {version} has the checksum {found}, not {recorded}"
+            )));
+        }
+        if proof.is_some_and(|proof| proof.content != content.digest(&commit.shape)) {
+            return Err(Error::Damaged(format!("the pages of version {version} do not match its digest")));
+        }
+        Ok(commit)
+    }
+
     /// Reads every layer, and fails unless the layers' indexes and the manifest are true to the commits in them.
     pub async fn verify_indexes(&self) -> Result<(), Error> {
         let checked = Mutex::new(HashSet::new());
-        self.reread(|| async {
-            for layer in &self.manifest().layers {
-                let key = (layer.id, layer.root, layer.first, layer.first_time, layer.kind as u8);
-                if !checked.lock().contains(&key) {
-                    self.archive.packs.check_indexes(layer).await?;
-                    checked.lock().insert(key);
+        self.versions
+            .reread(|| async {
+                for layer in &self.manifest().layers {
+                    let key = (layer.id, layer.root, layer.first, layer.first_time, layer.kind as u8);
+                    if !checked.lock().contains(&key) {
+                        self.archive.packs.check_indexes(layer).await?;
+                        checked.lock().insert(key);
+                    }
                 }
-            }
-            Ok(())
-        })
-        .await?;
+                Ok(())
+            })
+            .await?;
         self.verify_manifest().await
     }
 
@@ -32,7 +57,7 @@ impl History {
         let forged =
             |what| Error::Damaged(format!("the history has been rewritten: its manifest has {what}"));
         for copy in [manifest.gc_horizon, manifest.folded].into_iter().filter(|it| it.version > Version(0)) {
-            let listed = self.commits(copy.version..=copy.version).await?.pop();
+            let listed = self.versions.commits(copy.version..=copy.version).await?.pop();
             let is_collected = copy.version < self.manifest().gc_horizon.version;
             if !is_collected && listed.is_none_or(|listed| listed.commit != copy) {
                 return Err(forged(format!("a false copy of commit {}", copy.version)));
@@ -54,8 +79,8 @@ impl History {
         if gap.after < manifest.gc_horizon.version {
             return Ok(gap.resumes <= manifest.gc_horizon.version && gap.resumed <= manifest.gc_horizon.time);
         }
-        let before = self.commit_up_to(Version(gap.resumes.0 - 1)).await?;
-        let after = self.commit_up_to(gap.resumes).await?;
+        let before = self.versions.commit_up_to(Version(gap.resumes.0 - 1)).await?;
+        let after = self.versions.commit_up_to(gap.resumes).await?;
         // They have been collected meanwhile.
         let Some((before, after)) = before.zip(after) else { return Ok(true) };
         // A backup puts one before a base even if it has missed no version.

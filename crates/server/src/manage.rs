@@ -373,7 +373,7 @@ pub async fn locate(history: &History, at: At) -> Result<Commit, Refusal> {
                 let range = format!("versions {oldest} to {} can be opened", head.version);
                 return Err(Refusal::OutOfRange(format!("version {version} {why}; {range}")));
             }
-            history.commit(version).await.map_err(refusal::of)
+            history.versions().commit(version).await.map_err(refusal::of)
         }
     }
 }
@@ -391,11 +391,11 @@ async fn log(history: &History, from: At, limit: usize) -> Result<Vec<LogEntry>,
     if first > last {
         return Ok(Vec::new());
     }
-    Ok(history.commits(first..=last).await.map_err(refusal::of)?.iter().rev().map(entry).collect())
+    Ok(history.versions().commits(first..=last).await.map_err(refusal::of)?.iter().rev().map(entry).collect())
 }
 
 async fn describe(history: &History, commit: Commit) -> Result<LogEntry, Refusal> {
-    Ok(entry(&history.summary(commit.version).await.map_err(refusal::of)?))
+    Ok(entry(&history.versions().summary(commit.version).await.map_err(refusal::of)?))
 }
 
 /// A store that can be read may still be full or read-only, so something is put there.

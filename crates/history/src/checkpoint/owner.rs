@@ -161,7 +161,7 @@ impl History {
         let Some((time, version)) = self.checkpointer.as_ref().map(|it| *it.covered.lock()) else {
             return Duration::ZERO;
         };
-        let state = self.state.read();
+        let state = self.versions.state.read();
         let oldest = match state.memtable.covers(version) {
             true => state.memtable.commits(version, state.head.version).next().map(|each| each.commit.time),
             false => Some(time),
@@ -176,7 +176,7 @@ impl History {
         let checkpointer = self.checkpointer.as_ref().filter(|it| it.stored.lock().is_some())?;
         let ((time, version), now) = (*checkpointer.covered.lock(), now.min(self.sure_time()));
         let (stamped, sequence) = (self.spend(now), self.manifest().sequence);
-        let state = self.state.read();
+        let state = self.versions.state.read();
         let next = state.memtable.commits(version, state.head.version).next();
         let through = match next.filter(|_| state.memtable.covers(version)) {
             Some(next) => Timestamp(next.commit.time.0 - 1),

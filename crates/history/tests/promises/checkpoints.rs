@@ -61,7 +61,7 @@ async fn check_recovery(
     history.verify_indexes().await.unwrap();
     for version in (history.oldest().await.unwrap().version.0..=last.version.0).map(Version) {
         match gaps.iter().any(|gap| gap.after < version && version < gap.resumes) {
-            true => assert!(matches!(history.commit(version).await, Err(Error::OutOfRange(_)))),
+            true => assert!(matches!(history.versions().commit(version).await, Err(Error::OutOfRange(_)))),
             false => recovered.check(version).await,
         }
     }
@@ -238,7 +238,7 @@ async fn a_clock_that_jumps_ahead_does_not_end_a_hold_and_an_idle_database_store
     assert_eq!(world.stores.requests.load(SeqCst), requests);
     world.clock.pass(6 * DAY);
     db.history.collect_now().await.unwrap();
-    assert!(matches!(db.history.commit(Version(1)).await, Err(Error::OutOfRange(_))));
+    assert!(matches!(db.history.versions().commit(Version(1)).await, Err(Error::OutOfRange(_))));
 }
 
 #[tokio::test(start_paused = true)]

@@ -80,7 +80,7 @@ async fn a_pinned_version_outlives_the_window_and_then_gives_an_error() {
     let world = World::new();
     let mut db = world.create(1).await;
     db.load(100).await;
-    let pin = db.history.pin(Version(1)).unwrap();
+    let pin = db.history.versions().pin(Version(1)).unwrap();
     db.load(100).await;
     world.clock.pass(40 * DAY);
     db.history.collect_now().await.unwrap();
@@ -88,8 +88,8 @@ async fn a_pinned_version_outlives_the_window_and_then_gives_an_error() {
 
     drop(pin);
     db.history.collect_now().await.unwrap();
-    assert!(matches!(db.history.read(PageNo(1), Version(1)).await, Err(Error::OutOfRange(_))));
-    assert_eq!(db.history.changed(Version(1), Version(2)).await.unwrap(), None);
+    assert!(matches!(db.history.versions().read(PageNo(1), Version(1)).await, Err(Error::OutOfRange(_))));
+    assert_eq!(db.history.versions().changed(Version(1), Version(2)).await.unwrap(), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -99,7 +99,7 @@ async fn a_new_owner_gives_readers_time_to_pin_again() {
     let mut db = world.create(1).await;
     db.load(100).await;
     db.load(100).await;
-    let _pin = db.history.pin(Version(1)).unwrap();
+    let _pin = db.history.versions().pin(Version(1)).unwrap();
     world.clock.pass(40 * DAY);
     db.history.fold().await.unwrap();
 
@@ -107,7 +107,7 @@ async fn a_new_owner_gives_readers_time_to_pin_again() {
     let history = db.history.clone();
     let collection = tokio::spawn(async move { history.collect_now().await });
     tokio::time::sleep(Duration::from_secs(14)).await;
-    let _pin = db.history.pin(Version(1)).unwrap();
+    let _pin = db.history.versions().pin(Version(1)).unwrap();
     collection.await.unwrap().unwrap();
     db.check(Version(1)).await;
 }
@@ -142,7 +142,7 @@ async fn an_owner_with_a_disk_neither_reads_back_nor_lists_the_packs_that_it_wro
         tokio::time::sleep(Duration::from_secs(1)).await;
         let pages = [(); 2].map(|()| db.rng.u32(1..=1000));
         db.edit([pages[0]]).await;
-        db.history.read(PageNo(pages[1]), db.head().version).await.unwrap();
+        db.history.versions().read(PageNo(pages[1]), db.head().version).await.unwrap();
     }
     let Stores { requests, gets, lists, .. } = &*world.stores;
     println!("{requests:?} requests, and {} layers", db.history.usage().layers);

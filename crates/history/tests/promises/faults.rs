@@ -50,7 +50,7 @@ async fn fold_and_collection_survive_a_failure_at_every_step() {
             world.server().destroy(fork.id, None).await.unwrap();
             assert_eq!(world.pack_bytes().await, db.history.usage().pack_bytes, "step {step}");
             if finished {
-                assert!(step > 15 && db.history.pin(Version(1)).is_err(), "nothing was collected");
+                assert!(step > 15 && db.history.versions().pin(Version(1)).is_err(), "nothing was collected");
                 break;
             }
         }
@@ -94,10 +94,10 @@ async fn a_deposed_owner_deletes_nothing_that_its_successor_needs() {
 /// Reads a page of the head from its pack, with a request that arrives only after `meanwhile`.
 async fn slow_read(world: &World, db: &Database, meanwhile: impl Future) -> Result<Option<Stored>, Error> {
     // Readers of one block share a request, so the index must not be what is held up.
-    db.history.read(PageNo(200), db.head().version).await.unwrap();
+    db.history.versions().read(PageNo(200), db.head().version).await.unwrap();
     let (release, held) = tokio::sync::oneshot::channel();
     *world.stores.next_read.lock() = Some(held);
-    let mut read = pin!(db.history.read(PageNo(100), db.head().version));
+    let mut read = pin!(db.history.versions().read(PageNo(100), db.head().version));
     assert!(futures::poll!(&mut read).is_pending());
     meanwhile.await;
     release.send(()).unwrap();
@@ -244,7 +244,10 @@ async fn a_damaged_pack_gives_an_error_and_never_a_wrong_page() {
             let outcome = async {
                 let history = world.server().take_over(db.id, None).await?;
                 for (page, content) in pages {
-                    assert_eq!(history.read(PageNo(*page), head.version).await?.unwrap().page, content);
+                    assert_eq!(
+                        history.versions().read(PageNo(*page), head.version).await?.unwrap().page,
+                        content
+                    );
                 }
                 history.verify(head.version).await
             };

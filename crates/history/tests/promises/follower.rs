@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use pagefold_format::PageNo;
-use pagefold_history::{Archive, DiskCache, Follower};
+use pagefold_format::{PageNo, Version};
+use pagefold_history::{Archive, DiskCache, Error, Follower};
+use pagefold_store::PackStore;
 use tempfile::TempDir;
 
 use crate::world::{DAY, Database, World};
@@ -55,6 +56,45 @@ async fn a_follower_that_stops_anywhere_takes_over_every_version_exactly() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_follower_reads_every_version_exactly_across_folds_and_its_own_takeover() {
+    let (mut world, mut rng) = (World::new(), fastrand::Rng::with_seed(1));
+    world.options.fold_bytes = 8 << 10;
+    let (mut db, server) = (world.create(1).await, world.server());
+    let mut follower = Follower::new(&server, db.id);
+    warm(&mut follower).await;
+    let versions = follower.versions().unwrap().clone();
+    for _ in 0..100 {
+        db.churn().await;
+        if rng.u32(..5) == 0 {
+            db.history.fold().await.unwrap();
+        }
+        let head = db.head().version;
+        assert!(matches!(versions.read(PageNo::FIRST, head).await, Err(Error::OutOfRange(_))));
+        warm(&mut follower).await;
+        db.check_in(&versions, head).await;
+        db.check_in(&versions, Version(rng.u64(..=head.0))).await;
+    }
+    promote(&mut db, &server, follower).await;
+    db.churn().await;
+    db.check_in(&versions, db.head().version).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_does_not_take_a_missing_pack_for_damage() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(100).await;
+    db.history.fold().await.unwrap();
+    let (mut follower, old) = (Follower::new(&world.server(), db.id), db.head().version);
+    warm(&mut follower).await;
+    for pack in world.stores.list(&db.id.to_string()).await.unwrap() {
+        world.stores.delete(&pack.name).await.unwrap();
+    }
+    let read = follower.versions().unwrap().read(PageNo(50), old).await;
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
+}
+
 #[tokio::test]
 async fn a_takeover_needs_no_pack_store_even_just_after_a_fold() {
     let (mut world, folder) = (World::new(), TempDir::new().unwrap());
@@ -97,7 +137,9 @@ async fn the_pages_that_are_being_written_are_in_the_new_owners_cache_across_fol
     }
     db.edit(hot.clone()).await;
     promote(&mut db, &server, follower).await;
-    assert!(hot.into_iter().all(|page| db.history.cached(PageNo(page), db.head().version).is_some()));
+    assert!(
+        hot.into_iter().all(|page| db.history.versions().cached(PageNo(page), db.head().version).is_some())
+    );
     db.check(db.head().version).await;
 }
 

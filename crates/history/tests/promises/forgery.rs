@@ -16,7 +16,10 @@ async fn check(forge: impl FnOnce(&[u8], &[Commit]) -> Vec<u8>) -> Result<(), St
         db.history.collect_now().await.unwrap();
     }
     let commits: Vec<_> = db.versions.iter().map(|(commit, _)| *commit).collect();
-    assert!(db.history.commit(Version(2)).await.is_err() && db.history.commit(Version(3)).await.is_ok());
+    assert!(
+        db.history.versions().commit(Version(2)).await.is_err()
+            && db.history.versions().commit(Version(3)).await.is_ok()
+    );
 
     let (store, key) = (&world.stores.commits, format!("db/{}/manifest", db.id));
     let forged = forge(&store.get(key.clone().into()).await.unwrap().unwrap(), &commits);

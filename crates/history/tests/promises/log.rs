@@ -49,7 +49,7 @@ async fn fold_empties_the_log_and_keeps_commit_ids() {
     assert!(!world.keys().await.iter().any(|key| key.contains("/log/")));
 
     db.move_to(world.server()).await;
-    assert_eq!(db.history.find(commit.id, Version(1)).await.unwrap(), Some(commit));
+    assert_eq!(db.history.versions().find(commit.id, Version(1)).await.unwrap(), Some(commit));
 }
 
 #[tokio::test]
@@ -63,8 +63,8 @@ async fn a_busy_page_does_not_push_live_pages_out_of_the_cache() {
         db.edit([1]).await;
     }
     let head = db.head().version;
-    assert!((1..=100).all(|page| db.history.cached(PageNo(page), head).is_some()));
-    assert!(db.history.cached(PageNo(1), Version(head.0 - 1)).is_some());
+    assert!((1..=100).all(|page| db.history.versions().cached(PageNo(page), head).is_some()));
+    assert!(db.history.versions().cached(PageNo(1), Version(head.0 - 1)).is_some());
 }
 
 #[tokio::test]
@@ -100,9 +100,9 @@ async fn a_billion_unwritten_pages_cost_next_to_nothing_and_hide_what_was_there(
         assert_eq!(history.pressure(), Pressure::None);
         for (version, kept) in [(Version(3), 10), (Version(5), 5)] {
             let pages = [kept, kept + 1, 100, 1 << 29].map(PageNo);
-            let found = history.read_many(&pages, version).await.unwrap();
+            let found = history.versions().read_many(&pages, version).await.unwrap();
             assert_eq!(found.iter().map(Option::is_some).collect::<Vec<_>>(), [true, false, false, false]);
-            let free = history.free_pages(version).await.unwrap();
+            let free = history.versions().free_pages(version).await.unwrap();
             assert_eq!(free.len(), (1 << 30) - u64::from(kept) - 1, "all but the lock page");
             assert!(free.serialized_size() < 1 << 20);
         }

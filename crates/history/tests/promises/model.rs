@@ -79,14 +79,16 @@ async fn check_everything(db: &Database, version: Version) {
 
     let differing: PageSet =
         then.keys().chain(now.keys()).copied().filter(|n| then.get(n) != now.get(n)).collect();
-    assert!(history.changed(version, head.version).await.unwrap().unwrap().is_superset(&differing));
+    assert!(
+        history.versions().changed(version, head.version).await.unwrap().unwrap().is_superset(&differing)
+    );
 
     let later: Vec<_> = db.versions[version.0 as usize + 1..].iter().map(|(commit, _)| *commit).collect();
-    let listed = history.commits(version.next()..=head.version).await.unwrap();
+    let listed = history.versions().commits(version.next()..=head.version).await.unwrap();
     assert_eq!(listed.iter().map(|summary| summary.commit).collect::<Vec<_>>(), later);
-    assert_eq!(history.find(CommitId(7), version).await.unwrap(), None);
+    assert_eq!(history.versions().find(CommitId(7), version).await.unwrap(), None);
     if let Some(next) = later.first() {
-        assert_eq!(history.find(next.id, version).await.unwrap(), Some(*next));
+        assert_eq!(history.versions().find(next.id, version).await.unwrap(), Some(*next));
         assert_eq!(history.version_at(next.time).await.unwrap(), *next);
         if version > history.oldest().await.unwrap().version {
             assert_eq!(history.version_at(Timestamp(next.time.0 - 1)).await.unwrap(), *commit);

@@ -13,7 +13,7 @@ const LARGE: u32 = 140_000;
 
 async fn has_proof(db: &Database, version: Version) -> bool {
     db.history.prove(version).await.unwrap();
-    db.history.summary(version).await.unwrap().proof.is_some()
+    db.history.versions().summary(version).await.unwrap().proof.is_some()
 }
 
 #[tokio::test(start_paused = true)]
@@ -32,13 +32,13 @@ async fn the_chain_of_older_data_starts_at_the_upgrade() {
         let new = db.edit([2, 3]).await.version;
         tokio::time::sleep(Duration::from_secs(if pages == LARGE { 5 } else { 0 })).await;
         db.check_proof(new).await;
-        let proof = db.history.summary(new).await.unwrap().proof;
+        let proof = db.history.versions().summary(new).await.unwrap().proof;
 
         // An owner that has not heard of the upgrade yet must go on with the same chain.
         world.options.may_prove = Arc::new(|| false);
         db.move_to(world.server()).await;
         db.history.verify(new).await.unwrap();
-        assert_eq!(db.history.summary(new).await.unwrap().proof, proof);
+        assert_eq!(db.history.versions().summary(new).await.unwrap().proof, proof);
         assert!(!has_proof(&db, old).await);
     }
 }

@@ -114,7 +114,7 @@ async fn jump_forward(pages: u32, is_vouched_for: bool) {
         world.clock.pass(31 * DAY);
         collect(&db).await;
     }
-    assert!(db.history.pin(Version(4)).is_err());
+    assert!(db.history.versions().pin(Version(4)).is_err());
     if !is_vouched_for {
         db.check(Version(5)).await;
         db.history.vouch_for(world.clock.wall());
@@ -124,7 +124,7 @@ async fn jump_forward(pages: u32, is_vouched_for: bool) {
     assert!(matches!(db.history.version_at(db.versions[7].0.time).await, Err(Error::OutOfRange(_))));
     assert!(world.pack_bytes().await * 10 <= fresh * 13);
     // Three small commits on their own are not worth rewriting the database for.
-    assert!(db.history.pin(Version(7)).is_err() || (pages, is_vouched_for) == (1, false));
+    assert!(db.history.versions().pin(Version(7)).is_err() || (pages, is_vouched_for) == (1, false));
 }
 
 #[tokio::test]
@@ -171,7 +171,7 @@ async fn an_old_step_of_the_clock_lets_nobody_vouch_for_a_new_one() {
         world.clock.pass(days * DAY);
         db.history.vouch_for(world.clock.wall());
         db.history.collect_now().await.unwrap();
-        assert_eq!(db.history.pin(Version(1)).is_ok(), is_kept);
+        assert_eq!(db.history.versions().pin(Version(1)).is_ok(), is_kept);
     }
 }
 
@@ -231,7 +231,7 @@ async fn an_outage_that_another_clock_has_made_up_for_cannot_be_vouched_for_agai
             world.clock.pass(days * DAY);
             db.history.vouch_for(world.clock.wall());
             db.history.collect_now().await.unwrap();
-            assert_eq!(db.history.pin(Version(1)).is_ok(), is_kept);
+            assert_eq!(db.history.versions().pin(Version(1)).is_ok(), is_kept);
         }
     }
 }
@@ -276,7 +276,7 @@ async fn a_trusted_clock_lets_a_new_owner_count_the_time_before_it_came() {
     assert!(matches!(db.history.version_at(db.head().time).await, Err(Error::OutOfRange(_))));
     db.load(100).await;
     db.history.collect_now().await.unwrap();
-    assert!(db.history.pin(Version(1)).is_err());
+    assert!(db.history.versions().pin(Version(1)).is_err());
     db.check(Version(2)).await;
 }
 
@@ -291,11 +291,11 @@ async fn an_outage_is_believed_after_one_window_if_another_clock_agrees() {
     db.load(100).await;
     world.clock.pass(2 * HOUR);
     db.history.collect_now().await.unwrap();
-    assert!(db.history.pin(Version(1)).is_ok());
+    assert!(db.history.versions().pin(Version(1)).is_ok());
 
     db.history.vouch_for(world.clock.wall());
     db.history.collect_now().await.unwrap();
-    assert!(db.history.pin(Version(1)).is_err());
+    assert!(db.history.versions().pin(Version(1)).is_err());
 }
 
 #[tokio::test]
@@ -324,7 +324,7 @@ async fn a_clock_that_has_been_behind_does_not_eat_the_window() {
             next.trusted_clock().second(world.clock.wall());
             db.move_to(next).await;
             db.history.collect_now().await.unwrap();
-            assert_eq!(db.history.pin(Version(2)).is_ok(), is_kept);
+            assert_eq!(db.history.versions().pin(Version(2)).is_ok(), is_kept);
         }
     }
 }
@@ -347,7 +347,7 @@ async fn nor_does_it_if_its_owner_dies_before_the_fold() {
     db.move_to(next).await;
     db.history.fold().await.unwrap();
     db.history.collect_now().await.unwrap();
-    assert!(db.history.pin(Version(2)).is_ok(), "collected inside the window");
+    assert!(db.history.versions().pin(Version(2)).is_ok(), "collected inside the window");
 }
 
 #[tokio::test]
@@ -375,7 +375,7 @@ async fn nor_if_the_next_owners_die_too_and_the_window_still_ends_on_time() {
         next.trusted_clock().second(world.clock.wall());
         db.move_to(next).await;
         db.history.collect_now().await.unwrap();
-        assert_eq!(db.history.pin(Version(3)).is_ok(), is_kept);
+        assert_eq!(db.history.versions().pin(Version(3)).is_ok(), is_kept);
     }
 }
 
@@ -420,7 +420,7 @@ async fn dead_servers_reports_that_bear_out_a_slow_clock_do_not_eat_the_window()
     next.trusted_clock().second(world.clock.wall());
     db.move_to(next).await;
     db.history.collect_now().await.unwrap();
-    assert!(db.history.pin(Version(2)).is_ok(), "collected inside the window");
+    assert!(db.history.versions().pin(Version(2)).is_ok(), "collected inside the window");
 }
 
 #[tokio::test]
@@ -433,5 +433,5 @@ async fn a_clock_that_was_once_ahead_does_not_stop_collection() {
     db.load(100).await;
     world.clock.pass(31 * DAY);
     db.history.collect_now().await.unwrap();
-    assert!(db.history.pin(Version(1)).is_err());
+    assert!(db.history.versions().pin(Version(1)).is_err());
 }

@@ -402,10 +402,16 @@ impl Database {
 
     /// Compares all that the history says of a version with the independent record.
     pub async fn check(&self, version: Version) {
+        self.check_in(self.history.versions(), version).await;
+        self.check_proof(version).await;
+    }
+
+    /// Compares a version's pages, as somebody reads them, with those that were committed.
+    pub async fn check_in(&self, read: &Versions, version: Version) {
         let (commit, pages) = &self.versions[version.0 as usize];
-        assert_eq!(self.history.commit(version).await.unwrap(), *commit);
+        assert_eq!(read.commit(version).await.unwrap(), *commit);
         let numbers: Vec<_> = (1..commit.shape.page_count + 3).rev().map(PageNo).collect();
-        for (page, stored) in numbers.iter().zip(self.history.read_many(&numbers, version).await.unwrap()) {
+        for (page, stored) in numbers.iter().zip(read.read_many(&numbers, version).await.unwrap()) {
             assert_eq!(
                 stored.as_ref().map(|stored| &stored.page),
                 pages.get(&page.0),
@@ -416,8 +422,7 @@ impl Database {
             }
         }
         let free: PageSet = (1..=commit.shape.page_count).filter(|page| !pages.contains_key(page)).collect();
-        assert_eq!(*self.history.free_pages(version).await.unwrap(), free, "free pages at {version}");
-        self.check_proof(version).await;
+        assert_eq!(*read.free_pages(version).await.unwrap(), free, "free pages at {version}");
     }
 
     /// Compares a version's author and digests with those that its whole content and its predecessor give.
@@ -425,7 +430,7 @@ impl Database {
         let Some(previous) = version.0.checked_sub(1) else { return };
         let (commit, pages) = &self.versions[version.0 as usize];
         self.history.prove(version).await.unwrap();
-        let Summary { author, proof, .. } = self.history.summary(version).await.unwrap();
+        let Summary { author, proof, .. } = self.history.versions().summary(version).await.unwrap();
         let proof = proof.unwrap_or_else(|| panic!("version {version} has no proof"));
         let content: ContentHash = pages.iter().map(|(number, page)| (PageNo(*number), page)).collect();
         assert_eq!(
@@ -433,7 +438,7 @@ impl Database {
             (&author_of(version), content.digest(&commit.shape)),
             "at {version}"
         );
-        if let Ok(previous) = self.history.summary(Version(previous)).await {
+        if let Ok(previous) = self.history.versions().summary(Version(previous)).await {
             assert_eq!(proof.previous, previous.digest().unwrap_or(ORIGIN), "at {version}");
         }
     }

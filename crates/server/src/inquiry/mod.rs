@@ -30,7 +30,7 @@ pub async fn answer(history: &History, inquiry: Inquiry) -> Result<Finding, Refu
         }
         Inquiry::Changed { from, to } => return changed(history, from, to).await.map(Finding::Pages),
         Inquiry::Writers(page, version) => {
-            let contents = history.page_history(page, version, WRITERS_BYTES).await;
+            let contents = history.versions().page_history(page, version, WRITERS_BYTES).await;
             contents.map(|contents| Finding::Versions(contents.iter().map(|it| it.written).collect()))
         }
         Inquiry::LastRecovered => Ok(Finding::Versions(vec![history.last_recovered().unwrap_or_default()])),
@@ -42,7 +42,7 @@ pub async fn answer(history: &History, inquiry: Inquiry) -> Result<Finding, Refu
 
 /// At least the pages in which two versions differ.
 pub async fn changed(history: &History, from: Version, to: Version) -> Result<PageSet, Refusal> {
-    let pages = history.changed(from, to).await.map_err(refusal::of)?;
+    let pages = history.versions().changed(from, to).await.map_err(refusal::of)?;
     let mut pages = pages.ok_or_else(|| Refusal::OutOfRange(format!("version {from} has expired")))?;
     pages.optimize();
     Ok(pages)
@@ -55,21 +55,23 @@ pub fn entry(Summary { commit, pages, .. }: &Summary) -> LogEntry {
 }
 
 async fn log(history: &History, newest: Version, oldest: Version) -> Result<Finding, Error> {
-    let newest = history.commit_up_to(newest).await?.map_or(Version(0), |commit| commit.version);
+    let newest = history.versions().commit_up_to(newest).await?.map_or(Version(0), |commit| commit.version);
     let in_reach = Version(newest.next().0.saturating_sub(MAX_ENTRIES as u64));
     let oldest = oldest.max(in_reach).max(history.oldest().await?.version).max(Version(1));
     if oldest > newest {
         return Ok(Finding::Commits(Vec::new()));
     }
     prove(history, newest).await;
-    Ok(Finding::Commits(history.commits(oldest..=newest).await?.into_iter().rev().map(attested).collect()))
+    Ok(Finding::Commits(
+        history.versions().commits(oldest..=newest).await?.into_iter().rev().map(attested).collect(),
+    ))
 }
 
 async fn commits(history: &History, versions: Vec<Version>) -> Result<Finding, Error> {
     prove(history, versions.iter().copied().max().unwrap_or_default()).await;
     let mut commits = Vec::with_capacity(versions.len());
     for version in versions {
-        commits.push(attested(history.summary(version.min(Version(u64::MAX - 1))).await?));
+        commits.push(attested(history.versions().summary(version.min(Version(u64::MAX - 1))).await?));
         tokio::task::consume_budget().await;
     }
     Ok(Finding::Commits(commits))
@@ -78,7 +80,9 @@ async fn commits(history: &History, versions: Vec<Version>) -> Result<Finding, E
 async fn timeline(history: &History, times: Vec<Timestamp>) -> Result<Finding, Error> {
     let (oldest, mut versions) = (history.oldest().await?.version, Vec::with_capacity(times.len()));
     for time in times {
-        versions.push(history.commit_before(time).await?.map_or(oldest, |commit| commit.version.max(oldest)));
+        versions.push(
+            history.versions().commit_before(time).await?.map_or(oldest, |commit| commit.version.max(oldest)),
+        );
         tokio::task::consume_budget().await;
     }
     Ok(Finding::Versions(versions))

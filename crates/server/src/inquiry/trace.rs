@@ -38,7 +38,7 @@ pub async fn follow(history: &History, trace: Trace) -> Result<Vec<(Version, Opt
     if oldest > newest {
         return Err(Refusal::Invalid("the oldest version is later than the newest".into()));
     }
-    let _pin = history.pin(oldest).map_err(refusal::of)?;
+    let _pin = history.versions().pin(oldest).map_err(refusal::of)?;
     let search = Search { root, key, encoding };
     let mut past = Past::new(newest, reserved_bytes.into());
     let (mut states, mut work, mut answer) = (Vec::<(Version, Option<Cell>)>::new(), 0, 0);
@@ -141,8 +141,11 @@ impl Past {
         if path.len() > MOST_READS {
             return Err(too_long());
         }
-        let contents =
-            history.page_history(page, self.version, PAGE_HISTORY_BYTES).await.map_err(refusal::of)?;
+        let contents = history
+            .versions()
+            .page_history(page, self.version, PAGE_HISTORY_BYTES)
+            .await
+            .map_err(refusal::of)?;
         if contents.last().is_none_or(|last| last.written > self.version) {
             return Err(Refusal::Invalid(Malformed(page).to_string()));
         }

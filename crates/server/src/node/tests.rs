@@ -500,7 +500,13 @@ async fn a_transaction_that_is_open_while_its_database_is_folded_and_moved_loses
             assert!(first.release(&owner, OwnershipState::Vacant { successor: None }).await.unwrap());
             second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
             assert!(
-                second.owner(database).unwrap().history().changed_lately(Version(3), Version(4)).is_none()
+                second
+                    .owner(database)
+                    .unwrap()
+                    .history()
+                    .versions()
+                    .changed_lately(Version(3), Version(4))
+                    .is_none()
             );
             let mut client = Client::connect(&second, Arc::default());
             client.commit(database, rewrite(4, 2, &[1, 4], 1, 7)).await;

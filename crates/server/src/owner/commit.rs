@@ -167,7 +167,7 @@ impl Owner {
             .sequencer
             .turn_away(|request| matches!(request, Request::Commit(_, cargo) if cargo.id == id), now());
         self.proceed(state);
-        self.later(reply, async move |owner| match owner.history.find(id, snapshot).await {
+        self.later(reply, async move |owner| match owner.history.versions().find(id, snapshot).await {
             Ok(Some(commit)) => Ok(found(snapshot_of(&commit))),
             Ok(None) => Ok(Answer::NotSaved(owner.history.epoch())),
             Err(error) => Err(owner.failed(error)),

@@ -130,7 +130,7 @@ impl Owner {
     }
 
     fn page_bytes(&self, snapshot: Version) -> usize {
-        self.history.page_size_at_most(snapshot).bytes()
+        self.history.versions().page_size_at_most(snapshot).bytes()
     }
 }
 

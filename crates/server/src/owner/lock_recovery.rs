@@ -335,10 +335,10 @@ impl Owner {
         let head = self.history.head().version;
         let load = async |page| {
             // A claim that is refused comes again with each heartbeat, and then finds its pages in memory.
-            if self.history.cached(page, head).is_none() {
+            if self.history.versions().cached(page, head).is_none() {
                 self.state.lock().lock_recovery.extend_grace_for_claim(now());
             }
-            self.history.read(page, head).await.map_err(|error| self.failed(error))
+            self.history.versions().read(page, head).await.map_err(|error| self.failed(error))
         };
         // It has read no other page as a page, and this owner may not know what has changed since its snapshot.
         if load(PageNo::FIRST).await?.is_some_and(|first| first.written <= wanted.snapshot) {

@@ -333,7 +333,7 @@ impl Owner {
         snapshot: Version,
         budget: &Arc<Budget>,
     ) -> Result<(), Refusal> {
-        let pin = self.history.pin(snapshot).map_err(refusal::of)?;
+        let pin = self.history.versions().pin(snapshot).map_err(refusal::of)?;
         self.pins_while_serving()?.pin_snapshot(caller, pin, budget)
     }
 

@@ -75,7 +75,7 @@ impl Owner {
     /// The last version that the validator knows nothing of, if the memtable can't tell what changed from `snapshot`
     /// until then.
     pub(super) fn forgotten_since(&self, snapshot: Version) -> Option<Version> {
-        if self.history.has_changes_after(snapshot) {
+        if self.history.versions().has_changes_after(snapshot) {
             return None;
         }
         Some(self.state.lock().sequencer.validator().horizon()).filter(|horizon| snapshot < *horizon)
@@ -93,8 +93,8 @@ impl Owner {
         let Some(horizon) = self.unknown_since(snapshot) else { return };
         let look_up = async {
             // A version that was lost in a recovery is not what the later ones were made from.
-            self.history.commit(snapshot).await?;
-            self.history.changed(snapshot, horizon).await
+            self.history.versions().commit(snapshot).await?;
+            self.history.versions().changed(snapshot, horizon).await
         };
         if let Ok(Ok(Some(pages))) = tokio::time::timeout(LOOK_UP_TIMEOUT, Box::pin(look_up)).await {
             self.older_changes.add(snapshot, horizon, pages);

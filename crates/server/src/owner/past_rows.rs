@@ -22,7 +22,7 @@ pub async fn finds_use(
     snapshot: Version,
     before_look: impl Fn(),
 ) -> bool {
-    let Ok(_pin) = history.pin(snapshot) else { return false };
+    let Ok(_pin) = history.versions().pin(snapshot) else { return false };
     let (deadline, mut looks) = (now() + LONGEST_SEARCH, 0);
     for (sequence, ids) in allocations {
         let has_time = looks < LEAST_LOOKS || now() < deadline;
@@ -98,7 +98,7 @@ async fn look<T: Send>(
             Err(tree::Error::Missing(page)) => page,
             Err(_) => break,
         };
-        loaded.push((missing, history.read(missing, version).await.ok()??));
+        loaded.push((missing, history.versions().read(missing, version).await.ok()??));
     }
     None
 }

@@ -44,7 +44,7 @@ impl Owner {
         if snapshot > self.history.head().version {
             return Err(behind());
         }
-        let commit = self.history.commit(snapshot).await.map_err(|error| self.failed(error))?;
+        let commit = self.history.versions().commit(snapshot).await.map_err(|error| self.failed(error))?;
         let mut room = (PREFETCH_BYTES / commit.shape.page_size.bytes()) as u32;
         chains.retain_mut(|chain| {
             chain.length = chain.length.min(room);
@@ -67,8 +67,9 @@ impl Owner {
 
     /// Following a chain through the packs would wait once for each link. Most chains lie in file order.
     async fn warm_up(&self, chains: &[Chain], snapshot: Version, read_ahead: &mut ReadAhead) {
-        let is_cold =
-            |chain: &Chain| chain.length > 1 && self.history.cached(chain.first, snapshot).is_none();
+        let is_cold = |chain: &Chain| {
+            chain.length > 1 && self.history.versions().cached(chain.first, snapshot).is_none()
+        };
         if chains.iter().any(is_cold) {
             self.read_some(read_ahead.take(chains), snapshot).await;
         }
@@ -98,7 +99,7 @@ impl Owner {
         pages: Vec<PageNo>,
         snapshot: Version,
     ) -> Vec<Option<(PageNo, Fetched)>> {
-        let stored = self.history.read_many(&pages, snapshot).await.unwrap_or_default();
+        let stored = self.history.versions().read_many(&pages, snapshot).await.unwrap_or_default();
         let fetched =
             |(page, stored): (PageNo, Option<_>)| Some((page, self.fetched(page, snapshot, stored?)));
         pages.into_iter().zip(stored).map(fetched).collect()

@@ -82,7 +82,8 @@ impl Owner {
         let is_large = bytes > LARGE_BYTES;
         if (commit.batches, pause, is_large) == (0, None, false)
             && self.forgotten_since(snapshot).is_none()
-            && let Some(bases) = replaced(&commit).map(|page| self.history.cached(page, snapshot)).collect()
+            && let Some(bases) =
+                replaced(&commit).map(|page| self.history.versions().cached(page, snapshot)).collect()
         {
             return self.propose(caller, limits, commit, Context { bases, ..context }, reply);
         }
@@ -180,7 +181,7 @@ impl Owner {
         }
         let (snapshot, reads) = (commit.footprint.snapshot, &commit.footprint.reads);
         let read = async |pages: Vec<PageNo>, version| {
-            self.history.read_many(&pages, version).await.map_err(|error| self.failed(error))
+            self.history.versions().read_many(&pages, version).await.map_err(|error| self.failed(error))
         };
         context.bases = read(replaced(commit).collect(), snapshot).await?;
         // Validation does no I/O, so what it will compare is brought into memory first.

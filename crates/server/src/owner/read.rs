@@ -70,7 +70,7 @@ impl Owner {
     pub(super) fn pin_head(&self) -> Result<Commit, Refusal> {
         let mut pins = self.pins_while_serving()?;
         let head = self.history.head();
-        pins.pin_snapshot_briefly(|| self.history.pin(head.version)).map_err(refusal::of)?;
+        pins.pin_snapshot_briefly(|| self.history.versions().pin(head.version)).map_err(refusal::of)?;
         Ok(head)
     }
 
@@ -113,14 +113,15 @@ impl Owner {
     /// What brings a client's cache from `seen` to `to`, as far as memory tells.
     pub(super) fn changes(&self, seen: Option<Version>, to: Version) -> Changes {
         let remembered = seen.and_then(|seen| self.change_feed.changes(seen, to));
-        remembered
-            .unwrap_or_else(|| listed(seen, to, seen.and_then(|seen| self.history.changed_lately(seen, to))))
+        remembered.unwrap_or_else(|| {
+            listed(seen, to, seen.and_then(|seen| self.history.versions().changed_lately(seen, to)))
+        })
     }
 
     pub(super) async fn look_up_changes(&self, seen: Option<Version>, to: Version) -> Changes {
         let pages = match seen.filter(|seen| *seen < to) {
             // Without them the client only loses its cache.
-            Some(seen) => self.history.changed(seen, to).await.unwrap_or(None),
+            Some(seen) => self.history.versions().changed(seen, to).await.unwrap_or(None),
             None => None,
         };
         listed(seen, to, pages)
@@ -147,12 +148,13 @@ impl Owner {
         if snapshot > self.history.head().version {
             return Err(behind());
         }
-        let pages = self.history.free_pages(snapshot).await.map_err(|error| self.failed(error))?;
+        let pages = self.history.versions().free_pages(snapshot).await.map_err(|error| self.failed(error))?;
         Ok(Answer::FreePages(PageSet::clone(&pages)))
     }
 
     pub(super) async fn page(&self, page: PageNo, snapshot: Version) -> Result<Option<Fetched>, Refusal> {
-        let stored = self.history.read(page, snapshot).await.map_err(|error| self.failed(error))?;
+        let stored =
+            self.history.versions().read(page, snapshot).await.map_err(|error| self.failed(error))?;
         Ok(stored.map(|stored| self.fetched(page, snapshot, stored)))
     }
 
@@ -165,7 +167,12 @@ impl Owner {
     ) -> Fetched {
         let head = self.history.head().version;
         let is_live = head > snapshot
-            && self.history.cached(page, head).flatten().is_some_and(|live| live.written == written);
+            && self
+                .history
+                .versions()
+                .cached(page, head)
+                .flatten()
+                .is_some_and(|live| live.written == written);
         Fetched { written, until: if is_live { head } else { snapshot }, content }
     }
 }

@@ -185,7 +185,7 @@ impl<'a> Walk<'a> {
         if self.loaded.len() == MOST_LOADS {
             return false;
         }
-        let stored = Box::pin(self.history.read(page, self.version)).await;
+        let stored = Box::pin(self.history.versions().read(page, self.version)).await;
         stored.ok().flatten().map(|stored| self.loaded.push((page, stored))).is_some()
     }
 }
@@ -202,8 +202,12 @@ impl Pages for Walk<'_> {
         }
         let loaded =
             || self.loaded.iter().find(|(page, _)| *page == number).map(|(_, stored)| Some(stored.clone()));
-        let stored =
-            self.history.cached(number, self.version).or_else(loaded).ok_or(tree::Error::Missing(number))?;
+        let stored = self
+            .history
+            .versions()
+            .cached(number, self.version)
+            .or_else(loaded)
+            .ok_or(tree::Error::Missing(number))?;
         let stored = stored.ok_or(tree::Error::Malformed)?;
         if self.is_collecting {
             if self.visited.len() == MOST_PAGES {

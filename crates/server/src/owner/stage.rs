@@ -165,7 +165,8 @@ impl Owner {
     /// So the commit must really replace or drop all of that.
     async fn check_against_snapshot(&self, footprint: &Footprint) -> Result<(), Refusal> {
         let Footprint { snapshot, allocated, page_size, page_count, reshapes, .. } = footprint;
-        let shape = self.history.commit(*snapshot).await.map_err(|error| self.failed(error))?.shape;
+        let shape =
+            self.history.versions().commit(*snapshot).await.map_err(|error| self.failed(error))?.shape;
         let malformed = |why| Err(Refusal::Invalid(format!("the commit is malformed: {why}")));
         if *page_size != shape.page_size {
             return Ok(());
@@ -174,7 +175,8 @@ impl Owner {
             return malformed("it reshapes the file unsaid");
         }
         if allocated.min().is_some_and(|lowest| lowest <= shape.page_count) {
-            let free = self.history.free_pages(*snapshot).await.map_err(|error| self.failed(error))?;
+            let free =
+                self.history.versions().free_pages(*snapshot).await.map_err(|error| self.failed(error))?;
             if (allocated - &*free).min().is_some_and(|lowest| lowest <= shape.page_count) {
                 return malformed("a new page is in use");
             }

@@ -172,14 +172,14 @@ pub struct InMemory<'a>(pub &'a Owner);
 
 impl Past for InMemory<'_> {
     fn page(&self, number: PageNo, version: Version) -> Option<Page> {
-        Some(self.0.history.cached(number, version)??.page)
+        Some(self.0.history.versions().cached(number, version)??.page)
     }
 
     fn changed(&self, from: Version, to: Version) -> Option<PageSet> {
         let Owner { history, older_changes, .. } = self.0;
-        history.changed_lately(from, to).or_else(|| {
+        history.versions().changed_lately(from, to).or_else(|| {
             let (until, pages) = older_changes.after(from)?;
-            Some(if until < to { pages | history.changed_lately(until, to)? } else { pages })
+            Some(if until < to { pages | history.versions().changed_lately(until, to)? } else { pages })
         })
     }
 }
@@ -199,7 +199,7 @@ impl Owner {
         }
         start_here(async move {
             let wanted = match advisory_lock.want {
-                Want::Page { route, .. } => owner.history.read(route.page, head).await,
+                Want::Page { route, .. } => owner.history.versions().read(route.page, head).await,
                 Want::Admission | Want::Protection => Ok(None),
             };
             let kind = match wanted {
@@ -623,7 +623,7 @@ impl Owner {
         request: Request<Cargo>,
         waiter: Waiter,
     ) {
-        match self.history.read(page, version).await {
+        match self.history.versions().read(page, version).await {
             Ok(_) if waiter.loads < MOST_LOADS => {
                 let _turn = self.resubmitting.lock().await;
                 self.submit(request, Waiter { loads: waiter.loads + 1, ..waiter });
@@ -712,7 +712,8 @@ impl Owner {
     ) -> Result<Answer, Refusal> {
         let GrantedTurn { want, from, to, piggybacked_pages, escalated_locks } = grant;
         let version = to.map_or(from, |to| to.version);
-        let at_hand = |page| Some((page, self.fetched(page, version, self.history.cached(page, version)??)));
+        let at_hand =
+            |page| Some((page, self.fetched(page, version, self.history.versions().cached(page, version)??)));
         let mut piggybacked_pages: Vec<_> = piggybacked_pages.into_iter().filter_map(at_hand).collect();
         let moved = to.map(|to| (to, self.changes(seen, to.version)));
         let (wanted, page) = match want {

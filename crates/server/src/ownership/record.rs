@@ -300,7 +300,11 @@ impl Node {
             let follower = self.standbys.promote(database).await;
             let follower = follower.unwrap_or_else(|| Follower::new(&self.archive, database));
             let history = self.archive.take_over_from(follower, Some(ownership.label())).await?;
-            let free = history.free_pages(history.head().version).await.inspect_err(|_| history.close())?;
+            let free = history
+                .versions()
+                .free_pages(history.head().version)
+                .await
+                .inspect_err(|_| history.close())?;
             Ok((history, free))
         };
         let quarantine = |why: &str| Refusal::Unavailable(format!("the database is set aside, since {why}"));
