@@ -72,7 +72,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 ## Bugs
 
 Each says how the bug showed, its cause, its fix, its test and what the fix cost. A name such as `client/attach_leaks_token` is that of the reproduction with which it was
-reported. Those of the bugs that are [still open](../README.md#known-issues) are in `tests/known-bugs`.
+reported. Those of the bugs that are [still open](../docs/known-issues.md) are in `tests/known-bugs`.
 An entry is marked "open" if nothing of it has been fixed, and "partly open" if a known issue is left of it.
 
 - [Adding a cell hid packs that had been recovered in place](bugs/added-cell-hides-recovered-packs.md)

@@ -6,7 +6,7 @@ transactions that share a snapshot exactly one is saved.
 
 `hot`, from an outside C driver on Debian's SQLite 3.40.1, on `pagefold cluster up` (three etcd members, packs in a
 folder), 200 MB, a quiet 32-core virtual machine. Three runs of 3 s, alternating with commit 633a02a.
-[docs/benchmarks.md](../docs/benchmarks.md) has later runs, with more scenarios.
+[benchmark-runs.md](benchmark-runs.md) has later runs, with more scenarios.
 
 | keys | writers | commits/s | aborts | p99 ms |
 | --- | --- | --- | --- | --- |

@@ -79,7 +79,7 @@ as many busy processes as cores.
 | two of eight machines are half-connected from the start; later one breaks under load, and flaps | `status` names those alone. The longest stall was 0.3 s. |
 
 The previous release fails the first of these tests with placement groups that have several copies in one rack. In the second it is still not up after five
-minutes. [docs/fleet.md](../docs/fleet.md#losing-a-rack-and-broken-links) has both faults on 60 separate machines, where the longest write took 14 s.
+minutes. [fleet-runs.md](fleet-runs.md#losing-a-rack-and-broken-links) has both faults on 60 separate machines, where the longest write took 14 s.
 
 **So the aim of 5 s is not met.** We did not trace the slowest cases, but one cause is certain. A database that is taken over cold reads its packs, and Ceph answers only once its monitors
 have a leader and have marked the rack's OSDs down. `racks.conf` shortens those timeouts as far as we dare on small machines.

@@ -149,7 +149,7 @@ was within 3%.
 ## What is left
 
 - **None of these runs met both limits on the p99,** 25 ms for reads and 100 for writes. The nearest missed by 6 ms. Of six later
-  ones, three did, and three were seconds behind ([docs/benchmarks.md](../docs/benchmarks.md#many-databases)).
+  ones, three did, and three were seconds behind ([benchmark-runs.md](benchmark-runs.md#many-databases)).
 - A process with one thread makes every read wait for any slow write before it. With four, the reads' p99 fell from 67 ms
   to 3.8.
 - **The run of 4 MB above collapsed, with processors to spare,** and I have not found why. Its busiest database, which has

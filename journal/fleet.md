@@ -1,6 +1,6 @@
 # The fleet on separate machines
 
-[docs/fleet.md](../docs/fleet.md) has the machines and the results. This is what went wrong first. A rehearsal on ten
+[fleet-runs.md](fleet-runs.md) has the machines and the results. This is what went wrong first. A rehearsal on ten
 machines, at a tenth of the size, showed neither collapse: both need thousands of threads waiting at once.
 
 ## The driver

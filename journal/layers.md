@@ -73,7 +73,7 @@ idle database, which makes no requests.
 
 | | |
 | --- | --- |
-| etcd's file, over 275 s and 627,000 commits | 46 MB after 25 s, 58 MB from 125 s on. After a whole hour, 114 MB ([fleet.md](../docs/fleet.md)). |
+| etcd's file, over 275 s and 627,000 commits | 46 MB after 25 s, 58 MB from 125 s on. After a whole hour, 114 MB ([fleet.md](fleet-runs.md)). |
 | the server's memory in that run, with a cache of 1 GiB | 606 MB after 25 s, 990 MB at the end, and still rising slowly |
 | fold and merges, 30-day window, 3,561 commits a second | 3% of the server's CPU samples |
 | with collection too, 30-second window | 14% |

@@ -135,7 +135,7 @@ These came later, and are single runs of 4 to 6 s on a busy 32-core machine.
 
 ## What is open
 
-[docs/benchmarks.md](../docs/benchmarks.md#what-the-fixes-since-0f4ad6b-cost) has later figures for some of these workloads.
+[benchmark-runs.md](benchmark-runs.md#what-the-fixes-since-0f4ad6b-cost) has later figures for some of these workloads.
 
 - **Where one row or range is the limit, more writers still make it slower.** A writer that has waited long has a cache that is far behind, and
   fetches its pages while it holds the lock. The owner could send them with the grant only if it knew the transaction's later statements.

@@ -61,4 +61,4 @@ four transactions' time. Without the second rule the row is never free, since ea
 
 ## Where it stands
 
-[docs/benchmarks.md](../docs/benchmarks.md#hot-rows) has the runs.
+[benchmark-runs.md](benchmark-runs.md#hot-rows) has the runs.

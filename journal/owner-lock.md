@@ -5,7 +5,7 @@ socket threads' time went to spinning for the owner's lock. This is what we did 
 
 Unless it says otherwise, a figure is one run of 5 s on a quiet 32-core virtual machine, with 200 writers, 200 MB and 1 ms on every link.
 Most builds had timers in them. One build varies by 5% between runs and more between machines, so **a gain of less than 5% could not be seen.**
-[docs/benchmarks.md](../docs/benchmarks.md#beside-postgresql-with-a-round-trip) has the result.
+[benchmark-runs.md](benchmark-runs.md#beside-postgresql-with-a-round-trip) has the result.
 
 ## The rate follows processor time
 

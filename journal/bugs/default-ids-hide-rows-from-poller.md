@@ -15,7 +15,7 @@ answers a request for loose ids in a table without `AUTOINCREMENT` with exact on
 `loose_ids_of_version_3_cover_only_autoincrement_until_they_are_set_again`. Tests that relied on the old default now set `declared`, or expect `exact`.
 
 **Cost.** A changed default: inserts into a table with a hidden rowid commit in line. `tpcc-rowids` makes under two fifths of its rate and aborts 4 to 11%, and `files` makes an eighth
-([benchmarks](../../docs/benchmarks.md#what-the-fixes-since-0f4ad6b-cost)).
+([benchmarks](../benchmark-runs.md#what-the-fixes-since-0f4ad6b-cost)).
 With 200 writers on a busy machine, `hot` went wholly as rows, and aborted 0.4% with random keys, 1.3% with serial ones and 0.4% with `AUTOINCREMENT`.
 An operator of 0f4ad6b must look for databases that got `declared` unasked, and must set `ids loose` again where it should cover every table. Until then those
 tables take inserts from one transaction at a time. [upgrades.md](../../docs/upgrades.md) says how. The manifest's settings have one more word, which earlier releases pass over.

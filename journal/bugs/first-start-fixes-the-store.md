@@ -8,7 +8,7 @@
 
 **Still open, rank 3.** No fix was tried. Marking anew while there are no packs would let a bare mount point take a young cluster from its other servers.
 Doing so only for a lone server would still let it fold into a bare mount point at its second start, which it now refuses.
-The [README](../../README.md#known-issues) has the way out.
+The [README](../../docs/known-issues.md) has the way out.
 
 **Test.** `backups/first_start_fixes_the_store`, which is expected to fail.
 

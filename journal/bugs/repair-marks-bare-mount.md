@@ -12,7 +12,7 @@ but a database that had been folded meanwhile gave I/O errors, since its packs w
 Nor can the mark wait for the repair to succeed. After a true loss, a backup that is older than the last fold fails in just this way, and the new store must be taken all the same.
 The server sees the same empty folder in both cases, so only the operator can tell them apart. To ask for a new option would stop the documented repair of a lost store.
 Left to try: take the former store back once it is seen to have every pack that the cluster names.
-The [README](../../README.md#known-issues) has the way out.
+The [README](../../docs/known-issues.md) has the way out.
 
 **Test.** `backups/repair_marks_bare_mount`, which is expected to fail.
 

@@ -12,4 +12,4 @@ gave up after 1.5 s and tried again, behind all the writes that they had left.
 
 **Test.** `writes_that_wait_for_a_slow_disk_hold_up_no_read_and_are_made_in_order` in crates/store/src/embedded.rs.
 
-**Cost.** A write that fails now fails those that share its transaction, with an unknown outcome. `hot` on a lone server is [as fast as it was](../../docs/benchmarks.md#what-the-fixes-since-0f4ad6b-cost).
+**Cost.** A write that fails now fails those that share its transaction, with an unknown outcome. `hot` on a lone server is [as fast as it was](../benchmark-runs.md#what-the-fixes-since-0f4ad6b-cost).

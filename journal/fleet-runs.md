@@ -1,8 +1,8 @@
-# The fleet, on separate machines
+# Runs on separate machines
 
 4,000 databases and 600 GB carried 80,000 transactions a second for ten minutes on 114 small machines. **A run on 550
-[failed](#the-run-on-550-machines-failed), and nothing has been run on 1,000.** [workload.md](workload.md#driving-from-many-machines) has the commands, and
-[journal/fleet.md](../journal/fleet.md) what broke on the way. Runs on one machine are in [benchmarks.md](benchmarks.md).
+[failed](#the-run-on-550-machines-failed), and nothing has been run on 1,000.** [workload.md](../docs/workload.md#driving-from-many-machines) has the commands, and
+[journal/fleet.md](fleet.md) what broke on the way. Runs on one machine are in [benchmarks.md](benchmark-runs.md).
 
 | | |
 | --- | --- |
@@ -81,7 +81,7 @@ Those ten machines held all three copies of one placement group, so their destru
 Of 3,988 databases that were checked, none had lost an acknowledged booking. One failed `integrity_check`. That was probably a read that timed
 out, but the text was not kept, so it is not confirmed.
 
-[Cells and racks](../journal/cells.md) came of this run, and the next section tries them on 60 machines. **The run itself has not been repeated,**
+[Cells and racks](cells.md) came of this run, and the next section tries them on 60 machines. **The run itself has not been repeated,**
 so nothing shows that a later release carries this load on such a fleet.
 
 ## Losing a rack, and broken links
@@ -118,7 +118,7 @@ threads that run back to back all end up waiting for it. At 64 machines, every m
 So on 1,000 machines this traffic would still stop a little above 80,000 a second. More machines hold more data and more
 databases, and only a shorter round trip makes the busiest one faster. They are also less efficient when lightly loaded, because
 a write to etcd costs the same however few commits it carries. What one server costs does not grow with their number, up to
-1,000 processes on one machine ([journal/many-servers.md](../journal/many-servers.md)).
+1,000 processes on one machine ([journal/many-servers.md](many-servers.md)).
 
 All checks passed, except that 38 inserts in the run with 8 machines failed on a duplicate key: see the journal.
 
@@ -152,3 +152,18 @@ their disks filled. Every promise was kept.
 `hot` ran for an hour against `cluster up` on one 8-core machine, with five minutes of history (ea066e6). It made 16.8 million
 commits, 4,659 a second, with 2.4% aborts and a p99 of 160 ms, and passed its checks. Each etcd member's folder stayed under
 480 MB, and its database at 114 MB. The server, with a cache of 1 GiB, reached 1.8 GB, and 2.5 GB during the final check.
+
+## 270 machines, on 23cab19
+
+There were 240 storage machines in six racks and eight cells, 216 of them with one core, and thirty more for 90 processes of 64 threads. They had TLS and tokens,
+1,200 databases of up to 10 MB with `AUTOINCREMENT`, and a round trip of about 2 ms. Each figure is from one run.
+
+| step | result |
+| --- | --- |
+| coming up | healthy within a minute |
+| 30 s at 8,400 a second | all carried, with 0.08% aborts, and p99s of 58 ms for reads and 139 for writes |
+| a rack of 40 off for 33 s | the rate held, with stalls of 3 to 6 s; **the whole fleet fell to nothing** soon after the rack's return |
+| the check after that | all 1,200 databases held what was acknowledged |
+| 80 s at 9,000 a second, with no fault | **it collapsed again,** and carried 4,010 a second with a p99 of 51 s; not checked afterwards |
+
+The busiest database was on a machine with one core, and stalled. Thousands of waiting threads then each probed it and asked for routes, and followed it to its next owners.

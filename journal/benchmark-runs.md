@@ -1,0 +1,284 @@
+# Benchmark runs, up to 23cab19
+
+This was the manual's page of figures. [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+
+![Commits a second with 200 writers, on the first release](hot.svg)
+
+These are the figures from one machine. [fleet.md](fleet-runs.md) has those from separate machines, and
+[workload.md](../docs/workload.md) defines the scenarios. The machines are shared virtual ones, on which the same build varies by
+15% or more between runs, so every run is shown, in order.
+
+**Except in the first two sections and under [Hot rows](#hot-rows), every figure on this page is the first release's,** and so is the plot. Since then, validation by rows has doubled `hot` with a round trip, and made assigned ids as fast as
+random ones. [journal/rows.md](rows.md#where-it-stands) has those runs, beside PostgreSQL's. They kept packs in a folder and not in Ceph, so
+compare them with the first release's runs beside them, and not with this page.
+
+Unless a section says otherwise, it is commit c71b385 on a quiet 32-core AMD EPYC, with `pagefold cluster up` as it comes:
+three page servers, three etcd members with fsync, and Ceph, with folding on. There are three rounds, each on a new
+cluster, alternating with the [baseline](baseline.md), which has no Ceph and keeps its packs in a folder. No run
+had an I/O error or a wrong answer.
+
+## What the fixes since 0f4ad6b cost
+
+Commit 80a6aec, which has most of them, alternating with 0f4ad6b on a 32-core AMD EPYC. There are 200 writers, three replicas with fsync, packs in a folder and no added delay. Each
+release has its default ids: `declared` for 0f4ad6b, and `exact` since. A run counts only 4 s, after 3 of warm-up. None had an I/O error or a wrong answer.
+
+| `pagefold bench …` | 0f4ad6b: commits/s | aborts, % | 80a6aec: commits/s | aborts, % |
+| --- | --- | --- | --- | --- |
+| `hot --mb 50` | 6,006, 4,956, 6,684 | 0.01 at most | 7,524, 7,330, 5,900 | 0.01 at most |
+| `hot --mb 50 --keys serial` | 6,348, 5,455, 6,589 | 0.02 at most | 5,996, 5,903, 4,679 | 0.01 at most |
+| `hot --mb 50 --keys autoincrement` | 6,240, 5,508, 5,617 | 0.01 at most | 5,446, 4,485, 2,868 | 0.04 at most |
+| `tpcc-rowids --mb 200` | 290, 210, 192 | 1.7, 0.5, 1.8 | **86, 79, 62** | **4.4, 10.8, 6.1** |
+| `files --mb 20` | 2,473, 2,236, 2,215 | 0.9, 1.4, 1.5 | **283, 276, 293** | 3.1, 3.2, 1.5 |
+| `saas --mb 20` | 725, 938, 843 | 10.6, 0, 0 | 727, 843, 754 | 1.3, 0, 0 |
+| `returning --mb 5` | 452, 99, 94 | 0 | 96, 95, 50 | 0 |
+
+- **Tables with a hidden rowid pay for exact ids.** `tpcc-rowids`, here with two warehouses, makes under two fifths of its rate, and aborts over 5%. `files` makes an eighth. We take the changed default to
+  be the cause: with `ids declared`, below, `files` is as fast as it was. Choose that, or `WITHOUT ROWID`, where nothing polls by rowid.
+- `hot` with `AUTOINCREMENT` was slower in every round, by 13, 19 and 49%. In the last round the machine's host was short of processors, and all three kinds of key were slower.
+- `returning` was under the exclusive lock in five of its six runs, as it is while new processes warm up. So it says little.
+
+Commit be6bc2e, with the later fixes, was measured in the same way, in runs of 5 s:
+
+| `pagefold bench …` | 0f4ad6b: commits/s | aborts, % | be6bc2e: commits/s | aborts, % |
+| --- | --- | --- | --- | --- |
+| `hot --mb 50` | 8,293, 7,550, 8,311 | 0.01 at most | 7,391, 6,197, 8,077 | 0.02 at most |
+| `hot --mb 50 --keys autoincrement` | 5,804, 5,913, 5,680 | 0.02 at most | 5,182, 5,300, 5,232 | 0.02 at most |
+| `hot --mb 50 --on server` | 8,098, 7,950, 8,753 | 0.01 at most | 8,348, 7,802, 8,112 | 0.01 at most |
+| `files --mb 20 --ids declared` | 2,096, 2,439, 2,874 | 1.9, 1.2, 0.9 | 2,370, 2,350, 2,548 | 1.3, 1.3, 1.1 |
+| `returning --mb 5` | 414, 402, 388 | 0 | 402, 383, 373 | 0 |
+
+On a cluster, `hot` was slower in every round: by 3 to 18% with random keys, and 8 to 11% with `AUTOINCREMENT`. We have not looked for which fix costs that. In three more rounds, of 71a65cc, `hot --keys serial`
+aborted 0.01% at most, and `saas` 5.8, 0 and 0%, against 5.6, 0 and 4.4% on 0f4ad6b.
+
+So was f728072, with nearly all of the fixes:
+
+| `pagefold bench …` | 0f4ad6b: commits/s | aborts, % | f728072: commits/s | aborts, % |
+| --- | --- | --- | --- | --- |
+| `hot --mb 50` | 7,939, 4,708, 4,301 | 0.02 at most | 4,639, 7,387, 6,212 | 0.03 at most |
+| `hot --mb 50 --keys serial` | 6,648, 4,284, 4,082 | 0.02 at most | 2,530, 4,919, 5,264 | 0.01 at most |
+| `hot --mb 50 --keys autoincrement` | 5,822, 4,888, 5,066 | 0 | 2,567, 3,750, 5,126 | 0.03 at most |
+| `saas --mb 20` | 1,808, 1,795, 1,902 | 4.4, 3.2, 0.04 | 394, 1,786, 1,707 | 0 |
+| `returning --mb 5` | 409, 80, 80 | 0 | 201, 315, 330 | 0 |
+
+The aborts are within the promise, but the rates say little, since the machine's host was short of processors. The six runs waited for those 4, 200 and 181 s on 0f4ad6b, and 425, 127 and 84 s on f728072.
+
+And so was 18d3159, after the testers' bugs had been fixed:
+
+| `pagefold bench …` | 0f4ad6b: commits/s | aborts, % | 18d3159: commits/s | aborts, % |
+| --- | --- | --- | --- | --- |
+| `hot --mb 50` | 4,324, 7,776, 8,061 | 0.01 at most | 5,472, 7,207, 7,776 | 0.02 at most |
+| `hot --mb 50 --keys serial` | 5,319, 5,590, 6,177 | 0.01 at most | 4,979, 5,689, 5,886 | 0.01 at most |
+| `hot --mb 50 --keys autoincrement` | 4,695, 5,252, 5,786 | 0.03 at most | 4,733, 5,255, 5,265 | 0.02 at most |
+
+The host was short of processors in the first round. In the other two, 18d3159 was between 2% faster and 9% slower.
+
+And so was d68c7c0, on a quiet host. It lacks only the last few fixes, which are for rare cases:
+
+| `pagefold bench …` | 0f4ad6b: commits/s | aborts, % | d68c7c0: commits/s | aborts, % |
+| --- | --- | --- | --- | --- |
+| `hot --mb 50` | 9,605, 8,782, 8,694 | 0.01 at most | 7,353, 7,573, 7,623 | 0.01 at most |
+| `hot --mb 50 --keys serial` | 6,565, 5,590, 5,562 | 0.03 at most | 5,877, 6,183, 6,032 | 0.03 at most |
+| `hot --mb 50 --keys autoincrement` | 6,261, 5,215, 5,522 | 0.01 at most | 5,119, 5,054, 5,639 | 0.01 at most |
+| `tpcc-rowids --mb 200` | 249, 253, 334 | 1.0, 0.6, 4.7 | **87, 125, 107** | **5.0, 13.5**, 1.8 |
+| `files --mb 20` | 2,264, 2,293, 2,246 | 1.3, 1.3, 1.8 | **430, 417, 370** | 1.8, 1.6, 2.3 |
+| `saas --mb 20` | 1,386, 1,496, 1,496 | 11.1, 5.3, 6.5 | 2,012, 1,597, 1,942 | 0.04, 5.4, 0.04 |
+| `returning --mb 5` | 431, 374, 80 | 0 | 436, 403, 396 | 0 |
+
+By the medians, `hot` is 14% slower with random keys, and the other two kinds are within the spread. Exact ids still cost `tpcc-rowids` and `files` most of their rate.
+`tpcc-rowids` aborted over 5% in two of three runs, and `saas` in one. No run had an error or a wrong answer.
+
+## Beside PostgreSQL, with a round trip
+
+This section is newer than those below. It has 200 writers, 200 MB, three replicas with fsync, packs in a folder, and 1 ms on every link.
+
+`hot` made 8,165 and 8,520 commits a second with [the changes to the owner's lock](owner-lock.md), and 6,717 and 7,176 before them. PostgreSQL at
+`SERIALIZABLE` made 10,306 and 8,678 on the same two machines. These are single runs of 5 s, of builds with timers in them.
+
+## The busiest database
+
+The driver was an outside C program on Debian's SQLite 3.40.1, and each row gives the command that runs the same scenario.
+Runs count 8 s after 2 of warm-up, or 5 s after 1 for one writer.
+
+| `pagefold bench …` | commits/s | aborts | write p99 ms | baseline: commits/s | aborts | write p99 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `hot` | 6,297, 5,857, **6,009** | 2.8 to 3.0% | 87, 103, 99 | 388, 368, 369 | 95% | 3.5 to 4.0 |
+| `hot --keys serial` | 611, 630, 682 | 2.2 to 2.5% | 774, 710, 665 | 295, 305, 318 | 96% | 5.0 to 5.6 |
+| `hot --keys autoincrement` | 472, 507, 503 | 2.4 to 3.2% | 983, 901, 882 | 237, 299, 295 | 96 to 97% | 5.7 to 7.1 |
+| `slow` | 2,972, 2,982, 3,170 | 3.0 to 3.1% | 235, 216, 198 | 126, 125, 120 | 98% | 7.5 to 7.7 |
+| `peak`, reads included | 5,834, 5,776, 5,851 | 0.2 to 0.3% | 15, 13, 13 | 1,399, 1,439, 1,367 | 96% | 8.6 to 8.8 |
+| `hot --begin deferred` | 5,817, 5,859, 5,234 | 3.1 to 3.3% | 470, 235, 387 | | | |
+| `hot --mb 20` | 2,346, 2,186, 2,450 | 3.5 to 3.6% | 379, 363, 319 | | | |
+| `hot --on file`: local SQLite, WAL, `synchronous=FULL` | 2,370, 2,738, 2,510 | 0.2 to 0.4% | 2,840, 2,966, 2,840 | | | |
+
+One writer is the best that a global lock could do:
+
+| `hot --processes 1` | commits/s | baseline | 200 writers make this many times as much |
+| --- | --- | --- | --- |
+| `--keys random` | 423, 437, 416 | 467, 442, 445 | 14.9, 13.4, 14.4 |
+| `--keys serial` | 354, 363, 400 | 450, 422, 452 | 1.7, 1.7, 1.7 |
+| `--keys autoincrement` | 426, 428, 369 | | 1.1, 1.2, 1.4 |
+
+- With random keys, 200 writers commit 14 times what one does, 16 times the baseline, and 2.4 times local SQLite
+  (medians; the worst round is 2.1 times).
+- **One writer is slower than on the baseline,** in every round: by 5% with random keys and 19% with serial ones, or 0.1 and
+  0.5 ms a commit. We have not found where that goes. Ceph runs beside only one of the two.
+- The slowest writer made at least 85% of the mean with random keys, and 53% with the others. On the baseline it
+  made three commits at most.
+- With serial keys every booking waits for one leaf, so the limit is about twice one writer.
+- All of [the checks](../docs/workload.md#quayline) ran after `hot` and `hot --mb 20`. The other Pagefold runs' databases got all but the
+  count of bookings, at the end of each round.
+
+The limit is the busiest leaf, which takes one commit for each write to etcd ([journal/hand-over.md](hand-over.md)).
+
+## Many databases
+
+```sh
+pagefold bench fleet --databases 400 --mb 10 --threads 4 --rate 19200 --warmup 15 --seconds 10
+```
+
+A `pay` or `cancel` that finds nothing is not counted, so about 18,900 a second is the whole rate, and more is a backlog
+being worked off. The server side is the page servers, etcd and Ceph. Every check ran. The runs of 4 MB came later, with no
+baseline between them.
+
+| | carried | aborts | read p50 / p99 ms | write p50 / p99 ms | server-side µs | a second for each core | client µs | round trips |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `--mb 10` | 18,467 | 1.0% | 1,466 / **5,931** | 1,712 / **6,357** | 520 | 1,920 | 857 | 2.4 |
+| | **12,711** | 1.4% | 1,597 / **7,438** | 1,917 / **10,027** | 637 | 1,570 | 729 | 2.4 |
+| | 18,848 | 0.6% | 1.1 / 4.4 | 12 / 36 | 486 | 2,060 | 640 | 2.4 |
+| `--mb 4` | 19,595 | 1.0% | 1.7 / **3,244** | 19 / **4,063** | 432 | 2,310 | 702 | 2.3 |
+| | 18,877 | 0.9% | 0.8 / 3.6 | 10 / 82 | 419 | 2,390 | 535 | 2.3 |
+| | 18,874 | 0.8% | 0.8 / 3.6 | 9 / 29 | 421 | 2,380 | 528 | 2.3 |
+| baseline, `--mb 10` | 2,372 | 98% | 14,811 / 19,530 | 15,729 / 21,758 | 3,780 | 260 | 7,109 | 19.7 |
+| | 1,748 | 99% | 12,517 / 19,137 | 14,221 / 21,889 | 4,303 | 230 | 8,912 | 19.7 |
+| | 2,216 | 98% | 14,090 / 19,530 | 15,204 / 21,889 | 3,732 | 270 | 7,205 | 20.0 |
+
+**Only three of the six runs met the limits on the p99,** 25 ms for reads and 100 for writes. The other three were seconds
+behind, and we have not found why. In the runs that kept up, etcd took 150 to 160 µs and Ceph 6 to 10
+([journal/fleet-cost.md](fleet-cost.md)).
+
+## Cold reads
+
+`pagefold bench cold`, with no added delay. Each case is a new process and includes opening, but for the last two. Counts
+were the same in every round. [journal/prefetch.md](prefetch.md) has more cases, and times at a 1 ms round trip.
+
+| case | round trips | KB | ms | baseline: round trips | KB | ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `point` | 5 | 44 | 6.7, 3.9, 7.0 | 8 | 16 | 8.2, 10.4, 10.0 |
+| `scan` of 5,000 leaves | 34 | 20,390 | 166, 192, 143 | 5,087 | 20,406 | 679, 1,129, 1,004 |
+| `index`: 5,000 pages through one | 53 | 21,179 | 206, 249, 238 | 5,193 | 20,832 | 519, 907, 659 |
+| `index-without-rowid` | 66 | 20,626 | 383, 363, 375 | 5,102 | 20,466 | 1,008, 1,162, 1,215 |
+| `values-1MB`, 20 of them | 37 | 19,629 | 121, 105, 122 | 4,896 | 19,639 | 830, 693, 960 |
+| `join-computed`, which can't be predicted | 3,543 | 20,661 | 888, 986, 994 | 5,066 | 20,322 | 798, 954, 1,059 |
+| `warm-point` | 1 | 0 | 0.1, 0.1, 0.6 | 1 | 0 | 0.2, 0.2, 0.1 |
+| `warm-scan`, after one row changed | 2 | 4 | 40, 26, 29 | 3 | 8 | 34, 23, 35 |
+
+## Other mixes
+
+Did the work for the fleet cost other workloads anything? Commit a1c1e3b against 36373bf, alternating, with 200 writers and
+`--mb 20 --packs DIR --warmup 2 --seconds 3`. The host was short of processors in the first two rounds. Every check passed.
+
+| `pagefold bench …` | writes/s | aborts | before: writes/s | aborts |
+| --- | --- | --- | --- | --- |
+| `text-keys` | 8,973, 10,367, 20,055 | 2.3 to 2.7% | 18,264, 8,792, 19,254 | 2.5 to 2.8% |
+| `blobs` | 300, 278, 382 | 2.7 to 3.7% | 320, 341, 410 | 3.9 to 4.5% |
+| `triggers` | 3,268, 4,150, 5,407 | 3.7 to 3.9% | 3,334, 3,340, 5,522 | 3.6 to 3.8% |
+| `queue` | 405, 428, 600 | 3.5 to 4.1% | 458, 451, 591 | 3.4 to 3.8% |
+| `fts5` | 269, 272, 384 | 1.8 to 2.9% | 244, 288, 370 | 2.1 to 3.0% |
+| `orm` | 1,098, 1,276, 1,284 | 4.2 to 4.5% | 937, 1,141, 1,296 | 3.1 to 4.6% |
+| `autocommit` | 926, 1,138, 1,370 | 0 | 1,039, 984, 1,415 | 0 |
+| `log` | 368, 474, 509 | 1.2 to 3.3% | 339, 385, 491 | 0.6 to 3.2% |
+| `bank` | 3,024, 3,888, 4,597 | 2.8 to 3.4% | 2,523, 2,853, 4,080 | 3.0 to 3.7% |
+
+Only `blobs` was lower in every round, by 6 to 18%.
+
+## Hot rows
+
+Commit 1b1d6cb, with [columns and merges](../docs/rows.md#columns-and-merges): 200 writers, three replicas with fsync, packs in a folder, and 1 ms on every link. RC is
+PostgreSQL at READ COMMITTED with its best number of clients, in the same run. The host was short of processors in the third round. Every check passed.
+
+```sh
+sudo scripts/bench-standard lone-counter cache stock tpcb tpcc-rowids "saas --only=comment" --seconds 4 --warmup 4 --trial 1.2
+```
+
+| commits a second | Pagefold | worst aborts | worst p99 | RC (clients) | ÷ RC, by medians | aim |
+| --- | --- | --- | --- | --- | --- | --- |
+| `lone-counter` | 13,597, 15,051, 13,166 | 0.0% | 28 ms | 414, 410, 380 (200) | 33 | 5 |
+| `stock` | 7,336, 7,626, 6,640 | 0.0% | 43 ms | 779, 788, 731 (32) | 9.4 | 5 |
+| `cache` | 6,936, 7,850, 6,872 | 0.0% | 50 ms | 2,766, 2,776, 2,490 (32) | **2.5** | 5 |
+| `tpcb`, 10 branches | 6,239, 6,203, 3,524 | 0.1% | 97 ms | 1,842, 1,837, 1,576 (64) | 3.4 | 2 |
+| `saas --only=comment` | 5,132, 4,669, 2,565 | 0.0% | 129 ms | 2,497, 2,523, 1,328 (200) | 1.9 | 1 |
+| `tpcc-rowids`, 10 warehouses | 624, 819, 473 | 1.3% | 2,490 ms | 934, 910, 651 (64) | **0.69** | 0.75 |
+
+What it costs elsewhere, in alternating runs on the same machine, without the final check of the database. The host withheld much processor time during these, so they would show only a large loss.
+
+| commits a second | by columns | beside | |
+| --- | --- | --- | --- |
+| `hot` | 6,898, 8,362, 4,861 | 5,740, 8,598, 7,132 | the same build, under `validation rows` |
+| `hot`, one writer | 114, 117, 114 | 109, 124, 109 | the same |
+| `smallbank` | 6,124, 7,462, 8,301 | 9,760, 7,590, 8,171 | commit 9bf803e |
+| `tatp` | 28,280, 33,144, 35,543 | 28,517, 32,627, 43,165 | the same |
+
+SmallBank's clients took 11 to 32% more processor time for a commit than under 9bf803e, and TATP's 4 to 13% more. [journal/merges.md](merges.md#where-it-stands) has more on the misses.
+
+## What TLS and history cost
+
+`hot`, on another machine of the same kind, alternating off and on.
+
+| commits/s | off | on | by the medians |
+| --- | --- | --- | --- |
+| [TLS and tokens](security.md#what-tls-costs): `scripts/tls-cost 3 --seconds 10` | 7,456, 7,726, 7,016 | 6,573, 7,651, 6,566 | 12% less |
+| [fold and collection](layers.md#what-they-take-from-goodput), with a window of 10 s | 6,937, 7,982, 7,737 | 7,126, 6,195, 6,706 | 13% less, where the limit was 10% |
+
+Stalls under faults are in [journal/stalls.md](stalls.md), and the size of history in
+[journal/layers.md](layers.md).
+
+## From earlier commits
+
+These were not repeated on c71b385.
+
+### The first scheduling figures
+
+Commit 633a02a, three runs on a machine of the same kind. `hot` gave 5,654, 4,958 and 7,540 commits a second, with serial keys
+795, 580 and 783, with autoincrement 576, 397 and 609, and with plain `BEGIN` 6,630, 5,318 and 7,054. `slow` gave 3,063,
+2,782 and 3,641. Every median above is within those ranges. One writer made only 273 to 349 there, so the ratio was 19.
+
+`peak --keys serial` is beyond what one leaf can take. It carried 2,342, 2,032 and 3,331 of the 5,900 offered, with 1.0 to 1.2%
+aborts and a write p99 of 4.9 to 6.5 s. `edit`, which doesn't touch that leaf, took 3.1 to 4.4 ms, against 1.8 to 2.5 alone.
+
+### With a 1 ms round trip
+
+`--round-trip 1ms`, between clients and servers only. One run each on an 8-core machine, which the relay and 200 clients
+nearly fill, with packs in a folder. Commit 4869a18.
+
+| | commits/s | aborts | write p99 ms | one writer |
+| --- | --- | --- | --- | --- |
+| `hot` | 1,813 | 3.2% | 272 | 107 |
+| `hot --keys serial` | 257 | 1.7% | 1,999 | 114 |
+| `hot --keys autoincrement` | 192 | 1.7% | 2,474 | 103 |
+| `hot --begin deferred` | 1,996 | 3.5% | 256 | |
+| `hot --mb 20` | 1,045 | 3.5% | 688 | |
+| `slow` | 1,656 | 3.2% | 317 | |
+| `peak`, reads included | 5,249 of 5,900 | 3.3% | 3,260 | |
+
+### Other workloads
+
+200 writers, 10 s each, the same 8-core machine and commit, no added delay. All checks passed, with no I/O errors.
+
+| `pagefold bench …` | writes/s | aborts | write p99 / longest ms |
+| --- | --- | --- | --- |
+| `text-keys` | 376 | 0 | 733 / 745 |
+| `blobs` | 880 | 4.9% | 473 / 745 |
+| `triggers` | 3,998 | 3.6% | 84 / 148 |
+| `queue` | 702 | 0 | 473 / 475 |
+| `fts5` | 496 | 11.9% | 1,245 / 1,974 |
+| `migration` | 2,856 | 6.4% | 255 / 377 |
+| `orm` | 1,528 | 2.7% | 758 / 1,212 |
+| `autocommit` | 1,452 | 0 | 465 / 782 |
+| `log` | 504 | 3.3% | 553 / 561 |
+| `bank` | 3,342 | 3.5% | 106 / 173 |
+| `stall` | 3,715 | 1.4% | 240 / 510 |
+| `crash` | 3,668 | 0.7% | 129 / 217 |
+
+That `text-keys` run met a mistaken escalated lock ([journal/scheduling.md](scheduling.md)); an earlier one did 6,581/s.
+After the fix, two runs on the Intel machine gave 25,957 and 26,365/s with 1.2 and 1.3% aborts, and `fts5` 455 and 495/s
+with 1.7 and 1.6%.
