@@ -267,6 +267,7 @@ impl Archive {
         };
         Replayed::catch_up(&mut replayed, self, &*store, &keys, Log::Fenced).await?;
         let Replayed { stored, layer_refs, versions } = replayed.expect("it has caught up");
+        let origins = crate::origins::find(&self.packs, &versions.manifest(), label.as_ref()).await;
         let state = versions.state.read();
         let checkpointer = label.map(|label| Checkpointer::new(label, folder, &state.manifest));
 
@@ -288,6 +289,7 @@ impl Archive {
                 Duration::ZERO
             }),
             checkpointer,
+            origins,
             versions: versions.clone(),
         })
     }

@@ -207,7 +207,7 @@ pub(crate) async fn free_in_layers(
 }
 
 /// The block with the last folded commit that is `early`, and how many of its commits are.
-async fn block_with_last(
+pub(crate) async fn block_with_last(
     packs: &Packs,
     manifest: &Manifest,
     early: &impl Fn(Version, Timestamp) -> bool,

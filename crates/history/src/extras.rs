@@ -7,7 +7,7 @@ use pagefold_format::{DatabaseId, Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::after;
-use crate::{Error, History};
+use crate::{Error, History, Origin};
 
 /// A database's settings, by name. The history keeps them, and does not look into them.
 pub type Settings = BTreeMap<String, String>;
@@ -28,6 +28,9 @@ pub(crate) struct Extras {
     /// In a fork, the last of its versions that had come into its parent through a recovery.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub forked_from_recovered: Option<Version>,
+    /// In a fork, the databases that it descends from, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub origins: Vec<Origin>,
     /// The fingerprints of layers that are known to be damaged, and are kept for the versions that can still be read.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub damaged: BTreeSet<u64>,
@@ -150,7 +153,8 @@ impl Extras {
         let gaps = self.gaps.iter().copied().filter(|gap| gap.resumes <= version).collect();
         let forked_from_recovered = self.last_recovered().map(|last| last.min(version));
         let (settings, damaged) = (self.settings.clone(), self.damaged.clone());
-        Self { settings, gaps, forked_from_recovered, damaged, backdated: self.backdated, ..Self::default() }
+        let (origins, backdated) = (self.origins.clone(), self.backdated);
+        Self { settings, gaps, forked_from_recovered, origins, damaged, backdated, ..Self::default() }
     }
 
     /// Whatever a checkpoint says, the server that adopts it adds a gap after its last version.

@@ -28,6 +28,7 @@ impl History {
         };
         manifest.clip_layers(&commit);
         manifest.extras = manifest.extras.for_fork(version);
+        manifest.extras.origins = self.origins_for_fork(&commit);
         self.save_backdating(&mut manifest);
         let mut ops = manifest.borrow_layers(child);
 

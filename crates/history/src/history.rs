@@ -34,6 +34,7 @@ pub struct History {
     pub(crate) maintenance: Maintenance,
     /// A database without a name has no checkpoints.
     pub(crate) checkpointer: Option<Checkpointer>,
+    pub(crate) origins: Vec<crate::Origin>,
 }
 
 /// What a database takes up.

@@ -151,7 +151,9 @@ pub fn check_chain(
     }
     if let Some(chain) = &mut chain {
         times.finish()?;
-        // Only commits from before the chain began may go without digests.
+        // Only commits from before the chain began may go without digests. So may the oldest, which in a fork can be
+        // another scope's. The chain does not claim to cover it.
+        unproved = unproved.saturating_sub(1);
         chain.unproved += if later.is_some_and(|(_, previous)| previous == ORIGIN) { 0 } else { unproved };
     }
     chain.ok_or_else(|| {

@@ -170,6 +170,7 @@ impl Actions {
                 LogPart::Damaged(_) => return true,
             };
             actions.retain(is_wanted);
+            actions.iter_mut().for_each(|action| crate::sight::censor_fork(action, scope));
             // A tenant does not learn when others were busy.
             scope.is_everything() || !actions.is_empty()
         });

@@ -30,6 +30,7 @@ mod recovery;
 mod refusal;
 mod reply;
 mod server;
+mod sight;
 #[cfg(test)]
 mod simulation;
 mod single_flight;

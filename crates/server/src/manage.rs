@@ -22,6 +22,7 @@ use crate::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{OwnershipState, label};
+use crate::sight::Sight;
 use crate::{actions, members, refusal};
 
 /// Each may have to read a schema.
@@ -139,19 +140,20 @@ impl Node {
         request: Manage,
     ) -> Result<Answer, Refusal> {
         let (history, listing) = (owner.history(), &owner.ownership().listing);
+        let sight = Sight::of(history, &requester.grant.databases);
         Ok(match request {
             Manage::Info => admin::Answer::Info(Info {
                 listing: listing.clone(),
                 owner: self.address.clone(),
                 epoch: history.epoch(),
                 head: describe(history, history.head()).await?,
-                oldest: history.oldest().await.map_err(refusal::of)?.version,
+                oldest: sight.oldest().await.map_err(refusal::of)?,
                 retention: history.retention(),
                 stored_bytes: history.usage().pack_bytes,
             })
             .into(),
             Manage::Activity => admin::Answer::Activity(vec![owner.activity().await]).into(),
-            Manage::Log { from, limit } => admin::Answer::Log(log(history, from, limit).await?).into(),
+            Manage::Log { from, limit } => admin::Answer::Log(log(sight, from, limit).await?).into(),
             Manage::Drop => {
                 self.give_up(owner, OwnershipState::Dropping).await?;
                 self.finish_drop(listing).await.map_err(|_| Refusal::Abandoned)?;
@@ -191,9 +193,7 @@ impl Node {
                 self.actions.announce(&requester.grant, &listing.name, "restore", detail).await?;
                 admin::Answer::Pages(inquiry::changed(history, from, to).await?).into()
             }
-            Manage::Inquire(inquiry) => {
-                admin::Answer::Finding(inquiry::answer(history, inquiry).await?).into()
-            }
+            Manage::Inquire(inquiry) => admin::Answer::Finding(inquiry::answer(sight, inquiry).await?).into(),
             Manage::Verify(at) => {
                 let commit = history.verify(locate(history, at).await?.version).await.map_err(refusal::of)?;
                 admin::Answer::Commit(describe(history, commit).await?).into()
@@ -378,9 +378,10 @@ pub async fn locate(history: &History, at: At) -> Result<Commit, Refusal> {
     }
 }
 
-async fn log(history: &History, from: At, limit: usize) -> Result<Vec<LogEntry>, Refusal> {
+async fn log(sight: Sight<'_>, from: At, limit: usize) -> Result<Vec<LogEntry>, Refusal> {
+    let history = sight.history;
     let last = locate(history, from).await?.version;
-    let oldest = history.oldest().await.map_err(refusal::of)?.version.max(Version(1));
+    let oldest = sight.oldest().await.map_err(refusal::of)?.max(Version(1));
     let mut first = Version(last.next().0.saturating_sub(limit.min(MAX_ENTRIES) as u64));
     for gap in history.gaps().iter().rev().filter(|gap| gap.resumes <= last) {
         if first < gap.resumes {

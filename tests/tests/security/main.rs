@@ -1,6 +1,7 @@
 //! Tokens, TLS, and clients that mean harm.
 
 mod eviction;
+mod forks;
 mod fuzz;
 mod guarded;
 mod hostile;

@@ -5,7 +5,8 @@ use crate::output;
 
 /// Make a new database from one version of another, without copying it
 ///
-/// The two share their packs and their past, and go their own ways from there. Either can be dropped.
+/// The two share their packs and their past, and go their own ways from there. Either can be dropped. A token reads the
+/// versions from before the fork only if its scope covers the database that made them.
 #[derive(clap::Args)]
 pub struct Args {
     /// The database to start from

@@ -73,7 +73,7 @@ fn commits(inspector: &mut Inspector, args: &Args, limit: usize) -> anyhow::Resu
     let reaches_oldest = commits.last().is_none_or(|last| last.entry.version <= kept);
     if (args.since.is_some() || args.until.is_some()) && kept > Version(1) && reaches_oldest && oldest < kept
     {
-        eprintln!("The commits before version {kept} have expired.");
+        eprintln!("The commits before version {kept} have expired, or are outside the token's scope.");
     }
     let (gaps, last_recovered) = (inspector.gaps()?, inspector.last_recovered()?);
     let until = if let Some(At::Time(until)) = args.until { Some(until) } else { None };

@@ -20,7 +20,7 @@ const LOAN: Duration = Duration::from_secs(60);
 
 /// What an owner knows of its database's checkpoints.
 pub(crate) struct Checkpointer {
-    label: DatabaseLabel,
+    pub label: DatabaseLabel,
     /// Held while storing one. `None` until this owner has listed it.
     folder: tokio::sync::Mutex<Option<Folder>>,
     /// The last that this owner stored. `None` also while the outcome of storing the next is unknown.

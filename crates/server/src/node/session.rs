@@ -20,6 +20,7 @@ use crate::chores::{Kind, LineId};
 use crate::overload::{AdmissionQueue, Arrival, may_wait_for_writers};
 use crate::owner::Owner;
 use crate::reply::{Caller, Peer, PeerId, Reply};
+use crate::sight::Sight;
 use crate::throttle::{give_way, measure};
 use crate::{actions, budget, refusal};
 
@@ -295,6 +296,7 @@ impl ClientSession {
         };
         if let Some(owner_entry) = &owner_entry {
             allow(grant, &owner_entry.owner.ownership().listing.name, needed)?;
+            Sight::of(owner_entry.owner.history(), &grant.databases).admit(request)?;
             if let Request::Transaction(_, _, Lock { .. } | PredicateLock(_)) = request {
                 reply.grant = Some(grant.clone());
             }
