@@ -11,6 +11,8 @@ use pagefold_store::files::{self, sync_folder_of};
 use rustix::io::Errno;
 use tempfile::TempDir;
 
+use crate::erasure::Erasure;
+
 /// Whether an error in reading says that the data is gone, and not that we are short of something for now.
 pub fn is_damage(error: &io::Error) -> bool {
     let signs = [Errno::NOENT, Errno::NOTDIR, Errno::ISDIR, Errno::IO, Errno::BADMSG, Errno::UCLEAN];
@@ -41,7 +43,7 @@ pub fn scratch_in(folder: &Path) -> io::Result<TempDir> {
 }
 
 /// Removes all that is in a folder, but not the folder itself, on which a disk may be mounted.
-pub fn clear_folder(folder: &Path) -> Result<()> {
+pub fn clear_folder(folder: &Path, _: &Erasure) -> Result<()> {
     create_folder(folder)?;
     for entry in fs::read_dir(folder)? {
         let (entry, path) = entry.map(|entry| (entry.file_type(), entry.path()))?;

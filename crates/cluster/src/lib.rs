@@ -10,6 +10,7 @@
 mod cell;
 mod ceph;
 mod config;
+mod erasure;
 mod etcd;
 mod exchange;
 mod files;

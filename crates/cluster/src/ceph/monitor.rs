@@ -17,6 +17,7 @@ use uuid::Uuid;
 
 use super::keys::restore_monitor_keyring;
 use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, election, outages, program, racks, tell};
+use crate::erasure::{Cover, Erasure, Evidence, judge};
 use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
 use crate::plan::Role;
@@ -36,8 +37,15 @@ impl Service for Monitor {
         if admission == Admission::Covered {
             announce_address(node).await?;
         }
-        if is_empty(node) || (failures > 0 && !matches!(admission, Admission::Needed { .. })) {
-            format_store(node).await?;
+        let evidence = match (is_empty(node), failures) {
+            (true, _) => Evidence::Empty,
+            (false, 0) => Evidence::Sound,
+            (false, _) => Evidence::Suspected,
+        };
+        if let Some(erasure) =
+            judge(evidence, Cover::spare_if(!matches!(admission, Admission::Needed { .. })))
+        {
+            format_store(node, &erasure).await?;
         }
         restore_monitor_keyring(node)?;
         let mut command = daemon(node, "ceph-mon");
@@ -155,7 +163,7 @@ async fn announce_address(node: &Node) -> Result<()> {
     Ok(())
 }
 
-async fn format_store(node: &Node) -> Result<()> {
+async fn format_store(node: &Node, erasure: &Erasure) -> Result<()> {
     let scratch = tempfile::tempdir()?;
     let map = scratch.path().join("monmap");
     let mut list = program(node, "monmaptool");
@@ -165,7 +173,7 @@ async fn format_store(node: &Node) -> Result<()> {
     }
     process::output(list.arg(&map), SETUP_LIMIT).await?;
 
-    files::clear_folder(&node.folder())?;
+    files::clear_folder(&node.folder(), erasure)?;
     let mut format = program(node, "ceph-mon");
     format.args(["--mkfs", "--id", &node.me.name, "--monmap"]).arg(&map).arg("--mon-data").arg(node.folder());
     process::output(&mut format, SETUP_LIMIT).await.context("its store cannot be created").map(drop)

@@ -32,6 +32,7 @@ use super::keys::daemon_keyring;
 use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement, family};
 use super::query::CephQuery;
 use super::{SETUP_LIMIT, ask, daemon, program, racks, tell};
+use crate::erasure::{Cover, Erasure, Evidence, judge};
 use crate::node::{Node, Service};
 use crate::plan::Role;
 use crate::{files, process};
@@ -87,18 +88,20 @@ impl Service for Osd {
             restore_small_files(node).await;
         }
         let id = match identity(node, &map) {
-            Some(me) if failures < TRIES || !is_spare(node, me).await || !is_beyond_use(node, me).await => {
-                let waited = self.waiting_since.lock().get_or_insert_with(Instant::now).elapsed();
-                admit(node, &map, me, waited).await?;
-                me.id
-            }
-            Some(_) => format_disk(node, &map).await?,
+            Some(me) => match judge_named_disk(node, me, failures).await {
+                Some(erasure) => format_disk(node, &map, &erasure).await?,
+                None => {
+                    let waited = self.waiting_since.lock().get_or_insert_with(Instant::now).elapsed();
+                    admit(node, &map, me, waited).await?;
+                    me.id
+                }
+            },
             None => {
-                check_nameless_disk_is_spare(node, &map).await?;
+                let erasure = judge_nameless_disk(node, &map).await?;
                 if identities(node, &map).next().is_none() && map.has_pool(INDEX_POOL) {
                     check_may_take_share(node, &map).await?;
                 }
-                format_disk(node, &map).await?
+                format_disk(node, &map, &erasure).await?
             }
         };
         for osd in identities(node, &map).filter(|osd| osd.is_in() != (osd.id == id)) {
@@ -293,25 +296,31 @@ async fn is_spare(node: &Node, me: &OsdEntry) -> bool {
     all_groups_without(node, me, |group| group.is_whole() && group.acting.len() >= USUAL_COPIES.into()).await
 }
 
-/// Whether its failed starts are the disk's fault. One that takes too long to check must be of no more use to anyone.
-async fn is_beyond_use(node: &Node, me: &OsdEntry) -> bool {
+/// The check of a disk takes long, so it comes last.
+async fn judge_named_disk(node: &Node, me: &OsdEntry, failures: u32) -> Option<Erasure> {
+    if failures < TRIES || !is_spare(node, me).await {
+        return None;
+    }
     match disk::is_damaged(node).await {
-        Some(is_damaged) => is_damaged,
-        None => all_groups_without(node, me, Group::is_active).await,
+        Some(true) => judge(Evidence::Damaged, Cover::Spare),
+        Some(false) => judge(Evidence::Sound, Cover::Spare),
+        // One that takes too long to check must be of no more use to anyone.
+        None => {
+            judge(Evidence::Suspected, Cover::spare_if(all_groups_without(node, me, Group::is_active).await))
+        }
     }
 }
 
 /// A disk with data but no identity is too damaged to say who it is, or is one that these monitors never knew.
-async fn check_nameless_disk_is_spare(node: &Node, map: &OsdMap) -> Result<()> {
+async fn judge_nameless_disk(node: &Node, map: &OsdMap) -> Result<Erasure> {
     let is_half_made = identities(node, map).any(|osd| osd.up_from == 0) && !disk::has_been_used(node);
-    if node.folder().join("block").try_exists()? && !is_half_made {
+    let erasure = if node.folder().join("block").try_exists()? && !is_half_made {
         let last = identities(node, map).max_by_key(|osd| osd.up_from).context(disk::FOREIGN)?;
-        ensure!(
-            is_spare(node, last).await,
-            "its disk is damaged, and is kept until two others have all that it had"
-        );
-    }
-    Ok(())
+        judge(Evidence::Damaged, Cover::spare_if(is_spare(node, last).await))
+    } else {
+        judge(Evidence::Empty, Cover::Needed)
+    };
+    erasure.context("its disk is damaged, and is kept until two others have all that it had")
 }
 
 /// Whether every placement group has passed a test on other OSDs, since this one went down.
@@ -320,7 +329,7 @@ async fn all_groups_without(node: &Node, me: &OsdEntry, test: impl Fn(&Group) ->
     Placement::fetch(node).await.is_ok_and(|placement| placement.all_since(me.down_at, elsewhere))
 }
 
-async fn format_disk(node: &Node, map: &OsdMap) -> Result<OsdId> {
+async fn format_disk(node: &Node, map: &OsdMap, erasure: &Erasure) -> Result<OsdId> {
     #[derive(Deserialize)]
     struct Created {
         osdid: OsdId,
@@ -336,14 +345,14 @@ async fn format_disk(node: &Node, map: &OsdMap) -> Result<OsdId> {
         tracing::warn!("{} has an empty or unusable disk, and is refilled under a new id", node.me.name);
     }
     let size = share_of_disk(node)?;
-    files::clear_folder(&node.folder())?;
+    files::clear_folder(&node.folder(), erasure)?;
     // The same until the disk has come up, so that a command which timed out and is repeated makes no second id.
     let generation = identities(node, map).map(|osd| osd.up_from).max().unwrap_or(0);
     let uuid = Uuid::from_u64_pair(family(&node.plan, &node.me), generation);
     let Created { osdid } = ask(node, &format!("osd new {uuid}")).await?;
     if let Err(why) = disk::format(node, &node.folder(), osdid, uuid, size).await {
         // Without its id, what is left would look like a disk from other monitors.
-        files::clear_folder(&node.folder())?;
+        files::clear_folder(&node.folder(), erasure)?;
         tell(node, &format!("osd purge {osdid} --yes-i-really-mean-it")).await?;
         return Err(why.context("its disk cannot be formatted"));
     }

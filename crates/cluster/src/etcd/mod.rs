@@ -34,6 +34,7 @@ pub use self::salvage::{Excerpt, excerpt};
 pub use self::store::snapshot_index;
 use self::wal::Tail;
 pub use self::wal::has_deleted;
+use crate::erasure::{Cover, Erasure, Evidence, judge};
 use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
 use crate::plan::{NodePlan, VOTERS};
@@ -83,11 +84,11 @@ impl Service for Member {
             Admission::Covered => {
                 // To wait for the others is no failure of its own.
                 way = way_back(node, failures).await.inspect_err(|_| node.went_down())?;
-                if way == WayBack::NewIdentity {
-                    group = replace_identity(node).await?
+                if let WayBack::NewIdentity(erasure) = &way {
+                    group = replace_identity(node, erasure).await?
                 }
             }
-            Admission::Founding => files::clear_folder(&node.folder())?,
+            Admission::Founding => clear_blank_folder(node)?,
             Admission::Needed { .. } if is_sole_survivor(node) => {
                 read_tail(node).await?.commit_all()?;
                 command.arg("--force-new-cluster");
@@ -102,7 +103,7 @@ impl Service for Member {
         match way {
             WayBack::CopiedLog => refill::prepare_to_follow(node).await.inspect_err(|_| node.went_down())?,
             WayBack::CheckedStore => origin::accept_next(&node.folder())?,
-            WayBack::AsItIs | WayBack::NewIdentity => {}
+            WayBack::AsItIs | WayBack::NewIdentity(_) => {}
         }
         generation::stamp(node)?;
         // etcd reads these only when its folder is empty.
@@ -172,7 +173,7 @@ impl Service for Member {
 
     async fn salvage(&self, node: &Node, source: &NodePlan) -> Result<()> {
         if generation::is_superseded(node)? {
-            files::clear_folder(&node.folder())?;
+            clear_blank_folder(node)?;
             generation::stamp(node)?;
         }
         let folder = node.folder();
@@ -227,14 +228,13 @@ fn read_disk(folder: &Path) -> io::Result<Disk> {
 }
 
 /// How a stopped member catches up with its group.
-#[derive(Clone, Copy, PartialEq)]
 enum WayBack {
     AsItIs,
     /// It is far behind, but keeps its store, since that is the only one that can show what the other two have lost.
     CopiedLog,
     /// It is far behind, and may be sent the leader's store.
     CheckedStore,
-    NewIdentity,
+    NewIdentity(Erasure),
 }
 
 /// For a member whose group works without it. Fails while it can neither catch up nor be filled.
@@ -244,19 +244,30 @@ async fn way_back(node: &Node, failures: u32) -> Result<WayBack> {
     let is_listed = group(node).await?.1.iter().any(|member| member.peer_urls.contains(&url));
     let is_useless = !is_listed || is_unusable(node).await?;
     let needs_copy = is_useless || !refill::can_follow_log(node).await?;
-    let is_sound = !is_useless && failures == 0;
+    let evidence = match (is_useless, failures) {
+        (true, _) => Evidence::Damaged,
+        (false, 0) => Evidence::Sound,
+        (false, _) => Evidence::Suspected,
+    };
+    let is_sound = evidence == Evidence::Sound;
     if is_sound && !needs_copy {
         return Ok(WayBack::AsItIs);
     }
     if is_sound && refill::is_last_witness(node).await? && refill::copy_log(node).await? {
         return Ok(WayBack::CopiedLog);
     }
-    match refill::has_sound_source(node).await? {
-        true if is_sound => Ok(WayBack::CheckedStore),
-        true => Ok(WayBack::NewIdentity),
-        false if needs_copy => bail!(refill::DISPUTED),
-        false => Ok(WayBack::AsItIs),
+    let has_source = refill::has_sound_source(node).await?;
+    match judge(evidence, Cover::spare_if(has_source)) {
+        Some(erasure) => Ok(WayBack::NewIdentity(erasure)),
+        None if has_source => Ok(WayBack::CheckedStore),
+        None if needs_copy => bail!(refill::DISPUTED),
+        None => Ok(WayBack::AsItIs),
     }
+}
+
+/// For a member that has nothing of its group's: that has never worked, or has been founded anew.
+fn clear_blank_folder(node: &Node) -> Result<()> {
+    judge(Evidence::Empty, Cover::Spare).map_or(Ok(()), |it| files::clear_folder(&node.folder(), &it))
 }
 
 /// The member may have stopped on a failed `fsync`. A file that can't be read is left for it to fail on.
@@ -303,7 +314,7 @@ fn is_sole_survivor(node: &Node) -> bool {
 }
 
 /// Returns the members that the group then has.
-async fn replace_identity(node: &Node) -> Result<Vec<&NodePlan>> {
+async fn replace_identity<'a>(node: &'a Node, erasure: &Erasure) -> Result<Vec<&'a NodePlan>> {
     let plan = &node.plan;
     let planned = |url: &String| plan.with_role(node.me.role).find(|it| plan.peer_url(it) == *url);
     let url = plan.peer_url(&node.me);
@@ -315,7 +326,7 @@ async fn replace_identity(node: &Node) -> Result<Vec<&NodePlan>> {
         tracing::warn!("{} has an empty or unusable disk, and joins its group as a new member", node.me.name);
         peer.remove(old.id).await?;
     }
-    files::clear_folder(&node.folder())?;
+    files::clear_folder(&node.folder(), erasure)?;
     files::replace(&joining_mark(node), b"")?;
     peer.add_learner(&url).await?;
 
