@@ -1,4 +1,4 @@
-//! The programs of this release, and of those before it.
+//! The programs of this release, and of the one before it.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -24,16 +24,17 @@ impl Release {
         Self { version: ProtocolVersion::CURRENT, binary: binary(), extension: extension() }
     }
 
-    /// An earlier release, which is built from git's history the first time. In a checkout without that history
+    /// The previous release, which is built from git's history the first time. In a checkout without that history
     /// this says that the test is skipped, and returns `None`.
-    pub fn earlier(version: ProtocolVersion) -> Option<Self> {
+    pub fn previous() -> Option<Self> {
+        let version = ProtocolVersion::OLDEST;
         const NO_HISTORY: i32 = 3;
         let result = Command::new(repository().join("scripts/build-previous-release"))
             .arg(version.to_string())
             .output()
             .unwrap();
         if result.status.code() == Some(NO_HISTORY) {
-            skip("this checkout lacks the history from which earlier releases are built");
+            skip("this checkout lacks the history from which the previous release is built");
             return None;
         }
         assert!(result.status.success(), "{}", String::from_utf8_lossy(&result.stderr));
@@ -42,18 +43,14 @@ impl Release {
     }
 }
 
-/// Makes a test for each earlier release out of each function that takes one.
+/// Makes a test out of each function that takes the previous release.
 #[macro_export]
-macro_rules! test_earlier_releases {
+macro_rules! test_previous_release {
     ($($test:ident),+ $(,)?) => {
-        $crate::test_earlier_releases!(@ version_2 V2: $($test)+);
-        $crate::test_earlier_releases!(@ version_3 V3: $($test)+);
-    };
-    (@ $module:ident $version:ident: $($test:ident)+) => {
-        mod $module {
+        mod previous_release {
             $(#[test]
             fn $test() {
-                if let Some(release) = $crate::Release::earlier(pagefold_protocol::ProtocolVersion::$version) {
+                if let Some(release) = $crate::Release::previous() {
                     super::$test(release);
                 }
             })+

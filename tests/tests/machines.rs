@@ -303,13 +303,10 @@ fn with_one_machine_dead_another_restarts_only_with_the_disk_that_it_stopped_wit
     machines.until_a_is_told("a-etcd0", "all three must be present");
 }
 
-pagefold_tests::test_earlier_releases!(machines_are_upgraded_one_at_a_time_under_old_and_new_clients,);
+pagefold_tests::test_previous_release!(machines_are_upgraded_one_at_a_time_under_old_and_new_clients,);
 
 fn machines_are_upgraded_one_at_a_time_under_old_and_new_clients(previous: Release) {
     let mut machines = Machines::new();
-    // Version 2 knows no racks.
-    let config = fs::read_to_string(machines.path("cluster.toml")).unwrap();
-    fs::write(machines.path("cluster.toml"), config.replace("\nrack = ", "\n# rack = ")).unwrap();
     (0..3).for_each(|machine| machines.start_release(machine, &previous));
     machines.until_it_succeeds(&["status"]);
     let mut load = MixedLoad::start(&previous, &machines.url(), &["shop", "mail", "wiki"]);

@@ -7,20 +7,17 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use pagefold_store::etcd::{Credentials, MemberClient};
-use pagefold_tests::{Release, binary, output};
+use pagefold_tests::{binary, output};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
 /// Set once a test has run itself again, in a network of its own.
 const INSIDE: &str = "PAGEFOLD_TEST_OWN_NETWORK";
-/// Set this to see how version 2, which has neither racks nor cells, fares.
-const PREVIOUS: &str = "PAGEFOLD_TEST_PREVIOUS";
 const TIMEOUT: Duration = Duration::from_secs(300);
 
 pub struct Site {
     machines: Vec<Machine>,
-    release: Release,
     folder: TempDir,
 }
 
@@ -34,11 +31,6 @@ impl Site {
     /// Machine `n` is named `mN` and stands in `racks[n]`. All are off. Gives `None` once the test has been run
     /// elsewhere, or cannot be.
     pub fn new(racks: &[usize], cell_size: usize) -> Option<Self> {
-        let release = if env::var_os(PREVIOUS).is_some() {
-            Release::earlier(pagefold_protocol::ProtocolVersion::V2)?
-        } else {
-            Release::current()
-        };
         if env::var_os(INSIDE).is_none() {
             run_again_in_own_network();
             return None;
@@ -46,7 +38,7 @@ impl Site {
         shell("ip link set lo up; ip link add site type bridge; ip address add 10.9.0.254/24 dev site");
         shell("ip link set site up");
         let machines = (0..racks.len()).map(Machine::new).collect();
-        let site = Self { machines, release, folder: TempDir::new().unwrap() };
+        let site = Self { machines, folder: TempDir::new().unwrap() };
         let line = |(n, rack): (usize, &usize)| format!("m{n} {} r{rack} 4\n", host(n));
         fs::write(site.path("machines"), racks.iter().enumerate().map(line).collect::<String>()).unwrap();
         let mut plan = Command::new(binary());
@@ -57,9 +49,6 @@ impl Site {
             config = config.replace(&name, &format!("{name}\ndata = {:?}", site.path(&format!("m{n}"))));
         }
         fs::write(site.path("cluster.toml"), config).unwrap();
-        if env::var_os(PREVIOUS).is_some() {
-            site.forget_racks();
-        }
         fs::write(site.path("secret"), "a secret that is long enough for this test").unwrap();
         Some(site)
     }
@@ -72,7 +61,7 @@ impl Site {
         0..self.machines.len()
     }
 
-    /// Makes the configuration one that the previous release could read, and returns what it was.
+    /// Makes the configuration one that names no racks or cells, and returns what it was.
     pub fn forget_racks(&self) -> String {
         let config = fs::read_to_string(self.path("cluster.toml")).unwrap();
         let old = config.lines().filter(|line| !line.starts_with("rack") && !line.starts_with("cell"));
@@ -99,7 +88,7 @@ impl Site {
     pub fn power_on(&mut self, machine: usize) {
         self.plug(machine, true);
         let mut node = self.machines[machine].command("setpriv");
-        node.args(["--pdeathsig", "KILL"]).arg(&self.release.binary);
+        node.args(["--pdeathsig", "KILL"]).arg(binary());
         node.args(["node", "--insecure", "--name", &format!("m{machine}"), "--config"]);
         let log =
             File::options().create(true).append(true).open(self.path(&format!("m{machine}.log"))).unwrap();

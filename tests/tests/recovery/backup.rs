@@ -272,11 +272,20 @@ fn a_drop_whose_time_is_up_does_not_keep_the_backups_copy_out() {
     record.check(&source, "shop", "", &times["shop"]);
 }
 
-/// 9bf803e made it: `shop` with two rows and its fork `trial`, and then both again after a recovery and one more row.
 #[test]
 fn one_that_version_3_made_is_recovered_and_added_to() {
+    recover_and_add_to("backup-of-version-3");
+}
+
+#[test]
+fn one_that_version_4_made_is_recovered_and_added_to() {
+    recover_and_add_to("backup-of-version-4");
+}
+
+/// Each has `shop` with two rows and its fork `trial`, and then both again after a recovery and one more row.
+fn recover_and_add_to(backup: &str) {
     let new = Pagefold::serve();
-    let old = repository().join("tests/tests/recovery/backup-of-version-3");
+    let old = repository().join("tests/tests/recovery").join(backup);
     output(Command::new("cp").arg("-r").arg(old).arg(new.path("backup")));
     assert!(recover(&new, &["--from", "backup"]).keys().eq(["shop", "trial"]));
     new.open("shop").run("INSERT INTO t(text) VALUES ('new')");

@@ -4,8 +4,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::Stdio;
 
-use pagefold_protocol::ProtocolVersion;
-use pagefold_tests::{Pagefold, Release, Sql, connect};
+use pagefold_tests::{Pagefold, Sql, connect};
 
 use crate::record::Record;
 use crate::*;
@@ -318,35 +317,6 @@ fn ask_console(pagefold: &Pagefold, question: &str) -> Value {
     socket.read_to_string(&mut response).unwrap();
     _ = (console.kill(), console.wait());
     response.split_once("\r\n\r\n").unwrap().1.parse().expect(&response)
-}
-
-#[test]
-fn the_command_of_version_3_refuses_a_backup_that_may_have_two_histories() {
-    let Some(old) = Release::earlier(ProtocolVersion::V3) else { return };
-    let (source, folder) = (Pagefold::serve(), tempfile::tempdir().unwrap());
-    let backup = text(folder.path());
-    let old_backup = || source.client(&old.binary).args(["backup", "--to", backup]).output().unwrap();
-    add(&source, "first");
-    assert!(old_backup().status.success());
-    back_up(&source, backup);
-    add(&source, "more");
-    let before = files(folder.path());
-    assert!(String::from_utf8(old_backup().stderr).unwrap().contains("a place of its own"));
-    assert_eq!(files(folder.path()), before);
-    back_up(&source, backup);
-}
-
-#[test]
-fn the_command_of_version_3_recovers_nothing() {
-    let Some(old) = Release::earlier(ProtocolVersion::V3) else { return };
-    let (source, new, folder) = (Pagefold::serve(), Pagefold::serve(), tempfile::tempdir().unwrap());
-    add(&source, "first");
-    back_up(&source, text(folder.path()));
-    let result = new.client(&old.binary).args(["recover", "--from", text(folder.path())]).output().unwrap();
-    assert!(
-        !result.status.success() && String::from_utf8(result.stderr).unwrap().contains("upgrade the command")
-    );
-    assert!(names(&new, &[]).is_empty());
 }
 
 /// A server whose disk has been put back, and a backup that has a row which that has lost.

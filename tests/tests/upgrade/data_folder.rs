@@ -6,10 +6,10 @@ use pagefold_tests::{MixedLoad, Pagefold, Release, Sql, connect, output, reposit
 use serde_json::Value;
 
 use crate::rolling::wait_until_upgraded;
-use crate::{assert_cannot_start, is_upgraded};
+use crate::{SHUT_OUT, assert_cannot_start, is_upgraded};
 
 /// The protocol versions whose folders are checked in.
-const VERSIONS: [u8; 2] = [2, 3];
+const VERSIONS: [u8; 3] = [2, 3, 4];
 
 /// Serves the folder that a version left, and returns what should be in it.
 fn serve_old_folder(version: u8) -> (Pagefold, Value) {
@@ -82,15 +82,16 @@ fn an_old_folder_keeps_its_history_through_writes_folds_and_a_restart() {
 }
 
 #[test]
-fn a_folder_of_version_3_keeps_its_settings_holds_digests_and_dropped_databases() {
-    let (pagefold, expected) = serve_old_folder(3);
-    assert!(pagefold.command(&["info", "shop"]).contains("loose"));
-    assert!(pagefold.command(&["hold", "shop"]).contains("2500"));
-    let digest = expected["databases"]["shop"]["log"][0]["digest"].as_str().unwrap();
-    pagefold.command(&["export", "shop", "file"]);
-    pagefold.command(&["verify", "shop", "--file", "file", "--digest", digest]);
-    pagefold.command(&["undrop", "dropped"]);
-    assert_ne!(pagefold.open("dropped").number("SELECT count(*) FROM notes"), 0);
+fn an_old_folder_keeps_its_settings_holds_digests_and_dropped_databases() {
+    for (pagefold, expected) in [3, 4].map(serve_old_folder) {
+        assert!(pagefold.command(&["info", "shop"]).contains("loose"));
+        assert!(pagefold.command(&["hold", "shop"]).contains("2500"));
+        let digest = expected["databases"]["shop"]["log"][0]["digest"].as_str().unwrap();
+        pagefold.command(&["export", "shop", "file"]);
+        pagefold.command(&["verify", "shop", "--file", "file", "--digest", digest]);
+        pagefold.command(&["undrop", "dropped"]);
+        assert_ne!(pagefold.open("dropped").number("SELECT count(*) FROM notes"), 0);
+    }
 }
 
 #[test]
@@ -131,9 +132,9 @@ fn the_digests_of_an_old_folder_start_at_the_upgrade_and_earlier_files_are_compa
     assert!(pagefold.command(&["diff", "shop", "--from", &version]).contains("Rows of notes"));
 }
 
-pagefold_tests::test_earlier_releases!(
+pagefold_tests::test_previous_release!(
     a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_back,
-    a_local_cluster_of_an_earlier_release_starts_again_under_this_one,
+    a_local_cluster_of_the_previous_release_starts_again_under_this_one,
 );
 
 fn a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_back(previous: Release) {
@@ -144,12 +145,12 @@ fn a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_b
     load.check();
 
     pagefold.stop();
-    assert_cannot_start(&previous, &pagefold.data(), &[]);
+    assert_cannot_start(&previous, &pagefold.data(), &[], SHUT_OUT);
     pagefold.start();
     pagefold.open("shop").check();
 }
 
-fn a_local_cluster_of_an_earlier_release_starts_again_under_this_one(previous: Release) {
+fn a_local_cluster_of_the_previous_release_starts_again_under_this_one(previous: Release) {
     let packs = tempfile::tempdir().unwrap();
     let mut cluster = Pagefold::cluster_release(&previous, &["--packs", packs.path().to_str().unwrap()]);
     cluster.open("shop").run("CREATE TABLE t(x); INSERT INTO t VALUES (7)");

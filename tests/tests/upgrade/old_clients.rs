@@ -1,27 +1,22 @@
-//! The extension of version 3 can leave a change out of a commit of rows, so a new owner validates it by pages.
+//! Clients of the previous release are served in full, and older ones are told to upgrade.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use pagefold_format::row::Value;
-use pagefold_format::tree::{Action, BTree, Change};
-use pagefold_format::{CommitId, Epoch, PageNo, Version, record};
-use pagefold_protocol::admin::{self, Cluster};
+use pagefold_protocol::admin::Cluster;
 use pagefold_protocol::frame::{self, Decoder};
-use pagefold_protocol::rows::{PredicateLock, Rows};
-use pagefold_protocol::transaction::{Answer as Reply, Commit, Footprint, Request as Step};
-use pagefold_protocol::{Answer, Handle, ProtocolVersion, Request, Response};
-use pagefold_tests::{MixedLoad, Pagefold, Release, Sql, output};
+use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response};
+use pagefold_tests::{MixedLoad, Pagefold, Release, output};
 
 /// Sends one request as a client of `version`.
-fn ask(server: &Pagefold, version: ProtocolVersion, request: &Request) -> Answer {
+fn ask(server: &Pagefold, version: ProtocolVersion, request: &Request) -> Response {
     let (mut greeting, mut decoder) = (frame::GREETING, Decoder::default());
     greeting[greeting.len() - 1] = version.0;
     let mut socket = TcpStream::connect(("127.0.0.1", server.port())).unwrap();
     socket.write_all(&[&greeting[..], &frame::encode(1, request).unwrap()].concat()).unwrap();
     loop {
         if let Some(frame) = decoder.frame::<Response>().unwrap() {
-            return frame.message.unwrap();
+            return frame.message;
         }
         let count = socket.read(decoder.space()).unwrap();
         assert_ne!(count, 0);
@@ -37,57 +32,35 @@ fn row_commits(server: &Pagefold, name: &str) -> u64 {
 }
 
 #[test]
-fn rows_and_predicate_locks_are_taken_only_from_a_client_of_version_4() {
+fn a_client_of_version_3_is_refused_and_told_what_to_upgrade() {
     let server = Pagefold::serve();
-    let db = server.open("shop");
-    db.run("CREATE TABLE t(a); INSERT INTO t VALUES (1)");
-    let open = Cluster::Open { name: "shop".parse().unwrap(), create: false, may_recall: false };
-    let Answer::Admin(admin::Answer::Opened { database, .. }) =
-        ask(&server, ProtocolVersion::V4, &Request::Cluster(open))
-    else {
-        panic!("it was not opened")
-    };
-    let snapshot = Version(db.version());
-    let predicate_lock =
-        PredicateLock { snapshot, reads: [1].into(), rows: Rows::default(), writes: Vec::new() };
-    let footprint = Footprint { snapshot, reads: [1].into(), ..Footprint::default() };
-    let commit =
-        Commit { id: CommitId(1), epoch: Epoch(1), seen: None, footprint, writes: Vec::new(), batches: 0 };
-    let record = record::encode([Value::Integer(2)]);
-    let changes = vec![Change { tree: BTree::table(PageNo(2)), action: Action::Insert, rowid: 2, record }];
-
-    for step in [
-        Step::PredicateLock(predicate_lock.into()),
-        Step::CommitRows(commit, Rows { changes, ..Rows::default() }),
-    ] {
-        let request = Request::Transaction(database, Handle(0), step);
-        let is_lost =
-            |version| matches!(ask(&server, version, &request), Answer::Transaction(Reply::Lost(_)));
-        assert_eq!([ProtocolVersion::V3, ProtocolVersion::V4].map(is_lost), [true, false]);
-    }
-    assert_eq!(db.number("SELECT count(*) FROM t"), 2);
+    let open =
+        Request::Cluster(Cluster::Open { name: "shop".parse().unwrap(), create: true, may_recall: false });
+    let refusal = ask(&server, ProtocolVersion::V3, &open).unwrap_err();
+    assert!(matches!(&refusal, Refusal::Invalid(why) if why.contains("upgrade libpagefold")), "{refusal}");
+    assert!(!server.command(&["list"]).contains("shop"));
+    ask(&server, ProtocolVersion::V4, &open).unwrap();
 }
 
-#[test]
-fn the_extension_of_version_3_is_told_to_use_pages_and_still_works() {
-    let Some(old) = Release::earlier(ProtocolVersion::V3) else { return };
+pagefold_tests::test_previous_release!(
+    the_releases_validate_each_other_by_rows,
+    old_writers_and_new_ones_are_serializable_together,
+);
+
+fn the_releases_validate_each_other_by_rows(old: Release) {
     let script = "CREATE TABLE t(id INTEGER PRIMARY KEY, a); INSERT INTO t(a) VALUES (1);
         INSERT INTO t(a) VALUES (2) RETURNING id; UPDATE t SET a = 3 WHERE id = 1; SELECT sum(a) FROM t";
     let current = Release::current();
-    for (server, client, uses_rows) in
-        [(&old, &old, true), (&current, &old, false), (&current, &current, true)]
-    {
+    for (server, client) in [(&old, &current), (&current, &old)] {
         let server = Pagefold::serve_release(server, &["--force-rows"]);
         let load = format!(".load {}", client.extension.display());
         let arguments = [":memory:", &load, ".open file:shop?vfs=pagefold", script];
         assert_eq!(output(server.client("sqlite3").args(arguments)).trim(), "2\n5");
-        assert_eq!(row_commits(&server, "shop") > 0, uses_rows);
+        assert!(row_commits(&server, "shop") > 0);
     }
 }
 
-#[test]
-fn old_writers_by_pages_and_new_ones_by_rows_are_serializable_together() {
-    let Some(old) = Release::earlier(ProtocolVersion::V3) else { return };
+fn old_writers_and_new_ones_are_serializable_together(old: Release) {
     let server = Pagefold::serve_with(&["--force-rows"]);
     let mut load = MixedLoad::start(&old, &server.url, &["shop"]);
     for validation in ["rows", "columns"] {

@@ -1,4 +1,4 @@
-//! Servers of several releases on one commit store.
+//! Servers of two releases on one commit store.
 
 use std::fs;
 use std::process::{Child, Command, Stdio};
@@ -7,13 +7,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use pagefold_client::{Admin, At, Client, Connection, Settings, Target};
-use pagefold_protocol::ProtocolVersion;
 use pagefold_store::{CommitStore, Etcd, Op, Write};
 use pagefold_tests::{MixedLoad, Pagefold, Ports, Release, Sql, binary, connect, output};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
-use crate::{assert_cannot_start, is_upgraded};
+use crate::{SHUT_OUT, assert_cannot_start, is_upgraded};
 
 const DATABASES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 
@@ -94,51 +93,7 @@ fn wait_until(what: &str, holds: impl Fn() -> bool) {
     }
 }
 
-fn can_set_loose_ids(server: &Pagefold) -> bool {
-    server.client(binary()).args(["set", DATABASES[0], "ids", "loose"]).output().unwrap().status.success()
-}
-
-fn ids_of_new_database(server: &Pagefold, name: &str) -> String {
-    server.open(name).execute_batch("CREATE TABLE IF NOT EXISTS t(x)").unwrap();
-    let info: serde_json::Value = serde_json::from_str(&server.command(&["info", name, "--json"])).unwrap();
-    info["ids"].as_str().unwrap().into()
-}
-
-#[test]
-fn three_releases_run_side_by_side_and_each_is_shut_out_once_its_last_server_has_left() {
-    let [Some(oldest), Some(older)] = [ProtocolVersion::V2, ProtocolVersion::V3].map(Release::earlier) else {
-        return;
-    };
-    let (stores, current) = (Stores::start(), Release::current());
-    let [mut first, mut second, last] =
-        [(&oldest, 0), (&older, 1), (&current, 0)].map(|(release, home)| stores.serve(release, home));
-    let mut load = MixedLoad::start(&oldest, &url_of(&[&first, &second, &last]), &DATABASES);
-    assert!(!can_set_loose_ids(&last));
-
-    first.stop();
-    first.start_release(&current);
-    wait_until("version 3 is complete", || can_set_loose_ids(&last));
-    load.progress();
-    assert!(!is_upgraded(&last));
-    assert_eq!(ids_of_new_database(&last, "during"), "exact");
-    for setting in [["ids", "declared"], ["validation", "columns"]] {
-        let set = last.client(binary()).args(["set", "during"]).args(setting).output().unwrap();
-        assert!(!set.status.success());
-    }
-    assert_cannot_start(&oldest, &second.path("stray"), &stores.arguments(1));
-
-    second.stop();
-    [&first, &last].into_iter().for_each(wait_until_upgraded);
-    load.check();
-    assert_eq!(["during", "after"].map(|name| ids_of_new_database(&last, name)), ["exact", "exact"]);
-    last.command(&["set", "after", "ids", "declared"]);
-    // The previous release's command has no word for that or for this, and still works.
-    last.command(&["set", "after", "validation", "columns"]);
-    output(last.client(&older.binary).args(["info", "after"]));
-    assert_cannot_start(&older, &second.data(), &stores.arguments(1));
-}
-
-pagefold_tests::test_earlier_releases!(
+pagefold_tests::test_previous_release!(
     servers_are_upgraded_one_at_a_time_under_old_and_new_clients,
     an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes,
     a_server_that_starts_after_an_old_one_has_left_gives_it_time_to_stop,
@@ -167,14 +122,9 @@ fn servers_are_upgraded_one_at_a_time_under_old_and_new_clients(previous: Releas
             output(first.client(&previous.binary).args(["gc", name]));
         }
         assert!(release.binary == previous.binary || !is_upgraded(&first));
-        // What version 3 added needs no more than that every server has version 3.
-        let has_settings = previous.version >= ProtocolVersion::V3;
-        assert_eq!(can_set_loose_ids(&first), has_settings);
-        assert!(first.command(&["info", DATABASES[0]]).contains(if has_settings {
-            "loose"
-        } else {
-            "exact"
-        }));
+        // What the previous release has stays on meanwhile.
+        first.command(&["set", DATABASES[0], "ids", "declared"]);
+        assert!(first.command(&["info", DATABASES[0]]).contains("declared"));
         last.start();
         load.progress();
     }
@@ -193,7 +143,7 @@ fn servers_are_upgraded_one_at_a_time_under_old_and_new_clients(previous: Releas
     for name in DATABASES {
         output(first.client(&previous.binary).args(["verify", name]));
     }
-    assert_cannot_start(&previous, &second.data(), &stores.arguments(1));
+    assert_cannot_start(&previous, &second.data(), &stores.arguments(1), SHUT_OUT);
 }
 
 fn an_old_server_that_was_given_up_for_dead_can_own_nothing_when_it_wakes(previous: Release) {
