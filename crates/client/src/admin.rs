@@ -99,12 +99,9 @@ impl Admin {
 
     /// A database's settings.
     pub fn settings(&self, name: &str) -> Result<DatabaseSettings, Error> {
-        match self.manage(name, Manage::Settings) {
-            Ok(Answer::Admin(admin::Answer::Settings(settings))) => Ok(settings),
-            Ok(_) => Err(Error::unexpected_answer()),
-            // Nothing can be set while any server has the previous release.
-            Err(_) if self.has_old_owner(name)? => Ok(DatabaseSettings::default()),
-            Err(error) => Err(error),
+        match self.manage(name, Manage::Settings)? {
+            Answer::Admin(admin::Answer::Settings(settings)) => Ok(settings),
+            _ => Err(Error::unexpected_answer()),
         }
     }
 
@@ -132,18 +129,13 @@ impl Admin {
     pub fn action_log(&self, since: Timestamp) -> Result<Vec<LogPart>, Error> {
         let (network, mut all, mut after) = (&self.client.process()?.network, Vec::new(), None);
         loop {
-            let answer = match network.ask_any(Cluster::ActionLog { since, after: after.clone() })? {
-                // The server may have the previous release. If not, it will refuse this too.
-                Err(_) => network.ask_any(Cluster::Actions { since, after })??,
-                Ok(answer) => answer,
-            };
-            let parts;
-            (parts, after) = match answer {
-                admin::Answer::ActionLog(parts, next) => (parts, next),
-                admin::Answer::Actions(actions, next) => (vec![LogPart::Recent(actions)], next),
-                _ => return Err(Error::unexpected_answer()),
+            let admin::Answer::ActionLog(parts, next) =
+                network.ask_any(Cluster::ActionLog { since, after })??
+            else {
+                return Err(Error::unexpected_answer());
             };
             all.extend(parts);
+            after = next;
             if after.is_none() {
                 return Ok(all);
             }
@@ -183,17 +175,10 @@ impl Admin {
 
     /// How one database's writers have been validated.
     pub fn validation(&self, name: &str) -> Result<ValidationReport, Error> {
-        match self.manage(name, Manage::Validation) {
-            Ok(Answer::Admin(admin::Answer::Validation(report))) => Ok(report),
-            Ok(_) => Err(Error::unexpected_answer()),
-            // The previous release knows nothing of rows.
-            Err(_) if self.has_old_owner(name)? => Ok(ValidationReport::default()),
-            Err(error) => Err(error),
+        match self.manage(name, Manage::Validation)? {
+            Answer::Admin(admin::Answer::Validation(report)) => Ok(report),
+            _ => Err(Error::unexpected_answer()),
         }
-    }
-
-    fn has_old_owner(&self, name: &str) -> Result<bool, Error> {
-        Remote::open(&self.client.process()?.network, &name.parse()?, false, |remote, _| Ok(remote.is_old()))
     }
 
     /// The [`Admin::activity`] of every database that has an owner, with its address. A server that is down adds none.

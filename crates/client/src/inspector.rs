@@ -9,7 +9,7 @@ use pagefold_format::{Page, PageNo, PageSet, Timestamp, Version};
 use pagefold_protocol::admin::{self, MAX_ENTRIES, Manage};
 use pagefold_protocol::audit::{Finding, Gap, Inquiry};
 use pagefold_protocol::transaction::{self, Snapshot};
-use pagefold_protocol::{Answer, Name, ProtocolVersion};
+use pagefold_protocol::{Answer, Name};
 
 use crate::net::{Network, Outcome, Remote};
 use crate::{At, Attested, Error, Info, Trace};
@@ -90,20 +90,7 @@ impl Inspector {
 
     /// Some of the commits between two versions, from the newest on. There are none only if none is kept.
     fn log(&mut self, newest: Version, oldest: Version) -> Result<Vec<Attested>, Error> {
-        if !self.has_old_owner()? {
-            return self.attested(Inquiry::Log { newest, oldest });
-        }
-        let request =
-            Manage::Log { from: At::Version(newest.min(self.info.head.version)), limit: MAX_ENTRIES };
-        let anonymous = |entry| Attested { entry, author: Default::default(), proof: None };
-        match ask(&self.network, &mut self.remote, request) {
-            Ok(admin::Answer::Log(all)) => {
-                Ok(all.into_iter().take_while(|it| it.version >= oldest).map(anonymous).collect())
-            }
-            Ok(_) => Err(Error::unexpected_answer()),
-            Err(Error::NotFound(_)) => Ok(Vec::new()),
-            Err(error) => Err(error),
-        }
+        self.attested(Inquiry::Log { newest, oldest })
     }
 
     /// Every kept commit between two versions, newest first.
@@ -128,9 +115,7 @@ impl Inspector {
 
     /// The commit that made a version.
     pub fn commit(&mut self, version: Version) -> Result<Attested, Error> {
-        let is_old = self.has_old_owner()?;
-        let mut found = if is_old { self.log(version, version) } else { self.commits(&[version]) }?;
-        found.pop().ok_or_else(Error::unexpected_answer)
+        self.commits(&[version])?.pop().ok_or_else(Error::unexpected_answer)
     }
 
     /// The same for many.
@@ -147,13 +132,11 @@ impl Inspector {
         self.versions(Inquiry::Timeline(times))
     }
 
-    /// The stretches of history that were lost, oldest first. An owner of an older release tells of none.
+    /// The stretches of history that were lost, oldest first.
     pub fn gaps(&mut self) -> Result<Vec<Gap>, Error> {
-        match self.inquire(Inquiry::Gaps) {
-            Ok(Finding::Gaps(gaps)) => Ok(gaps),
-            Ok(_) => Err(Error::unexpected_answer()),
-            Err(error) if error.is_too_old() => Ok(Vec::new()),
-            Err(error) => Err(error),
+        match self.inquire(Inquiry::Gaps)? {
+            Finding::Gaps(gaps) => Ok(gaps),
+            _ => Err(Error::unexpected_answer()),
         }
     }
 
@@ -178,30 +161,9 @@ impl Inspector {
         }
     }
 
-    /// The last version that came in through a recovery, as all before it did, or else 0. An owner from before version
-    /// 4 does not say.
+    /// The last version that came in through a recovery, as all before it did, or else 0.
     pub fn last_recovered(&mut self) -> Result<Version, Error> {
-        if self.owner_version()? < ProtocolVersion::V4 {
-            return Ok(Version(0));
-        }
         self.versions(Inquiry::LastRecovered)?.pop().ok_or_else(Error::unexpected_answer)
-    }
-
-    /// The release that the owner runs. A broken link is no sign of an old one.
-    pub fn owner_version(&mut self) -> Result<ProtocolVersion, Error> {
-        loop {
-            match self.remote.version() {
-                ProtocolVersion::V2 if !self.remote.is_old() => {
-                    ask(&self.network, &mut self.remote, Manage::Info)?
-                }
-                version => return Ok(version),
-            };
-        }
-    }
-
-    /// Whether the owner runs the release that had no authors and no digests.
-    fn has_old_owner(&mut self) -> Result<bool, Error> {
-        Ok(self.owner_version()? < ProtocolVersion::V3)
     }
 
     fn attested(&mut self, inquiry: Inquiry) -> Result<Vec<Attested>, Error> {

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::row::Chain;
 use pagefold_format::{Label, PageNo, PageSet, Version, free_list, header};
+use pagefold_protocol::Answer;
 use pagefold_protocol::admin::{self, Manage};
-use pagefold_protocol::{Answer, ProtocolVersion};
 use pagefold_transaction::Plan;
 
 use crate::context::TransactionContext;
@@ -31,20 +31,13 @@ impl Admin {
         }
         // Most of the search is done before others have to wait.
         let mut pages = self.differences(name, past.version(), live.version())?;
-        // A cluster that is not yet upgraded has neither notes nor a log of its own.
         let mut inspector = self.inspect(name)?;
-        let is_upgraded = inspector.commit(live.version()).is_ok_and(|head| head.proof.is_some());
-        live.set_note(
-            is_upgraded.then(|| Label::truncated(&format!("restore to version {}", past.version()))),
-        );
+        live.set_note(Some(Label::truncated(&format!("restore to version {}", past.version()))));
         let (mut searched, deadline) = (live.version(), Instant::now() + LONGEST_WAIT);
         let mut busy_handler = || deadline.checked_duration_since(Instant::now());
         loop {
             live.begin(Purpose::Bulk, &mut busy_handler)?;
-            pages |= match live.server_version() >= ProtocolVersion::V3 {
-                true => inspector.changed(searched, live.version())?,
-                false => self.differences(name, searched, live.version())?,
-            };
+            pages |= inspector.changed(searched, live.version())?;
             searched = live.version();
             let outcome = overwrite(&mut live, &mut past, pages.clone());
             match outcome.and_then(|()| save_directly_after(&mut live, searched, &mut busy_handler)) {

@@ -6,11 +6,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use pagefold_format::{Epoch, Page, PageNo, Version};
+use pagefold_protocol::Refusal;
 use pagefold_protocol::rows::ValidationMode;
 use pagefold_protocol::transaction::{
     AbortReason, AdvisoryLock, Answer, Changes, Fetched, LockName, Lookup, Request, Snapshot, Want,
 };
-use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_transaction::ReadSet;
 
 use crate::cache::{Head, Moment};
@@ -183,11 +183,6 @@ impl ClientSession {
         self.stats.cache_misses += 1;
         self.process.cache.insert(self.remote.database(), number, fetched.clone());
         Ok(fetched.content)
-    }
-
-    /// Whether the owner is known to take requests about rows.
-    pub fn has_rows(&self) -> bool {
-        self.remote.version() >= ProtocolVersion::V3
     }
 
     /// Notes what the owner tells writers about rows, for the next transaction's sake.

@@ -1,11 +1,14 @@
 //! How messages are laid on a byte stream.
 //!
 //! A client first sends [`GREETING`], without waiting for the server's. A server sends [`MAGIC`] at once, and the rest
-//! of the greeting only to a client that has named a later version than 2. Frames follow: the body's length
-//! and a request id, each four bytes in little-endian order, and then the body in postcard's encoding.
+//! of the greeting once the client has named its version. Frames follow: the body's length and a request id, each four
+//! bytes in little-endian order, and then the body in postcard's encoding.
 //!
-//! Neither side sends a message that is newer than the other's version. A peer of version 2 does not say which it
-//! is, and shows it by starting with an ordinary frame. So agreeing on a version takes no round trip.
+//! Neither side sends a message that is newer than the other's version. What [`ProtocolVersion::OLDEST`] has may be sent
+//! before the other's is known, so agreeing on a version takes no round trip. A peer that names an older one is refused.
+//!
+//! A script may leave its version out, and send ordinary frames after [`MAGIC`]. It is answered as one of the oldest
+//! version, and is sent no frame that it has not asked for.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -15,8 +18,7 @@ use crate::ProtocolVersion;
 /// How a stream starts. The number is that of the framing, which peers must agree on.
 pub const MAGIC: [u8; 9] = *b"pagefold\x02";
 
-/// A frame that wants no response, up to its last byte, which is the sender's [`ProtocolVersion`]. To a server
-/// of version 2 it is a pin on no database, and to such a client a refusal of no request. Both ignore it.
+/// A frame that wants no response, up to its last byte, which is the sender's [`ProtocolVersion`].
 const HELLO: [u8; 17] = *b"\x0a\0\0\0\0\0\0\0\x01\0\0\0hello";
 
 /// What each side sends first: the framing's name and number, and a frame with its protocol version.
@@ -52,6 +54,9 @@ pub enum FrameError {
     /// The greeting names another version.
     #[error("the other side speaks protocol version {0}, which this release does not; upgrade the older")]
     Version(u8),
+    /// A server's version is older than [`ProtocolVersion::OLDEST`].
+    #[error("the server is older than protocol version {}; upgrade it", ProtocolVersion::OLDEST)]
+    OldServer,
     /// The greeting is [`WANTS_TLS`].
     #[error("the server takes only TLS; start the URL with pagefolds://")]
     WantsTls,
@@ -98,6 +103,7 @@ pub struct Decoder {
     unwanted: usize,
     greeted: bool,
     version: Option<ProtocolVersion>,
+    has_named_version: bool,
 }
 
 impl Decoder {
@@ -170,6 +176,11 @@ impl Decoder {
         self.version
     }
 
+    /// Whether the other side has said which version it has.
+    pub fn has_named_version(&self) -> bool {
+        self.has_named_version
+    }
+
     /// The next frame, if all of it has arrived.
     pub fn frame<T: DeserializeOwned>(&mut self) -> Result<Option<Frame<T>>, FrameError> {
         if !self.is_greeted()? {
@@ -184,12 +195,12 @@ impl Decoder {
         let Some(body) = rest.get(..length) else { return Ok(None) };
         if self.version.is_none() {
             if let Some(&[theirs, ..]) = self.buffer[self.start..self.end].strip_prefix(&HELLO) {
-                self.version =
-                    Some(ProtocolVersion(theirs).clamp(ProtocolVersion::V2, ProtocolVersion::CURRENT));
+                self.version = Some(ProtocolVersion(theirs).min(ProtocolVersion::CURRENT));
+                self.has_named_version = true;
                 self.start += HEADER + length;
                 return self.frame();
             }
-            self.version = Some(ProtocolVersion::V2);
+            self.version = Some(ProtocolVersion::OLDEST);
         }
         let message = postcard::from_bytes(body)?;
         self.start += HEADER + length;
@@ -276,12 +287,12 @@ mod tests {
         let later = [&MAGIC[..], &HELLO, &[200]].concat();
         let current = ProtocolVersion::CURRENT;
         for (greeting, version) in
-            [(&MAGIC[..], ProtocolVersion::V2), (&GREETING, current), (&later, current)]
+            [(&MAGIC[..], ProtocolVersion::OLDEST), (&GREETING, current), (&later, current)]
         {
             let mut decoder = Decoder::default();
             decoder.extend(&[greeting, &encode(7, &"first").unwrap()].concat());
             assert_eq!(decoder.frame::<String>().unwrap().unwrap().message, "first");
-            assert_eq!(decoder.version(), Some(version));
+            assert_eq!((decoder.version(), decoder.has_named_version()), (Some(version), greeting != MAGIC));
         }
     }
 

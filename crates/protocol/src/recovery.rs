@@ -139,13 +139,6 @@ pub enum Request {
     },
 }
 
-impl Request {
-    /// Whether it follows from a choice of which history is to come back.
-    pub fn takes_over(&self) -> bool {
-        matches!(self, Self::Fence(_) | Self::Reserve { .. } | Self::Adopt { .. })
-    }
-}
-
 /// What those requests return.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {

@@ -28,6 +28,8 @@ impl ProtocolVersion {
     pub const V4: Self = Self(4);
     /// The version after that.
     pub const V5: Self = Self(5);
+    /// The oldest whose programs this release works with. The data of every version opens.
+    pub const OLDEST: Self = Self::V4;
     /// This release's.
     pub const CURRENT: Self = Self::V5;
 }

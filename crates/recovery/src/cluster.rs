@@ -42,8 +42,8 @@ impl Cluster {
             Ok(Answer::Time { certain, agreed }) => {
                 Ok(Now { certain: certain.min(wall), earliest: agreed.min(wall), latest: agreed.max(wall) })
             }
-            Err(error) if !error.is_too_old() => Err(error),
-            _ => Ok(wall.into()),
+            Ok(_) => Err(Error::unexpected_answer()),
+            Err(error) => Err(error),
         }
     }
 

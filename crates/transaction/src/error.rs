@@ -3,9 +3,6 @@
 use pagefold_format::PageNo;
 use pagefold_protocol::{BadName, Name, Refusal};
 
-/// What is said of a server that does not know a request.
-pub const TOO_OLD: &str = "runs an older release, which cannot do that; upgrade it";
-
 /// Why an operation failed. Only [`Error::Unknown`] leaves any doubt about what was saved.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -46,11 +43,6 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether the request was not sent, because its server's release does not know it.
-    pub fn is_too_old(&self) -> bool {
-        matches!(self, Self::Unavailable(why) if why.ends_with(TOO_OLD))
-    }
-
     /// Another writer has committed since the transaction began, and so it can't take the exclusive lock.
     pub fn overtaken() -> Self {
         Self::Busy("another writer has committed since this one began".into())

@@ -28,7 +28,7 @@ mod write_set;
 
 pub use blocks::{OpenSpillFile, SpillFile};
 pub use commit::{Conversion, Parcel, Plan, Saved};
-pub use error::{Error, TOO_OLD};
+pub use error::Error;
 pub use file::{Advisor, Context, Event, FileState, Movable, PageSource};
 pub use read_set::ReadSet;
 pub use rows::{

@@ -18,8 +18,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Info { listing, owner, epoch, head, oldest, retention, stored_bytes, .. } =
         admin.info(args.name.as_str())?;
     let [validation, ids] = admin.settings(args.name.as_str())?.each().map(|setting| setting.words().1);
-    // A server of the previous release knows no holds.
-    let hold = admin.hold(args.name.as_str(), None).unwrap_or(None);
+    let hold = admin.hold(args.name.as_str(), None)?;
     args.format.record(json!({
         "name": listing.name,
         "id": listing.id.to_string(),

@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use pagefold_client::note::with_suffix;
-use pagefold_client::{Admin, At, Attested, Inspector, Name, ProtocolVersion};
+use pagefold_client::{Admin, At, Attested, Inspector, Name};
 use pagefold_format::Timestamp;
 use pagefold_format::proof::Digest;
 use pagefold_inspect::action_log::{ActionLog, Coverage};
@@ -62,8 +62,7 @@ pub fn run(Args { name, cluster, file, digest, all, when }: Args) -> anyhow::Res
             chain.version
         );
     }
-    let has_checked_indexes = all && inspector.owner_version()? >= ProtocolVersion::V4;
-    if has_checked_indexes {
+    if all {
         admin.verify_indexes(name.as_str())?;
     }
     let versions_read = match chain.as_ref().filter(|_| all) {
@@ -99,9 +98,6 @@ pub fn run(Args { name, cluster, file, digest, all, when }: Args) -> anyhow::Res
         print(format!(
             "The commits after those, up to version {last_recovered}, came in through a recovery."
         ))?;
-    }
-    if all && !has_checked_indexes {
-        print("The database's server has an earlier release, which cannot check the history's indexes.")?;
     }
     match versions_read {
         Some(Checked { count, oldest: Some(last) }) if last > oldest => print(format!(

@@ -64,13 +64,8 @@ impl Connection {
         let seen = self.session.seen();
         if let Some((writer_hints, seen)) =
             writer_hints.zip(seen).filter(|_| !self.is_unproven && may_use_rows)
-            && self.session.has_rows()
         {
-            let begun = self.begin_writing(purpose, writer_hints, seen, opening, busy_handler);
-            // During an upgrade the database may just have moved to a server that is still old.
-            if begun.is_ok() || self.session.has_rows() {
-                return begun;
-            }
+            return self.begin_writing(purpose, writer_hints, seen, opening, busy_handler);
         }
         let was_new = seen.is_none() || self.is_unproven;
         let mut take_snapshot = |this: &mut Self| match is_locking {
@@ -98,7 +93,6 @@ impl Connection {
         if was_new
             && may_use_rows
             && matches!(&self.state, State::Active(active) if active.advice.turn.can_move())
-            && self.session.has_rows()
         {
             self.deactivate();
             return self.begin(purpose, busy_handler);

@@ -386,7 +386,7 @@ impl Connection {
 
     /// What the database's owner understands. It is exact from a transaction's first answer until a failover.
     pub fn server_version(&self) -> ProtocolVersion {
-        self.own_session().map_or(ProtocolVersion::V2, |session| session.remote.version())
+        self.own_session().map_or(ProtocolVersion::OLDEST, |session| session.remote.version())
     }
 
     /// What this connection's commits keep beside their token's subject.

@@ -6,11 +6,11 @@
 use std::time::Instant;
 
 use pagefold_format::{CommitId, PageNo, PageSet};
+use pagefold_protocol::Refusal;
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, Rows};
 use pagefold_protocol::transaction::{
     AbortReason, Answer, BATCH_BYTES, Batch, Changes, Commit, Fetched, Request, Snapshot,
 };
-use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_transaction::{Conversion, FileState, PageSource, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
@@ -57,7 +57,6 @@ impl TransactionContext<'_> {
     pub fn check_lock(&mut self, transaction: &Transaction) -> Result<(), Error> {
         let is_counted_on = self.reservation.is_held && self.reservation.is_insisted_on;
         if !is_counted_on
-            || self.is_before(ProtocolVersion::V4)
             || self.session.remote.has_lock_still()?
             || self.newest_snapshot()?.version == transaction.latest().version
         {
@@ -225,9 +224,7 @@ impl TransactionContext<'_> {
         };
         let Rows { ranges, max_rowids, changes } = plan.rows();
         let request = match ranges.is_empty() && max_rowids.is_empty() && changes.is_empty() {
-            _ if self.reservation.is_insisted_on && !self.session.remote.is_before(ProtocolVersion::V4) => {
-                Request::CommitLocked(commit, plan.rows().clone())
-            }
+            _ if self.reservation.is_insisted_on => Request::CommitLocked(commit, plan.rows().clone()),
             true => Request::Commit(commit),
             false => Request::CommitRows(commit, plan.rows().clone()),
         };

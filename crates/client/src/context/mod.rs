@@ -6,8 +6,8 @@ mod needs;
 mod statement;
 
 use pagefold_format::{Page, PageNo, PageSet, Version};
+use pagefold_protocol::At;
 use pagefold_protocol::transaction::{AdvisoryLock, Answer, Fetched, Request, Snapshot, Want};
-use pagefold_protocol::{At, ProtocolVersion};
 use pagefold_transaction::{FileState, Movable, PageSource};
 
 use crate::advice::{TransactionAdvice, Turn};
@@ -195,10 +195,6 @@ impl PageSource for TransactionContext<'_> {
             Answer::Begun { snapshot, .. } => Ok(snapshot),
             _ => Err(Error::unexpected_answer()),
         }
-    }
-
-    fn is_before(&self, version: ProtocolVersion) -> bool {
-        self.session.remote.is_before(version)
     }
 
     fn lock_page(&mut self, file: &mut Movable<'_>, number: PageNo) -> Result<Option<Page>, Error> {

@@ -52,7 +52,7 @@ impl StatementAdvisor<'_, '_, '_> {
         needs.keys.truncate(MOST_NEEDS);
         for assignment in &access_set.assignments {
             let counter = counter_of(assignment, self.statement.program.sequence_root());
-            if self.planner.may_have_loose_ids(&counter, self.context) && self.is_on_trial(&counter) {
+            if self.planner.may_have_loose_ids(&counter) && self.is_on_trial(&counter) {
                 continue;
             }
             let prediction = self.prediction(|prediction| *prediction.ids(counter.table));
@@ -95,7 +95,7 @@ impl StatementAdvisor<'_, '_, '_> {
     /// Exact ids keep every promise that loose ones do, so a statement that could meet its mark takes those.
     fn wants_loose_ids(&self, counter: &Counter, access_set: &AccessSet) -> bool {
         let reads_to_the_end = tables_read_to_the_end(access_set).any(|table| table == counter.table);
-        self.planner.may_have_loose_ids(counter, self.context)
+        self.planner.may_have_loose_ids(counter)
             && !access_set.may_give_rowid(counter.table)
             && (counter.sequence.is_some() || self.may_be_marked(counter) && !reads_to_the_end)
     }

@@ -48,7 +48,7 @@ impl TransactionContext<'_> {
         self.advice.rows.kind.get_or_insert(fingerprint);
         if let Some(Opening { needs, grant, .. }) = opening {
             self.advice.rows.take_grant(self.session, fingerprint, &needs, &grant);
-            planner.take_opening_grant(needs.ids, &grant, self);
+            planner.take_opening_grant(needs.ids, &grant);
         }
         let mut advisor = StatementAdvisor { context: self, planner, statement };
         let planned = plan(&mut advisor, environment, busy_handler);

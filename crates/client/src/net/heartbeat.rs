@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::transaction::LockName;
-use pagefold_protocol::{Handle, ProtocolVersion, Request, frame, transaction};
+use pagefold_protocol::{Handle, Request, frame, transaction};
 
 use super::background;
 use super::confidence::Confidence;
@@ -225,7 +225,6 @@ impl KeptLock {
 fn send(messages: &[Message]) {
     for (link, database, handle, beat) in messages {
         let request = match beat {
-            Beat::Alive if link.version() < Some(ProtocolVersion::V4) => continue,
             Beat::Alive => transaction::Request::Heartbeat,
             Beat::Renewal => transaction::Request::Renew,
         };

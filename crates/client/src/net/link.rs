@@ -91,7 +91,10 @@ impl Link {
 
     /// What stands for the response to a request that the server would not understand, and so is not sent.
     pub fn too_old(&self) -> Refusal {
-        Refusal::Unavailable(format!("{} {}", self.address, pagefold_transaction::TOO_OLD))
+        Refusal::Unavailable(format!(
+            "{} runs an older release, which cannot do that; upgrade it",
+            self.address
+        ))
     }
 
     /// Makes room for a response, and returns its id. Follow it with [`Link::forget`].
@@ -244,7 +247,11 @@ impl Link {
 
     fn deliver(&self, decoder: &mut Decoder) -> Result<(), FrameError> {
         while let Some(frame) = decoder.frame()? {
-            self.version.get_or_init(|| decoder.version().expect("a frame has come"));
+            let version = decoder.version().expect("a frame has come");
+            if version < ProtocolVersion::OLDEST || !decoder.has_named_version() {
+                return Err(FrameError::OldServer);
+            }
+            self.version.get_or_init(|| version);
             let sleeper = lock(&self.state).put(frame);
             if let Some(thread) = sleeper {
                 thread.unpark();

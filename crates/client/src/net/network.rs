@@ -122,7 +122,7 @@ impl Network {
                 self.hurry_if_unreached(deadline);
             }
         })?;
-        if request.since() > ProtocolVersion::V2
+        if request.since() > ProtocolVersion::OLDEST
             && request.since() > Call::version_of(&link).inspect_err(|_| self.suspect(address))?
         {
             return Ok(Err(link.too_old()));

@@ -139,17 +139,7 @@ impl Remote {
 
     /// What the owner understands. Until it is found and has answered something, this assumes the least.
     pub fn version(&self) -> ProtocolVersion {
-        self.route.current().and_then(|link| link.version()).unwrap_or(ProtocolVersion::V2)
-    }
-
-    /// Whether the owner is known not to understand `version`.
-    pub fn is_before(&self, version: ProtocolVersion) -> bool {
-        self.route.current().and_then(|link| link.version()).is_some_and(|theirs| theirs < version)
-    }
-
-    /// Whether the owner is known to run the previous release.
-    pub fn is_old(&self) -> bool {
-        self.route.current().and_then(|link| link.version()) == Some(ProtocolVersion::V2)
+        self.route.current().and_then(|link| link.version()).unwrap_or(ProtocolVersion::OLDEST)
     }
 
     /// Sends a request that is safe to repeat until it is answered.
@@ -219,7 +209,7 @@ impl Remote {
     fn tell_as(&mut self, handle: Handle, request: &transaction::Request) {
         let request = Request::Transaction(self.route.id, handle, request);
         if let Some(link) = self.route.current()
-            && request.since() <= link.version().unwrap_or(ProtocolVersion::V2)
+            && request.since() <= link.version().unwrap_or(ProtocolVersion::OLDEST)
         {
             self.traffic.bytes_sent += link.send(frame::ONE_WAY, &request).unwrap_or(0) as u64;
         }
@@ -282,7 +272,7 @@ impl Remote {
     /// from its question, since nothing tells how long it has lain unread.
     pub fn confirm_grant(&mut self, name: LockName, mut asked: Instant) -> Result<bool, Error> {
         for _ in 0..MOST_CONFIRMATIONS {
-            if asked.elapsed() < SURELY_HELD || self.is_before(ProtocolVersion::V4) {
+            if asked.elapsed() < SURELY_HELD {
                 break;
             }
             asked = Instant::now();
@@ -328,7 +318,7 @@ impl Remote {
 
     /// Whether a commit is owed, and the owner says that it still keeps the reservation for it. No timeout applies then.
     pub fn is_commit_owed(&mut self) -> bool {
-        if !self.has_answered() || self.is_before(ProtocolVersion::V4) {
+        if !self.has_answered() {
             return false;
         }
         let request = transaction::Request::ConfirmReservation;
@@ -402,9 +392,7 @@ impl Remote {
         version: ProtocolVersion,
         deadline: &mut Deadline,
     ) -> Result<Arc<Link>, Error> {
-        // Only from version 3 on is the server asked which it has.
-        let least = if self.claim.is_some() { ProtocolVersion::V3 } else { ProtocolVersion::V2 };
-        let link = self.link_for(version.max(least), deadline)?;
+        let link = self.link_for(version, deadline)?;
         if let Some((name, last)) = &mut self.claim
             && !std::mem::replace(last, Arc::downgrade(&link)).ptr_eq(last)
         {
@@ -418,7 +406,7 @@ impl Remote {
     fn link_for(&self, version: ProtocolVersion, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
         loop {
             let link = self.route.link(&self.network, deadline)?;
-            if version == ProtocolVersion::V2 {
+            if version == ProtocolVersion::OLDEST {
                 return Ok(link);
             }
             match Call::version_of(&link) {
@@ -550,10 +538,23 @@ mod tests {
     fn a_new_request_gets_a_link_only_to_an_owner_that_understands_it() {
         let link =
             |remote: &Remote, version| remote.link_for(version, &mut remote.network.deadline()).map(drop);
-        let (old, new) = (line_to(b"pagefold\x02"), line_to(&frame::GREETING));
-        assert!(link(&old, ProtocolVersion::V3).unwrap_err().to_string().contains("older release"));
-        assert_eq!(link(&old, ProtocolVersion::V2), Ok(()));
-        assert_eq!(link(&new, ProtocolVersion::V3), Ok(()));
-        assert_eq!([old.version(), new.version()], [ProtocolVersion::V2, ProtocolVersion::CURRENT]);
+        let (old, new) = (line_to(&greeting_of(ProtocolVersion::V4)), line_to(&frame::GREETING));
+        assert!(link(&old, ProtocolVersion::V5).unwrap_err().to_string().contains("older release"));
+        assert_eq!(link(&old, ProtocolVersion::V4), Ok(()));
+        assert_eq!(link(&new, ProtocolVersion::V5), Ok(()));
+        assert_eq!([old.version(), new.version()], [ProtocolVersion::V4, ProtocolVersion::CURRENT]);
+    }
+
+    #[test]
+    fn no_answer_is_taken_from_a_server_before_version_4() {
+        for greeting in [frame::MAGIC.to_vec(), greeting_of(ProtocolVersion::V3)] {
+            let mut remote = line_to(&greeting);
+            let outcome = remote.ask_once(&transaction::Request::Renew, &mut remote.network.deadline());
+            assert!(matches!(outcome, Outcome::Lost(why) if why.ends_with("version 4; upgrade it")));
+        }
+    }
+
+    fn greeting_of(version: ProtocolVersion) -> Vec<u8> {
+        [frame::GREETING.split_last().unwrap().1, &[version.0]].concat()
     }
 }

@@ -132,7 +132,6 @@ pub async fn recover(
         let _ = cluster.step(mend).await;
     }
     match cluster.step(Request::Lock).await {
-        Err(error) if error.is_too_old() => return work(None).await,
         // The lock needs every cell, and no database's safety rests on it.
         Err(error @ pagefold_client::Error::Unavailable(_)) => {
             return work(Some(error.into())).await;

@@ -243,7 +243,7 @@ impl Inbox<'_> {
             if let Some(denial) = self.client_session.authorization.denial()
                 && !std::mem::replace(&mut has_warned, true)
             {
-                send_unasked(self.outbox, self.decoder.version(), &Err(denial));
+                send_unasked(self.outbox, self.decoder.has_named_version(), &Err(denial));
             }
             if !self.take_turn().await? {
                 self.receive().await?;
@@ -297,7 +297,8 @@ impl Inbox<'_> {
             self.decoder.filled(std::mem::take(&mut self.unopened));
             return Ok(());
         };
-        let slice = await_slice(&self.tenant, self.reactor, self.outbox, self.decoder.version()).await;
+        let slice =
+            await_slice(&self.tenant, self.reactor, self.outbox, self.decoder.has_named_version()).await;
         // A handshake is dear, and after a stall most of those that wait have been given up.
         if self.decoder.version().is_none() && has_hung_up(&self.socket) {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -349,7 +350,7 @@ impl Inbox<'_> {
             return Err(no_room());
         }
         let id = self.decoder.skip().ok_or_else(no_room)?;
-        self.client_session.refuse_unread(id, self.decoder.version().unwrap_or(ProtocolVersion::V2));
+        self.client_session.refuse_unread(id, self.decoder.version().unwrap_or(ProtocolVersion::OLDEST));
         Ok(())
     }
 
@@ -360,7 +361,7 @@ impl Inbox<'_> {
     async fn take_turn(&mut self) -> io::Result<bool> {
         let (tenant, asked) = (self.tenant.clone(), Instant::now());
         let was_stranger = self.client_session.authorization.is_unauthenticated();
-        let slice = await_slice(&tenant, self.reactor, self.outbox, self.decoder.version()).await;
+        let slice = await_slice(&tenant, self.reactor, self.outbox, self.decoder.has_named_version()).await;
         let (has_waited, mut handled) = (asked.elapsed() > TIME_SLICE, self.handle_one());
         let was_any = handled == Ok(true);
         // A stranger's token makes the requests behind it another tenant's.
@@ -377,8 +378,7 @@ impl Inbox<'_> {
         // This is counted before the request is passed on, since another thread may answer that at once.
         let frame = measure(self.tenant.throttle.as_deref(), || self.decoder.frame());
         let version = self.decoder.version();
-        // A client of version 2 is sent no frame that it has not asked for.
-        if known.is_none() && version > Some(ProtocolVersion::V2) {
+        if known.is_none() && self.decoder.has_named_version() {
             self.outbox.send(frame::GREETING[frame::MAGIC.len()..].into());
         }
         let handled =
@@ -393,20 +393,20 @@ async fn await_slice<'a>(
     tenant: &'a Tenant,
     reactor: usize,
     outbox: &Outbox,
-    version: Option<ProtocolVersion>,
+    has_named_version: bool,
 ) -> Slice<'a> {
     let mut slice = pin!(tenant.slice(reactor));
     loop {
         if let Ok(slice) = timeout(SIGN_OF_LIFE_EVERY, &mut slice).await {
             return slice;
         }
-        send_unasked(outbox, version, &Ok(Answer::Done));
+        send_unasked(outbox, has_named_version, &Ok(Answer::Done));
     }
 }
 
-/// Sends a frame that answers no request, unless the client is too old to pass over it.
-fn send_unasked(outbox: &Outbox, version: Option<ProtocolVersion>, message: &Response) {
-    if version > Some(ProtocolVersion::V2) {
+/// Sends a frame that answers no request, unless the client has named no version, and so expects none.
+fn send_unasked(outbox: &Outbox, has_named_version: bool, message: &Response) {
+    if has_named_version {
         outbox.send(frame::encode(frame::ONE_WAY, message).expect("it fits in a frame"));
     }
 }

@@ -82,6 +82,13 @@ impl ClientSession {
         version: ProtocolVersion,
     ) {
         let (mut reply, peer) = (Reply::new(self.peer.clone(), id, version), self.id);
+        if version < ProtocolVersion::OLDEST {
+            return reply.refuse(Refusal::Invalid(format!(
+                "this program speaks protocol version {version}, and the server needs {} or later; \
+                 upgrade libpagefold and the pagefold command on this machine",
+                ProtocolVersion::OLDEST
+            )));
+        }
         let request = match self.take_note(request, &mut reply) {
             Ok(request) => request,
             Err(refusal) => return reply.refuse(refusal),
@@ -127,13 +134,6 @@ impl ClientSession {
                     let work = node.manage(&requester, &owner, request);
                     requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))
                 });
-            }
-            (Request::Cluster(Cluster::Recovery(request)), _)
-                if version < ProtocolVersion::V4 && request.takes_over() =>
-            {
-                let why =
-                    "this `recover` is too old to tell a database's histories apart; upgrade the command";
-                reply.refuse(Refusal::Invalid(why.into()));
             }
             (Request::Cluster(request), _) => self.start_chore(line, reply, async move |node, requester| {
                 node.answer(&requester, request).await.map(Answer::from)

@@ -3,7 +3,6 @@
 use std::ops::Deref;
 
 use pagefold_format::{Page, PageNo, PageSet, Version};
-use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{AbortReason, Snapshot};
 
 use super::FileState;
@@ -25,9 +24,6 @@ pub trait PageSource {
 
     /// The newest version.
     fn newest_snapshot(&mut self) -> Result<Snapshot, Error>;
-
-    /// Whether the owner is known not to understand `version`.
-    fn is_before(&self, version: ProtocolVersion) -> bool;
 
     /// Waits for a page's turn if that is worthwhile, and may then return it, as of the snapshot that `file` has by then.
     fn lock_page(&mut self, _file: &mut Movable<'_>, _number: PageNo) -> Result<Option<Page>, Error> {

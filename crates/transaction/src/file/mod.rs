@@ -5,7 +5,6 @@ mod context;
 use std::sync::Arc;
 
 use pagefold_format::{Page, PageNo, schema};
-use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{AbortReason, Snapshot};
 
 pub use self::context::{Advisor, Context, Event, Movable, PageSource};
@@ -111,8 +110,6 @@ impl FileState {
 
     fn explain(&self, reason: AbortReason, context: &dyn Context) -> String {
         let name = |page| match page {
-            // An old owner names it for every conflict that is not about one page.
-            PageNo::FIRST if context.is_before(ProtocolVersion::V4) => "the database".into(),
             PageNo::FIRST => "the schema or the file's header".into(),
             _ => {
                 schema::describe(self.read_set.route(page).tree, |number| self.page_at_hand(number, context))

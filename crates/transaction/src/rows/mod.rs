@@ -36,7 +36,6 @@ use pagefold_format::btree::{Kind, Node};
 use pagefold_format::header::Header;
 use pagefold_format::tree::{self, Action, BTree, Change, KeyRange, Pages, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet};
-use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::{
     MOST_BOUND_BYTES, MOST_CHANGED_BYTES, MOST_RANGES, MOST_ROWS, RangeRead, Rows, ValidationMode,
 };
@@ -679,10 +678,8 @@ impl RowTransaction {
             return;
         }
         self.depend_on_sources(file);
-        // Rows with loose ids are as good as any, but an owner before version 4 takes none in a commit of pages.
-        let is_old = context.is_before(ProtocolVersion::V4);
-        let has_wrong_ids = if is_old { self.ids.has_gap() } else { self.ids.has_exact_gap() };
-        let are_pages_true = !self.overlay.is_synthetic() && !has_wrong_ids;
+        // Rows with loose ids are as good as any.
+        let are_pages_true = !self.overlay.is_synthetic() && !self.ids.has_exact_gap();
         file.status.degrade(if are_pages_true { Mode::Pages } else { Mode::Uncommittable(NOT_AS_PAGES) });
     }
 

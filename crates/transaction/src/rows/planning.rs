@@ -6,12 +6,12 @@
 use pagefold_bytecode::{AccessSet, Environment, Program, Read, Unsupported, dry_run};
 use pagefold_format::tree::{self, Action, BTree, Bound, Direction, SequenceRow};
 use pagefold_format::{Page, PageNo, PageSet, Version, header};
+use pagefold_protocol::Ids;
 use pagefold_protocol::rows::{
     Acquire, AllocationKind, Counter, GrantedLocks, IdRequest, MOST_NEEDS, MaxRowid, Need, Needs, RangeRead,
     Sequence,
 };
 use pagefold_protocol::transaction::{AbortReason, Snapshot};
-use pagefold_protocol::{Ids, ProtocolVersion};
 
 use super::ids::{Highest, Marks, Refusal, Wish, counter_of};
 use super::source::{BasePages, Layer, OnMiss, Source};
@@ -217,11 +217,11 @@ impl<'a> Planner<'a> {
     }
 
     /// Whether the database's setting lets the statement take loose ids in a table.
-    pub fn may_have_loose_ids(&self, counter: &Counter, context: &dyn Context) -> bool {
+    pub fn may_have_loose_ids(&self, counter: &Counter) -> bool {
         match self.rows.validation_mode.ids {
             Ids::Exact => false,
             Ids::Declared => self.statement.program.has_other_key(counter.table),
-            Ids::Loose => counter.sequence.is_some() || !context.is_before(ProtocolVersion::V4),
+            Ids::Loose => true,
         }
     }
 
@@ -335,13 +335,8 @@ impl<'a> Planner<'a> {
     }
 
     /// Takes the ids that were asked for before the transaction began, and so perhaps under a looser setting than it has.
-    pub fn take_opening_grant(
-        &mut self,
-        mut asked: Vec<IdRequest>,
-        grant: &GrantedLocks,
-        context: &dyn Context,
-    ) {
-        asked.retain(|it| it.kind != AllocationKind::Loose || self.may_have_loose_ids(&it.counter, context));
+    pub fn take_opening_grant(&mut self, mut asked: Vec<IdRequest>, grant: &GrantedLocks) {
+        asked.retain(|it| it.kind != AllocationKind::Loose || self.may_have_loose_ids(&it.counter));
         self.rows.ids.receive(self.statement.fingerprint, &asked, &grant.allocations);
     }
 
@@ -456,9 +451,7 @@ impl<'a> Planner<'a> {
             let is_loose = self.rows.ids.is_loose(table);
             marks.are_allowed =
                 (counter.sequence.is_some() || may_bear_mark) && (is_loose || !access_set.writes.is_empty());
-            if is_loose
-                && self.rows.validation_mode.ids == Ids::Declared
-                && self.may_have_loose_ids(&counter, context)
+            if is_loose && self.rows.validation_mode.ids == Ids::Declared && self.may_have_loose_ids(&counter)
             {
                 self.rows.ids.rest_on(MaxRowid::Hidden(table));
             }

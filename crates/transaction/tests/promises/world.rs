@@ -5,7 +5,6 @@ use std::io;
 use pagefold_format::row::Value;
 use pagefold_format::tree::{Action, BTree, Change, Draft, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet, PageSize, Shape, Version, header, record};
-use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{AbortReason, Snapshot};
 use pagefold_transaction::{
     Advisor, Error, Idle, Movable, PageSource, Parcel, Plan, Saved, Start, Transaction,
@@ -123,10 +122,6 @@ impl PageSource for Owner {
 
     fn newest_snapshot(&mut self) -> Result<Snapshot, Error> {
         Ok(self.head())
-    }
-
-    fn is_before(&self, _: ProtocolVersion) -> bool {
-        false
     }
 
     fn lock_page(&mut self, file: &mut Movable<'_>, _: PageNo) -> Result<Option<Page>, Error> {
