@@ -406,7 +406,7 @@ impl Remote {
     fn link_for(&self, version: ProtocolVersion, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
         loop {
             let link = self.route.link(&self.network, deadline)?;
-            if version == ProtocolVersion::OLDEST {
+            if version <= ProtocolVersion::OLDEST {
                 return Ok(link);
             }
             match Call::version_of(&link) {
