@@ -130,14 +130,14 @@ fn import_takes_every_page_of_a_file_whose_header_has_a_stale_count() {
 }
 
 #[test]
-fn import_turns_auto_vacuum_off_in_the_copy_alone() {
+fn import_keeps_auto_vacuum() {
     let pagefold = Pagefold::serve();
     let original = local(&pagefold, "file", "PRAGMA auto_vacuum = FULL");
     let before = files_of(&pagefold.path("file"));
     pagefold.command(&["import", "file", "shop"]);
     assert!(files_of(&pagefold.path("file")) == before);
     assert_same_rows(&original, &pagefold.open("shop"));
-    assert_eq!(pagefold.open("shop").number("PRAGMA auto_vacuum"), 0);
+    assert_eq!(pagefold.open("shop").number("PRAGMA auto_vacuum"), 1);
     pagefold.open("shop").run("CREATE TABLE gone AS SELECT zeroblob(100000); DROP TABLE gone");
     assert_eq!(pagefold.open("shop").number("PRAGMA freelist_count"), 0);
 }

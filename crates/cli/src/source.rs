@@ -2,7 +2,7 @@
 
 use std::env;
 use std::fs::{self, File, OpenOptions, Permissions};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -14,7 +14,6 @@ use pagefold_client::Resolved;
 use pagefold_client::note::with_suffix;
 use pagefold_format::Shape;
 use pagefold_format::header::{self, Header};
-use rusqlite::types::ValueRef;
 use rusqlite::{Connection, OpenFlags};
 use rustix::fs::{FlockOperation, flock};
 use rustix::process::geteuid;
@@ -27,7 +26,7 @@ pub const SIDE_FILES: [&str; 2] = ["-wal", "-journal"];
 /// Those, and one that holds nothing of the database.
 pub const ALL_SIDE_FILES: [&str; 3] = ["-wal", "-journal", "-shm"];
 
-/// A checked database in one file, with no log, no journal and no pointer maps.
+/// A checked database in one file, with no log and no journal.
 pub struct Source {
     /// The user's file, or a private copy if it needed work.
     pub path: PathBuf,
@@ -57,7 +56,7 @@ impl Source {
         let has_side_files = seen[1..].iter().flatten().any(|&(length, ..)| length > 0)
             || SIDE_FILES.iter().any(|suffix| with_suffix(&original, suffix).is_dir());
         Scratch::remove_abandoned();
-        let scratch = (header.wal || header.auto_vacuum || has_side_files).then(Scratch::new).transpose()?;
+        let scratch = (header.wal || has_side_files).then(Scratch::new).transpose()?;
         let path = scratch.as_ref().map_or_else(|| original.clone(), |it| it.folder.path().join("copy"));
         let mut source = Self { path, shape: Shape::default(), original, seen, scratch, unlinked: None };
         let checked = source.settle().and_then(|()| check(&source.path));
@@ -103,7 +102,7 @@ impl Source {
         query.query_map([], |row| row.get(0))?.collect()
     }
 
-    /// Lets SQLite replay the log or the journal, and drop the pointer maps, in the private copy.
+    /// Lets SQLite replay the log or the journal in the private copy.
     fn settle(&self) -> anyhow::Result<()> {
         if self.path == self.original {
             return Ok(());
@@ -118,22 +117,6 @@ impl Source {
         }
         let db = Connection::open(&self.path)?;
         db.execute_batch("PRAGMA synchronous = OFF; PRAGMA journal_mode = DELETE").context(DAMAGED)?;
-        if db.query_row("PRAGMA auto_vacuum", [], |row| row.get::<_, bool>(0))? {
-            // VACUUM could paper over damage, so look first.
-            check(&self.path)?;
-            // A plain VACUUM would give new rowids to each table that has no index and no INTEGER PRIMARY KEY.
-            let vacuumed = with_suffix(&self.path, "-vacuumed");
-            db.execute_batch("PRAGMA auto_vacuum = NONE")?;
-            // Bytes that are bound as text are taken for UTF-8, valid or not. A blob would be read in the database's encoding.
-            let name = ValueRef::Text(vacuumed.as_os_str().as_encoded_bytes());
-            db.execute("VACUUM INTO ?", [name])
-                .context("cannot turn auto_vacuum off; run `PRAGMA auto_vacuum = NONE; VACUUM INTO 'copy'` and import that")?;
-            drop(db);
-            fs::rename(vacuumed, &self.path)?;
-            let mut start = start_of(&self.path)?;
-            header::set_hides_free_pages(&mut start, true);
-            OpenOptions::new().write(true).open(&self.path)?.write_all(&start)?;
-        }
         Ok(())
     }
 }

@@ -17,7 +17,7 @@ const SCHEMA_COOKIE: usize = 40;
 const LARGEST_ROOT: usize = 52;
 pub(crate) const TEXT_ENCODING: usize = 56;
 /// The first of the bytes that SQLite reserves. It keeps them as they are, but for `VACUUM`.
-const HIDES_FREE_PAGES: usize = 72;
+const MEANT_FOR_AUTO_VACUUM: usize = 72;
 const COUNTER_COPY: usize = 92;
 const WRITER_VERSION: usize = 96;
 
@@ -65,6 +65,14 @@ impl Header {
             free_count: field(FREE_COUNT),
         })
     }
+
+    /// The pointer maps among so many pages. They belong to no tree, though their bytes can look like an interior page's.
+    pub fn pointer_maps(&self, page_count: u32) -> impl Iterator<Item = PageNo> {
+        const ENTRY_BYTES: usize = 5;
+        let entries = (self.page_size.bytes() - usize::from(self.reserved_bytes)) / ENTRY_BYTES;
+        let (last, lock_page) = (if self.auto_vacuum { page_count } else { 0 }, self.page_size.lock_page());
+        (2..=last).step_by(entries + 1).map(move |page| PageNo(page + u32::from(page == lock_page.0)))
+    }
 }
 
 /// The number that changes with the schema.
@@ -77,14 +85,9 @@ pub fn is_plain(page: &[u8]) -> bool {
     page.get(RESERVED_BYTES) == Some(&0) && crate::integer::read_u32(page, TEXT_ENCODING) == Some(1)
 }
 
-/// Whether the database was made with `auto_vacuum`, so that the counts of its pages are to leave out the free ones.
-pub fn hides_free_pages(page: &[u8]) -> bool {
-    page.get(HIDES_FREE_PAGES) == Some(&1)
-}
-
-/// Changes that.
-pub fn set_hides_free_pages(page: &mut [u8], hides: bool) {
-    page[HIDES_FREE_PAGES] = hides.into();
+/// Whether the database's program has asked for `auto_vacuum`, and a release that kept no pointer maps has only noted that.
+pub fn was_meant_for_auto_vacuum(page: &[u8]) -> bool {
+    page.get(MEANT_FOR_AUTO_VACUUM) == Some(&1)
 }
 
 /// Fills in the fields of page 1 that change with every commit or allocation.

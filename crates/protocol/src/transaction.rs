@@ -372,7 +372,7 @@ pub struct Footprint {
     pub exact: bool,
     /// Whether it shrinks the file, changes the page size or restores, and so must directly follow its snapshot.
     pub reshapes: bool,
-    /// Whether its pages have reserved bytes, such as a checksum, and so must not be altered.
+    /// Whether its pages have reserved bytes, such as a checksum, or pointer maps, and so must not be altered.
     pub opaque: bool,
 }
 

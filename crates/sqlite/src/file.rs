@@ -13,7 +13,7 @@ use crate::database::Database;
 use crate::host::{Host, Statement};
 use crate::journal::Journal;
 use crate::tracker::IdleFile;
-use crate::{attached, auto_vacuum, ffi, internals, leftover, pragma, wal};
+use crate::{attached, ffi, internals, leftover, pragma, wal};
 
 /// What a database and a journal have in common.
 pub trait Contents {
@@ -138,7 +138,6 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     }
     if event == Event::Start {
         wal::hear(cell, statement);
-        auto_vacuum::keep_out(cell, statement);
     }
     let Ok(mut database) = cell.try_lock() else { return };
     if event == Event::End && leftover::will_fail_at_reset(database.host, statement) {
@@ -349,27 +348,6 @@ unsafe fn asks_page_size([_, name, value]: &[*mut c_char; 3]) -> bool {
         && unsafe { optional(*name) }.is_some_and(|name| name.to_bytes().eq_ignore_ascii_case(b"page_size"))
 }
 
-/// Has SQLite take any `auto_vacuum` for 0. The argument is that of `SQLITE_FCNTL_PRAGMA`.
-///
-/// If the file answered the pragma instead, it would have a row, or a column with no name, and some drivers fail on each.
-/// So that is left for a process that keeps us out of SQLite's memory.
-unsafe fn ignore_auto_vacuum(file: *mut ffi::File, [_, name, value]: &[*mut c_char; 3]) {
-    // SAFETY: the file is open, and both are C strings. The value is SQLite's own copy, which it has yet to read, and has
-    // room for a digit.
-    unsafe {
-        let (name, mode) = (lower_case(*name).unwrap_or_default(), lower_case(*value));
-        if let Some(mut database) = as_database(file).and_then(|cell| cell.try_lock().ok()) {
-            database.auto_vacuum.note_pragma(&name, mode.as_deref());
-        }
-        if name == "auto_vacuum"
-            && mode.is_some_and(|it| !it.is_empty())
-            && internals::is_allowed() == Ok(true)
-        {
-            value.copy_from(c"0".as_ptr(), 2);
-        }
-    }
-}
-
 /// Acts on the pragmas that need statements of our own, and gives the code with which that fails, if it does. The argument is
 /// that of `SQLITE_FCNTL_PRAGMA`.
 unsafe fn refusal_of_pragma(
@@ -381,7 +359,7 @@ unsafe fn refusal_of_pragma(
         unsafe { (&*file.cast::<Open<Database>>(), lower_case(*name)?, optional(*value)) };
     let act = match (&*name, value) {
         ("journal_mode", Some(mode)) if wal::is_named_by(mode.to_bytes()) => wal::restore_journals,
-        ("page_count" | "freelist_count", _) => auto_vacuum::check_count,
+        ("page_count" | "freelist_count", _) => pragma::check_count,
         _ => return None,
     };
     let code = guard(ffi::IOERR, || {
@@ -411,9 +389,6 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
             && let Some(code) = refusal_of_pragma(file, &mut *argument.cast())
         {
             return code;
-        }
-        if operation == ffi::FCNTL_PRAGMA {
-            ignore_auto_vacuum(file, &*argument.cast());
         }
         if operation == ffi::FCNTL_SYNC {
             return match enter(file, on_panic, Database::sync) {

@@ -13,7 +13,7 @@ use pagefold_format::Key;
 
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::internals::{self, Counters, ForeignCode, Internals, JournalMode, Listing};
+use crate::internals::{Counters, ForeignCode, Internals, JournalMode, Listing};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
 use crate::{exclusive, ffi, file, trace, values};
@@ -301,18 +301,6 @@ impl Host {
         self.run(|schema| format!("PRAGMA {schema}.{pragma}"))
     }
 
-    /// The number that such a pragma gives.
-    pub fn pragma_number(&self, pragma: &str) -> Option<i64> {
-        let (statement, _) = self.prepare(|schema| format!("PRAGMA {schema}.{pragma}"));
-        // SAFETY: the statement is ours alone, and SQLite finalizes a null one.
-        unsafe {
-            let has_row = !statement.is_null() && self.api.step(statement) == ffi::ROW;
-            let number = has_row.then(|| self.api.column_int64(statement, 0));
-            self.api.finalize(statement);
-            number
-        }
-    }
-
     /// Gives the result of one step of a statement, which is made from the quoted name of this file's database.
     pub fn run(&self, sql: impl FnOnce(&str) -> String) -> c_int {
         let (statement, code) = self.prepare(sql);
@@ -577,12 +565,6 @@ impl Statement<'_> {
         while unsafe { self.api.step(self.raw) } == ffi::ROW {}
     }
 
-    /// Changes the integer in its first column, if that can be done. Only for the trace callback, as it hears of the row.
-    pub fn replace_number(self, change: impl FnOnce(i64) -> i64) -> Option<()> {
-        // SAFETY: the statement is at a row, and SQLite holds its connection's mutex.
-        unsafe { internals::replace_number(self.api, self.raw, change) }
-    }
-
     /// Whether it is known to be inside a trigger or a foreign key's action. That can only be asked while it is stepped.
     pub fn is_in_routine(self) -> bool {
         // SAFETY: the statement exists.
@@ -627,10 +609,6 @@ impl Statement<'_> {
 }
 
 impl Schema<'_> {
-    pub fn name(&self) -> &[u8] {
-        self.name.to_bytes()
-    }
-
     pub fn is_this_file(&self) -> bool {
         ptr::eq(self.file, self.host.file)
     }

@@ -17,7 +17,7 @@ use crate::api::Api;
 use crate::file::guard;
 use crate::host::{self, Host, Statement};
 use crate::internals::{Hook, Internals};
-use crate::{auto_vacuum, ffi, file};
+use crate::{ffi, file};
 
 /// The events that we always listen to.
 const EVENTS: c_uint = ffi::TRACE_STMT | ffi::TRACE_PROFILE;
@@ -225,11 +225,6 @@ unsafe extern "C" fn on_trace(
         };
         for file in host::files(api, api.db_handle(raw)) {
             file::hear(file, event, Statement::new(api, raw));
-        }
-        if auto_vacuum::is_count(Statement::new(api, raw)) {
-            for database in host::files(api, api.db_handle(raw)).filter_map(|file| file::as_database(file)) {
-                auto_vacuum::hear(database, event, Statement::new(api, raw));
-            }
         }
         ffi::OK
     })

@@ -358,7 +358,7 @@ impl DryRuns {
     }
 
     /// Has the trace callback hear of each row, until the next statement starts. Only for that callback.
-    pub fn hear_rows(&mut self, host: &Host) {
+    fn hear_rows(&mut self, host: &Host) {
         self.hears_rows = true;
         host.trace_rows(true);
     }

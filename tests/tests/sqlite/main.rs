@@ -1,6 +1,7 @@
 //! The corners of SQLite's behaviour. None may lose a commit, and none may fake one.
 
 mod attach;
+mod auto_vacuum;
 mod backup;
 mod bad_input;
 mod busy_handler;

@@ -4,7 +4,7 @@ use pagefold_tests::{Pagefold, Sql, code, connect, extension};
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR_WRITE};
 use rusqlite::{Connection, OpenFlags};
 
-use crate::{add, count, counter, fill, why};
+use crate::{add, count, counter, fill};
 
 fn commits_and_conflicts(db: &Connection, other: &Connection, settings: &str) {
     let before = count(other);
@@ -151,57 +151,6 @@ fn opening_without_locks_is_refused() {
     }
 }
 
-#[test]
-fn auto_vacuum_is_accepted_and_has_no_effect() {
-    let pagefold = Pagefold::serve();
-    for mode in ["FULL", "'incremental'", "1", "2", "01", "''"] {
-        let db = pagefold.open(&format!("db{}", mode.replace('\'', "")));
-        db.execute(&format!("PRAGMA auto_vacuum = {mode}"), []).unwrap();
-        fill(&db, 10);
-        db.run(&format!(
-            "PRAGMA auto_vacuum = {mode}; VACUUM; DELETE FROM big WHERE id > 5; PRAGMA incremental_vacuum"
-        ));
-        assert_eq!([db.number("PRAGMA auto_vacuum"), db.number("SELECT count(*) FROM big")], [0, 5]);
-        db.check();
-    }
-}
-
-#[test]
-fn with_auto_vacuum_the_counts_leave_out_free_pages_on_every_connection() {
-    let pagefold = Pagefold::serve();
-    let counts = |db: &Connection| ["PRAGMA page_count", "PRAGMA freelist_count"].map(|it| db.number(it));
-    for mode in ["full", "incremental"] {
-        pagefold.open(mode).run(&format!("PRAGMA auto_vacuum = {mode}; CREATE TABLE t(v)"));
-        let mut db = pagefold.open(mode);
-        db.run("VACUUM; INSERT INTO t VALUES (zeroblob(100000)); BEGIN EXCLUSIVE; DELETE FROM t");
-        assert_eq!(counts(&db), [2, 0]);
-        db.run("COMMIT");
-        assert_eq!(counts(&pagefold.open(mode)), [2, 0]);
-        assert_eq!(db.number("SELECT * FROM pragma_page_count"), 2);
-        assert!(db.serialize(rusqlite::MAIN_DB).unwrap().len() > 100_000);
-        db.check();
-
-        db.run("PRAGMA auto_vacuum = NONE; VACUUM; INSERT INTO t VALUES (zeroblob(100000)); DELETE FROM t");
-        assert_eq!(counts(&pagefold.open(mode)), [26, 24]);
-        // As far as the header tells, an earlier release may have made this one.
-        db.run("PRAGMA incremental_vacuum");
-        assert_eq!(counts(&db), [2, 0]);
-    }
-}
-
-#[test]
-fn auto_vacuum_has_no_effect_in_a_process_that_keeps_the_extension_out_of_sqlites_memory() {
-    let pagefold = Pagefold::serve();
-    let mut shell = pagefold.client("sqlite3");
-    shell.env("PAGEFOLD_SQLITE_INTERNALS", "off").args([
-        ":memory:",
-        &format!(".load {}", pagefold_tests::extension().display()),
-        ".open file:db?vfs=pagefold",
-        "PRAGMA auto_vacuum = FULL; CREATE TABLE t(a); VACUUM; PRAGMA auto_vacuum",
-    ]);
-    assert_eq!(pagefold_tests::output(&mut shell), "0\n0\n");
-}
-
 /// Runs a part of `unheard_settings.py`, with and without SQLite's private memory.
 fn unheard(part: &str) {
     let pagefold = Pagefold::serve();
@@ -213,18 +162,8 @@ fn unheard(part: &str) {
 }
 
 #[test]
-fn with_auto_vacuum_no_count_includes_free_pages_whatever_can_be_heard() {
+fn with_auto_vacuum_every_count_is_that_of_a_local_file() {
     unheard("counts");
-}
-
-#[test]
-fn with_auto_vacuum_an_open_count_never_shortens_an_image() {
-    unheard("open_count");
-}
-
-#[test]
-fn with_auto_vacuum_a_count_that_was_prepared_before_its_transaction_includes_no_free_pages() {
-    unheard("kept_count");
 }
 
 #[test]
@@ -240,16 +179,6 @@ fn a_reader_of_an_attached_database_is_not_busy_for_having_set_its_journal_mode(
 #[test]
 fn exclusive_locking_leaves_no_stale_answer_under_the_applications_trace_callback() {
     unheard("exclusive");
-}
-
-#[test]
-fn a_backup_from_a_file_with_auto_vacuum_is_refused() {
-    let pagefold = Pagefold::serve();
-    let (source, mut db) = (Connection::open_in_memory().unwrap(), pagefold.open("db"));
-    source.run("PRAGMA auto_vacuum = FULL; CREATE TABLE t(a)");
-    rusqlite::backup::Backup::new(&source, &mut db).unwrap().step(-1).unwrap_err();
-    assert!(why(&db).contains("pagefold import"));
-    assert_eq!(pagefold.open("db").number("PRAGMA page_count"), 0);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 import os
 import sqlite3
 import sys
+from contextlib import closing
 
 HAS_INTERNALS = os.environ["PAGEFOLD_SQLITE_INTERNALS"] == "on"
 loader = sqlite3.connect(":memory:")
@@ -32,49 +33,21 @@ def number(db, sql):
 
 
 def counts(is_traced):
-    db = connect(new_database(), is_traced)
-    db.executescript("PRAGMA auto_vacuum = FULL; CREATE TABLE t(v); INSERT INTO t VALUES (zeroblob(100000))")
-    db.executescript("CREATE TABLE last AS SELECT 7; BEGIN; DELETE FROM t")
-    both = lambda: [number(db, "PRAGMA page_count"), number(db, "PRAGMA freelist_count")]
-    assert both() == ([3, 0] if HAS_INTERNALS else [None, None]), both()
-    db.execute("COMMIT")
-    for _ in range(2):
-        assert both() == [3, 0], both()
-        assert number(db, "SELECT * FROM pragma_page_count") == (3 if HAS_INTERNALS else None)
-        assert number(db, "SELECT * FROM last") == 7
-        assert len(db.serialize()) > 100000
-        both(), db.execute("INSERT INTO t VALUES (1)")
-        assert number(db, "PRAGMA integrity_check") == "ok"
-
-
-def open_count(is_traced):
-    for count in "page_count", "freelist_count":
-        db = connect(new_database(), is_traced)
-        db.executescript("PRAGMA auto_vacuum = FULL; CREATE TABLE t AS SELECT zeroblob(100000); CREATE TABLE last AS SELECT 7; DELETE FROM t")
-        whole = len(db.serialize())
-        cursor = db.execute(f"PRAGMA {count}")
-        try:
-            assert len(db.serialize()) == whole
-        except sqlite3.OperationalError:
-            assert not HAS_INTERNALS
-        cursor.close()
-        assert len(db.serialize()) == whole
-
-
-def kept_count(is_traced):
     if is_traced and not HAS_INTERNALS:
         return
-    db = connect(new_database(), is_traced)
-    db.executescript("PRAGMA auto_vacuum = INCREMENTAL; CREATE TABLE t AS SELECT zeroblob(100000)")
-    # The driver keeps this statement prepared.
-    free = lambda: number(db, "PRAGMA freelist_count")
-    assert free() == 0
-    db.execute("BEGIN")
-    assert free() == 0
-    db.execute("DELETE FROM t")
-    assert free() == (0 if HAS_INTERNALS else None)
-    db.execute("COMMIT")
-    assert free() == number(db, "SELECT count(*) FROM t") == 0
+    db, local = connect(new_database(), is_traced), connect(f"counted{is_traced}{HAS_INTERNALS}")
+    # The driver keeps these prepared.
+    counts = lambda it: [number(it, sql) for sql in ("PRAGMA page_count", 'PRAGMA "main".page_count', "PRAGMA freelist_count")]
+    for sql in (
+        "PRAGMA auto_vacuum = INCREMENTAL", "CREATE TABLE t AS SELECT zeroblob(100000)", "CREATE TABLE last AS SELECT zeroblob(50000)",
+        "BEGIN", "DELETE FROM t", "PRAGMA incremental_vacuum(5)", "COMMIT", "PRAGMA auto_vacuum = FULL", "DELETE FROM last",
+    ):  # fmt: skip
+        for it in db, local:
+            it.execute(sql).fetchall()
+        assert counts(db) == counts(local), sql
+        with closing(db.execute("PRAGMA page_count")):
+            assert len(db.serialize()) == len(local.serialize())
+            assert number(db, "PRAGMA integrity_check") == "ok"
 
 
 def wal(is_traced):

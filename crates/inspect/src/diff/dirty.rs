@@ -120,6 +120,9 @@ impl<'a> Finder<'a> {
         let mut used =
             pages_above(0, snapshot.shape.page_count) - reader.inspector.free_pages(snapshot.version)?;
         used.remove(snapshot.shape.page_size.lock_page().0);
+        for map in reader.header().iter().flat_map(|it| it.pointer_maps(snapshot.shape.page_count)) {
+            used.remove(map.0);
+        }
         let roots = schema
             .objects
             .iter()

@@ -9,7 +9,6 @@
 //! - A file's `journal_mode`, from inside a call to that file (`pager`).
 //! - A setter for a file's `max_page_count`, from there too (`page_limit`).
 //! - Whether a connection has a pre-update hook (`preupdate`).
-//! - A way to change the number that a pragma gives (`answer`).
 //! - A getter for a connection's trace callback (`trace_hook`).
 //! - A way to interrupt one statement and not the cursors beside it (`interruption`).
 //!
@@ -17,7 +16,6 @@
 //! in a scratch connection of the same SQLite. If that fails, or [`SWITCH`] says so, whatever needs it is done without.
 //! journal/own-instructions.md has the reasons, and the alternatives.
 
-mod answer;
 mod counters;
 mod interruption;
 mod page_limit;
@@ -34,7 +32,6 @@ use std::sync::OnceLock;
 
 use pagefold_client::Obstacle;
 
-pub use self::answer::replace_number;
 pub use self::counters::Counters;
 pub use self::pager::JournalMode;
 pub use self::program::{ForeignCode, Layout, Listing};

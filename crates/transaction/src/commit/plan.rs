@@ -45,6 +45,10 @@ impl Plan {
             return Err(damaged("the page count in the header does not fit the file"));
         }
         let first_page = transaction.file.write_set.page(PageNo::FIRST, page_size)?;
+        if header.auto_vacuum {
+            // Padding has no entries in the pointer maps.
+            transaction.inspect(context)?;
+        }
         if transaction.tracks_rows() && changes_more_than_stamp(&transaction.file, &first_page, context)? {
             transaction.go_as_pages(context);
         }
@@ -111,7 +115,7 @@ impl Plan {
             page_count,
             exact: file.view.is_exact(),
             reshapes,
-            opaque: header.reserved_bytes != 0,
+            opaque: header.reserved_bytes != 0 || header.auto_vacuum,
         };
         Ok(Plan {
             header,

@@ -22,9 +22,9 @@ const MOST_NAMED: usize = 5;
 
 /// Copy a SQLite file into a new database, in one commit, or each file in a folder
 ///
-/// A file is checked first, and is not changed. Its write-ahead log is taken along, and
-/// auto_vacuum is turned off in the copy. The import of a folder can be run again after an
-/// interruption, and then leaves out what it has done.
+/// A file is checked first, and is not changed. Its write-ahead log is taken along.
+/// The import of a folder can be run again after an interruption, and then leaves out what it
+/// has done.
 #[derive(clap::Args)]
 pub struct Args {
     /// The SQLite file, or a folder of them
