@@ -1,7 +1,7 @@
 //! The page server: it owns databases, orders their commits and serves their pages.
 //!
 //! A request travels from `net`, which reads it, through `node`, which finds its database, to that
-//! database's `owner`, all in one call unless `overload` has it wait. A commit goes on to its group's `log` writer. `ownership` decides
+//! database's `owner`, all in one call unless `overload` has it wait. Its `reader` serves snapshots and pages. A commit goes on to its group's `log` writer. `ownership` decides
 //! which server owns what; it, the `catalog`, `names` and `members` are off a transaction's path.
 
 mod actions;
@@ -25,7 +25,7 @@ mod node;
 mod overload;
 mod owner;
 mod ownership;
-mod pins;
+mod reader;
 mod recovery;
 mod refusal;
 mod reply;

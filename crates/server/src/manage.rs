@@ -20,7 +20,7 @@ use crate::groups::Group;
 use crate::inquiry::{self, entry};
 use crate::keys::Key;
 use crate::node::Node;
-use crate::owner::Owner;
+use crate::owner::{Owner, locate};
 use crate::ownership::{OwnershipState, label};
 use crate::sight::Sight;
 use crate::{actions, members, refusal};
@@ -220,9 +220,10 @@ impl Node {
             Manage::Collect(time) => {
                 history.vouch_for(time);
                 // A very short window ends before the pins that every snapshot is given unasked.
-                tokio::time::sleep(owner.until_collectable()).await;
+                tokio::time::sleep(owner.reader().until_collectable(history.retention())).await;
                 // They age by a timer, which can run late. Under traffic there are always new ones.
-                tokio::time::sleep(owner.until_collectable().min(PINS_LATENESS)).await;
+                tokio::time::sleep(owner.reader().until_collectable(history.retention()).min(PINS_LATENESS))
+                    .await;
                 history.collect_now().await.map(|()| Answer::Done).map_err(refusal::of)?
             }
         })
@@ -358,24 +359,6 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
             return None;
         }
     })
-}
-
-/// The commit that a user means by `at`.
-pub async fn locate(history: &History, at: At) -> Result<Commit, Refusal> {
-    let head = history.head();
-    match at {
-        At::Latest => Ok(head),
-        At::Time(time) => history.version_at(time).await.map_err(refusal::of),
-        At::Version(version) => {
-            let oldest = history.oldest().await.map_err(refusal::of)?.version;
-            if !(oldest..=head.version).contains(&version) {
-                let why = if version < oldest { "has expired" } else { "is in the future" };
-                let range = format!("versions {oldest} to {} can be opened", head.version);
-                return Err(Refusal::OutOfRange(format!("version {version} {why}; {range}")));
-            }
-            history.versions().commit(version).await.map_err(refusal::of)
-        }
-    }
 }
 
 async fn log(sight: Sight<'_>, from: At, limit: usize) -> Result<Vec<LogEntry>, Refusal> {

@@ -114,7 +114,7 @@ impl ClientSession {
             }
             (Request::Pin(_, handle, snapshot), Some(owner_entry)) => {
                 // An owner whose clients only read old snapshots must still find out if it is deposed.
-                let held = owner_entry.owner.pin_snapshot(
+                let held = owner_entry.owner.reader().pin_snapshot(
                     Caller { peer, handle },
                     snapshot,
                     &self.authorization.budget,

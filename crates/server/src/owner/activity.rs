@@ -110,7 +110,7 @@ impl Owner {
             if numbers.is_empty() {
                 break;
             }
-            for (number, page) in self.read_some(numbers, version).await.into_iter().flatten() {
+            for (number, page) in self.reader.read_some(numbers, version).await.into_iter().flatten() {
                 for entry in walk.visit(number, &page.content) {
                     if let Some(at) = roots.iter().position(|root| *root == entry.root) {
                         names.insert(roots.swap_remove(at), entry.to_string());

@@ -12,9 +12,10 @@ use pagefold_sequencer::{Effects, Request, Rewrite};
 use pagefold_store::{MAX_WRITE_BYTES, Write};
 
 use super::turns::{Cargo, Waiter, now};
-use super::{Owner, State, behind, snapshot_of};
+use super::{Owner, State};
 use crate::log::{Fate, Urgency};
 use crate::monitor;
+use crate::reader::{behind, snapshot_of};
 use crate::reply::{PeerId, Reply};
 
 /// Rather than remember more barred ids than this, an owner stops. The next epoch bars them all.
@@ -197,7 +198,7 @@ impl Batch {
             return Vec::new();
         }
         // First, since whoever is given a new head is told what has changed up to it.
-        owner.change_feed.extend(records.iter().zip(&images));
+        owner.reader.invalidations.extend(records.iter().zip(&images));
         // The receipts stay until this is done, so that each commit can be found in one place or the other.
         let count = records.len();
         records.into_iter().zip(images).for_each(|(record, images)| owner.history.append(record, images));
@@ -217,7 +218,7 @@ impl Acknowledgement {
     pub fn send(self) {
         let Self(owner, Receipt { snapshot, altered, read_no_stale_page, askers, .. }) = self;
         for (reply, seen) in askers {
-            let changes = owner.changes(seen, snapshot.version);
+            let changes = owner.reader.changes(seen, snapshot.version);
             reply.answer(Answer::Saved {
                 snapshot,
                 changes,

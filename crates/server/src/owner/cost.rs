@@ -9,9 +9,8 @@ use pagefold_protocol::transaction::{BATCH_PAGES, Commit, Footprint, Lookup, PRE
 use pagefold_sequencer::MOST_EDITED_BYTES;
 
 use super::Owner;
-use super::lookup::MOST_PAGES as MOST_FOUND;
-use super::prefetch::OPENING_BYTES;
 use crate::inquiry;
+use crate::reader::{MOST_FOUND, OPENING_BYTES};
 
 const BYTES_TO_LIST_A_PAGE: u64 = 16;
 /// A commit of more pages is staged, and those are never listed one by one.

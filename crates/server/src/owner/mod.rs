@@ -1,35 +1,30 @@
-//! One database's owner: it serves snapshots and pages, and validates and orders commits.
+//! One database's owner: it validates and orders commits, and has a [`Reader`] serve snapshots and pages.
 //!
 //! A commit passes through `prepare`, waits in `turns` for the sequencer to order it, and is made durable by
 //! `commit`. An owner lives for one epoch. When anything goes wrong it stops, and a new one starts from the log.
 
 mod activity;
-mod change_feed;
 mod commit;
 mod cost;
 mod kept;
 mod lock_recovery;
-mod lookup;
 mod older_changes;
 mod past_rows;
-mod prefetch;
 mod prepare;
-mod read;
 mod reservations;
-mod rows;
 mod settings;
 mod stage;
 mod submissions;
+mod tenure;
 mod turns;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::FutureExt;
 use pagefold_format::{CommitId, PageSet, Version};
-use pagefold_history::{Commit, History, SpinThenPark};
+use pagefold_history::{History, SpinThenPark};
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{Request, Snapshot};
@@ -38,7 +33,6 @@ use pagefold_sequencer::{Sequencer, Validator};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use self::change_feed::ChangeFeed;
 use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
 use self::kept::KeptMemory;
@@ -48,14 +42,14 @@ use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
 use self::settings::{LOOSE_IN_EVERY_TABLE, SettingsCache};
 use self::submissions::Submissions;
+use self::tenure::Tenure;
+pub use self::tenure::locate;
 use self::turns::{Cargo, Waiter, WaitingStatement, now};
-use crate::budget::Budget;
 use crate::keys::Upgrade;
 use crate::limits::Limits;
 use crate::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
-use crate::pins::Pins;
-use crate::refusal;
+use crate::reader::{Reader, snapshot_of};
 use crate::reply::{Caller, PeerId, Reply};
 use crate::throttle::{Throttle, measure_task};
 
@@ -70,7 +64,8 @@ const FEW_BARRED: usize = 3000;
 pub struct Owner {
     ownership: OwnershipRecord,
     history: Arc<History>,
-    change_feed: ChangeFeed,
+    /// It serves for as long as the phase is `Serving`. Its locks are taken after that of the state.
+    reader: Reader,
     older_changes: OlderChanges,
     lease: Arc<Lease>,
     log: Log,
@@ -82,15 +77,11 @@ pub struct Owner {
     submissions: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
     /// Those that first wait for [`OlderChanges`]. They too are taken only under the lock of the state.
     deferred: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
-    /// Every snapshot that is handed out comes here, so this has a lock of its own. It is taken after that of the state.
-    pins: SpinThenPark<Mutex<Pins>>,
     settled: Notify,
     /// Requests that have waited for a page are judged again one at a time, so that other databases get a turn between.
     resubmitting: tokio::sync::Mutex<()>,
     /// Held while the generation of locks is changed in the manifest.
     storing_generation: tokio::sync::Mutex<()>,
-    /// Whether the phase is `Serving`. Every request asks, so this takes no lock.
-    is_serving: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -190,8 +181,8 @@ impl Owner {
         }
         Arc::new(Self {
             ownership,
+            reader: Reader::new(history.versions().clone(), Tenure::new(&history, &lease)),
             history,
-            change_feed: ChangeFeed::after(&head),
             older_changes: OlderChanges::default(),
             lease,
             log,
@@ -201,11 +192,9 @@ impl Owner {
             state,
             submissions: Submissions::default(),
             deferred: Submissions::default(),
-            pins: SpinThenPark::new(Mutex::default()),
             settled: Notify::new(),
             resubmitting: Default::default(),
             storing_generation: Default::default(),
-            is_serving: true.into(),
         })
     }
 
@@ -215,6 +204,10 @@ impl Owner {
 
     pub fn history(&self) -> &Arc<History> {
         &self.history
+    }
+
+    pub fn reader(&self) -> &Reader {
+        &self.reader
     }
 
     pub fn lease(&self) -> &Lease {
@@ -258,15 +251,19 @@ impl Owner {
             Request::Begin { at, seen, writer_hints, lookups } => {
                 self.begin(caller, at, seen, writer_hints, lookups, reply)
             }
-            Request::LookUp { snapshot, lookups } => self.search(snapshot, lookups, reply),
-            Request::Fetch { snapshot, page } => self.fetch(snapshot, page, reply),
+            Request::LookUp { snapshot, lookups } => {
+                self.promptly(reply, async move |owner| owner.reader.search(snapshot, lookups).await)
+            }
+            Request::Fetch { snapshot, page } => {
+                self.promptly(reply, async move |owner| owner.reader.fetch(snapshot, page).await)
+            }
             Request::Prefetch { snapshot, chains } => {
                 // An honest scan is all long requests. They are paced instead, and only for the sake of neighbours.
                 reply.throttle = None;
-                self.later(reply, async move |owner| owner.prefetch(snapshot, chains).await)
+                self.later(reply, async move |owner| owner.reader.prefetch(snapshot, chains).await)
             }
             Request::FreePages(snapshot) => {
-                self.later(reply, async move |owner| owner.free_pages(snapshot).await)
+                self.later(reply, async move |owner| owner.reader.free_pages(snapshot).await)
             }
             Request::AdvisoryLock(advisory_lock, lookups) => {
                 self.advisory_lock(caller, advisory_lock, lookups, reply)
@@ -317,30 +314,13 @@ impl Owner {
             Request::End { blamed } => {
                 self.withdraw_deferred(caller);
                 let mut state = self.state_after_request_of(caller);
-                self.pins.lock().release(&caller);
+                self.reader.unpin(caller);
                 state.uploads.remove(&caller);
                 state.lock_recovery.note_release(caller);
                 state.sequencer.end(caller.into(), blamed, now());
                 self.proceed(state);
             }
         }
-    }
-
-    /// Pins a caller's snapshot, or renews the pin.
-    pub fn pin_snapshot(
-        &self,
-        caller: Caller,
-        snapshot: Version,
-        budget: &Arc<Budget>,
-    ) -> Result<(), Refusal> {
-        let pin = self.history.versions().pin(snapshot).map_err(refusal::of)?;
-        self.pins_while_serving()?.pin_snapshot(caller, pin, budget)
-    }
-
-    /// How long until only the window, and clients that asked, keep what is old now from being collected.
-    pub fn until_collectable(&self) -> Duration {
-        let window = self.history.retention();
-        self.pins.lock().brief_beyond(window)
     }
 
     /// Forgets a client process whose connection has ended. Its pins run their time, since it may be back. So do its
@@ -370,33 +350,32 @@ impl Owner {
         self.tick_lock_recovery(&mut state);
         state.unsaved_uploads.tick();
         let State { uploads, sequencer, kept, holder_throttles, .. } = &mut *state;
-        let mut pins = self.pins.lock();
         holder_throttles.excuse(sequencer);
-        pins.tick();
+        let is_unread = self.reader.tick();
         // With nobody waiting, a writer's lease can run out late, and calls for no answers.
         if !sequencer.has_waiters() {
             sequencer.tick(now());
         }
-        if pins.is_empty() {
+        if is_unread {
             sequencer.shrink();
-            self.change_feed.shrink();
             self.submissions.shrink();
             self.deferred.shrink();
         }
-        kept.settle(sequencer, pins.is_empty() && sequencer.is_idle());
-        uploads.retain(|caller, _| pins.holds(caller));
+        kept.settle(sequencer, is_unread && sequencer.is_idle());
+        uploads.retain(|caller, _| self.reader.has_pinned(*caller));
     }
 
     /// Whose memory it uses, and about how much of that its last commits and its barred ids take.
     pub fn remembered_bytes(&self) -> (Option<usize>, usize) {
-        let (in_feed, state) = (self.change_feed.bytes() + self.older_changes.bytes(), self.state.lock());
+        let (changes, state) =
+            (self.reader.invalidations.bytes() + self.older_changes.bytes(), self.state.lock());
         let barred = state.barred.capacity() * size_of::<CommitId>();
-        (state.kept.tenant(), in_feed + state.sequencer.validator().recent_bytes() + barred)
+        (state.kept.tenant(), changes + state.sequencer.validator().recent_bytes() + barred)
     }
 
     /// Forgets the oldest quarter of those commits. Only the next epoch can do without the barred ids.
     pub fn forget_some(&self) {
-        self.change_feed.forget_some();
+        self.reader.invalidations.forget_some();
         self.older_changes.clear();
         let mut state = self.state.lock();
         state.sequencer.forget_some();
@@ -406,7 +385,7 @@ impl Owner {
     }
 
     pub fn is_serving(&self) -> bool {
-        self.is_serving.load(SeqCst)
+        self.reader.is_serving()
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -430,7 +409,7 @@ impl Owner {
         if let Ok(mut state) = self.serving() {
             leaves_no_holder = !state.has_reclaimable_lock();
             state.phase = Phase::Draining;
-            self.is_serving.store(false, SeqCst);
+            self.reader.refuse_new_snapshots();
             turn_all_away(&mut state);
         }
         loop {
@@ -451,8 +430,7 @@ impl Owner {
     fn stop_locked(&self, state: &mut State) {
         state.phase = Phase::Stopped;
         state.unsaved = PendingCommits::default();
-        self.is_serving.store(false, SeqCst);
-        *self.pins.lock() = Pins::default();
+        self.reader.stop();
         turn_all_away(state);
         let unjudged = self.submissions.remove(|_| true);
         unjudged.into_iter().for_each(|(_, waiter)| waiter.reply.refuse(Refusal::NotOwner));
@@ -466,20 +444,9 @@ impl Owner {
         Some(self.state.lock()).filter(|state| state.phase == Phase::Serving).ok_or(Refusal::NotOwner)
     }
 
-    /// The pins, on the same condition.
-    fn pins_while_serving(&self) -> Result<MutexGuard<'_, Pins>, Refusal> {
-        Some(self.pins.lock()).filter(|_| self.is_serving()).ok_or(Refusal::NotOwner)
-    }
-
     /// The refusal for an error of the history, which may also be the end of this owner.
     fn failed(&self, error: pagefold_history::Error) -> Refusal {
-        // A pack that seems to be missing may have been collected by a successor.
-        if matches!(error, pagefold_history::Error::Damaged(_))
-            && let Err(doubt) = self.serving().and(self.lease.check())
-        {
-            return doubt;
-        }
-        let refusal = refusal::of(error);
+        let refusal = self.reader.refusal(error);
         self.heed(&refusal);
         refusal
     }
@@ -532,13 +499,4 @@ fn start_here(task: impl Future<Output = ()> + Send + 'static) {
 /// Sends those who wait for a turn to the next owner.
 fn turn_all_away(state: &mut State) {
     state.sequencer.abandon().for_each(|waiter| waiter.reply.refuse(Refusal::NotOwner));
-}
-
-fn snapshot_of(commit: &Commit) -> Snapshot {
-    Snapshot { version: commit.version, time: commit.time, shape: commit.shape }
-}
-
-/// For a client that has seen a later version or epoch than this owner has.
-fn behind() -> Refusal {
-    Refusal::Ailing("the server is behind what this client has already seen".into())
 }

@@ -11,11 +11,12 @@ use pagefold_protocol::transaction::{AbortReason, Answer, BATCH_BYTES, BATCH_PAG
 use pagefold_protocol::{Ids, ProtocolVersion, Refusal};
 use pagefold_sequencer::{Precheck, Proposal, Request, Rewrite};
 
+use super::Owner;
 use super::activity::Form;
 use super::lock_recovery::in_grace;
 use super::turns::{Cargo, InMemory, Waiter, log_is_full, now};
-use super::{Owner, behind};
 use crate::limits::Limits;
+use crate::reader::behind;
 use crate::reply::{Caller, Reply};
 
 /// A commit with more stale pages than this isn't worth the reading. It will lose.

@@ -12,11 +12,12 @@ use pagefold_protocol::rows::{PredicateLock, ValidationMode};
 use pagefold_protocol::transaction::{AbortReason, Answer, Position, RESERVED_MARGIN_BYTES};
 use pagefold_sequencer::{Request, Sequencer, WriterId};
 
+use super::Owner;
 use super::lock_recovery::in_grace;
 use super::turns::{Waiter, now};
-use super::{Owner, snapshot_of};
 use crate::limits::Limits;
 use crate::monitor;
+use crate::reader::snapshot_of;
 use crate::reply::{Caller, PeerId, Reply};
 use crate::throttle::Throttle;
 
@@ -190,9 +191,9 @@ impl Owner {
         validation_mode: Option<ValidationMode>,
         is_reclaimable: bool,
     ) -> Result<Answer, Refusal> {
-        let head = self.pin_head()?;
+        let head = self.reader.pin_head()?;
         let name = if is_reclaimable { self.name_lock(caller, head.version).await? } else { None };
-        let (changes, first_pages) = self.catch_up_to(&head, seen).await;
+        let (changes, first_pages) = self.reader.catch_up_to(&head, seen).await;
         // If it has the lock still, then that head is the one at which it was granted.
         if !self.serving()?.sequencer.has_reservation(caller.into()) {
             return Ok(Answer::Lost(AbortReason::NoTurn));

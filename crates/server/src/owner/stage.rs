@@ -5,10 +5,11 @@ use pagefold_history::{Staged, Staging};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Footprint, RESERVED_MARGIN_BYTES};
 
+use super::Owner;
 use super::turns::now;
-use super::{Owner, behind};
 use crate::budget::{Charge, exhausted};
 use crate::limits::{Limits, too_large};
+use crate::reader::behind;
 use crate::reply::Caller;
 use crate::uploads::Place;
 
@@ -100,7 +101,7 @@ impl Owner {
             return Err(too_large(limits.database_size));
         }
         self.serving()?.sequencer.renew(caller.into(), now());
-        self.pin_snapshot(caller, snapshot, charge.budget())?;
+        self.reader.pin_snapshot(caller, snapshot, charge.budget())?;
         let progress = Progress { attempt, batches: number, snapshot, page_size };
         let is_holder = self.has_reservation(caller);
         let mut upload = match self.take_upload(caller, &progress) {
@@ -157,7 +158,7 @@ impl Owner {
         };
         self.check_against_snapshot(footprint).await?;
         // The staging has a pin of its own, and a short transaction would never say that it has ended.
-        self.pins.lock().release(&caller);
+        self.reader.unpin(caller);
         upload.staging.finish(footprint.page_count).await.map(Some).map_err(|error| self.failed(error))
     }
 

@@ -9,23 +9,23 @@ use std::time::{Duration, Instant};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{CommitId, Page, PageNo, PageSet, Version};
 use pagefold_history::{History, Staged};
-use pagefold_protocol::rows::{self, Acquire, AllocationKind, Needs, ValidationMode};
+use pagefold_protocol::rows::{self, Acquire, Needs, ValidationMode};
 use pagefold_protocol::transaction::{
     AbortReason, AdvisoryLock, Answer, LockHints, Lookup, Snapshot, Want, WriterHints,
 };
-use pagefold_protocol::{DatabaseSettings, ProtocolVersion, Refusal, Validation};
+use pagefold_protocol::{At, DatabaseSettings, ProtocolVersion, Refusal, Validation};
 use pagefold_sequencer::{Acquisition, Answer as Decision, Past, Position, Request, WriterId};
 use parking_lot::MutexGuard;
 
 use super::activity::Form;
 use super::lock_recovery::in_grace;
-use super::rows::Walk;
-use super::{Owner, Phase, State, behind, snapshot_of, start_here};
+use super::{Owner, Phase, State, start_here};
 use crate::authorization::allow_reservation;
 use crate::budget::{self, Charge};
 use crate::limits::{Limits, too_large};
 use crate::log::Urgency;
 use crate::overload::WorkPermit;
+use crate::reader::{GrantedTurn, behind, snapshot_of};
 use crate::reply::{Caller, Reply};
 use crate::throttle::{Throttle, give_way, measure};
 
@@ -158,15 +158,6 @@ impl Decided {
     }
 }
 
-/// A turn, with the snapshot before it, and the one after if that has moved.
-struct GrantedTurn {
-    want: Want,
-    from: Version,
-    to: Option<Snapshot>,
-    piggybacked_pages: Vec<PageNo>,
-    escalated_locks: Vec<PageNo>,
-}
-
 /// The history, as far as it is in memory.
 pub struct InMemory<'a>(pub &'a Owner);
 
@@ -185,6 +176,36 @@ impl Past for InMemory<'_> {
 }
 
 impl Owner {
+    /// Begins a transaction. Only a writer's has anything to do with the sequencer.
+    pub(super) fn begin(
+        self: &Arc<Self>,
+        caller: Caller,
+        at: At,
+        seen: Option<Version>,
+        writer_hints: Option<WriterHints>,
+        lookups: Vec<Lookup>,
+        reply: Reply,
+    ) {
+        match (at, writer_hints) {
+            _ if seen > Some(self.history.head().version) => reply.refuse(behind()),
+            (At::Latest, None) => {
+                self.state.lock().note_seen(caller, seen);
+                self.promptly(reply, async move |owner| owner.reader.begin(seen, None, lookups).await)
+            }
+            (At::Latest, Some(writer_hints)) => {
+                let waiter = Waiter { lookups, ..Waiter::new(caller, reply, seen) };
+                self.submit(Request::Begin(writer_hints), waiter);
+            }
+            _ => {
+                let budget =
+                    reply.charge.as_ref().expect("opening the past is always charged").budget().clone();
+                self.later(reply, async move |owner| {
+                    owner.reader.begin_at(caller, at, seen, lookups, &budget).await
+                })
+            }
+        }
+    }
+
     /// Has a writer wait its turn. What a page is decides whether it has to, so that is found out first.
     pub(super) fn advisory_lock(
         self: &Arc<Self>,
@@ -581,19 +602,31 @@ impl Owner {
             return waiter.reply.refuse(budget::exhausted());
         }
         match answer {
-            Due::Begin(lock_hints) => self.begin_at_head(seen, lock_hints, waiter.lookups, waiter.reply),
+            Due::Begin(lock_hints) => self.promptly(waiter.reply, async move |owner| {
+                owner.reader.begin(seen, lock_hints, waiter.lookups).await
+            }),
             Due::GrantedTurn(grant) => self.promptly(waiter.reply, async move |owner| {
-                owner.grant(grant, caller, seen, waiter.lookups).await
+                let take_leaves = |leaves: &[_], version| {
+                    owner.state.lock().sequencer.take_if_free(caller.into(), leaves, version)
+                };
+                owner.reader.grant(grant, seen, waiter.lookups, take_leaves).await
             }),
             Due::Acquired(newest, grant) => {
                 self.promptly(waiter.reply, async move |owner| match waiter.statement {
                     Some(WaitingStatement::First { needs, lock_hints, validation_mode, .. }) => {
                         owner
+                            .reader
                             .begun_writing(seen, lock_hints, validation_mode, waiter.lookups, &needs, grant)
                             .await
                     }
                     Some(WaitingStatement::Later(acquire)) => {
-                        Ok(owner.acquired(caller, &acquire, seen, newest, grant).await)
+                        let acquired = owner.reader.acquired(&acquire, seen, newest, grant).await;
+                        Ok(acquired.unwrap_or_else(|reason| {
+                            let mut state = owner.state.lock();
+                            state.sequencer.lose(caller.into(), reason, now());
+                            owner.proceed(state);
+                            Answer::Lost(reason)
+                        }))
                     }
                     None => unreachable!("only a statement acquires"),
                 })
@@ -632,104 +665,6 @@ impl Owner {
             Ok(_) => waiter.reply.answer(Answer::Lost(AbortReason::Unchecked(page))),
             Err(error) => waiter.reply.refuse(self.failed(error)),
         }
-    }
-
-    /// The answer to a writer that has passed the entry queue, and has the locks and rowid allocations of its first
-    /// statement.
-    async fn begun_writing(
-        &self,
-        seen: Option<Version>,
-        lock_hints: Option<LockHints>,
-        validation_mode: Option<ValidationMode>,
-        lookups: Vec<Lookup>,
-        needs: &Needs,
-        grant: rows::GrantedLocks,
-    ) -> Result<Answer, Refusal> {
-        let snapshot = snapshot_of(&self.pin_head()?);
-        let mut changes = self.changes(seen, snapshot.version);
-        if changes.from.is_none() {
-            changes = Box::pin(self.look_up_changes(seen, snapshot.version)).await;
-        }
-        let mut walk = Walk::new(&self.history, snapshot.version);
-        walk.supply(needs).await;
-        walk.visit_neighbours(snapshot.version);
-        let (found, _) = walk.finish(&needs.cached, changes.from.unwrap_or_default(), Some(&changes));
-        let mut pages: Vec<_> =
-            found.into_iter().map(|(page, it)| (page, self.fetched(page, snapshot.version, it))).collect();
-        pages.extend(
-            self.look_up(lookups, snapshot.version, Some(&changes)).await.into_iter().map(Into::into),
-        );
-        // The snapshot is already chosen, so a pause before this point cannot make it stale unnoticed.
-        self.lease.check()?;
-        let epoch = self.history.epoch();
-        Ok(Answer::BegunWriting { snapshot, epoch, changes, lock_hints, validation_mode, pages, grant })
-    }
-
-    /// The answer to a later statement. Its snapshot moves only if a page that it needs has changed, or if it has waited
-    /// before its first read, so that its later ones would be stale.
-    async fn acquired(
-        self: &Arc<Self>,
-        caller: Caller,
-        acquire: &Acquire,
-        seen: Option<Version>,
-        newest: Option<Snapshot>,
-        mut grant: rows::GrantedLocks,
-    ) -> Answer {
-        let mut walk = Walk::new(&self.history, newest.map_or(acquire.snapshot, |newest| newest.version));
-        walk.visit(&acquire.needs.keys).await;
-        // Loose ids suit any snapshot, so they are no reason to move.
-        walk.visit_counters(&acquire.needs, |kind| kind != AllocationKind::Loose).await;
-        let starts_late =
-            grant.waited_in.is_some() && acquire.ranges.is_empty() && acquire.changed.is_empty();
-        let to = newest.filter(|_| starts_late || walk.has_changed_since(acquire.snapshot));
-        if to.is_some() {
-            if let Some(reason) = walk.first_stale(&acquire.ranges).await {
-                let mut state = self.state.lock();
-                state.sequencer.lose(caller.into(), reason, now());
-                self.proceed(state);
-                return Answer::Lost(reason);
-            }
-            walk.visit_counters(&acquire.needs, |kind| kind == AllocationKind::Loose).await;
-            walk.visit(&acquire.changed).await;
-        }
-        let moved = to.map(|to| (to, self.changes(seen, to.version)));
-        let version = to.map_or(acquire.snapshot, |to| to.version);
-        walk.visit_neighbours(version);
-        let found;
-        (found, grant.kept) =
-            walk.finish(&acquire.needs.cached, acquire.snapshot, moved.as_ref().map(|(_, changes)| changes));
-        let pages =
-            found.into_iter().map(|(page, stored)| (page, self.fetched(page, version, stored))).collect();
-        Answer::Acquired { moved, pages, grant }
-    }
-
-    async fn grant(
-        &self,
-        grant: GrantedTurn,
-        caller: Caller,
-        seen: Option<Version>,
-        lookups: Vec<Lookup>,
-    ) -> Result<Answer, Refusal> {
-        let GrantedTurn { want, from, to, piggybacked_pages, escalated_locks } = grant;
-        let version = to.map_or(from, |to| to.version);
-        let at_hand =
-            |page| Some((page, self.fetched(page, version, self.history.versions().cached(page, version)??)));
-        let mut piggybacked_pages: Vec<_> = piggybacked_pages.into_iter().filter_map(at_hand).collect();
-        let moved = to.map(|to| (to, self.changes(seen, to.version)));
-        let (wanted, page) = match want {
-            Want::Page { route, is_cached } => {
-                let page = self.page(route.page, version).await?;
-                (Some(route.page), page.filter(|page| !is_cached || page.written > from))
-            }
-            Want::Admission | Want::Protection => (None, None),
-        };
-        let mut found = self.look_up(lookups, version, moved.as_ref().map(|(_, changes)| changes)).await;
-        found.retain(|it| {
-            Some(it.number) != wanted && piggybacked_pages.iter().all(|(other, _)| *other != it.number)
-        });
-        self.hand_over(caller, version, &mut found);
-        piggybacked_pages.extend(found.into_iter().map(Into::into));
-        Ok(Answer::Granted { moved, page, piggybacked_pages, escalated_locks })
     }
 
     /// Goes on with the requests that a slice of time was too short for.

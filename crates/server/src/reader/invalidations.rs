@@ -27,8 +27,8 @@ const MOST_PATCH_BYTES: usize = 256 << 10;
 /// must not grow with the size of a commit.
 pub const MOST_TO_LIST: u64 = 16 * 1024;
 
-/// Every commit from some version to the history's head.
-pub struct ChangeFeed(SpinThenPark<RwLock<Lists>>);
+/// Every commit from some version to the head.
+pub struct Invalidations(SpinThenPark<RwLock<Lists>>);
 
 struct Lists {
     /// The version before the first commit here.
@@ -48,7 +48,7 @@ struct Mark {
     patches: usize,
 }
 
-impl ChangeFeed {
+impl Invalidations {
     pub fn after(head: &Commit) -> Self {
         Self(SpinThenPark::new(RwLock::new(Lists::after(head))))
     }
@@ -196,44 +196,47 @@ mod tests {
     }
 
     /// Adds a commit that makes each of some pages one of a kind, and frees others.
-    fn add(feed: &ChangeFeed, commit: Commit, written: &[(u32, u8)], freed: &[u32]) {
+    fn add(invalidations: &Invalidations, commit: Commit, written: &[(u32, u8)], freed: &[u32]) {
         let image = |(page, kind): &(u32, u8)| (PageNo(*page), Page::from(vec![*kind; 4096]));
         let images: Vec<_> = written.iter().map(image).collect();
         let changes = images.iter().map(|(page, image)| (*page, Change::Delta(Delta::between(image, image))));
         let changes = changes.chain(freed.iter().map(|page| (PageNo(*page), Change::Free))).collect();
-        feed.extend(
+        invalidations.extend(
             [(&Record { commit, changes, staged: None, author: Default::default() }, &images)].into_iter(),
         );
     }
 
     /// The pages to forget, and those to mend.
-    fn between(feed: &ChangeFeed, from: u64, to: u64) -> Option<[Vec<u32>; 2]> {
-        let Changes { pages, patches, .. } = feed.changes(Version(from), Version(to))?;
+    fn between(invalidations: &Invalidations, from: u64, to: u64) -> Option<[Vec<u32>; 2]> {
+        let Changes { pages, patches, .. } = invalidations.changes(Version(from), Version(to))?;
         Some([pages.iter().map(|page| page.0).collect(), patches.iter().map(|patch| patch.page.0).collect()])
     }
 
     #[test]
     fn a_cache_is_told_of_every_page_that_was_written_freed_or_cut_off() {
-        let feed = ChangeFeed::after(&commit(7, 10));
-        add(&feed, commit(8, 10), &[(2, INTERIOR), (3, LEAF)], &[4]);
-        add(&feed, commit(9, 8), &[(5, LEAF)], &[]);
-        assert_eq!(between(&feed, 7, 8), Some([vec![3, 4], vec![2]]));
-        assert_eq!(between(&feed, 8, 9), Some([vec![9, 10, 5], vec![]]));
-        assert_eq!((between(&feed, 6, 9), between(&feed, 9, 10)), (None, None));
+        let invalidations = Invalidations::after(&commit(7, 10));
+        add(&invalidations, commit(8, 10), &[(2, INTERIOR), (3, LEAF)], &[4]);
+        add(&invalidations, commit(9, 8), &[(5, LEAF)], &[]);
+        assert_eq!(between(&invalidations, 7, 8), Some([vec![3, 4], vec![2]]));
+        assert_eq!(between(&invalidations, 8, 9), Some([vec![9, 10, 5], vec![]]));
+        assert_eq!((between(&invalidations, 6, 9), between(&invalidations, 9, 10)), (None, None));
     }
 
     #[test]
     fn it_says_nothing_of_a_span_that_it_has_not_listed_whole() {
-        let feed = ChangeFeed::after(&commit(0, 1 << 30));
-        add(&feed, commit(1, 10), &[], &[]);
-        assert_eq!(between(&feed, 0, 1), None);
+        let invalidations = Invalidations::after(&commit(0, 1 << 30));
+        add(&invalidations, commit(1, 10), &[], &[]);
+        assert_eq!(between(&invalidations, 0, 1), None);
         let shape = Shape { page_size: PageSize::LARGEST, ..commit(2, 10).shape };
-        add(&feed, Commit { shape, ..commit(2, 10) }, &[], &[]);
-        assert_eq!(between(&feed, 1, 2), None);
+        add(&invalidations, Commit { shape, ..commit(2, 10) }, &[], &[]);
+        assert_eq!(between(&invalidations, 1, 2), None);
         for version in 3..1000 {
-            add(&feed, Commit { shape, ..commit(version, 10) }, &[(version as u32, LEAF)], &[]);
+            add(&invalidations, Commit { shape, ..commit(version, 10) }, &[(version as u32, LEAF)], &[]);
         }
-        feed.shrink();
-        assert_eq!((between(&feed, 2, 999), between(&feed, 998, 999)), (None, Some([vec![999], vec![]])));
+        invalidations.shrink();
+        assert_eq!(
+            (between(&invalidations, 2, 999), between(&invalidations, 998, 999)),
+            (None, Some([vec![999], vec![]]))
+        );
     }
 }

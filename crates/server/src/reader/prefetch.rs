@@ -8,7 +8,7 @@ use pagefold_history::Commit;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, Fetched, PREFETCH_BYTES};
 
-use super::{Owner, behind};
+use super::Reader;
 
 /// What a process is sent when it opens a database.
 pub const OPENING_BYTES: usize = 192 << 10;
@@ -34,17 +34,11 @@ impl ReadAhead {
     }
 }
 
-impl Owner {
+impl Reader {
     /// Follows all the chains side by side, so that reads from the packs go out together.
-    pub(super) async fn prefetch(
-        &self,
-        snapshot: Version,
-        mut chains: Vec<Chain>,
-    ) -> Result<Answer, Refusal> {
-        if snapshot > self.history.head().version {
-            return Err(behind());
-        }
-        let commit = self.history.versions().commit(snapshot).await.map_err(|error| self.failed(error))?;
+    pub async fn prefetch(&self, snapshot: Version, mut chains: Vec<Chain>) -> Result<Answer, Refusal> {
+        self.check_known(snapshot)?;
+        let commit = self.versions.commit(snapshot).await.map_err(|error| self.refusal(error))?;
         let mut room = (PREFETCH_BYTES / commit.shape.page_size.bytes()) as u32;
         chains.retain_mut(|chain| {
             chain.length = chain.length.min(room);
@@ -67,9 +61,8 @@ impl Owner {
 
     /// Following a chain through the packs would wait once for each link. Most chains lie in file order.
     async fn warm_up(&self, chains: &[Chain], snapshot: Version, read_ahead: &mut ReadAhead) {
-        let is_cold = |chain: &Chain| {
-            chain.length > 1 && self.history.versions().cached(chain.first, snapshot).is_none()
-        };
+        let is_cold =
+            |chain: &Chain| chain.length > 1 && self.versions.cached(chain.first, snapshot).is_none();
         if chains.iter().any(is_cold) {
             self.read_some(read_ahead.take(chains), snapshot).await;
         }
@@ -94,12 +87,9 @@ impl Owner {
         found
     }
 
-    pub(super) async fn read_some(
-        &self,
-        pages: Vec<PageNo>,
-        snapshot: Version,
-    ) -> Vec<Option<(PageNo, Fetched)>> {
-        let stored = self.history.versions().read_many(&pages, snapshot).await.unwrap_or_default();
+    /// Those of the pages that can be read.
+    pub async fn read_some(&self, pages: Vec<PageNo>, snapshot: Version) -> Vec<Option<(PageNo, Fetched)>> {
+        let stored = self.versions.read_many(&pages, snapshot).await.unwrap_or_default();
         let fetched =
             |(page, stored): (PageNo, Option<_>)| Some((page, self.fetched(page, snapshot, stored?)));
         pages.into_iter().zip(stored).map(fetched).collect()

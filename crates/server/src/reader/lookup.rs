@@ -4,15 +4,14 @@ use pagefold_format::btree::Node;
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::transaction::{Changes, Fetched, Lookup, MOST_LOOKUPS};
 
-use super::Owner;
-use crate::reply::Caller;
+use super::Reader;
 
 /// How many pages one request may read, however many levels and cycles the trees have.
 pub const MOST_PAGES: usize = 3 * MOST_LOOKUPS;
 
 /// A page on the way to a key.
 pub struct Found {
-    tree: PageNo,
+    pub tree: PageNo,
     pub number: PageNo,
     pub page: Fetched,
 }
@@ -23,7 +22,7 @@ impl From<Found> for (PageNo, Fetched) {
     }
 }
 
-impl Owner {
+impl Reader {
     /// Every page on the way to each key, once, but for those that the client will still have after `changes`.
     /// The searches go side by side, and so do their reads.
     pub(super) async fn look_up(
@@ -53,17 +52,6 @@ impl Owner {
             lookups.truncate(MOST_PAGES - steps);
         }
         found
-    }
-
-    /// Gives a writer its turn on the leaves, or else leaves them out: to hold one while it waited for another
-    /// would invite a cycle.
-    pub(super) fn hand_over(&self, caller: Caller, snapshot: Version, found: &mut Vec<Found>) {
-        let is_interior = |it: &Found| Node::guess(it.number, &it.page.content).is_interior();
-        let leaves: Vec<_> =
-            found.iter().filter(|it| !is_interior(it)).map(|it| (it.number, it.tree)).collect();
-        if !leaves.is_empty() && !self.state.lock().sequencer.take_if_free(caller.into(), &leaves, snapshot) {
-            found.retain(is_interior);
-        }
     }
 }
 

@@ -7,7 +7,7 @@ use pagefold_format::btree::Node;
 use pagefold_format::row::Value;
 use pagefold_format::tree::{self, BTree, Bound, Direction, KeyRange, Pages, SequenceRow, WorkBudget};
 use pagefold_format::{Page, PageNo, Version};
-use pagefold_history::{History, Stored};
+use pagefold_history::{Stored, Versions};
 use pagefold_protocol::rows::{AllocationKind, IdRequest, MOST_NEEDS, Need, Needs, RangeRead, Sequence};
 use pagefold_protocol::transaction::AbortReason;
 use pagefold_protocol::transaction::Changes;
@@ -23,7 +23,7 @@ const MOST_LOADS: usize = 4 * MOST_PAGES;
 
 /// A durable version, and the pages of it that have been used so far.
 pub struct Walk<'a> {
-    history: &'a History,
+    versions: &'a Versions,
     version: Version,
     /// Those that have had to be read from packs. The cache need not keep them.
     loaded: Vec<(PageNo, Stored)>,
@@ -39,9 +39,9 @@ pub struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
-    pub fn new(history: &'a History, version: Version) -> Self {
+    pub fn new(versions: &'a Versions, version: Version) -> Self {
         Self {
-            history,
+            versions,
             version,
             loaded: Vec::new(),
             visited: Vec::new(),
@@ -185,7 +185,7 @@ impl<'a> Walk<'a> {
         if self.loaded.len() == MOST_LOADS {
             return false;
         }
-        let stored = Box::pin(self.history.versions().read(page, self.version)).await;
+        let stored = Box::pin(self.versions.read(page, self.version)).await;
         stored.ok().flatten().map(|stored| self.loaded.push((page, stored))).is_some()
     }
 }
@@ -202,12 +202,8 @@ impl Pages for Walk<'_> {
         }
         let loaded =
             || self.loaded.iter().find(|(page, _)| *page == number).map(|(_, stored)| Some(stored.clone()));
-        let stored = self
-            .history
-            .versions()
-            .cached(number, self.version)
-            .or_else(loaded)
-            .ok_or(tree::Error::Missing(number))?;
+        let stored =
+            self.versions.cached(number, self.version).or_else(loaded).ok_or(tree::Error::Missing(number))?;
         let stored = stored.ok_or(tree::Error::Malformed)?;
         if self.is_collecting {
             if self.visited.len() == MOST_PAGES {
