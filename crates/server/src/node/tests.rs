@@ -94,6 +94,13 @@ pub async fn start() -> Arc<Node> {
     start_on(&Stores::new(), "here").await
 }
 
+/// A server that owns a database of one page, at version 1.
+pub async fn start_with_database() -> (Arc<Node>, DatabaseId) {
+    let node = start().await;
+    let database = Client::connect(&node, Arc::default()).create("shop").await;
+    (node, database)
+}
+
 async fn start_on(stores: &Arc<Stores>, address: &str) -> Arc<Node> {
     let node = unannounced(stores, address, vec![stores.commits.clone()]);
     node.announce().await.unwrap();

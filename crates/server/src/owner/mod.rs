@@ -11,11 +11,14 @@ mod lock_recovery;
 mod older_changes;
 mod past_rows;
 mod prepare;
+mod progress;
 mod reservations;
 mod settings;
 mod stage;
 mod submissions;
 mod tenure;
+#[cfg(test)]
+mod tests;
 mod turns;
 
 use std::collections::{HashMap, HashSet};
@@ -38,6 +41,7 @@ pub use self::commit::{Acknowledgement, Batch};
 use self::kept::KeptMemory;
 use self::lock_recovery::LockRecovery;
 use self::older_changes::OlderChanges;
+use self::progress::CacheProgress;
 use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
 use self::settings::{LOOSE_IN_EVERY_TABLE, SettingsCache};
@@ -67,6 +71,7 @@ pub struct Owner {
     /// It serves for as long as the phase is `Serving`. Its locks are taken after that of the state.
     reader: Reader,
     older_changes: OlderChanges,
+    cache_progress: CacheProgress,
     lease: Arc<Lease>,
     log: Log,
     settings: SettingsCache,
@@ -106,8 +111,6 @@ struct State {
     is_catching_up: bool,
     /// That of the last tenant to submit a request. Nothing is judged while it has to wait.
     throttle: Option<Arc<Throttle>>,
-    /// While writers wait, how far each link has said that its cache is right.
-    seen_by: HashMap<PeerId, Version>,
     /// The last commit that the sequencer knows to be durable.
     saved: Snapshot,
     unsaved: PendingCommits,
@@ -164,7 +167,6 @@ impl Owner {
             is_ticking: false,
             is_catching_up: false,
             throttle: None,
-            seen_by: HashMap::new(),
             saved: snapshot_of(&head),
             unsaved: PendingCommits::default(),
             barred: HashSet::new(),
@@ -184,6 +186,7 @@ impl Owner {
             reader: Reader::new(history.versions().clone(), Tenure::new(&history, &lease)),
             history,
             older_changes: OlderChanges::default(),
+            cache_progress: CacheProgress::default(),
             lease,
             log,
             settings,

@@ -189,7 +189,7 @@ impl Owner {
         match (at, writer_hints) {
             _ if seen > Some(self.history.head().version) => reply.refuse(behind()),
             (At::Latest, None) => {
-                self.state.lock().note_seen(caller, seen);
+                self.cache_progress.note(caller, seen);
                 self.promptly(reply, async move |owner| owner.reader.begin(seen, None, lookups).await)
             }
             (At::Latest, Some(writer_hints)) => {
@@ -408,7 +408,7 @@ impl Owner {
             return waiter.reply.refuse(Refusal::Later("the database has too many writers at once".into()));
         }
         self.follow_history(state);
-        state.note_seen(waiter.caller, waiter.seen);
+        self.cache_progress.note(waiter.caller, waiter.seen);
         state.throttle.clone_from(&waiter.reply.throttle);
         state.sequencer.submit(waiter.caller.into(), request, waiter, &InMemory(self), now());
     }
@@ -540,9 +540,7 @@ impl Owner {
                     Due::Verdict(Err(Refusal::Invalid(format!("the commit is malformed: {why}"))))
                 }
             };
-            // Its process's other threads have kept the cache current meanwhile. If each that had waited were sent
-            // all that it had missed, a long line would fill the network, and so grow longer.
-            let seen = waiter.seen.max(waiter.seen.and(state.seen_by.get(&waiter.caller.peer).copied()));
+            let seen = self.cache_progress.since(waiter.caller, waiter.seen);
             decided.due.push((Waiter { seen, ..waiter }, answer));
         }
         // The simulation comes here at each of its steps.
@@ -560,6 +558,7 @@ impl Owner {
         if state.sequencer.has_waiters() {
             urgency = urgency.max(Urgency::Usual);
             if !std::mem::replace(&mut state.is_ticking, true) {
+                self.cache_progress.start();
                 tokio::spawn(self.clone().keep_time());
             }
         }
@@ -681,21 +680,11 @@ impl Owner {
             tokio::time::sleep(TICK).await;
             let mut state = self.state.lock();
             if state.phase != Phase::Serving || !state.sequencer.has_waiters() {
-                (state.is_ticking, state.seen_by) = Default::default();
-                return;
+                state.is_ticking = false;
+                return self.cache_progress.stop();
             }
             state.sequencer.tick(now());
             self.proceed(state);
-        }
-    }
-}
-
-impl State {
-    /// Notes what a request says of its process's cache, for the answers to those that are waiting.
-    pub(super) fn note_seen(&mut self, caller: Caller, seen: Option<Version>) {
-        if let Some(seen) = seen.filter(|_| self.is_ticking) {
-            let known = self.seen_by.entry(caller.peer).or_default();
-            *known = seen.max(*known);
         }
     }
 }
