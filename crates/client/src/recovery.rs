@@ -1,6 +1,6 @@
 //! Drops that can be undone, holds, and the steps of backups and recovery.
 
-use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_format::{DatabaseId, Locator, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, Manage};
 use pagefold_protocol::recovery::{Answer, Dropped, Request, State};
 
@@ -128,7 +128,7 @@ impl Admin {
     ) -> Result<Partial<(Listing, State)>, Error> {
         let (mut all, mut after) = (Partial { found: Vec::new(), down: Vec::new() }, None::<DatabaseId>);
         loop {
-            after = match (self.ask(list(after)), after.map_or(0, DatabaseId::group)) {
+            after = match (self.ask(list(after)), after.map_or(0, Locator::group_at)) {
                 (Ok(Answer::Databases(more, next)), _) => {
                     all.found.extend(more);
                     next
@@ -140,7 +140,7 @@ impl Admin {
                     // This asks no other group, and so fails if the fault is not that one's.
                     self.ask(list(Some(DatabaseId(u64::MAX))))?;
                     all.down.push((group, error));
-                    Some(DatabaseId(u64::from(group + 1) << DatabaseId::GROUP_SHIFT))
+                    Some(Locator::start_of(group + 1))
                 }
             };
             if after.is_none() {

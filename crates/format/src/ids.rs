@@ -50,7 +50,7 @@ impl std::str::FromStr for DatabaseId {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+        let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16 && !text.starts_with('+'));
         id.map(Self).ok_or("a database's id is 16 hexadecimal digits")
     }
 }
@@ -59,15 +59,5 @@ impl Epoch {
     /// The epoch of the next owner.
     pub fn next(self) -> Self {
         Self(self.0 + 1)
-    }
-}
-
-impl DatabaseId {
-    /// An id starts with the number of its group, so that finding it needs no catalog.
-    pub const GROUP_SHIFT: u32 = 48;
-
-    /// The number of its group.
-    pub fn group(self) -> u16 {
-        (self.0 >> Self::GROUP_SHIFT) as u16
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use pagefold_format::proof::ORIGIN;
-use pagefold_format::{DatabaseId, Epoch};
+use pagefold_format::{DatabaseId, Epoch, Locator};
 use pagefold_store::{CommitStore, Guard, Op, PackStore, Write};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -67,6 +67,8 @@ pub struct Options {
     pub clock: Arc<dyn Clock>,
     /// Whether every server can read digests, so that a chain of them may be started.
     pub may_prove: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Where each database lives. The pack store must have been given the same.
+    pub locator: Locator,
     /// `None` if there is only one.
     pub every_store: Option<EveryStore>,
 }
@@ -84,6 +86,7 @@ impl Default for Options {
             pin_grace: Duration::from_secs(15),
             clock: Arc::new(SystemClock),
             may_prove: Arc::new(|| true),
+            locator: Locator::default(),
             every_store: None,
         }
     }
@@ -296,7 +299,7 @@ impl Archive {
 
     /// The share of a database's cell.
     pub(crate) fn cell(&self, id: DatabaseId) -> &CellShare {
-        &self.cells[self.packs.store.cell_of_group(id.group())]
+        &self.cells[self.packs.store.cell_of_group(self.options.locator.group_of(id))]
     }
 
     /// A sum over the cells, as it counts against a database. It leaves out the fullest of the other cells, so one that is

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use pagefold_client::{Admin, Error};
+use pagefold_format::Locator;
 use pagefold_history::{Clock, Now, SystemClock};
 use pagefold_protocol::recovery::{Answer, READ_BYTES, Request, UPLOAD_BYTES};
 use pagefold_store::{PackEntry, PackError, PackStore};
@@ -22,12 +23,18 @@ pub struct Cluster {
     window: Arc<Semaphore>,
     /// Whether what is put replaces a damaged pack.
     is_mending: bool,
+    pub(crate) locator: Locator,
 }
 
 impl Cluster {
     /// The one that `admin` manages.
     pub fn new(admin: Admin) -> Self {
-        Self { admin: Arc::new(admin), window: Semaphore::new(BYTES_IN_FLIGHT).into(), is_mending: false }
+        Self {
+            admin: Arc::new(admin),
+            window: Semaphore::new(BYTES_IN_FLIGHT).into(),
+            is_mending: false,
+            locator: Locator::default(),
+        }
     }
 
     /// The same pack store, for putting back packs that are damaged or missing.

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::authorization::Requester;
 use crate::chores::AwaitingTakeover;
-use crate::groups::{self, Group};
+use crate::groups::Group;
 use crate::keys::{Key, Swap};
 use crate::limits::too_many;
 use crate::node::Node;
@@ -255,7 +255,7 @@ impl Node {
             return Ok(());
         }
         // Like a takeover it waits for the pack store, which must not hold up the tenant's other opens.
-        let _waiting = AwaitingTakeover::in_group(groups::number_of(new))?;
+        let _waiting = AwaitingTakeover::in_group(self.groups.number_of(new))?;
         let seed = async {
             self.seed().await?;
             seeded.set(Some(&())).await?;
@@ -347,7 +347,7 @@ impl Node {
             Some(Listing {
                 name: label.name.parse().ok()?,
                 id,
-                group: groups::number_of(id),
+                group: self.groups.number_of(id),
                 created: label.created,
             })
         };

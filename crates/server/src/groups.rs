@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all, select_ok};
-use pagefold_format::DatabaseId;
+use pagefold_format::{DatabaseId, Locator};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError};
 use parking_lot::RwLock;
@@ -19,8 +19,6 @@ use crate::keys::{Key, Records, Upgrade};
 use crate::log::Log;
 use crate::ownership::{Conditions, Leases, on_lease_thread};
 
-const GROUP_SHIFT: u32 = DatabaseId::GROUP_SHIFT;
-
 /// In the list of groups, this precedes the URLs of one whose packs are in a cell of its own. A server that has not
 /// been told where that is must not use the group, and one of the previous release cannot.
 const OWN_CELL: &str = "own cell ";
@@ -28,11 +26,6 @@ const OWN_CELL: &str = "own cell ";
 pub const WATCHING: u8 = b'?';
 /// How many groups a server tries, if it has to start without the first or its home.
 const GROUPS_TO_START_WITH: usize = 3;
-
-/// The number of a database's group.
-pub fn number_of(database: DatabaseId) -> u16 {
-    database.group()
-}
 
 /// The commit store's groups, in the same order on every server. The first also holds the catalog.
 pub enum CommitStores {
@@ -124,7 +117,7 @@ impl Group {
 
     /// An id in this group.
     pub fn database_id(&self, random: u64) -> DatabaseId {
-        DatabaseId(u64::from(self.number) << GROUP_SHIFT | random & ((1 << GROUP_SHIFT) - 1))
+        Locator::id_in(self.number, random)
     }
 
     /// Fails if another server has given this group another number.
@@ -153,11 +146,12 @@ pub struct Groups {
     /// Those that the catalog lists, but whose packs this server could not find.
     out_of_reach: RwLock<BTreeSet<u16>>,
     are_private: bool,
+    locator: Locator,
     common: Common,
 }
 
 impl Groups {
-    pub fn new(stores: CommitStores, host: Host) -> Result<Arc<Self>, StoreError> {
+    pub fn new(stores: CommitStores, locator: Locator, host: Host) -> Result<Arc<Self>, StoreError> {
         let common =
             Common { host, upgrade: Upgrade::default(), conditions: Conditions::new(host.uptime).into() };
         let are_private = matches!(stores, CommitStores::Given(_));
@@ -182,6 +176,7 @@ impl Groups {
             unpublished: RwLock::new(unpublished),
             out_of_reach: RwLock::default(),
             are_private,
+            locator,
             common,
         }))
     }
@@ -282,9 +277,14 @@ impl Groups {
         self.known.read().keys().chain(&*self.out_of_reach.read()).copied().collect()
     }
 
+    /// The number of a database's group.
+    pub fn number_of(&self, database: DatabaseId) -> u16 {
+        self.locator.group_of(database)
+    }
+
     /// A database's group, if this server has heard of it.
     pub fn known(&self, database: DatabaseId) -> Option<Arc<Group>> {
-        self.numbered(number_of(database))
+        self.numbered(self.number_of(database))
     }
 
     /// A database's group, which may have been added since this server started.
@@ -292,7 +292,7 @@ impl Groups {
         if self.known(database).is_none() {
             self.refresh().await?;
         }
-        if self.out_of_reach.read().contains(&number_of(database)) {
+        if self.out_of_reach.read().contains(&self.number_of(database)) {
             let advice = "restart it with the new configuration";
             return Err(Refusal::Later(format!(
                 "the database's cell was added after this server started; {advice}"

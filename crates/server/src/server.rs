@@ -81,8 +81,8 @@ impl Server {
         let cannot_listen = |error| StartError::Listen(config.listen, error);
         let listener = net::listen(config.listen).map_err(cannot_listen)?;
         let address = config.advertise.map_or_else(|| own_address(&listener), Ok).map_err(cannot_listen)?;
-        let groups =
-            Groups::new(config.commits, Host::REAL).map_err(|error| StartError::Store(error.to_string()))?;
+        let groups = Groups::new(config.commits, config.options.locator.clone(), Host::REAL)
+            .map_err(|error| StartError::Store(error.to_string()))?;
         let no_home = || StartError::Store(format!("there is no group {} to be its home", config.home));
         let home = groups.numbered(config.home).ok_or_else(no_home)?;
         groups.mark_cells(|number| !config.packs.is_in_first_cell(number));

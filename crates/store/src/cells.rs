@@ -1,6 +1,6 @@
 //! Several pack stores as one. Each is a *cell*, with machines and faults of its own.
 //!
-//! A database's id starts with the number of its commit group, and each group belongs to a cell. So whatever is
+//! The [`Locator`] knows each database's commit group, and each group belongs to a cell. So whatever is
 //! in a folder named after a database is in that cell, and a call about it needs no other. Any other object is put
 //! in the caller's own cell, and looked for in all.
 
@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all, try_join_all};
+use pagefold_format::Locator;
 
 use crate::objects::Objects;
 use crate::pack::{PackEntry, PackError, PackStore};
@@ -18,9 +19,6 @@ use crate::pack::{PackEntry, PackError, PackStore};
 /// Each recovery leaves an object in this folder, so that a server need not look for each database's fence. Every
 /// server lists it all the time, so each cell has all of it.
 pub const ANNOUNCEMENTS: &str = "recoveries";
-/// A database's folder is its id in hexadecimal, of which the first digits are its group.
-const ID_DIGITS: usize = 16;
-const GROUP_DIGITS: usize = 4;
 /// The first cell also has the packs of groups that it knows nothing of, as after a recovery from a larger cluster.
 const FIRST: usize = 0;
 
@@ -30,6 +28,7 @@ pub struct Cells {
     /// For each group, an index into `cells`.
     groups: Vec<usize>,
     own: usize,
+    locator: Locator,
 }
 
 /// Most servers never use most cells, so each is opened when it is first needed.
@@ -51,7 +50,7 @@ impl Cell {
 impl Cells {
     /// Opens one location, as [`Objects::open`] takes it, or a line with one for each group. The caller's own
     /// cell is that of the group `home`.
-    pub fn open(locations: &str, home: u16) -> Result<Arc<dyn PackStore>, PackError> {
+    pub fn open(locations: &str, home: u16, locator: Locator) -> Result<Arc<dyn PackStore>, PackError> {
         let (mut cells, mut groups) = (Vec::<Cell>::new(), Vec::new());
         for location in locations.lines() {
             let known = cells.iter().position(|cell| cell.location == location);
@@ -65,14 +64,13 @@ impl Cells {
         }
         let own = groups.get(usize::from(home)).copied().unwrap_or(FIRST);
         cells[own].store()?;
-        Ok(Arc::new(Self { cells, groups, own }))
+        Ok(Arc::new(Self { cells, groups, own, locator }))
     }
 
     /// The one cell that has all of a folder, if there is one.
     fn cell_of(&self, folder: &str) -> Option<usize> {
-        let is_id = |part: &&str| part.len() == ID_DIGITS && part.bytes().all(|it| it.is_ascii_hexdigit());
-        let id = folder.split('/').find(is_id)?;
-        Some(self.cell_of_group(u16::from_str_radix(&id[..GROUP_DIGITS], 16).ok()?))
+        let id = folder.split('/').find_map(|part| part.parse().ok())?;
+        Some(self.cell_of_group(self.locator.group_of(id)))
     }
 
     /// Reads from the likeliest cell first. An object is missing only if every cell that could have it says so.
@@ -211,7 +209,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let [first, second] = ["first", "second"].map(|name| folder.path().join(name));
         let locations = format!("{}\n{}", first.display(), second.display());
-        let [here, there] = [0, 1].map(|home| Cells::open(&locations, home).unwrap());
+        let [here, there] = [0, 1].map(|home| Cells::open(&locations, home, Locator::default()).unwrap());
         let names = [PACK, "0009000000000abc/1-1/0.pack", "notes/0000000000000001", "recoveries/1"];
         for name in names {
             there.put(name, name.into()).await.unwrap();
@@ -231,7 +229,8 @@ mod tests {
         there.put_back("0001000000000def/1-1/1.pack", "mended".into()).await.unwrap();
         assert_eq!(there.list("0001000000000def").await.unwrap().len(), 3);
 
-        let without_first = Cells::open(&format!("s3://?\n{}", second.display()), 1).unwrap();
+        let without_first =
+            Cells::open(&format!("s3://?\n{}", second.display()), 1, Locator::default()).unwrap();
         assert_eq!(without_first.get_range(PACK, 0..4).await.unwrap(), "0001");
         assert_eq!(without_first.list("0001000000000abc").await.unwrap().len(), 1);
         without_first.put_back(PACK, PACK.into()).await.unwrap();

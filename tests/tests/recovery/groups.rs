@@ -160,10 +160,11 @@ fn a_recovery_frees_the_names_that_were_dropped_after_the_state_that_a_commit_st
 async fn a_cells_bucket_has_the_watermarks_of_its_own_databases_whichever_server_owns_them() {
     let folder = tempfile::tempdir().unwrap();
     let cells = ["first", "second"].map(|name| folder.path().join(name));
-    let from_first = Cells::open(&cells.each_ref().map(|cell| text(cell)).join("\n"), 0).unwrap();
+    let from_first =
+        Cells::open(&cells.each_ref().map(|cell| text(cell)).join("\n"), 0, Default::default()).unwrap();
     let (id, version, through) = (DatabaseId(1 << 48 | 7), Default::default(), Default::default());
     let watermark = Watermark { id, name: "shop".into(), version, through, sequence: 1 };
-    Watermark::store(&*from_first, &[watermark]).await.unwrap();
+    Watermark::store(&*from_first, 1, &[watermark]).await.unwrap();
     assert!(Watermark::read_all(&*from_first).await.unwrap().contains_key(&id));
     assert_eq!(cells.map(|cell| files(&cell).len()), [0, 1]);
 }

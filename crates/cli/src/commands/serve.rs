@@ -156,7 +156,7 @@ impl Args {
             CommitStores::Etcd(self.etcd)
         };
         let packs = match &self.packs {
-            Some(locations) => Cells::open(locations, self.home)?,
+            Some(locations) => Cells::open(locations, self.home, options.locator.clone())?,
             None => Arc::new(Objects::folder(&self.data.join("packs"))?),
         };
         Ok(Config {

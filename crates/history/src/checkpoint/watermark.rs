@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagefold_format::{DatabaseId, Timestamp, Version};
+use pagefold_format::{DatabaseId, Locator, Timestamp, Version};
 use pagefold_store::{PackEntry, PackError, PackStore};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,8 +22,6 @@ const ROOT: &str = "watermarks";
 /// How long the last word of a server that has stopped is kept.
 const KEPT_FOR: Duration = Duration::from_secs(30 * 24 * 3600);
 const PARALLEL_READS: usize = 16;
-/// The part of an id that names its group, and so its cell.
-const GROUP_BITS: u64 = 0xffff << 48;
 
 /// Says that a version, which is in a checkpoint, was a database's newest up to some time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,11 +39,10 @@ pub struct Watermark {
 }
 
 impl Watermark {
-    /// Stores some as one object, and returns its name. It goes to the cell that has the first one's checkpoints.
-    pub async fn store(store: &dyn PackStore, watermarks: &[Self]) -> Result<String, Error> {
+    /// Stores those of a group as one object in its cell, and returns that object's name.
+    pub async fn store(store: &dyn PackStore, group: u16, watermarks: &[Self]) -> Result<String, Error> {
         let bytes = keys::encode(&watermarks);
-        let group = DatabaseId(watermarks.first().map_or(0, |it| it.id.0 & GROUP_BITS));
-        let name = format!("{ROOT}/{group}/{:016x}", xxh3_64(&bytes));
+        let name = format!("{ROOT}/{}/{:016x}", Locator::start_of(group), xxh3_64(&bytes));
         store.put(&name, bytes).await?;
         Ok(name)
     }

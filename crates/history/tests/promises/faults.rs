@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use pagefold_format::{DatabaseId, PageNo, PageSize, Version};
+use pagefold_format::{Locator, PageNo, PageSize, Version};
 use pagefold_history::{Archive, Error, Pressure, Stored};
 use pagefold_store::PackStore;
 
@@ -180,10 +180,10 @@ async fn write_inline(db: &mut Database, count: u32) {
 }
 
 /// Writes to ten new databases of a group for as long as they are let, and returns them.
-async fn fill_log(world: &World, server: &Arc<Archive>, group: u64) -> Vec<Database> {
+async fn fill_log(world: &World, server: &Arc<Archive>, group: u16) -> Vec<Database> {
     let mut all = Vec::new();
     for number in 1..=10 {
-        let mut db = world.create_on(server.clone(), group << DatabaseId::GROUP_SHIFT | number).await;
+        let mut db = world.create_on(server.clone(), Locator::id_in(group, number).0).await;
         while db.history.pressure() != Pressure::Refuse {
             write_inline(&mut db, 4).await;
         }
@@ -197,7 +197,7 @@ async fn a_cell_whose_pack_store_hangs_keeps_no_other_from_folding() {
     let world = World::new();
     let server = world.server();
     for number in 1..=20 {
-        let mut db = world.create_on(server.clone(), 1 << DatabaseId::GROUP_SHIFT | number).await;
+        let mut db = world.create_on(server.clone(), Locator::id_in(1, number).0).await;
         write_inline(&mut db, 4).await;
         tokio::spawn(async move { db.history.fold().await });
     }

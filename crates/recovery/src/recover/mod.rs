@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_client::{Listing, Name, Partial};
-use pagefold_format::{DatabaseId, Timestamp, Version};
+use pagefold_format::{DatabaseId, Locator, Timestamp, Version};
 use pagefold_history::{Checkpoint, Damage, Now, Supply};
 use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, MARKS, Request, State};
 use pagefold_store::PackStore;
@@ -403,7 +403,7 @@ impl Recovery<'_> {
             let start =
                 stream::iter(rescues).map(|rescue| self.start(rescue, budget)).buffered(PARALLEL_DATABASES);
             let to_copy = start.filter_map(async |chosen| chosen).collect().await;
-            let families = stream::iter(families(to_copy));
+            let families = stream::iter(families(to_copy, &self.cluster.locator));
             families.for_each_concurrent(PARALLEL_COPIES, |family| self.copy_family(family)).await;
         }
         Ok(())
@@ -443,10 +443,11 @@ impl Recovery<'_> {
     /// Whether all groups answer in which a database may be. If not, it is named.
     fn is_in_reach(&self, origin: DatabaseId, tips: &Tips) -> bool {
         let folder = self.own.survey.folder(origin);
-        let mut groups = ids(tips).chain(folder.claims().iter().copied()).map(DatabaseId::group);
+        let group_of = |id| self.cluster.locator.group_of(id);
+        let mut groups = ids(tips).chain(folder.claims().iter().copied()).map(group_of);
         let down = groups.find(|group| self.down.contains_key(group));
         // The group's own problem speaks for those that have always been in it.
-        if let Some(group) = down.filter(|it| *it != origin.group() || !self.options.only.is_empty()) {
+        if let Some(group) = down.filter(|it| *it != group_of(origin) || !self.options.only.is_empty()) {
             self.note(format!("{} is not recovered: group {group} is down", name_in(tips)));
         }
         down.is_none()
@@ -622,7 +623,7 @@ impl Recovery<'_> {
             self.note(why.into());
         }
         lost.extend(named.iter().map(|(id, name)| (*id, name.to_string())));
-        lost.retain(|id, _| !self.down.contains_key(&id.group()));
+        lost.retain(|id, _| !self.down.contains_key(&self.cluster.locator.group_of(*id)));
         let known: BTreeSet<_> =
             databases.values().flat_map(ids).chain(self.inventory.keys().copied()).collect();
         for (id, name) in
@@ -688,12 +689,12 @@ impl Recovery<'_> {
 }
 
 /// Sorts databases into those that share layers and a group, and keeps their order. Each group gets a copy of its own.
-fn families(chosen: Vec<Chosen>) -> Vec<Vec<Chosen>> {
+fn families<'a>(chosen: Vec<Chosen<'a>>, locator: &Locator) -> Vec<Vec<Chosen<'a>>> {
     let mut sets = UnionFind::new(chosen.len());
     let mut first_in = BTreeMap::new();
     for (at, (_, choice, id)) in chosen.iter().enumerate() {
         for layer in choice.checkpoint.layers() {
-            sets.join(at, *first_in.entry((layer.home(), id.group())).or_insert(at));
+            sets.join(at, *first_in.entry((layer.home(), locator.group_of(*id))).or_insert(at));
         }
     }
     let mut families = BTreeMap::<usize, Vec<Chosen>>::new();

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagefold_format::DatabaseId;
+use pagefold_format::{DatabaseId, Locator};
 use pagefold_store::{PackEntry, PackError, PackStore};
 
 use crate::survey::Survey;
@@ -31,12 +31,13 @@ pub async fn survey_from(
 ) -> Result<Survey, Error> {
     loop {
         let groups: BTreeSet<_> =
-            ids.iter().map(|id| id.group()).filter(|it| !down.contains_key(it)).collect();
+            ids.iter().map(|id| cluster.locator.group_of(*id)).filter(|it| !down.contains_key(it)).collect();
         let probe = async |group| (group, cluster.list(&watermarks_of(group)).await.err());
         let probes = join_all(groups.into_iter().map(probe)).await;
         down.extend(probes.into_iter().filter_map(|(group, error)| Some((group, error?.to_string()))));
 
-        let reachable = ids.iter().copied().filter(|id| !down.contains_key(&id.group())).collect();
+        let reachable =
+            ids.iter().copied().filter(|id| !down.contains_key(&cluster.locator.group_of(*id))).collect();
         let survey = Survey::of(&Known { cluster: cluster.clone(), ids: reachable }).await?;
         let count = ids.len();
         ids.extend(survey.ids_mentioned());
@@ -47,7 +48,7 @@ pub async fn survey_from(
 }
 
 fn watermarks_of(group: u16) -> String {
-    format!("{WATERMARKS}/{}", DatabaseId(u64::from(group) << DatabaseId::GROUP_SHIFT))
+    format!("{WATERMARKS}/{}", Locator::start_of(group))
 }
 
 /// The cluster's pack store as if it had only some ids. Each of their folders is in one cell.
@@ -73,7 +74,9 @@ impl PackStore for Known {
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
         let parts: BTreeSet<_> = match folder {
             CHECKPOINTS => self.ids.iter().map(|id| format!("{CHECKPOINTS}/{id}")).collect(),
-            WATERMARKS => self.ids.iter().map(|id| watermarks_of(id.group())).collect(),
+            WATERMARKS => {
+                self.ids.iter().map(|id| watermarks_of(self.cluster.locator.group_of(*id))).collect()
+            }
             _ => self.ids.iter().map(|id| format!("{CHECKPOINTS}/{id}")).filter(|it| it == folder).collect(),
         };
         let listings: Vec<_> = parts.iter().map(|part| self.cluster.list(part).boxed()).collect();

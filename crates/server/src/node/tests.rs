@@ -120,7 +120,7 @@ fn unannounced(stores: &Arc<Stores>, address: &str, groups: Vec<Arc<dyn CommitSt
         is_refusing: |_| Box::pin(async { false }),
         ..Host::REAL
     };
-    let groups = Groups::new(CommitStores::Given(groups), host).unwrap();
+    let groups = Groups::new(CommitStores::Given(groups), Default::default(), host).unwrap();
     let turns =
         TurnSettings { lease: Duration::from_secs(60), forces_rows: false, schedules_at_random: false };
     let (home, options) = (groups.first(), Options { clock: stores.clone(), ..Options::default() });

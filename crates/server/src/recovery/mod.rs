@@ -9,7 +9,7 @@ mod watch;
 
 use bytes::Bytes;
 use pagefold_access::Grant;
-use pagefold_format::{DatabaseId, words};
+use pagefold_format::{DatabaseId, Locator, words};
 use pagefold_history::{Checkpoint, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, MARKS, Request, State};
@@ -18,7 +18,7 @@ use pagefold_protocol::{Name, ProtocolVersion, Refusal};
 pub use self::borrowers::Borrowers;
 use self::lock::Lock;
 pub use self::watch::{announce, go_on_after_watermarks};
-use crate::groups::{self, Group};
+use crate::groups::Group;
 use crate::keys::Key;
 use crate::node::Node;
 use crate::ownership::{OwnershipRecord, OwnershipState};
@@ -46,7 +46,7 @@ impl Node {
             Request::ReadPack { name, range } => return packs::read(store, &name, range).await,
             Request::Examine(database) => return self.examine(database).await.map(Answer::Condition),
             Request::Reserve { name, created, lost } => {
-                let lost = Listing { name, id: lost, group: groups::number_of(lost), created };
+                let lost = Listing { name, id: lost, group: self.groups.number_of(lost), created };
                 return self.reserve_successor(lost).await.map(Answer::Reserved);
             }
             Request::Publish(database) => return self.publish(database).await.map(Answer::Published),
@@ -101,13 +101,13 @@ impl Node {
     ) -> Result<(Vec<(Listing, State)>, Option<DatabaseId>), Refusal> {
         self.groups.refresh().await?;
         let (after, mut databases) = (after.unwrap_or_default(), Vec::new());
-        for &number in self.groups.numbers().range(after.group()..) {
-            let first = DatabaseId(u64::from(number) << DatabaseId::GROUP_SHIFT);
+        for &number in self.groups.numbers().range(Locator::group_at(after)..) {
+            let first = Locator::start_of(number);
             let read = async {
                 OwnershipRecord::key(&*self.groups.of(first).await?, after).following(MAX_ENTRIES).await
             };
             let ownership_records = read.await;
-            if ownership_records.is_err() && number > after.group() {
+            if ownership_records.is_err() && number > Locator::group_at(after) {
                 // Whoever asks again from there knows which group is down, and may pass over it.
                 return Ok((databases, Some(first)));
             }

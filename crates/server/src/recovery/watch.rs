@@ -110,7 +110,7 @@ impl Node {
             return Ok(());
         }
         let store = self.archive.pack_store();
-        let name = Watermark::store(store, &watermarks).await.map_err(refusal::of)?;
+        let name = Watermark::store(store, group.number, &watermarks).await.map_err(refusal::of)?;
         match std::mem::replace(last, (name, watermarks)) {
             (replaced, _) if replaced.is_empty() => Ok(()),
             (replaced, _) => store.delete(&replaced).await.map_err(later),

@@ -163,6 +163,7 @@ impl Machine {
         };
         let groups = Groups::new(
             CommitStores::Given(stores.into()),
+            Default::default(),
             Host {
                 uptime: || NOW.get(),
                 start_log,
