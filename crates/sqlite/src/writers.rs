@@ -29,7 +29,9 @@ impl WriterRule {
         self.lacks_pointer_maps = header::was_meant_for_auto_vacuum(bytes) && !self.has_pointer_maps;
     }
 
-    pub fn writers(&self) -> Writers {
-        if self.has_pointer_maps { Writers::One } else { self.chosen }
+    /// A transaction that is named `concurrent` overrules what its connection has chosen.
+    pub fn writers(&self, is_concurrent: bool) -> Writers {
+        let chosen = if is_concurrent { Writers::Many } else { self.chosen };
+        if self.has_pointer_maps { Writers::One } else { chosen }
     }
 }

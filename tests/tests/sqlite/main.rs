@@ -9,6 +9,7 @@ mod concurrent_writers;
 mod conflicts;
 mod listed_files;
 mod loading;
+mod named;
 mod processes;
 mod rerun;
 mod run;

@@ -11,7 +11,7 @@ use rusqlite::functions::FunctionFlags;
 
 use crate::{add, count};
 
-/// The counter, by way of a call of the collation `spoil`. A statement that called a function would not be run again.
+/// The counter, by way of a call of the collation `spoil`. A function would have to be declared deterministic.
 const SPOILED: &str = "n * (n || '' < 'x' COLLATE spoil)";
 
 /// Defines that collation. Its first `times` calls make another connection add 10 to the
@@ -163,10 +163,39 @@ fn an_explicit_transaction_is_never_run_again() {
 }
 
 #[test]
-fn a_statement_that_can_call_a_function_of_the_applications_is_never_run_again() {
-    let (_pagefold, db, calls) = spoiled(u32::MAX);
+fn a_statement_whose_functions_are_declared_deterministic_is_run_again() {
+    let (_pagefold, db, calls) = spoiled(2);
     let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC;
     db.create_scalar_function("same", 1, flags, |call| call.get::<i64>(0)).unwrap();
+    db.run(&format!("UPDATE counter SET n = same({SPOILED}) + 1"));
+    assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (21, 3));
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn it_is_not_if_such_a_function_has_written_after_all() {
+    for table in ["log", "'main'.log"] {
+        let (_pagefold, db, calls) = spoiled(1);
+        db.run("CREATE TABLE log(n)");
+        let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC;
+        db.create_scalar_function("logged", 1, flags, move |call| {
+            // SAFETY: the connection is used only during the call.
+            unsafe { call.get_connection() }?.execute_batch(&format!("INSERT INTO {table} VALUES (1)"))?;
+            call.get::<i64>(0)
+        })
+        .unwrap();
+        assert_eq!(
+            code(db.execute_batch(&format!("UPDATE counter SET n = logged({SPOILED}) + 1"))),
+            SQLITE_BUSY
+        );
+        assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (10, 1), "{table}");
+    }
+}
+
+#[test]
+fn a_statement_that_can_call_any_other_function_of_the_applications_is_never_run_again() {
+    let (_pagefold, db, calls) = spoiled(u32::MAX);
+    db.create_scalar_function("same", 1, FunctionFlags::SQLITE_UTF8, |call| call.get::<i64>(0)).unwrap();
     db.run(
         "CREATE TABLE plain(n); CREATE TABLE checked(n CHECK(same(n) >= 0)); CREATE TABLE watched(n);
          CREATE TRIGGER watch AFTER INSERT ON watched BEGIN SELECT same(new.n); END",

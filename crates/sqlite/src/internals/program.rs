@@ -75,7 +75,17 @@ impl Listing {
 pub struct ForeignCode {
     /// A function that the application or an extension has defined.
     pub has_function: bool,
+    /// One of those that is not declared deterministic.
+    pub has_arbitrary_function: bool,
     pub has_virtual_table: bool,
+}
+
+impl ForeignCode {
+    fn note_function(&mut self, flags: u32) {
+        let is_foreign = flags & (SQLITE_FUNC_BUILTIN | SQLITE_FUNC_LIKE) == 0;
+        self.has_function |= is_foreign;
+        self.has_arbitrary_function |= is_foreign && flags & SQLITE_FUNC_CONSTANT == 0;
+    }
 }
 
 /// One reading of a statement.
@@ -115,15 +125,15 @@ impl Layout {
             let own = (!self.is_in_routine(statement)).then(|| statement.cast::<Vdbe>())?;
             let (mut routines, mut done) = (vec![((*own).instructions, (*own).count)], 0);
             let mut found = ForeignCode::default();
-            let is_foreign =
-                |function: *const FuncDef| (*function).flags & (SQLITE_FUNC_BUILTIN | SQLITE_FUNC_LIKE) == 0;
             while let Some(&(first, count)) = routines.get(done) {
                 for raw in (0..count as usize).map(|address| self.instruction(first, address).read()) {
                     found.has_virtual_table |= matches!(self.name(raw.opcode), "VOpen" | "VUpdate");
                     match self.p4_type(raw) {
-                        Some(P4Type::FuncDef) => found.has_function |= is_foreign(raw.p4.pointer.cast()),
+                        Some(P4Type::FuncDef) => {
+                            found.note_function((*raw.p4.pointer.cast::<FuncDef>()).flags)
+                        }
                         Some(P4Type::FuncCtx) => {
-                            found.has_function |= is_foreign((*raw.p4.pointer.cast::<Context>()).function);
+                            found.note_function((*(*raw.p4.pointer.cast::<Context>()).function).flags);
                         }
                         Some(P4Type::SubProgram) => {
                             let called = raw.p4.pointer.cast::<SubProgram>();
