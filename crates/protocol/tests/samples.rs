@@ -1,9 +1,11 @@
 //! Every version's messages keep their bytes. `crates/samples` says how to add one.
 
+use pagefold_format::tree;
 use pagefold_protocol::frame::{self, Decoder};
-use pagefold_protocol::{ProtocolVersion, Request, Response};
+use pagefold_protocol::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::de::value::{Error, StrDeserializer};
 
 const VERSIONS: [ProtocolVersion; 4] =
     [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4, ProtocolVersion::V5];
@@ -21,7 +23,7 @@ fn frames<T: Serialize + DeserializeOwned>(version: u8, kind: &str) -> Vec<T> {
 fn requests_keep_their_bytes_and_know_their_version() {
     for version in VERSIONS {
         for request in frames::<Request>(version.0, "request") {
-            assert_eq!(request.since(), version, "{request:?}");
+            assert_eq!(request.since(), version.max(ProtocolVersion::OLDEST), "{request:?}");
         }
     }
 }
@@ -31,8 +33,56 @@ fn responses_keep_their_bytes_and_know_their_version() {
     for version in VERSIONS {
         for response in frames::<Response>(version.0, "response") {
             let since = response.as_ref().map_or_else(|refusal| refusal.since(), |answer| answer.since());
-            assert_eq!(since, version, "{response:?}");
+            assert_eq!(since, version.max(ProtocolVersion::OLDEST), "{response:?}");
         }
+    }
+}
+
+/// The variants of an enum that follow `last`.
+fn variants_after<T: DeserializeOwned>(last: &str) -> Vec<String> {
+    // serde lists them all when it meets one that it does not know.
+    let complaint = T::deserialize(StrDeserializer::<Error>::new("?")).err().unwrap().to_string();
+    let all = Vec::from_iter(complaint.split('`').skip(3).step_by(2).map(String::from));
+    all[all.iter().position(|name| name == last).expect(&complaint) + 1..].into()
+}
+
+/// The tests above then see to it that `version.rs` lists it.
+#[test]
+fn every_variant_that_version_4_lacks_has_a_sample() {
+    let samples = ["request", "response"].map(|kind| pagefold_samples::text(5, kind)).concat();
+    let new = [
+        variants_after::<Request>("Noted"),
+        variants_after::<Answer>("Admin"),
+        variants_after::<Refusal>("Damaged"),
+        variants_after::<At>("Version"),
+        variants_after::<Setting>("Ids"),
+        variants_after::<Ids>("Declared"),
+        variants_after::<Validation>("Columns"),
+        variants_after::<transaction::Request>("ReclaimLock"),
+        variants_after::<transaction::Answer>("Reserved"),
+        variants_after::<transaction::AbortReason>("WrongIds"),
+        variants_after::<transaction::Want>("Protection"),
+        variants_after::<rows::AllocationKind>("Loose"),
+        variants_after::<rows::LockMode>("Speculative"),
+        variants_after::<rows::MaxRowid>("Hidden"),
+        variants_after::<tree::Action>("Merge"),
+        variants_after::<tree::Projection>("Columns"),
+        variants_after::<admin::Cluster>("DigestActionLog"),
+        variants_after::<admin::Manage>("VerifyIndexes"),
+        variants_after::<admin::Answer>("Digest"),
+        variants_after::<admin::Destination>("Candidate"),
+        variants_after::<audit::Inquiry>("Gaps"),
+        variants_after::<audit::Finding>("Gaps"),
+        variants_after::<audit::LogPart>("Damaged"),
+        variants_after::<audit::Outcome>("Refused"),
+        variants_after::<recovery::Dropped>("Forget"),
+        variants_after::<recovery::Request>("Mend"),
+        variants_after::<recovery::Answer>("Time"),
+        variants_after::<recovery::State>("Recovering"),
+        variants_after::<recovery::Condition>("Destroyed"),
+    ];
+    for variant in new.concat() {
+        assert!(samples.contains(&format!("\"{variant}\"")), "crates/samples/version-5 has no {variant}");
     }
 }
 
@@ -40,7 +90,7 @@ fn responses_keep_their_bytes_and_know_their_version() {
 fn every_refusal_can_be_told_to_an_old_client() {
     let responses = VERSIONS.into_iter().flat_map(|version| frames::<Response>(version.0, "response"));
     for refusal in responses.filter_map(Result::err) {
-        assert_eq!(refusal.for_version(ProtocolVersion::V2).since(), ProtocolVersion::V2);
+        assert_eq!(refusal.for_version(ProtocolVersion::OLDEST).since(), ProtocolVersion::OLDEST);
     }
 }
 

@@ -21,8 +21,7 @@ pub fn check<T: DeserializeOwned, B: AsRef<[u8]>, E: Debug>(
     encode: impl Fn(&T) -> B,
     decode: impl Fn(&[u8]) -> Result<T, E>,
 ) -> Vec<T> {
-    let name = format!("version-{version}/{kind}.txt");
-    let text = std::fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join(&name)).expect(&name);
+    let (name, text) = (file_name(version, kind), text(version, kind));
     let (mut values, mut unfinished) = (Vec::new(), String::new());
     for line in text.lines().filter(|line| !line.is_empty() && !line.starts_with('#')) {
         let (json, bytes) = line.split_once(" => ").unwrap_or((line, ""));
@@ -39,4 +38,14 @@ pub fn check<T: DeserializeOwned, B: AsRef<[u8]>, E: Debug>(
     }
     assert!(unfinished.is_empty(), "complete these lines of {name}:{unfinished}");
     values
+}
+
+/// All of a version's samples of one kind, as they are written.
+pub fn text(version: u8, kind: &str) -> String {
+    let name = file_name(version, kind);
+    std::fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join(&name)).expect(&name)
+}
+
+fn file_name(version: u8, kind: &str) -> String {
+    format!("version-{version}/{kind}.txt")
 }

@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagefold_access::{Grant, Scope};
-use pagefold_format::proof::{Digest, digest_of_batch};
+use pagefold_format::proof::Digest;
 use pagefold_format::{Label, Timestamp};
 use pagefold_history::Clock;
 use pagefold_protocol::admin::MAX_ENTRIES;
 use pagefold_protocol::audit::{Action, Bookmark, LogPart, Outcome};
-use pagefold_protocol::{Name, ProtocolVersion, Refusal};
+use pagefold_protocol::{Name, Refusal};
 use pagefold_store::PackStore;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -44,7 +44,6 @@ const PARALLEL_REQUESTS: usize = 8;
 /// One server's way to the log.
 pub struct Actions {
     records: Records,
-    groups: Arc<Groups>,
     batches: Batches,
     clock: Arc<dyn Clock>,
     /// How many entries each tenant has made here since they were last archived.
@@ -59,7 +58,7 @@ impl Actions {
         let records = groups.first().records.clone();
         let (batches, (gathered, recovering, recorded)) =
             (Batches::new(records.clone(), packs), Default::default());
-        Self { records, groups, batches, clock, gathered, recovering, recorded }
+        Self { records, batches, clock, gathered, recovering, recorded }
     }
 
     /// Logs an action, and then carries it out. It is refused if it cannot be logged.
@@ -71,7 +70,7 @@ impl Actions {
         detail: String,
         work: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
-        let Some(mut action) = self.announce(grant, database, verb, detail).await? else { return work.await };
+        let mut action = self.announce(grant, database, verb, detail).await?;
         let result = work.await;
         action.outcome = match &result {
             Ok(_) => Outcome::Done,
@@ -87,19 +86,16 @@ impl Actions {
         result
     }
 
-    /// Logs an action whose outcome this server will not learn. Before the cluster's upgrade it logs nothing.
+    /// Logs an action whose outcome this server will not learn.
     pub async fn announce(
         &self,
         grant: &Grant,
         database: &Name,
         verb: &str,
         detail: String,
-    ) -> Result<Option<Action>, Refusal> {
+    ) -> Result<Action, Refusal> {
         let (subject, detail) = (subject_of(grant), bounded(&detail));
         tracing::info!(%database, ?subject, verb, detail, "an admin's request");
-        if !self.groups.upgrade().is_complete(ProtocolVersion::V3) {
-            return Ok(None);
-        }
         if !grant.databases.is_everything() {
             let mut gathered = self.gathered.lock();
             let count = gathered.entry(grant.databases.clone()).or_default();
@@ -117,7 +113,7 @@ impl Actions {
             detail,
             outcome: Outcome::Requested,
         };
-        self.store(&action).await.map(|()| Some(action))
+        self.store(&action).await.map(|()| action)
     }
 
     /// Takes in an object of another log, such as a backup's. That is logged, once for all that come together.
@@ -137,7 +133,7 @@ impl Actions {
         Ok(())
     }
 
-    /// The digest of the log with every entry so far. Every server must have this release.
+    /// The digest of the log with every entry so far.
     pub async fn digest(&self) -> Result<Digest, Refusal> {
         self.archive().await?;
         self.batches.digest().await
@@ -216,13 +212,7 @@ impl Actions {
     }
 
     async fn add_batch(&self, actions: &[Action]) -> Result<(), Refusal> {
-        if actions.is_empty() {
-            Ok(())
-        } else if self.groups.upgrade().is_complete(ProtocolVersion::V4) {
-            self.batches.append(actions, &[]).await.map(drop)
-        } else {
-            self.batches.put_unchained(actions).await
-        }
+        if actions.is_empty() { Ok(()) } else { self.batches.append(actions, &[]).await.map(drop) }
     }
 
     async fn store(&self, action: &Action) -> Result<(), Refusal> {
@@ -239,27 +229,6 @@ impl Actions {
 /// Whether a name in the pack store is one of the log's.
 pub fn is_object(name: &str) -> bool {
     name.split('/').next() == Some(FOLDER)
-}
-
-/// The entries as a client of version 3 takes them. It keeps one for each time and nonce, and shows no origin.
-pub fn for_previous_release(parts: Vec<LogPart>) -> Result<Vec<Action>, Refusal> {
-    let set_apart = |action: Action| {
-        let hash = digest_of_batch(&action.nonce.to_le_bytes());
-        let nonce = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a digest has 32 bytes"));
-        Action { nonce, detail: format!("(recovered) {}", action.detail), ..action }
-    };
-    let mut all = Vec::new();
-    for part in parts {
-        match part {
-            LogPart::Recent(actions) => all.extend(actions),
-            LogPart::Archived(batch) => all.extend(batch.actions),
-            LogPart::Recovered(batch) => all.extend(batch.actions.into_iter().map(set_apart)),
-            LogPart::Damaged(name) => {
-                return Err(Refusal::Unavailable(format!("{name}, a part of the cluster's log, is damaged")));
-            }
-        }
-    }
-    Ok(all)
 }
 
 /// A request's own words can be of any length, and an entry is kept for ever.

@@ -12,7 +12,7 @@ use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Checkpoint, Dropped, Folder};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Condition, State};
-use pagefold_protocol::{Name, ProtocolVersion, Refusal};
+use pagefold_protocol::{Name, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -241,13 +241,6 @@ impl Node {
     /// which lasts while a copy is put back. That is put off while the pack store is down, which must not stop creation.
     async fn seed_if_due(&self, new: DatabaseId) -> Result<(), Refusal> {
         let first = self.groups.first();
-        if !self.upgrade.is_complete(ProtocolVersion::V3) && key(&first, "").following(1).await?.is_empty() {
-            // The marker of the upgrade may have been lost with the names, and be in a group that has been silent.
-            self.groups.learn_stage().await?;
-        }
-        if !self.upgrade.is_complete(ProtocolVersion::V3) {
-            return Ok(());
-        }
         let (seeded, lease) = (Key::new(&first.records, "catalog".into()), first.leases.take().await?.id);
         let was_seeded = seeded.get().await?.is_some();
         let is_put_off = self.seeding_put_off.lock().is_some_and(|at| at.elapsed() < OUTAGE_LASTS);
@@ -447,8 +440,8 @@ impl Node {
             if databases >= limit {
                 return Ok(Err(too_many(scope, limit)));
             }
-            // The previous release knows no tallies. One name needs none.
-            if !self.upgrade.is_complete(ProtocolVersion::V3) || scope.prefix() == scope.0 {
+            // One name needs no tally.
+            if scope.prefix() == scope.0 {
                 return name_key.create_with(listing, once).await.map(Ok);
             }
             let new =

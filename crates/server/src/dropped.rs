@@ -11,8 +11,8 @@ use std::sync::Arc;
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Dropped, Error, Presence};
+use pagefold_protocol::Refusal;
 use pagefold_protocol::recovery::{self, Answer, State};
-use pagefold_protocol::{ProtocolVersion, Refusal};
 
 use crate::authorization::{Requester, allow};
 use crate::groups::Group;
@@ -33,7 +33,6 @@ impl Node {
 
     /// Drops a database so that it can be brought back.
     pub async fn discard(&self, owner: &Arc<Owner>) -> Result<(), Refusal> {
-        self.require_upgrade(ProtocolVersion::V3, "a drop that can be undone").await?;
         let dropped = self.with_unused_date(owner.ownership().listing.id, owner.history().drop_now()).await?;
         self.give_up(owner, OwnershipState::Discarding(dropped)).await
     }

@@ -190,14 +190,16 @@ impl Groups {
         }
     }
 
-    /// Learns how far the upgrade has come, from a group or from one of those after it.
+    /// Learns how far the upgrade has come, from a group or from one of those after it. Fails unless that is far
+    /// enough to serve.
     pub async fn learn_stage_near(&self, group: &Group) -> Result<(), Refusal> {
         let mut groups = self.all();
         groups.sort_by_key(|other| other.number.wrapping_sub(group.number));
         let ask = |group: Arc<Group>| {
             Box::pin(async move {
                 group.check_number().await?;
-                group.records.learn_stage().await.map(drop)
+                group.records.learn_stage().await?;
+                self.common.upgrade.require(ProtocolVersion::OLDEST, "serving")
             })
         };
         select_ok(groups.into_iter().take(GROUPS_TO_START_WITH).map(ask)).await.map(drop)

@@ -11,7 +11,7 @@ use pagefold_history::{Commit, History};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
 use pagefold_protocol::admin::{NodeStatus, Status};
 use pagefold_protocol::audit::Action;
-use pagefold_protocol::{Answer, At, Name, ProtocolVersion, Refusal, recovery};
+use pagefold_protocol::{Answer, At, Name, Refusal, recovery};
 use pagefold_store::{PackError, PackStore};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -23,7 +23,7 @@ use crate::node::Node;
 use crate::owner::{Owner, locate};
 use crate::ownership::{OwnershipState, label};
 use crate::sight::Sight;
-use crate::{actions, members, refusal};
+use crate::{members, refusal};
 
 /// Each may have to read a schema.
 const REPORTS_AT_ONCE: usize = 32;
@@ -77,21 +77,15 @@ impl Node {
                 let reports = stream::iter(self.owners()).map(|owner| async move { owner.activity().await });
                 admin::Answer::Activity(reports.buffered(REPORTS_AT_ONCE).collect().await)
             }
-            Cluster::Actions { since, after } => {
-                let (parts, next) = self.actions.read(&grant.databases, since, after).await?;
-                admin::Answer::Actions(actions::for_previous_release(parts)?, next)
-            }
-            Cluster::ActionLog { since, after } => {
+            // Version 4 asks in the first way when it is refused in the second, and takes this answer to both.
+            Cluster::Actions { since, after } | Cluster::ActionLog { since, after } => {
                 let (parts, next) = self.actions.read(&grant.databases, since, after).await?;
                 admin::Answer::ActionLog(parts, next)
             }
             Cluster::DigestActionLog if !grant.databases.is_everything() => {
                 return Err(denied("checking the cluster's log needs a token for all databases, *"));
             }
-            Cluster::DigestActionLog => {
-                self.require_upgrade(ProtocolVersion::V4, "a digest of the cluster's log").await?;
-                admin::Answer::Digest(self.actions.digest().await?)
-            }
+            Cluster::DigestActionLog => admin::Answer::Digest(self.actions.digest().await?),
             Cluster::Describe => match self.superseded().first() {
                 Some(owner) => {
                     let name = &owner.ownership().listing.name;
@@ -162,7 +156,6 @@ impl Node {
             Manage::Discard => self.discard(owner).await.map(|()| Answer::Done)?,
             Manage::Hold(until) => {
                 if let Some(until) = until {
-                    self.require_upgrade(ProtocolVersion::V3, "a hold").await?;
                     history.set_hold(until).await.map_err(refusal::of)?;
                 }
                 // A drop may have come just before.
@@ -174,8 +167,7 @@ impl Node {
                 return Err(denied(ONLY_FOR_ALL));
             }
             Manage::Lend => {
-                let remember = self.upgrade.is_complete(ProtocolVersion::V4);
-                let checkpoint = history.lend(remember).await.map_err(refusal::of)?;
+                let checkpoint = history.lend().await.map_err(refusal::of)?;
                 admin::Answer::Recovery(recovery::Answer::Checkpoint(checkpoint.encode())).into()
             }
             Manage::RenewLoan { sequence, is_needed } => {
@@ -282,8 +274,7 @@ impl Node {
 
     /// A number that every server derives from a client's, and that the client cannot steer to another database's id.
     async fn scramble(&self, nonce: u64) -> Result<u64, Refusal> {
-        let is_upgraded = self.upgrade.is_complete(ProtocolVersion::V4);
-        let secret = if is_upgraded { self.groups.identity().await? } else { 0 };
+        let secret = self.groups.identity().await?;
         let hash = blake3::hash([secret, nonce].map(u64::to_le_bytes).as_flattened());
         Ok(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }

@@ -26,9 +26,9 @@ pub const HEARTBEAT: Duration = Duration::from_secs(3);
 /// The same, while databases are being placed. On older figures, all would go to the same few servers.
 pub const QUICK_BEAT: Duration = Duration::from_millis(200);
 /// A server that has not reported for this long is given no databases.
-const STALE: Duration = Duration::from_secs(10);
+pub const STALE: Duration = Duration::from_secs(10);
 /// After this long `status` stops asking for it.
-const FORGOTTEN: Duration = Duration::from_secs(3600);
+pub const FORGOTTEN: Duration = Duration::from_secs(3600);
 const SAMPLE: usize = 16;
 const MAX_MEMBERS: usize = 10_000;
 /// Loads closer than this, in requests a second, count as equal.
@@ -123,10 +123,10 @@ impl Members {
         key(&self.home, position(address)).set(None).await
     }
 
-    /// Every member of a server pool that has neither left nor been silent for so long that it is forgotten.
-    pub async fn remembered(&self, group: &Group) -> Result<Vec<Member>, Refusal> {
+    /// Every member of a server pool that has neither left nor been silent for longer than `time`.
+    pub async fn heard_within(&self, group: &Group, time: Duration) -> Result<Vec<Member>, Refusal> {
         let mut server_pool = all(group).await?;
-        server_pool.retain(|member| !self.is_silent(member, FORGOTTEN));
+        server_pool.retain(|member| !self.is_silent(member, time));
         Ok(server_pool)
     }
 

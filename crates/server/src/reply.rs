@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pagefold_access::Grant;
 use pagefold_format::Author;
 use pagefold_history::Reservation;
-use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, admin, frame, transaction};
+use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, frame};
 
 use crate::budget::Charge;
 use crate::overload::WorkPermit;
@@ -103,12 +103,6 @@ impl Reply {
 
     pub fn send(mut self, result: Result<impl Into<Answer>, Refusal>) {
         let response = match result.map(Into::into) {
-            Ok(Answer::Admin(admin::Answer::Settings(settings))) => {
-                Ok(admin::Answer::Settings(settings.for_version(self.version)).into())
-            }
-            Ok(Answer::Transaction(transaction::Answer::Lost(reason))) => {
-                Ok(transaction::Answer::Lost(reason.for_version(self.version)).into())
-            }
             Ok(answer) if answer.since() > self.version => {
                 // It would break the connection that all of the client's threads share.
                 tracing::error!(version = %self.version, "an answer was too new for its client");

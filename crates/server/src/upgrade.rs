@@ -2,7 +2,8 @@
 //!
 //! All servers store only what the oldest release among the members can read. Once no member is older than a release,
 //! any server takes these steps for it, each in every group before the next. All are safe to repeat, and to do side by
-//! side. A cluster that has skipped a release takes them for that one first.
+//! side. A store that is new, or older than [`ProtocolVersion::OLDEST`], is taken to that release before a server serves
+//! from it, so no code has to ask about the features of that one.
 //!
 //! 1. It puts the marker, which an old server trips over as it starts. New servers now write the new format.
 //! 2. It rewrites the existing records. An old server that is running after all, because it was paused for an hour
@@ -18,7 +19,7 @@ use tokio::time::Instant;
 
 use crate::groups::Groups;
 use crate::keys::{Marker, Upgrade};
-use crate::members::{Member, Members};
+use crate::members::{FORGOTTEN, Member, Members, STALE};
 use crate::ownership::OwnershipRecord;
 
 /// How often a server looks whether the upgrade has been completed, until it has.
@@ -67,6 +68,25 @@ pub struct Upgrader<'a> {
 }
 
 impl Upgrader<'_> {
+    /// Completes the upgrade to [`ProtocolVersion::OLDEST`]. Fails while a server of an earlier release is running.
+    pub async fn reach_oldest(&self) -> Result<(), Refusal> {
+        let oldest = ProtocolVersion::OLDEST;
+        if self.upgrade.is_complete(oldest) {
+            return Ok(());
+        }
+        // Or servers that have all crashed, and start again under this release, would each wait for the others.
+        self.members.leave(self.address).await?;
+        for Member { address, version, .. } in self.old_servers(STALE).await? {
+            if version < oldest {
+                return Err(Refusal::Unavailable(format!(
+                    "{address} has protocol version {version}, and this release cannot run beside it; upgrade the \
+                     cluster to version {oldest} first, or stop all of its servers"
+                )));
+            }
+        }
+        self.complete(oldest).await
+    }
+
     /// Goes on until this server's home says that the upgrade is complete, since that is where its server pool looks.
     ///
     /// Only a cluster that has no database yet, or no other server, completes it as it starts.
@@ -102,7 +122,8 @@ impl Upgrader<'_> {
         let Err(refusal) = self.upgrade.require(release, "what is new in this release") else {
             return Ok(());
         };
-        let old = self.old_servers().await.unwrap_or_default().into_iter().map(|member| member.address);
+        let old = self.old_servers(FORGOTTEN).await.unwrap_or_default();
+        let old = old.into_iter().map(|member| member.address);
         match Vec::from_iter(old) {
             old if old.is_empty() => Err(refusal.to_string()),
             old => Err(format!("{refusal}; still to do: {}", old.join(", "))),
@@ -112,22 +133,27 @@ impl Upgrader<'_> {
     /// Completes the upgrade to the oldest release that a server still runs.
     pub async fn try_to_complete(&self) -> Result<(), Refusal> {
         self.groups.refresh().await?;
-        let groups = self.groups.all();
         for release in releases_after(self.members.home.records.learn_stage().await?) {
             if self.upgrade.oldest_admitted() < release && self.may_run_before(release).await? {
                 break;
             }
-            try_join_all(groups.iter().map(|group| group.records.mark(Marker::fencing(release)))).await?;
-            try_join_all(groups.iter().map(|group| group.records.rewrite_all(release))).await?;
-            try_join_all(groups.iter().map(|group| group.records.mark(Marker::complete(release)))).await?;
-            tracing::debug!(%release, "no server is older than this release");
+            self.complete(release).await?;
         }
+        Ok(())
+    }
+
+    async fn complete(&self, release: ProtocolVersion) -> Result<(), Refusal> {
+        let groups = self.groups.all();
+        try_join_all(groups.iter().map(|group| group.records.mark(Marker::fencing(release)))).await?;
+        try_join_all(groups.iter().map(|group| group.records.rewrite_all(release))).await?;
+        try_join_all(groups.iter().map(|group| group.records.mark(Marker::complete(release)))).await?;
+        tracing::debug!(%release, "no server is older than this release");
         Ok(())
     }
 
     /// Whether a server of an earlier release than this is a member, or may still be answering clients as it stops.
     async fn may_run_before(&self, release: ProtocolVersion) -> Result<bool, Refusal> {
-        let listed = self.old_servers().await?.iter().map(|member| member.version).min();
+        let listed = self.old_servers(FORGOTTEN).await?.iter().map(|member| member.version).min();
         let listed = listed.unwrap_or(ProtocolVersion::CURRENT);
         let has_settled = self.oldest.has_settled(listed) || self.groups.are_private();
         Ok(listed < release || !has_settled && self.has_databases().await?)
@@ -142,23 +168,25 @@ impl Upgrader<'_> {
         Ok(false)
     }
 
-    /// The servers of earlier releases that have neither left nor been forgotten.
-    async fn old_servers(&self) -> Result<Vec<Member>, Refusal> {
+    /// The servers of earlier releases that have not left, and have reported within `time`.
+    async fn old_servers(&self, time: Duration) -> Result<Vec<Member>, Refusal> {
         if self.groups.are_private() {
             // Whatever members they list are earlier runs of this server.
             return Ok(Vec::new());
         }
         let groups = self.groups.all();
-        let server_pools = try_join_all(groups.iter().map(|group| self.members.remembered(group))).await?;
-        let old =
-            server_pools.into_iter().flatten().filter(|member| member.version < ProtocolVersion::CURRENT);
+        let server_pools =
+            try_join_all(groups.iter().map(|group| self.members.heard_within(group, time))).await?;
+        let admitted = self.upgrade.oldest_admitted()..ProtocolVersion::CURRENT;
+        let old = server_pools.into_iter().flatten().filter(|member| admitted.contains(&member.version));
         Ok(old.collect())
     }
 }
 
 /// The releases whose upgrade a marker does not call complete, oldest first.
 fn releases_after(marker: Marker) -> impl Iterator<Item = ProtocolVersion> {
-    let releases = (marker.version.0..=ProtocolVersion::CURRENT.0).map(ProtocolVersion);
+    let releases =
+        (marker.version.max(ProtocolVersion::OLDEST).0..=ProtocolVersion::CURRENT.0).map(ProtocolVersion);
     releases.filter(move |release| Marker::complete(*release) > marker)
 }
 
@@ -168,12 +196,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_release_counts_as_running_until_its_last_server_has_had_time_to_stop() {
-        let (v3, v4, oldest) = (ProtocolVersion::V3, ProtocolVersion::V4, OldestRunning::default());
-        for (listed, has_settled) in [(v3, false), (v3, false), (v4, false), (v4, false), (v4, true)] {
+        let (v4, v5, oldest) = (ProtocolVersion::V4, ProtocolVersion::V5, OldestRunning::default());
+        for (listed, has_settled) in [(v4, false), (v4, false), (v5, false), (v5, false), (v5, true)] {
             assert_eq!(oldest.has_settled(listed), has_settled);
             tokio::time::sleep(STOPPING / 2).await;
         }
         tokio::time::sleep(LONGEST_GAP).await;
-        assert!(!oldest.has_settled(v4), "an old server may have come back, and be leaving again");
+        assert!(!oldest.has_settled(v5), "an old server may have come back, and be leaving again");
     }
 }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use pagefold_client::{Admin, At, Client, Connection, Settings, Target};
@@ -56,14 +56,26 @@ impl Stores {
     }
 
     /// Does to a group's members what an hour of silence would.
+    fn forget_members(&self, group: usize) {
+        self.write(group, Op::Delete(Bytes::from("member/")..Bytes::from("member0")));
+    }
+
+    /// Stores what a server of version 3 says of itself at a time.
+    fn report_as_version_3(&self, group: usize, at: SystemTime) {
+        let micros = at.duration_since(UNIX_EPOCH).unwrap().as_micros() as u64;
+        let member = postcard::to_stdvec(&("127.0.0.1:1", 0u64, 0u64, micros, 3u8)).unwrap();
+        self.write(group, Op::Put("member/0000000000000001".into(), member.into()));
+    }
+
     #[tokio::main(flavor = "current_thread")]
-    async fn forget_members(&self, group: usize) {
-        let ops = vec![Op::Delete(Bytes::from("member/")..Bytes::from("member0"))];
-        Etcd::new(&self.groups[group].1)
-            .unwrap()
-            .write(vec![Write { guards: Vec::new(), ops }])
-            .await
-            .unwrap();
+    async fn write(&self, group: usize, op: Op) {
+        let (etcd, deadline) =
+            (Etcd::new(&self.groups[group].1).unwrap(), Instant::now() + Duration::from_secs(120));
+        // It may still be starting.
+        while let Err(error) = etcd.write(vec![Write { guards: Vec::new(), ops: vec![op.clone()] }]).await {
+            assert!(Instant::now() < deadline, "{error}");
+            sleep(Duration::from_millis(100));
+        }
     }
 }
 
@@ -91,6 +103,21 @@ fn wait_until(what: &str, holds: impl Fn() -> bool) {
         assert!(Instant::now() < deadline, "waited in vain until {what}");
         sleep(Duration::from_millis(100));
     }
+}
+
+#[test]
+fn a_server_does_not_start_beside_one_of_version_3_but_does_once_that_is_silent() {
+    let (stores, current) = (Stores::start(), Release::current());
+    // As if it went on reporting for as long as the new one tries.
+    stores.report_as_version_3(1, SystemTime::now() + Duration::from_secs(600));
+    let (data, words) = (stores.folder.path().join("data"), "127.0.0.1:1 has protocol version 3");
+    assert_cannot_start(&current, &data, &stores.arguments(0), words);
+
+    stores.report_as_version_3(1, SystemTime::now() - Duration::from_secs(60));
+    let server = stores.serve(&current, 0);
+    server.open("shop").run("CREATE TABLE t(x)");
+    server.command(&["set", "shop", "ids", "declared"]);
+    wait_until_upgraded(&server);
 }
 
 pagefold_tests::test_previous_release!(

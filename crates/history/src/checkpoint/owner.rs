@@ -202,12 +202,12 @@ impl History {
 
     /// A checkpoint with every commit so far. Its packs are kept for a while: see [`Self::renew_loan`].
     ///
-    /// With `remember`, the manifest records the loan, which a server of version 3 would forget.
-    pub async fn lend(&self, remember: bool) -> Result<Checkpoint, Error> {
+    /// The manifest records the loan.
+    pub async fn lend(&self) -> Result<Checkpoint, Error> {
         let checkpointer = self.checkpointer.as_ref().ok_or_else(|| unnamed(self.id))?;
         let now = self.close_for_loan().await?;
         self.fold().await?;
-        if remember && !self.manifest().extras.lent.ends_with(self.manifest().folded.time) {
+        if !self.manifest().extras.lent.ends_with(self.manifest().folded.time) {
             self.publish(|manifest| manifest.extras.lent.add(manifest.folded.time)).await?;
         }
         self.checkpoint().await?;

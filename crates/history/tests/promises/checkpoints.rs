@@ -161,7 +161,7 @@ async fn a_copy_is_kept_for_a_database_in_another_group() {
         (World::new(), [(); 2].map(|()| Arc::new(Memory::default()) as Arc<dyn CommitStore>));
     let mut db = create(&world).await;
     db.load(10).await;
-    let (lent, home, other) = (db.history.lend(true).await.unwrap(), DatabaseId(2), DatabaseId(3));
+    let (lent, home, other) = (db.history.lend().await.unwrap(), DatabaseId(2), DatabaseId(3));
     let supply = Supply { store: &*world.stores, checkpoints: &[&lent], copied: &|_| () };
     let copy = lent.moved_to(home);
     copy.fill(&*world.stores, Some(supply), &|_| false).await.unwrap();
@@ -197,7 +197,7 @@ async fn a_backup_keeps_all_that_it_has_seen_until_the_old_window_has_passed() {
                 db.history.collect_now().await.unwrap();
                 db.history.set_retention(if rng.bool() { 30 * DAY } else { HOUR }).await.unwrap();
             }
-            let lent = db.history.lend(true).await.unwrap();
+            let lent = db.history.lend().await.unwrap();
             let checkpoint = lent.clone().for_backup(last.as_ref(), world.clock.wall());
             let supply = Supply { store: &*world.stores, checkpoints: &[&lent], copied: &|_| () };
             assert!(checkpoint.fill(&*backup, Some(supply), &|_| false).await.unwrap().damage.is_empty());
@@ -210,9 +210,9 @@ async fn a_backup_keeps_all_that_it_has_seen_until_the_old_window_has_passed() {
         check_recovery(&world, backup, &db, kept.clone(), &seen).await;
 
         db.history.set_retention(HOUR).await.unwrap();
-        let noticed = db.history.lend(true).await.unwrap().for_backup(Some(&kept), world.clock.wall());
+        let noticed = db.history.lend().await.unwrap().for_backup(Some(&kept), world.clock.wall());
         world.clock.pass(31 * DAY);
-        let lent = db.history.lend(true).await.unwrap();
+        let lent = db.history.lend().await.unwrap();
         let later = lent.clone().for_backup(Some(&noticed), world.clock.wall());
         assert!(later.layers().eq(lent.layers()) && later.retention() == HOUR);
     }
@@ -290,12 +290,12 @@ async fn a_clock_that_jumps_ahead_does_not_end_a_window_that_only_the_backup_kee
     let world = World::new();
     let mut db = create(&world).await;
     db.load(10).await;
-    let kept = db.history.lend(true).await.unwrap().for_backup(None, world.clock.wall());
+    let kept = db.history.lend().await.unwrap().for_backup(None, world.clock.wall());
     db.history.set_retention(Duration::from_secs(1)).await.unwrap();
     db.load(10).await;
     world.clock.pass(HOUR);
     db.history.collect_now().await.unwrap();
-    let (lent, certain) = (db.history.lend(true).await.unwrap(), world.clock.wall());
+    let (lent, certain) = (db.history.lend().await.unwrap(), world.clock.wall());
     assert!(lent.lacks_older_history_of(&kept, Timestamp(0).into()));
 
     let jumped = Timestamp(certain.0 + 730 * DAY.as_micros() as u64);

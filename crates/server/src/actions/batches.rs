@@ -77,11 +77,6 @@ impl Batches {
         }
     }
 
-    /// Stores entries as the previous release reads them.
-    pub async fn put_unchained(&self, actions: &[Action]) -> Result<(), Refusal> {
-        self.put(&Batch { actions: actions.into(), previous: Vec::new() }, UNCHAINED, "").await
-    }
-
     /// The batch in an object from elsewhere, unless the log has it already.
     pub async fn if_new(&self, name: &str, content: &[u8]) -> Result<Option<Batch>, Refusal> {
         let damaged = || Refusal::Invalid(format!("{name:?}, a part of the cluster's log, is damaged"));

@@ -134,7 +134,6 @@ impl Node {
         let placed = groups.clone();
         let placement =
             move |id| placed.known(id).expect("a database is opened through its group").store.clone();
-        let upgrade = groups.upgrade();
         let all = groups.clone();
         let every_store = move || {
             let all = all.clone();
@@ -142,11 +141,7 @@ impl Node {
                 all.every_store().await.map_err(|why| pagefold_history::Error::Unavailable(why.to_string()))
             }
         };
-        let options = Options {
-            every_store: Some(Arc::new(move || Box::pin(every_store()))),
-            may_prove: Arc::new(move || upgrade.is_complete(ProtocolVersion::V3)),
-            ..options
-        };
+        let options = Options { every_store: Some(Arc::new(move || Box::pin(every_store()))), ..options };
         let (clock, archive) =
             (options.clock.clone(), Archive::new(Arc::new(placement), packs.clone(), options));
         Arc::new(Self {
@@ -215,10 +210,9 @@ impl Node {
         loads
     }
 
-    /// Whether another server may be there to take over, and every server knows of short leases and standbys.
+    /// Whether another server may be there to take over.
     pub fn has_fast_failover(&self) -> bool {
-        self.upgrade.is_complete(ProtocolVersion::V3)
-            && (!self.groups.are_private() || self.members.addresses().len() > 1)
+        !self.groups.are_private() || self.members.addresses().len() > 1
     }
 
     fn allow_short_terms_if_useful(&self) {
@@ -293,6 +287,7 @@ impl Node {
             first.records.catch_up().await?;
         }
         self.groups.refresh().await?;
+        self.upgrader().reach_oldest().await?;
         self.report().await?;
         if !self.upgrade.is_complete(ProtocolVersion::CURRENT) {
             match self.upgrader().try_to_complete().await {

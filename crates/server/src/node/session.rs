@@ -103,7 +103,7 @@ impl ClientSession {
             (Request::Transaction(_, handle, request), Some(owner_entry)) => {
                 owner_entry.requests.fetch_add(1, Relaxed);
                 owner_entry.was_asked.store(true, Relaxed);
-                if request.may_commit() && self.node.upgrade.is_complete(ProtocolVersion::V3) {
+                if request.may_commit() {
                     reply.author.subject = self.authorization.subject.clone();
                 }
                 let (owner, share, caller) =
@@ -212,7 +212,6 @@ impl ClientSession {
     /// Takes the note off a request and puts it on the reply, where the commit will find it.
     fn take_note(&self, request: Request, reply: &mut Reply) -> Result<Request, Refusal> {
         let Request::Noted(database, handle, note, step) = request else { return Ok(request) };
-        self.node.upgrade.require(ProtocolVersion::V3, "a commit with a note")?;
         reply.author.note = Some(note);
         Ok(Request::Transaction(database, handle, step))
     }

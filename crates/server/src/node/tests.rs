@@ -430,13 +430,14 @@ async fn a_starved_server_stands_by_and_takes_over_from_one_that_leaves_only_if_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_server_that_started_with_only_an_empty_group_asks_the_others_before_it_gives_out_a_name() {
+async fn a_server_does_not_start_with_only_an_empty_group() {
     let stores = Stores::new();
-    let start = || unannounced(&stores, "here", vec![Arc::new(Memory::default()), stores.commits.clone()]);
-    start().announce().await.unwrap();
-    let node = start();
-    let first = node.groups.first();
-    node.reserve(&"shop".parse().unwrap(), &first, first.database_id(1)).await.unwrap();
+    let start = |second| unannounced(&stores, "here", vec![Arc::new(Memory::default()), second]);
+    start(stores.commits.clone()).announce().await.unwrap();
+    let node = start(Arc::new(Memory::default()));
+    assert!(node.groups.learn_stage_near(&node.groups.first()).await.is_err());
+    let node = start(stores.commits.clone());
+    node.groups.learn_stage_near(&node.groups.first()).await.unwrap();
     assert!(node.upgrade.is_complete(ProtocolVersion::CURRENT));
 }
 

@@ -21,7 +21,7 @@ use pagefold_format::{PageNo, Version};
 use pagefold_history::{Clock, SystemClock};
 use pagefold_protocol::rows::{MaxRowid, PredicateLock, RowidAllocation, Sequence};
 use pagefold_protocol::transaction::{AbortReason, Answer, LockName, SURELY_HELD};
-use pagefold_protocol::{Handle, ProtocolVersion, Refusal};
+use pagefold_protocol::{Handle, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
 use super::past_rows::finds_use;
@@ -229,8 +229,7 @@ impl State {
 
 impl Owner {
     /// Makes the reservation that a caller was granted at `version` reclaimable, and returns the name that it has if it
-    /// is the exclusive lock. `None` if it has been lost already, or if the next owner may be of a release that knows
-    /// nothing of this.
+    /// is the exclusive lock. `None` if it has been lost already.
     pub(super) async fn name_lock(
         &self,
         caller: Caller,
@@ -239,9 +238,7 @@ impl Owner {
         let _alone = self.storing_generation.lock().await;
         let known = {
             let mut state = self.serving()?;
-            if !state.sequencer.has_reservation(caller.into())
-                || !self.upgrade.is_complete(ProtocolVersion::V4)
-            {
+            if !state.sequencer.has_reservation(caller.into()) {
                 return Ok(None);
             }
             let is_exclusive = !state.sequencer.validator().reservations.has_predicate_lock(caller.into());

@@ -31,7 +31,7 @@ use pagefold_history::{History, SpinThenPark};
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{Request, Snapshot};
-use pagefold_protocol::{DatabaseSettings, Ids, ProtocolVersion, Refusal, Setting};
+use pagefold_protocol::{DatabaseSettings, Ids, Refusal, Setting};
 use pagefold_sequencer::{Sequencer, Validator};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
@@ -49,7 +49,6 @@ use self::submissions::Submissions;
 use self::tenure::Tenure;
 pub use self::tenure::locate;
 use self::turns::{Cargo, Waiter, WaitingStatement, now};
-use crate::keys::Upgrade;
 use crate::limits::Limits;
 use crate::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
@@ -76,7 +75,6 @@ pub struct Owner {
     log: Log,
     settings: SettingsCache,
     forces_rows: bool,
-    upgrade: Upgrade,
     state: SpinThenPark<Mutex<State>>,
     /// They are taken only under the lock of the state, so that none is between here and the sequencer.
     submissions: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
@@ -139,7 +137,6 @@ impl Owner {
         free: PageSet,
         lease: Arc<Lease>,
         log: Log,
-        upgrade: Upgrade,
         turns: TurnSettings,
     ) -> Arc<Self> {
         let head = history.head();
@@ -191,7 +188,6 @@ impl Owner {
             log,
             settings,
             forces_rows: turns.forces_rows,
-            upgrade,
             state,
             submissions: Submissions::default(),
             deferred: Submissions::default(),
@@ -224,7 +220,7 @@ impl Owner {
 
     /// Changes a setting durably, and obeys it from then on.
     pub async fn set(self: &Arc<Self>, setting: Setting) -> Result<(), Refusal> {
-        if setting == Setting::Ids(Ids::Loose) && self.upgrade.is_complete(ProtocolVersion::V4) {
+        if setting == Setting::Ids(Ids::Loose) {
             self.store_setting(LOOSE_IN_EVERY_TABLE).await?;
         }
         self.store_setting(setting.words()).await
@@ -241,7 +237,7 @@ impl Owner {
     fn turn_away_lapsed(self: &Arc<Self>) {
         let has_lapsed = |request: &pagefold_sequencer::Request<Cargo>| {
             matches!(request, pagefold_sequencer::Request::Commit(proposal, _)
-                if self.first_lapsed(&proposal.rows, ProtocolVersion::CURRENT).is_some())
+                if self.first_lapsed(&proposal.rows).is_some())
         };
         let mut state = self.state.lock();
         state.sequencer.give_up_if(has_lapsed, now());

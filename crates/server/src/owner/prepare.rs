@@ -8,7 +8,7 @@ use pagefold_format::{Checksum, PageNo, PageSet, Shape};
 use pagefold_history::{Pressure, Staged, Stored, offload};
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, MaxRowid, RowidAllocation, Rows};
 use pagefold_protocol::transaction::{AbortReason, Answer, BATCH_BYTES, BATCH_PAGES, Commit};
-use pagefold_protocol::{Ids, ProtocolVersion, Refusal};
+use pagefold_protocol::{Ids, Refusal};
 use pagefold_sequencer::{Precheck, Proposal, Request, Rewrite};
 
 use super::Owner;
@@ -59,7 +59,7 @@ impl Owner {
             return reply.refuse(Refusal::Invalid(complaint.into()));
         }
         // A reservation outlasts a change of the settings, since its holder could not report a loss.
-        if let Some(root) = self.first_lapsed(&rows, reply.version)
+        if let Some(root) = self.first_lapsed(&rows)
             && !self.has_reservation(caller)
         {
             // It may be about to reclaim one.
@@ -148,8 +148,8 @@ impl Owner {
 
     /// A tree in which a commit counts on a validation mode that no longer holds: on rows being validated at all, on its ids
     /// being loose, or on a loose allocation from another owner, whose ids this one may have given out again.
-    pub(super) fn first_lapsed(&self, rows: &Rows, client: ProtocolVersion) -> Option<PageNo> {
-        let Some(validation_mode) = self.validation_mode(client) else {
+    pub(super) fn first_lapsed(&self, rows: &Rows) -> Option<PageNo> {
+        let Some(validation_mode) = self.validation_mode() else {
             let trees = rows.ranges.iter().map(|it| &it.tree).chain(rows.changes.iter().map(|it| &it.tree));
             return trees.map(|tree| tree.root).next().or(rows.max_rowids.first().map(|_| PageNo::FIRST));
         };

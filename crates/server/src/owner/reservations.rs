@@ -113,9 +113,7 @@ impl Owner {
         if let Err(refusal) = self.admit_commit(limits) {
             return reply.refuse(refusal);
         }
-        if self.validation_mode(reply.version).is_none()
-            || self.first_lapsed(&wanted.rows, reply.version).is_some()
-        {
+        if self.validation_mode().is_none() || self.first_lapsed(&wanted.rows).is_some() {
             return reply.answer(Answer::Lost(AbortReason::NoTurn));
         }
         let snapshot = wanted.snapshot;

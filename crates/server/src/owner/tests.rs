@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use pagefold_format::{PageNo, Version};
-use pagefold_protocol::{At, Handle};
+use pagefold_protocol::{At, Handle, ProtocolVersion};
 
 use super::*;
 use crate::node::tests::start_with_database;

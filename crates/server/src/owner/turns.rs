@@ -13,7 +13,7 @@ use pagefold_protocol::rows::{self, Acquire, Needs, ValidationMode};
 use pagefold_protocol::transaction::{
     AbortReason, AdvisoryLock, Answer, LockHints, Lookup, Snapshot, Want, WriterHints,
 };
-use pagefold_protocol::{At, DatabaseSettings, ProtocolVersion, Refusal, Validation};
+use pagefold_protocol::{At, DatabaseSettings, Refusal, Validation};
 use pagefold_sequencer::{Acquisition, Answer as Decision, Past, Position, Request, WriterId};
 use parking_lot::MutexGuard;
 
@@ -248,16 +248,14 @@ impl Owner {
     }
 
     /// What writers are told about rows, unless they are to be validated by pages.
-    ///
-    /// A `client` before version 4 always is, since it can leave a change out of a commit of rows.
-    pub(super) fn validation_mode(&self, client: ProtocolVersion) -> Option<ValidationMode> {
+    pub(super) fn validation_mode(&self) -> Option<ValidationMode> {
         let DatabaseSettings { validation, ids } = self.settings();
-        let is_by_columns =
-            validation == Validation::Columns && self.upgrade.is_complete(ProtocolVersion::V4);
-        (validation != Validation::Pages
-            && client >= ProtocolVersion::V4
-            && self.upgrade.is_complete(ProtocolVersion::V3))
-        .then_some(ValidationMode { ids, is_forced: self.forces_rows, is_by_columns })
+        let is_by_columns = validation == Validation::Columns;
+        (validation != Validation::Pages).then_some(ValidationMode {
+            ids,
+            is_forced: self.forces_rows,
+            is_by_columns,
+        })
     }
 
     /// Hands a request to the sequencer, unless its client has seen a version that this owner has not.
@@ -392,7 +390,7 @@ impl Owner {
         }
         // The settings may have changed while its pages were being read.
         if let Request::Commit(proposal, _) = &request
-            && let Some(root) = self.first_lapsed(&proposal.rows, waiter.reply.version)
+            && let Some(root) = self.first_lapsed(&proposal.rows)
             && !state.sequencer.has_reservation(waiter.caller.into())
         {
             return waiter.reply.answer(Answer::Lost(AbortReason::ModeLapsed(root)));
@@ -458,7 +456,7 @@ impl Owner {
                         let has_other_writers =
                             given.is_some() || writer_hints.alone && state.sequencer.is_contended(now);
                         (*lock_hints, *validation_mode) =
-                            (given, self.validation_mode(waiter.reply.version).filter(|_| has_other_writers));
+                            (given, self.validation_mode().filter(|_| has_other_writers));
                         if lock_hints.is_none()
                             || validation_mode.is_none()
                             || state.lock_recovery.is_in_grace(now)
@@ -634,8 +632,7 @@ impl Owner {
                 drop(tokio::spawn(self.clone().load_and_submit(page, version, request, waiter)))
             }
             Due::Locked(has_other_writers) => {
-                let validation_mode =
-                    self.validation_mode(waiter.reply.version).filter(|_| has_other_writers);
+                let validation_mode = self.validation_mode().filter(|_| has_other_writers);
                 self.promptly(waiter.reply, async move |owner| {
                     owner.locked(caller, waiter.limits, seen, validation_mode, waiter.is_reclaimable).await
                 })

@@ -12,7 +12,7 @@ use pagefold_format::{DatabaseId, PageSet, Timestamp};
 use pagefold_history::{DatabaseLabel, Dropped, Error, Follower, History};
 use pagefold_protocol::admin::{Destination, Listing, Manage};
 use pagefold_protocol::recovery::State;
-use pagefold_protocol::{Answer, ProtocolVersion, Refusal};
+use pagefold_protocol::{Answer, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -212,10 +212,8 @@ impl Node {
             group.leases.outlive_own(lease).await?
         } else if !suspects.contains(holder) {
             group.leases.is_over(lease).await?
-        } else if self.upgrade.is_complete(ProtocolVersion::V4) {
-            return group.leases.judge(lease, is_refusing()).await;
         } else {
-            group.leases.outlive(lease, is_refusing()).await?
+            return group.leases.judge(lease, is_refusing()).await;
         };
         Ok(if is_over { Verdict::Over } else { Verdict::InUse })
     }
@@ -259,7 +257,6 @@ impl Node {
             Arc::unwrap_or_clone(free),
             lease,
             group.log(),
-            self.upgrade.clone(),
             self.turns,
         );
         let confirm = async {
@@ -334,7 +331,6 @@ impl Node {
             let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
             let state = match request {
                 Manage::Discard => {
-                    self.upgrade.require(ProtocolVersion::V3, "a drop that can be undone")?;
                     OwnershipState::Discarding(self.with_unused_date(database, dropped).await?)
                 }
                 _ => OwnershipState::Dropping,

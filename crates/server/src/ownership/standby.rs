@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagefold_format::DatabaseId;
 use pagefold_history::Follower;
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -325,7 +325,6 @@ impl Node {
         successor: &Successor,
         time_limit: Duration,
     ) -> Result<(), Refusal> {
-        self.require_upgrade(ProtocolVersion::V3, "move").await?;
         let listing = &owner.ownership().listing;
         let under_way = || Refusal::Later(format!("{} is being moved already", listing.name));
         let _moving = self.standbys.start_moving(listing.id).ok_or_else(under_way)?;

@@ -13,7 +13,7 @@ use pagefold_format::{DatabaseId, Locator, words};
 use pagefold_history::{Checkpoint, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, MARKS, Request, State};
-use pagefold_protocol::{Name, ProtocolVersion, Refusal};
+use pagefold_protocol::{Name, Refusal};
 
 pub use self::borrowers::Borrowers;
 use self::lock::Lock;
@@ -31,7 +31,6 @@ fn successor(first: &Group, lost: DatabaseId) -> Key<'_, DatabaseId> {
 
 impl Node {
     pub async fn answer_for_recovery(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
-        self.require_upgrade(ProtocolVersion::V3, "backup and recovery").await?;
         let store = self.archive.pack_store();
         match request {
             Request::Inventory { after } => {
@@ -73,8 +72,6 @@ impl Node {
                     agreed: trusted_clock.agreed(),
                 });
             }
-            // A server of the previous release would not heed it.
-            Request::Lock | Request::Unlock if !self.upgrade.is_complete(ProtocolVersion::V4) => {}
             Request::Lock => Lock::of(&self.groups, store).await?.take().await?,
             Request::Unlock => Lock::of(&self.groups, store).await?.release().await?,
             Request::Mend { name, .. } if name == MARKS => {
@@ -238,13 +235,8 @@ impl Node {
             return Ok(());
         }
         self.check_claims(&checkpoint, copied_to).await?;
-        if checkpoint.has_damage() {
-            self.require_upgrade(ProtocolVersion::V4, "recovering around damage").await?;
-        }
-        if self.upgrade.is_complete(ProtocolVersion::V4) {
-            self.claim_for_recovery(checkpoint.origin(), database).await?;
-            checkpoint.presume_lent();
-        }
+        self.claim_for_recovery(checkpoint.origin(), database).await?;
+        checkpoint.presume_lent();
         let (version, through) = (checkpoint.head().version, words::time(checkpoint.complete_through()));
         let detail = format!("from id {}, up to version {version} at {through}", checkpoint.id);
         let adopt = async { self.archive.adopt(database, checkpoint, copied_to).await.map_err(refusal::of) };

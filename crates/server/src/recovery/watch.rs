@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use pagefold_format::Timestamp;
 use pagefold_history::{Error, History, Watermark};
-use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_protocol::Refusal;
 use pagefold_store::{ANNOUNCEMENTS, PackStore};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -92,7 +92,7 @@ impl Node {
         last: &mut Stored,
     ) -> Result<(), Refusal> {
         let owners = || self.owners().into_iter().filter(|owner| owner.lease().id == lease);
-        if !self.upgrade.is_complete(ProtocolVersion::V3) || owners().next().is_none() {
+        if owners().next().is_none() {
             return Ok(());
         }
         // First, so that whoever succeeds an owner that is still here afterwards finds it.

@@ -18,12 +18,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use pagefold_store::{CommitStore, Memory, Objects};
+use pagefold_protocol::ProtocolVersion;
+use pagefold_store::{Checksummed, CommitStore, Memory, Objects};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::machine::{Machine, Wiring};
 use self::record::Record;
+use crate::keys::{MARKER, Marker, Records, Upgrade};
 
 const STEP: Duration = Duration::from_millis(5);
 const SERVERS: usize = 3;
@@ -62,9 +64,16 @@ impl World {
 
     async fn check_old_servers_are_shut_out(&self) {
         for group in &self.groups {
+            let group = Checksummed::new(group.clone(), || true);
             let entries = group.scan("a".into().."z".into(), usize::MAX).await.unwrap();
             for (key, value) in entries.iter().filter(|(key, _)| !key.starts_with(b"db/")) {
-                assert!(postcard::from_bytes::<u64>(value).is_err(), "{key:?} is still in the old format");
+                assert!(postcard::from_bytes::<u64>(value).is_err(), "{key:?} has no format");
+                // A server of the previous release needs these to start or to own a database, and reads no later format.
+                let needed = ["lease/", "deed/", "number", "group/", "name/", "sign/", "member/", "clock"];
+                if key != MARKER && needed.iter().any(|prefix| key.starts_with(prefix.as_bytes())) {
+                    let tag = [&[0xff; 10][..], &[ProtocolVersion::CURRENT.0 - 1]].concat();
+                    assert!(value.starts_with(&tag), "{key:?} is still in the old format");
+                }
             }
         }
     }
@@ -119,6 +128,11 @@ fn simulate_upgrade(seed: u64, upgrade_from: Duration) -> Record {
         upgrade_from,
         record: Mutex::default(),
     });
+    // No server serves from a store that has not come this far.
+    for group in &world.groups {
+        let records = Records::new(group.clone(), Upgrade::default());
+        runtime.block_on(records.mark(Marker::complete(ProtocolVersion::OLDEST))).unwrap();
+    }
     let mut machines: Vec<_> = (0..SERVERS).map(|number| Machine::new(number, world.clone())).collect();
     let clients = runtime.spawn(client::run_all(world.clone()));
     while !clients.is_finished() || !machines.iter().all(Machine::is_upgraded) {
