@@ -65,7 +65,7 @@ pub struct Grant {
     /// What may be done to them.
     pub access: Access,
     /// When it ends, in seconds since 1970.
-    #[serde(rename = "exp")]
+    #[serde(rename = "exp", deserialize_with = "whole_seconds")]
     pub expires: u64,
     /// Whom it was issued to. Commits and the cluster's log keep this.
     #[serde(rename = "sub", default, skip_serializing_if = "Option::is_none")]
@@ -73,6 +73,11 @@ pub struct Grant {
     /// How much may be stored.
     #[serde(flatten)]
     pub quota: Quota,
+}
+
+/// RFC 7519 allows a fraction of a second.
+fn whole_seconds<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    f64::deserialize(deserializer).map(|seconds| seconds as u64)
 }
 
 /// A token's own limits. For each that it lacks, the server's default holds.

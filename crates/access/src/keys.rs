@@ -6,6 +6,7 @@ use std::str::FromStr;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
+use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 
 use crate::Grant;
@@ -15,13 +16,18 @@ const PUBLIC: &str = "pagefold-public-";
 /// Far above any token of ours. It bounds what an unauthenticated peer can make a server parse.
 const MAX_TOKEN_BYTES: usize = 2048;
 
+/// A token that names its audience, in the claim `aud`, must name this.
+const AUDIENCE: &str = "pagefold";
+/// A token works this many seconds before its `nbf`, since its issuer's clock may be ahead.
+const CLOCK_SKEW: u64 = 60;
+
 /// Text that is not the key that was wanted. It never repeats the text, which may be a secret.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("expected a line that starts with {0}, as `pagefold token keygen` makes")]
 pub struct BadKey(&'static str);
 
 /// Why a token proves nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadToken {
     /// It is not a token at all.
     #[error("the token is malformed; make one with `pagefold token`")]
@@ -29,6 +35,18 @@ pub enum BadToken {
     /// It was altered, or its key is not in the keyring, or no longer.
     #[error("the token is not signed by a key that the server trusts; ask for a new one")]
     Untrusted,
+    /// Its header names another algorithm.
+    #[error("the token must be signed with EdDSA")]
+    Algorithm,
+    /// Its `nbf` has not come.
+    #[error("the token is not valid yet, by its claim nbf")]
+    Early,
+    /// Its `aud` names only other services.
+    #[error("the token is for another service; its claim aud must include \"{AUDIENCE}\", or be left out")]
+    Audience,
+    /// A trusted key has signed it, but a claim is missing or of the wrong type.
+    #[error("the token's claims are not understood: {0}")]
+    Claims(String),
 }
 
 /// The secret that makes tokens. It has neither `Debug` nor `Display`, so it cannot be logged by accident.
@@ -101,17 +119,29 @@ fn decode(text: &str, prefix: &str) -> Option<Vec<u8>> {
 pub struct Keyring(Vec<PublicKey>);
 
 impl Keyring {
-    /// What a token grants. The caller holds the grant against the clock, at every use.
+    /// What a token grants, if its time has begun. The caller holds its end against the clock, at every use.
     pub fn verify(&self, token: &str) -> Result<Grant, BadToken> {
         if token.len() > MAX_TOKEN_BYTES || jsonwebtoken::decode_header(token).is_err() {
             return Err(BadToken::Malformed);
         }
         let mut validation = Validation::new(Algorithm::EdDSA);
-        validation.validate_exp = false;
-        let verify = |key: &PublicKey| {
-            jsonwebtoken::decode(token, &DecodingKey::from_ed_der(&key.0), &validation).ok()
-        };
-        self.0.iter().find_map(verify).map(|token| token.claims).ok_or(BadToken::Untrusted)
+        (validation.validate_exp, validation.validate_nbf, validation.leeway) = (false, true, CLOCK_SKEW);
+        validation.set_audience(&[AUDIENCE]);
+        for key in &self.0 {
+            let error = match jsonwebtoken::decode(token, &DecodingKey::from_ed_der(&key.0), &validation) {
+                Ok(token) => return Ok(token.claims),
+                Err(error) => error,
+            };
+            return Err(match error.kind() {
+                ErrorKind::InvalidSignature => continue,
+                ErrorKind::InvalidAlgorithm => BadToken::Algorithm,
+                ErrorKind::ImmatureSignature => BadToken::Early,
+                ErrorKind::InvalidAudience => BadToken::Audience,
+                ErrorKind::InvalidToken | ErrorKind::Base64(_) => BadToken::Malformed,
+                _ => BadToken::Claims(error.to_string()),
+            });
+        }
+        Err(BadToken::Untrusted)
     }
 }
 
@@ -170,6 +200,27 @@ mod tests {
             jsonwebtoken::encode(&Header::default(), &grant(Access::Admin), &public_as_secret).unwrap();
         for forged in [spliced, unsigned, confused] {
             assert!(keyring.verify(&forged).is_err(), "{forged}");
+        }
+    }
+
+    #[test]
+    fn the_standard_claims_of_another_issuer_are_obeyed() {
+        let ((key, keyring), now) = (trusted_key(), jsonwebtoken::get_current_timestamp());
+        let verify = |claim: &str, value: serde_json::Value| {
+            let mut claims = serde_json::to_value(grant(Access::Read)).unwrap();
+            claims[claim] = value;
+            let (header, key) = (Header::new(Algorithm::EdDSA), EncodingKey::from_ed_der(&key.pkcs8));
+            keyring.verify(&jsonwebtoken::encode(&header, &claims, &key).unwrap())
+        };
+        let good = Ok(grant(Access::Read));
+        assert_eq!(verify("exp", 2_000_000_000.5.into()), good);
+        assert_eq!(verify("nbf", (now as f64 + 5.5).into()), good);
+        assert_eq!(verify("nbf", (now + 3600).into()), Err(BadToken::Early));
+        assert_eq!(verify("aud", "pagefold".into()), good);
+        assert_eq!(verify("aud", ["billing", "pagefold"].into()), good);
+        assert_eq!(verify("aud", "billing".into()), Err(BadToken::Audience));
+        for (claim, odd) in [("sub", 7.into()), ("nbf", "next week".into()), ("access", "all".into())] {
+            assert!(matches!(verify(claim, odd), Err(BadToken::Claims(_))), "{claim}");
         }
     }
 
