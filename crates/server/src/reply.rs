@@ -37,6 +37,8 @@ pub struct Reply {
     id: u32,
     /// What the client understands.
     pub version: ProtocolVersion,
+    /// Whether its token is for all databases. Nobody else is told a store's own words.
+    pub is_operator: bool,
     /// The memory that the request holds until it is answered.
     pub charge: Option<Charge>,
     /// What its answer may take besides, if that is charged only once it has stopped waiting.
@@ -59,6 +61,7 @@ impl Reply {
             peer,
             id,
             version,
+            is_operator: false,
             charge: None,
             answer_bytes: 0,
             permit: None,
@@ -93,7 +96,7 @@ impl Reply {
         replies.retain(|reply| reply.id != frame::ONE_WAY);
         replies.sort_by_key(|reply| Arc::as_ptr(&reply.peer).addr());
         for same in replies.chunk_by_mut(|one, other| Arc::ptr_eq(&one.peer, &other.peer)) {
-            let response: Response = Err(refusal.clone().for_version(same[0].version));
+            let response: Response = Err(same[0].fit(refusal.clone()));
             let ids = same.iter_mut().map(|reply| std::mem::replace(&mut reply.id, frame::ONE_WAY));
             let frames =
                 ids.flat_map(|id| frame::encode(id, &response).expect("a refusal fits in a frame")).collect();
@@ -108,9 +111,14 @@ impl Reply {
                 tracing::error!(version = %self.version, "an answer was too new for its client");
                 Err(Refusal::Abandoned)
             }
-            response => response.map_err(|refusal| refusal.for_version(self.version)),
+            response => response.map_err(|refusal| self.fit(refusal)),
         };
         self.respond(&response);
+    }
+
+    /// A refusal as this client may hear it, and can understand it.
+    fn fit(&self, refusal: Refusal) -> Refusal {
+        if self.is_operator { refusal } else { crate::refusal::for_tenant(refusal) }.for_version(self.version)
     }
 
     fn respond(&mut self, response: &Response) {

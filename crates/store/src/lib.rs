@@ -16,6 +16,8 @@ mod folder;
 mod memory;
 mod objects;
 mod pack;
+mod private;
+mod s3;
 pub mod space;
 
 pub use cells::{ANNOUNCEMENTS, Cells};
@@ -26,3 +28,4 @@ pub use etcd::Etcd;
 pub use memory::Memory;
 pub use objects::Objects;
 pub use pack::{PackEntry, PackError, PackStore};
+pub use private::public_length;

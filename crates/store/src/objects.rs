@@ -3,24 +3,21 @@
 use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::memory::InMemory;
 use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, Certificate, ClientOptions, ObjectMeta, ObjectStoreExt, RetryConfig};
+use object_store::{ObjectMeta, ObjectStoreExt};
 use url::Url;
 
 use crate::endpoints::Endpoints;
 use crate::files;
 use crate::folder::Folder;
 use crate::pack::{PackEntry, PackError, PackStore};
-use crate::space;
+use crate::{s3, space};
 
 /// What S3 and `object_store` call a range that begins past the end. The crate has no kind of error for it.
 const PAST_THE_END: [&str; 2] = ["InvalidRange", "StartTooLarge"];
@@ -61,6 +58,16 @@ impl Objects {
         }
     }
 
+    /// A location as it may be shown: with the endpoint that it names, and without any key.
+    pub fn describe(location: &str) -> String {
+        let Some(url) = Url::parse(location).ok().filter(|url| url.scheme() == "s3") else {
+            return location.into();
+        };
+        let endpoint = url.query_pairs().filter(|(key, _)| s3::is_endpoint(key)).last();
+        let at = endpoint.map(|(_, endpoint)| format!(" at {endpoint}")).unwrap_or_default();
+        format!("{}{at}", &url[..url::Position::AfterPath])
+    }
+
     /// Keeps packs in a folder, which is created if need be.
     pub fn folder(folder: &std::path::Path) -> Result<Self, PackError> {
         files::create_folder(folder)
@@ -83,33 +90,7 @@ impl Objects {
     }
 
     fn s3(url: &Url) -> Result<Self, PackError> {
-        let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
-        // A token or an endpoint that goes with other keys must not be mixed in.
-        let has_keys = url.query_pairs().any(|(key, _)| key == "access_key_id");
-        let mut builder = if has_keys { AmazonS3Builder::new() } else { AmazonS3Builder::from_env() };
-        if let Some((_, file)) = url.query_pairs().find(|(key, _)| key == "authority") {
-            let pem = std::fs::read(&*file).map_err(|e| unavailable(format!("cannot read {file}: {e}")))?;
-            let authority = Certificate::from_pem(&pem).map_err(unavailable)?;
-            builder = builder.with_client_options(ClientOptions::new().with_root_certificate(authority));
-        }
-        builder = builder
-            .with_bucket_name(url.host_str().ok_or_else(|| unavailable("name a bucket: s3://BUCKET"))?)
-            .with_allow_http(true)
-            .with_retry(RetryConfig { backoff, max_retries: 5, retry_timeout: Duration::from_secs(30) });
-        let mut endpoints = vec![None];
-        for (key, value) in url.query_pairs() {
-            match &*key {
-                "authority" => {}
-                "endpoint" => endpoints = value.split(',').map(|it| Some(it.to_owned())).collect(),
-                key => builder = builder.with_config(key.parse().map_err(unavailable)?, value),
-            }
-        }
-        let prefix = Path::from_url_path(url.path()).map_err(unavailable)?;
-        let open = |endpoint: Option<String>| {
-            let bucket = endpoint.into_iter().fold(builder.clone(), AmazonS3Builder::with_endpoint).build();
-            Ok(Box::new(PrefixStore::new(bucket.map_err(unavailable)?, prefix.clone())) as _)
-        };
-        let stores = endpoints.into_iter().map(open).collect::<Result<_, PackError>>()?;
+        let stores = s3::open(url).map_err(unavailable)?;
         // A 404 alone may be about the bucket, or come from something that is no S3 at all.
         Ok(Self {
             endpoints: Endpoints::new(stores, "NoSuchKey"),
@@ -204,5 +185,5 @@ impl PackStore for Objects {
 }
 
 fn unavailable(error: impl Display) -> PackError {
-    PackError::Unavailable(error.to_string())
+    PackError::Unavailable(s3::without_body(&error.to_string()))
 }

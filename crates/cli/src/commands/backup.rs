@@ -35,19 +35,17 @@ pub struct Args {
 pub async fn run(Args { to, every, mut verify }: Args) -> Result<()> {
     crate::daemon::allow_many_files();
     let (cluster, store) = (Cluster::new(admin()?), Objects::open(&to)?);
-    // What follows a question mark may be a key.
-    let description = to.split('?').next().unwrap_or_default();
-    let Some(every) = every else { return once(&cluster, &store, description, verify).await };
+    let Some(every) = every else { return once(&cluster, &store, &to, verify).await };
     loop {
         let began = Instant::now();
-        once(&cluster, &store, description, std::mem::take(&mut verify))
-            .await
-            .unwrap_or_else(output::complain);
+        once(&cluster, &store, &to, std::mem::take(&mut verify)).await.unwrap_or_else(output::complain);
         tokio::time::sleep(every.saturating_sub(began.elapsed())).await;
     }
 }
 
-async fn once(cluster: &Cluster, store: &Objects, description: &str, verify: bool) -> Result<()> {
+async fn once(cluster: &Cluster, store: &Objects, to: &str, verify: bool) -> Result<()> {
+    // What follows a question mark may be a key.
+    let description = to.split('?').next().unwrap_or_default();
     let progress = Progress::default();
     let done =
         output::showing("Backing up", &progress, backup(cluster, store, description, verify, &progress))
@@ -55,5 +53,5 @@ async fn once(cluster: &Cluster, store: &Objects, description: &str, verify: boo
     output::warn(&done.warnings);
     ensure!(done.problems.is_empty(), "the backup is not complete:\n  {}", output::lines(&done.problems));
     let (databases, copied) = (output::databases(done.databases), output::size(progress.copied()));
-    output::print(format!("Backed up {databases} to {description}, of which {copied} was new."))
+    output::print(format!("Backed up {databases} to {}, of which {copied} was new.", Objects::describe(to)))
 }

@@ -293,6 +293,7 @@ impl ClientSession {
                 self.authorization.grant_in_overtime().filter(is_owed).ok_or(denial)?
             }
         };
+        reply.is_operator = grant.databases.is_everything();
         if let Some(owner_entry) = &owner_entry {
             allow(grant, &owner_entry.owner.ownership().listing.name, needed)?;
             Sight::of(owner_entry.owner.history(), &grant.databases).admit(request)?;

@@ -1,0 +1,74 @@
+//! What an `s3://` location means, and what may be repeated of S3's errors.
+
+use std::error::Error;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::path::Path;
+use object_store::prefix::PrefixStore;
+use object_store::{BackoffConfig, Certificate, ClientOptions, ObjectStore, RetryConfig};
+use url::Url;
+
+/// The bucket, once through each of the location's endpoints. What the location says overrules the environment.
+///
+/// No error repeats a value, since that may be a key.
+pub fn open(url: &Url) -> Result<Vec<Box<dyn ObjectStore>>, Box<dyn Error>> {
+    let bucket = url.host_str().filter(|bucket| *bucket == url.authority());
+    let bucket =
+        bucket.ok_or("write s3://BUCKET/PREFIX, and name the server with ?endpoint=http://HOST:PORT")?;
+    // A token or an endpoint that goes with other keys must not be mixed in.
+    let has_keys = url.query_pairs().any(|(key, _)| matches!(key.parse(), Ok(Key::AccessKeyId)));
+    let mut builder = if has_keys { AmazonS3Builder::new() } else { AmazonS3Builder::from_env() };
+    if let Some((_, file)) = url.query_pairs().find(|(key, _)| key == "authority") {
+        let pem = std::fs::read(&*file).map_err(|error| format!("cannot read {file}: {error}"))?;
+        let authority = Certificate::from_pem(&pem)?;
+        builder = builder.with_client_options(ClientOptions::new().with_root_certificate(authority));
+    }
+    let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
+    let retry = RetryConfig { backoff, max_retries: 5, retry_timeout: Duration::from_secs(30) };
+    builder = builder.with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
+
+    let mut endpoints = [Key::S3Endpoint, Key::Endpoint].iter().find_map(|key| builder.get_config_value(key));
+    for (key, value) in url.query_pairs().filter(|(key, _)| key != "authority") {
+        match is_endpoint(&key) {
+            true => endpoints = Some(value.into()),
+            false => builder = builder.with_config(key.parse()?, value),
+        }
+    }
+    // These go into a request's headers, where `object_store` panics on what does not fit.
+    for key in [Key::AccessKeyId, Key::SecretAccessKey, Key::Token, Key::Region] {
+        if builder.get_config_value(&key).is_some_and(|value| value.contains(char::is_control)) {
+            return Err(format!("{} has a line break or another control character", key.as_ref()).into());
+        }
+    }
+    let prefix = Path::from_url_path(url.path())?;
+    let open =
+        |builder: AmazonS3Builder| Ok(Box::new(PrefixStore::new(builder.build()?, prefix.clone())) as _);
+    let Some(endpoints) = endpoints else { return Ok(vec![open(builder)?]) };
+    // Of the two settings, `object_store` prefers this one.
+    let through = |endpoint| open(builder.clone().with_config(Key::S3Endpoint, checked(endpoint)?));
+    endpoints.split(',').map(through).collect()
+}
+
+/// Whether this is one of the spellings of `endpoint` in a location's query.
+pub fn is_endpoint(key: &str) -> bool {
+    matches!(key.parse(), Ok(Key::Endpoint | Key::S3Endpoint))
+}
+
+fn checked(endpoint: &str) -> Result<&str, &'static str> {
+    let is_web = |uri: http::Uri| matches!(uri.scheme_str(), Some("http" | "https"));
+    let is_sound =
+        endpoint.parse().is_ok_and(is_web) && Url::parse(endpoint).is_ok() && !endpoint.contains('@');
+    is_sound.then_some(endpoint).ok_or("write S3's endpoint as http://HOST:PORT or https://HOST:PORT")
+}
+
+/// An error with only the code and the message of the server's answer. The rest can repeat the request's credentials.
+pub fn without_body(error: &str) -> String {
+    // `object_store` has no type for these. It writes a status if there is one, a colon, and then the body.
+    let Some((request, answer)) = error.split_once("Server returned ") else { return error.into() };
+    let answer = answer.strip_prefix("non-2xx status code: ").unwrap_or(answer);
+    let (status, body) = answer.split_once(':').unwrap_or((answer, ""));
+    let field = |tag| Some(body.split_once(&format!("<{tag}>"))?.1.split_once('<')?.0);
+    let parts: Vec<_> = [Some(status), field("Code"), field("Message")].into_iter().flatten().collect();
+    format!("{request}the server answered {}", parts.join(": "))
+}
