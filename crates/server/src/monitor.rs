@@ -109,7 +109,7 @@ const SCHEDULER: [Figure<Gauges>; 6] = [
         it.allocation_holders as f64
     }),
     ("gates", MetricType::Gauge, "Interior pages that writers queue for", |it| it.escalated_locks as f64),
-    ("narrowest_window", MetricType::Gauge, "The lowest limit on a class that is waited at", |it| {
+    ("lowest_concurrency_limit", MetricType::Gauge, "The lowest limit on a class that is waited at", |it| {
         it.lowest_concurrency_limit as f64
     }),
 ];
