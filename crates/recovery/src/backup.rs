@@ -24,7 +24,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::histories::describe;
 use crate::lock::{Activity, Lock};
 use crate::runs::Run;
-use crate::scrub::{Cursor, is_due};
+use crate::scrub::{Cursor, is_due, is_small};
 use crate::survey::{BACKUP_MARKER, SHUTS_OUT_VERSION_3, Survey};
 use crate::{Cluster, Error, Progress, SHARED_FOLDERS, clock, copy_shared};
 
@@ -473,8 +473,9 @@ impl Pass<'_> {
     async fn mend_shared(&self) -> Result<(), Error> {
         for folder in SHARED_FOLDERS {
             let listed = self.to.list(folder).await?;
+            let is_read_whole = is_small(listed.iter().map(|it| it.size));
             for PackEntry { name, size, .. } in
-                listed.iter().filter(|it| !it.is_unfinished() && self.is_due(&it.name))
+                listed.iter().filter(|it| !it.is_unfinished() && (is_read_whole || self.is_due(&it.name)))
             {
                 let is_sound = |bytes: &Bytes| name.contains(&format!("-{:016x}", xxh3_64(bytes)));
                 if is_sound(&self.to.get_range(name, 0..*size).await?) {

@@ -13,6 +13,11 @@ const PERIOD: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A run reads this much even if less is due, so a small backup is read whole each time.
 const LEAST_BYTES: u64 = 16 << 20;
 
+/// Whether objects of these sizes are so few that each run reads them all.
+pub fn is_small(sizes: impl Iterator<Item = u64>) -> bool {
+    sizes.sum::<u64>() <= LEAST_BYTES
+}
+
 /// Whether a small object's moment in the period has come between two runs.
 pub fn is_due(name: &str, last: Timestamp, now: Timestamp) -> bool {
     let period = PERIOD.as_micros() as u64;

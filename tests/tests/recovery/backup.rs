@@ -252,8 +252,10 @@ fn damage_in_it_is_mended_at_once_by_verify_and_in_time_by_any_run() {
     let other = tempfile::tempdir().unwrap();
     let small = Pagefold::serve();
     small.open("shop").run("CREATE TABLE t(x)");
+    small.command(&["retention", "shop", "9d"]);
     small.command(&["backup", "--to", text(other.path())]);
     flip(&packs_in(other.path())[0]);
+    flip(&files(&other.path().join("actions"))[0]);
     assert!(attempt(&small, &["backup", "--to", text(other.path())]).1.contains("copied again"));
     recover(&Pagefold::serve(), &["--from", text(other.path())]);
 }

@@ -93,37 +93,83 @@ fn relay(near: TcpStream, pagefold: &Pagefold, before: impl Fn()) {
     });
 }
 
+/// Runs `recover --verify`, and `meanwhile` ahead of its request with this number. Also says whether it made that many.
+fn repair_with(
+    pagefold: &Pagefold,
+    moment: usize,
+    meanwhile: impl Fn() + Sync,
+) -> (std::process::Output, bool) {
+    let (listener, requests) = (TcpListener::bind("127.0.0.1:0").unwrap(), AtomicUsize::new(0));
+    listener.set_nonblocking(true).unwrap();
+    let act_if_due = || {
+        if requests.fetch_add(1, Relaxed) + 1 == moment {
+            meanwhile();
+        }
+    };
+    let mut repair = pagefold.client(binary());
+    repair.env("PAGEFOLD_URL", format!("pagefold://{}", listener.local_addr().unwrap()));
+    let result = thread::scope(|scope| {
+        let repair = scope.spawn(|| repair.args(["recover", "--verify"]).output().unwrap());
+        while !repair.is_finished() {
+            match listener.accept() {
+                Ok((near, _)) => _ = scope.spawn(|| relay(near, pagefold, act_if_due)),
+                Err(_) => sleep(Duration::from_millis(5)),
+            }
+        }
+        repair.join().unwrap()
+    });
+    (result, requests.into_inner() >= moment)
+}
+
 #[test]
 fn a_repair_does_not_fail_for_a_database_that_is_dropped_for_good_meanwhile() {
     for moment in 1.. {
         let pagefold = Pagefold::serve();
         pagefold.open("shop").run("CREATE TABLE t(x)");
         pagefold.command(&["gc", "shop"]);
-        let (listener, requests) = (TcpListener::bind("127.0.0.1:0").unwrap(), AtomicUsize::new(0));
-        listener.set_nonblocking(true).unwrap();
-        let drop_if_due = || {
-            if requests.fetch_add(1, Relaxed) + 1 == moment {
-                pagefold.command(&["drop", "shop", "--forever", "--yes"]);
-            }
-        };
-        let mut repair = pagefold.client(binary());
-        repair.env("PAGEFOLD_URL", format!("pagefold://{}", listener.local_addr().unwrap()));
-        let result = thread::scope(|scope| {
-            let repair = scope.spawn(|| repair.args(["recover", "--verify"]).output().unwrap());
-            while !repair.is_finished() {
-                match listener.accept() {
-                    Ok((near, _)) => _ = scope.spawn(|| relay(near, &pagefold, drop_if_due)),
-                    Err(_) => sleep(Duration::from_millis(5)),
-                }
-            }
-            repair.join().unwrap()
-        });
+        let (result, has_acted) =
+            repair_with(&pagefold, moment, || _ = pagefold.command(&["drop", "shop", "--forever", "--yes"]));
         assert!(result.status.success(), "at request {moment}: {result:?}");
-        if requests.into_inner() < moment {
+        if !has_acted {
             break;
         }
         assert!(names(&pagefold, &[]).is_empty(), "at request {moment}");
     }
+}
+
+#[test]
+fn a_repair_finds_the_damage_that_a_fork_takes_over_meanwhile() {
+    for moment in 1.. {
+        let pagefold = Pagefold::serve();
+        pagefold.open("shop").run("CREATE TABLE t AS SELECT randomblob(300000)");
+        pagefold.command(&["gc", "shop"]);
+        flip(&packs_in(&packs_of(&pagefold))[0]);
+        let (result, has_acted) = repair_with(&pagefold, moment, || {
+            pagefold.command(&["fork", "shop", "trial"]);
+            pagefold.command(&["drop", "shop", "--forever", "--yes"]);
+        });
+        assert!(
+            String::from_utf8_lossy(&result.stderr).contains("not repaired"),
+            "at request {moment}: {result:?}"
+        );
+        if !has_acted {
+            break;
+        }
+    }
+}
+
+#[test]
+fn forever_fails_if_it_leaves_a_database_of_that_name_and_says_which() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("leaver").run("CREATE TABLE guests(email)");
+    let real = id_of(&pagefold, "leaver");
+    pagefold.command(&["drop", "leaver"]);
+    // A late request makes an empty one.
+    shell(&pagefold, "leaver", "SELECT * FROM guests");
+    assert!(complaint(&pagefold, &["drop", "leaver", "--forever", "--yes"]).contains(&real));
+    assert!(names(&pagefold, &[]).is_empty());
+    assert!(pagefold.command(&["drop", "leaver", "--forever", "--yes", "--id", &real]).contains("for good"));
+    complaint(&pagefold, &["undrop", "leaver"]);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 use std::io::IsTerminal;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pagefold_client::{Admin, Error, Name};
 use pagefold_format::DatabaseId;
 
@@ -18,7 +18,8 @@ pub struct Args {
     // Frees the database's room without waiting for its window. That was not measured. Off because only a
     // backup can then bring it back. Turn it on when the data must go now. No journal entry discusses this
     // default.
-    /// Delete it and its history for good. If no database has the name, this means the dropped one. Of several, choose with --id
+    /// Delete it and its history for good. If no database has the name, this means the dropped one. Of several, choose with --id.
+    /// Without --id, it fails if it leaves a dropped database of that name, and says which
     #[arg(long)]
     forever: bool,
     /// Delete the dropped database with this id, from `list --dropped`
@@ -42,7 +43,28 @@ pub fn run(Args { name, forever, id, yes }: Args) -> Result<()> {
         Some(_) => admin.purge(find_dropped(&admin, &name, id)?.id)?,
         None => delete(&admin, &name)?,
     }
-    output::print(format!("Dropped {name} for good."))
+    let unknown = || format!("one database named {name} is deleted, but others of that name may be left");
+    let left = dropped_ids(&admin, &name).with_context(unknown)?;
+    if left.is_empty() {
+        return output::print(format!(
+            "Dropped {name} for good. Any forks and backups of it keep their copies."
+        ));
+    }
+    let rest = format!(
+        "one database named {name} is deleted, but `undrop` can still bring back another of that name. To delete what is \
+         left, run `pagefold drop {name} --forever --id ID` for {}",
+        left.join(", ")
+    );
+    // Whoever gives an id means that one alone.
+    ensure!(id.is_some(), rest);
+    output::print(format!("Done: {rest}."))
+}
+
+/// Those of a name that can be brought back. They are never deleted unasked: the one that had the name may have been an empty
+/// one that a late request made, and the operator may be clearing the way for the real one.
+fn dropped_ids(admin: &Admin, name: &Name) -> Result<Vec<String>> {
+    let all = admin.list_dropped()?.whole()?;
+    Ok(all.iter().filter(|it| it.listing.name == *name).map(|it| it.listing.id.to_string()).collect())
 }
 
 fn delete(admin: &Admin, name: &Name) -> Result<()> {

@@ -226,7 +226,12 @@ async fn survey_and_recover(
         recovery.free_dropped_names(&named).await;
     }
     if options.verify || !options.only.is_empty() {
-        recovery.repair_undescribed(named.keys().filter(|id| !described.contains(id))).await;
+        let is_undescribed = |(it, _): &&(Listing, State)| !described.contains(&it.id);
+        let at_first = recovery.inventory.values().filter(|(it, _)| named.contains_key(&it.id));
+        recovery.repair_undescribed(at_first.filter(is_undescribed)).await;
+        // A fork that was made meanwhile may have packs that its parent let go of before they were checked.
+        let late = recovery.attempt("databases that were made meanwhile", recovery.latecomers(&named)).await;
+        recovery.repair_undescribed(late.iter().flatten().filter(is_undescribed)).await;
     }
     if let Some(from) = from.filter(|_| !options.dry_run && options.only.is_empty()) {
         recovery.attempt("some of the cluster's log", copy_shared(&**from, cluster)).await;
@@ -338,9 +343,20 @@ impl Recovery<'_> {
         }
     }
 
+    /// The databases that were not yet open to applications when this began, apart from those that it has brought back.
+    async fn latecomers(&self, named: &BTreeMap<DatabaseId, Name>) -> Result<Vec<(Listing, State)>, Error> {
+        let mut all = self.cluster.call(|admin| admin.inventory()).await?.found;
+        let recovered: BTreeSet<_> =
+            self.report.borrow().recovered.iter().map(|it| it.name.clone()).collect();
+        let was_live =
+            |id| named.contains_key(&id) && matches!(self.inventory.get(&id), Some((_, State::Live)));
+        all.retain(|(it, _)| !was_live(it.id) && !recovered.contains(&it.name));
+        Ok(all)
+    }
+
     /// Checks the databases that the cluster has, but of which no source has a checkpoint.
-    async fn repair_undescribed(&self, ids: impl Iterator<Item = &DatabaseId>) {
-        let listings = ids.filter_map(|id| self.inventory.get(id)).filter(|(it, state)| {
+    async fn repair_undescribed(&self, databases: impl Iterator<Item = &(Listing, State)>) {
+        let listings = databases.filter(|(it, state)| {
             *state == State::Live
                 && !self.down.contains_key(&it.group)
                 && self.options.includes(it.name.as_str())
