@@ -1,7 +1,9 @@
 //! Telling a renamed column from one that was dropped while another was added.
 //!
-//! Two versions can't tell, so they give a guess: a new name in an old place is a renaming if there are as many columns
-//! as before. Only proof overrules that. The table is followed through the schemas between them, and every commit on the
+//! Two versions can't tell, so a column counts as renamed only with proof. Without it the column is shown as dropped and another
+//! as added, which is true of the two versions however they came about.
+//!
+//! The table is followed through the schemas between them, and every commit on the
 //! way must show what became of each column. The schema's cookie proves nothing: a restore raises it as a renaming does.
 
 use std::collections::HashSet;
@@ -22,13 +24,7 @@ pub(super) type Renaming = [usize; 2];
 /// The columns that have another name in the second of two versions, which may be the earlier one.
 pub(super) fn find(inspector: &Inspector, ends: [(Version, &Table); 2]) -> Vec<Renaming> {
     // A version between the two may be damaged.
-    prove(inspector, ends).ok().flatten().unwrap_or_else(|| guess(ends[0].1, ends[1].1))
-}
-
-fn guess(old: &Table, new: &Table) -> Vec<Renaming> {
-    let is_renamed =
-        |at: &usize| old.columns.len() == new.columns.len() && new.index_of(&old.columns[*at].name).is_none();
-    lacking(new, old).into_iter().filter(is_renamed).map(|at| [at, at]).collect()
+    prove(inspector, ends).ok().flatten().unwrap_or_default()
 }
 
 /// `None` if any commit between the two leaves a doubt.
