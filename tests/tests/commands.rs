@@ -1,5 +1,12 @@
 //! The commands that move and describe databases, with good input and with bad.
 
+#[path = "commands/import.rs"]
+mod import;
+#[path = "commands/s3.rs"]
+mod s3;
+#[path = "commands/sql.rs"]
+mod sql;
+
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::{lchown, symlink};
@@ -159,42 +166,6 @@ fn import_takes_a_file_in_utf16_with_auto_vacuum_and_leaves_no_copy() {
     );
     assert_eq!(fs::read_dir(folder).unwrap().count(), 0);
     assert_same_rows(&original, &pagefold.open("shop"));
-}
-
-#[test]
-fn import_refuses_a_wrong_key_in_any_index_but_takes_those_that_the_systems_sqlite_computes() {
-    let pagefold = Pagefold::serve();
-    let indexes = ["(k, made)", "(k) WHERE gone IS NULL", "(lower(k))", "(k, round(x, 2))", "(k, fee)"];
-    for (number, index) in indexes.into_iter().enumerate() {
-        let name = format!("file{number}");
-        let sql = format!(
-            "CREATE TABLE t(k TEXT, x, gone, made DEFAULT CURRENT_TIMESTAMP);
-            INSERT INTO t(k, x) VALUES ('key1', 2.675), ('key2', 1);
-            ALTER TABLE t ADD fee TEXT DEFAULT 0.00; CREATE INDEX i ON t{index}"
-        );
-        output(pagefold.client("sqlite3").args([&name, &sql]));
-        pagefold.command(&["import", &name, &name]);
-
-        let mut bytes = fs::read(pagefold.path(&name)).unwrap();
-        let key = bytes.windows(4).position(|it| it == b"key2").unwrap();
-        bytes[key + 3] = b'9';
-        fs::write(pagefold.path("damaged"), bytes).unwrap();
-        assert_refused(pagefold.client(binary()).args(["import", "damaged", "shop"]), "it is damaged");
-    }
-}
-
-#[test]
-fn import_refuses_a_damaged_full_text_index() {
-    let pagefold = Pagefold::serve();
-    let damage = [
-        ("fts4", "UPDATE f_segdir SET root = zeroblob(length(root))"),
-        ("fts5", "UPDATE f_config SET v = 68 WHERE k = 'version'"),
-    ];
-    for (module, damage) in damage {
-        let sql = format!("CREATE VIRTUAL TABLE f USING {module}(a); INSERT INTO f VALUES ('x'); {damage}");
-        local(&pagefold, module, "").run(&sql);
-        assert_refused(pagefold.client(binary()).args(["import", module, "shop"]), "it is damaged");
-    }
 }
 
 #[test]
@@ -469,7 +440,7 @@ fn a_migration_may_have_its_own_transactions_and_has_sqlites_default_for_foreign
         "PRAGMA foreign_keys = OFF; DELETE FROM child; SELECT * FROM missing",
         "BEGIN; DELETE FROM child; COMMIT; SELECT * FROM missing",
         "DELETE FROM child; ROLLBACK; DELETE FROM child",
-        "DELETE FROM child; PRAGMA foreign_keys = ON; DELETE FROM parent",
+        "DELETE FROM child; PRAGMA foreign_keys = ON; INSERT INTO child VALUES (9)",
         "DELETE FROM child;\0SELECT 1",
         "DELETE FROM child; ATTACH 'seed.db' AS seed",
     ] {
@@ -500,6 +471,9 @@ fn a_migration_leaves_foreign_keys_as_the_same_file_would_on_sqlite() {
         format!("SAVEPOINT a; ROLLBACK TO a; {on} {cascade} COMMIT"),
         format!("SAVEPOINT a; RELEASE a; {on} {cascade}"),
         format!("PRAGMA foreign_keys = 1.5; {cascade}"),
+        format!("{orphan} {on} {cascade} {mend}"),
+        format!("{on} {cascade} PRAGMA foreign_keys = OFF; {orphan} INSERT INTO parent VALUES (3)"),
+        format!("{orphan} {on} CREATE INDEX by_a ON child(a)"),
     ];
     let schema = "PRAGMA foreign_keys = OFF; CREATE TABLE parent(id INTEGER PRIMARY KEY); INSERT INTO parent VALUES (1), (2);
         CREATE TABLE child(a REFERENCES parent, b REFERENCES parent ON DELETE CASCADE);
@@ -525,7 +499,7 @@ fn a_migration_leaves_what_the_applications_own_sqlite_would() {
     let (system, built_in) = (pagefold.open("system"), pagefold.open("built-in"));
     [&system, &built_in].iter().for_each(|db| db.run("CREATE TABLE other(a)"));
 
-    pagefold.command(&["sql", "system", "up.sql"]);
+    pagefold.command(&["sql", "--sqlite=libsqlite3.so.0", "system", "up.sql"]);
     pagefold.command(&["export", "system", "file"]);
     let ask = "import sqlite3; print(*sqlite3.connect('file').execute('SELECT fee, c.* FROM t, pragma_integrity_check c'))";
     assert_eq!(output(pagefold.client("/usr/bin/python3").args(["-c", ask])).trim(), "('0.00', 'ok')");

@@ -1,11 +1,10 @@
-//! The SQLite that runs a script or judges an index, which should be the applications' own.
+//! The SQLite that runs a script, which should be the applications' own.
 //!
 //! Releases differ in what they compute, as for `round(2.675, 2)`, so an index that one has filled can be corrupt for
 //! another. rusqlite can only call the one that is built in, so this calls the few functions that a script needs.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::mem::transmute;
-use std::path::Path;
 use std::ptr::{null, null_mut};
 
 use anyhow::{Context, ensure};
@@ -50,6 +49,8 @@ functions! {
     sqlite3_auto_extension(*const c_void) -> c_int;
     sqlite3_busy_timeout(Handle, c_int) -> c_int;
     sqlite3_close(Handle) -> c_int;
+    sqlite3_column_count(Handle) -> c_int;
+    sqlite3_column_name(Handle, c_int) -> Text;
     sqlite3_column_text(Handle, c_int) -> Text;
     sqlite3_db_config(Handle, c_int, ...) -> c_int;
     sqlite3_db_status(Handle, c_int, *mut c_int, *mut c_int, c_int) -> c_int;
@@ -99,7 +100,7 @@ impl Library {
         }
     }
 
-    pub fn describe(&self) -> String {
+    fn describe(&self) -> String {
         // SAFETY: the result is a constant.
         let version = unsafe { text((self.sqlite3_libversion)()) };
         format!("SQLite {} ({})", version.unwrap_or_default(), self.name)
@@ -116,27 +117,14 @@ impl Library {
     }
 
     pub fn open(&self, uri: &str) -> anyhow::Result<Connection<'_>> {
-        self.open_with(
-            uri.as_bytes(),
-            ffi::SQLITE_OPEN_READWRITE | ffi::SQLITE_OPEN_CREATE | ffi::SQLITE_OPEN_URI,
-        )
-    }
-
-    /// Opens a local file, and changes nothing in it.
-    pub fn read(&self, path: &Path) -> anyhow::Result<Connection<'_>> {
-        self.open_with(path.as_os_str().as_encoded_bytes(), ffi::SQLITE_OPEN_READONLY)
-    }
-
-    fn open_with(&self, name: &[u8], flags: c_int) -> anyhow::Result<Connection<'_>> {
-        let (name, flags) = (CString::new(name)?, flags | ffi::SQLITE_OPEN_NOMUTEX);
+        let flags = ffi::SQLITE_OPEN_READWRITE | ffi::SQLITE_OPEN_CREATE | ffi::SQLITE_OPEN_URI;
+        let (name, flags) = (CString::new(uri)?, flags | ffi::SQLITE_OPEN_NOMUTEX);
         let mut db = Connection { library: self, handle: null_mut(), asked: None };
         // SAFETY: the pointers are valid, and the handle is closed even if this fails.
         let code = unsafe { (self.sqlite3_open_v2)(name.as_ptr(), &mut db.handle, flags, null()) };
         db.check(code)?;
         // Debian's build lets SQL give the address of a tokenizer, and a tenant's schema runs here.
-        let (option, off): (c_int, c_int) = (ffi::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, 0);
-        // SAFETY: the connection is open, and this option takes these arguments.
-        db.check(unsafe { (self.sqlite3_db_config)(db.handle, option, off, null_mut::<c_int>()) })?;
+        db.switch(ffi::SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, false)?;
         Ok(db)
     }
 }
@@ -176,6 +164,17 @@ impl Connection<'_> {
         };
         // SAFETY: the connection is open, and is closed before the closure is dropped.
         unsafe { (self.library.sqlite3_set_authorizer)(self.handle, callback, asked) };
+    }
+
+    /// Unlike the pragma, this works inside a transaction. No deferred key may be broken at that moment.
+    pub fn enforce_foreign_keys(&self, is_on: bool) -> Result<(), Error> {
+        self.switch(ffi::SQLITE_DBCONFIG_ENABLE_FKEY, is_on)
+    }
+
+    fn switch(&self, option: c_int, is_on: bool) -> Result<(), Error> {
+        let (configure, unwanted) = (self.library.sqlite3_db_config, null_mut::<c_int>());
+        // SAFETY: the connection is open, and both options that we use take these arguments.
+        self.check(unsafe { configure(self.handle, option, c_int::from(is_on), unwanted) })
     }
 
     pub fn is_autocommit(&self) -> bool {
@@ -268,14 +267,25 @@ impl Statement<'_> {
         unsafe { (self.db.library.sqlite3_stmt_isexplain)(self.handle) != 0 }
     }
 
+    /// The names of its columns, and the values of the row that it has just given.
+    pub fn row(&self) -> (Vec<String>, Vec<Option<String>>) {
+        let (library, handle) = (self.db.library, self.handle);
+        // SAFETY: the statement is prepared, and each string is copied before the next call.
+        unsafe {
+            let name = |column| text((library.sqlite3_column_name)(handle, column)).unwrap_or_default();
+            let value = |column| text((library.sqlite3_column_text)(handle, column));
+            (0..(library.sqlite3_column_count)(handle)).map(|column| (name(column), value(column))).unzip()
+        }
+    }
+
     /// Runs it to its end.
-    pub fn finish(self) -> Result<(), Error> {
+    fn finish(self) -> Result<(), Error> {
         while self.step()? {}
         Ok(())
     }
 
     /// Whether it has given another row.
-    fn step(&self) -> Result<bool, Error> {
+    pub fn step(&self) -> Result<bool, Error> {
         // SAFETY: the statement is prepared.
         let code = unsafe { (self.db.library.sqlite3_step)(self.handle) };
         self.db.check(code).map(|()| code == ffi::SQLITE_ROW)
@@ -287,6 +297,12 @@ impl Drop for Statement<'_> {
         // SAFETY: it is not used again.
         unsafe { (self.db.library.sqlite3_finalize)(self.handle) };
     }
+}
+
+/// Makes a connection of the built-in SQLite pass over every virtual table. rusqlite has no call for that.
+pub fn drop_modules(db: &rusqlite::Connection) {
+    // SAFETY: the connection is open, and null is the list of modules to keep.
+    unsafe { ffi::sqlite3_drop_modules(db.handle(), null_mut()) };
 }
 
 /// # Safety

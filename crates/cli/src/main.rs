@@ -1,6 +1,7 @@
 //! The `pagefold` command. Each subcommand is one file in [`commands`].
 
 mod commands;
+mod computed;
 mod daemon;
 mod each;
 mod inherited;
@@ -12,6 +13,7 @@ mod options;
 mod output;
 mod rig;
 mod security;
+mod soundness;
 mod source;
 
 use std::process::ExitCode;

@@ -19,7 +19,7 @@ use rustix::fs::{FlockOperation, flock};
 use rustix::process::geteuid;
 use tempfile::TempDir;
 
-use crate::library::Library;
+use crate::soundness::{self, DAMAGED};
 
 /// Files in which SQLite keeps a part of the truth about the file that they are named after.
 pub const SIDE_FILES: [&str; 2] = ["-wal", "-journal"];
@@ -31,6 +31,8 @@ pub struct Source {
     /// The user's file, or a private copy if it needed work.
     pub path: PathBuf,
     pub shape: Shape,
+    /// What could not be shown to be sound, in words.
+    pub doubts: Vec<String>,
     /// The user's file, by its resolved path.
     pub original: PathBuf,
     seen: Vec<Option<Stamp>>,
@@ -46,6 +48,9 @@ impl Source {
         ensure!(original.is_file(), "it is not a file");
         let seen = fingerprint(&original);
         let start = start_of(&original)?;
+        if start.is_empty() && seen[1..].iter().all(Option::is_none) {
+            return Self::empty(original, seen);
+        }
         let header = Header::parse(&start)
             .context("it is not a SQLite database; if it is SQL text, load it into one with sqlite3 first")?;
 
@@ -58,12 +63,29 @@ impl Source {
         Scratch::remove_abandoned();
         let scratch = (header.wal || has_side_files).then(Scratch::new).transpose()?;
         let path = scratch.as_ref().map_or_else(|| original.clone(), |it| it.folder.path().join("copy"));
-        let mut source = Self { path, shape: Shape::default(), original, seen, scratch, unlinked: None };
+        let mut source = Self {
+            path,
+            shape: Shape::default(),
+            doubts: Vec::new(),
+            original,
+            seen,
+            scratch,
+            unlinked: None,
+        };
         let checked = source.settle().and_then(|()| check(&source.path));
         // A file that is being written to may look damaged, and this is the better explanation.
         source.ensure_unchanged()?;
-        source.shape = checked?;
+        (source.shape, source.doubts) = checked?;
         Ok(source)
+    }
+
+    /// SQLite takes a file of no bytes for a database without tables. Ours gets the first page that it would write.
+    fn empty(original: PathBuf, seen: Vec<Option<Stamp>>) -> anyhow::Result<Self> {
+        let scratch = Scratch::new()?;
+        let path = scratch.folder.path().join("copy");
+        Connection::open(&path)?.execute_batch("PRAGMA user_version = 0")?;
+        let (shape, doubts) = check(&path)?;
+        Ok(Self { path, shape, doubts, original, seen, scratch: Some(scratch), unlinked: None })
     }
 
     /// We take no locks, since even a reader of a write-ahead log writes beside it. We look instead.
@@ -121,24 +143,10 @@ impl Source {
     }
 }
 
-const DAMAGED: &str = "it is damaged; restore it from a backup, or try sqlite3's .recover";
-
-/// Checks the file's structure, and returns the database's shape.
-fn check(path: &Path) -> anyhow::Result<Shape> {
+/// Checks the file, and returns the database's shape and the doubts about it.
+fn check(path: &Path) -> anyhow::Result<(Shape, Vec<String>)> {
+    let doubts = soundness::check(path)?;
     let db = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
-    db.execute_batch("PRAGMA ignore_check_constraints = ON")?;
-    let verdict = |pragma| db.query_row(pragma, [], |row| row.get::<_, String>(0));
-    let verdict = match verdict("PRAGMA integrity_check(1)") {
-        // Comparing indexes with their tables takes the application's own functions and collations.
-        Err(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::Unknown) => {
-            stand_in_for_collations(&db)?;
-            verdict("PRAGMA quick_check(1)")
-        }
-        verdict => verdict,
-    };
-    let verdict = verdict.context(DAMAGED)?;
-    let is_sound = verdict == "ok" || is_sound_for_the_system(&db, path).unwrap_or(false);
-    ensure!(is_sound, "{DAMAGED}: {}", verdict.replace('\n', " "));
     let header = Header::parse(&start_of(path)?).context(DAMAGED)?;
     let shape = Shape {
         page_size: header.page_size,
@@ -148,26 +156,7 @@ fn check(path: &Path) -> anyhow::Result<Shape> {
         first_free: header.first_trunk,
     };
     ensure!(fs::metadata(path)?.len() >= shape.file_size(), "{DAMAGED}: its last page is cut short");
-    Ok(shape)
-}
-
-/// Whether all that the built-in SQLite finds is index keys that it computes otherwise, as for `round(2.675, 2)`, and the
-/// system's finds nothing. Only that one kind of finding is left to it, since an older release checks less of the rest.
-fn is_sound_for_the_system(db: &Connection, path: &Path) -> anyhow::Result<bool> {
-    let mut check = db.prepare(&format!("PRAGMA integrity_check({})", i32::MAX))?;
-    for finding in check.query_map([], |row| row.get::<_, String>(0))? {
-        let finding = finding?;
-        let is_of_a_key = (finding.starts_with("row ") && finding.contains(" missing from index "))
-            || (finding.starts_with("index ")
-                && finding.contains(" stores an imprecise floating-point value "));
-        if !is_of_a_key {
-            return Ok(false);
-        }
-    }
-    let library = Library::choose(None)?;
-    let db = library.read(path)?;
-    db.execute("PRAGMA ignore_check_constraints = ON")?;
-    Ok(db.text("PRAGMA integrity_check(1)")? == "ok")
+    Ok((shape, doubts))
 }
 
 /// Whether the file begins as a SQLite database does.
@@ -180,11 +169,6 @@ pub fn start_of(path: &Path) -> io::Result<Vec<u8>> {
     let mut start = Vec::new();
     File::open(path)?.take(header::LENGTH as u64).read_to_end(&mut start)?;
     Ok(start)
-}
-
-/// `quick_check` opens every index, which takes a collation of the right name, but compares no keys.
-fn stand_in_for_collations(db: &Connection) -> rusqlite::Result<()> {
-    db.collation_needed(|db, name| db.create_collation(name, |a: &str, b: &str| a.cmp(b)))
 }
 
 /// A private folder for the working copy. It is locked for as long as its import lives.

@@ -33,7 +33,25 @@ fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<String, PathBuf>>
         if names.contains('*') { names.into() } else { format!("{}/*", names.trim_end_matches('/')) };
     let (mut found, mut has_retired) = (BTreeMap::new(), false);
     for entry in WalkDir::new(folder).follow_links(true).sort_by_file_name() {
-        let file = entry?.into_path();
+        let file = match entry {
+            Ok(entry) => entry.into_path(),
+            Err(error) => match error.path().filter(|path| path.is_symlink() && is_dangling(path)) {
+                Some(link) => link.into(),
+                None => return Err(error.into()),
+            },
+        };
+        let has_extension = file.extension().is_some_and(|it| EXTENSIONS.iter().any(|known| it == *known));
+        let path = file.strip_prefix(folder)?;
+        let stem = if has_extension { path.with_extension("") } else { path.into() };
+        let name = pattern.replace('*', &stem.to_string_lossy());
+        if is_dangling(&file) {
+            // One that is meant to be a database fails, like any other, without stopping the rest.
+            match has_extension {
+                true => _ = found.entry(name).or_insert(file),
+                false => output::complain(format!("leaving out {}, which leads nowhere", path.display())),
+            }
+            continue;
+        }
         if !file.is_file() {
             continue;
         }
@@ -45,22 +63,22 @@ fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<String, PathBuf>>
         if is_side_file || is_retired {
             continue;
         }
-        let has_extension = file.extension().is_some_and(|it| EXTENSIONS.iter().any(|known| it == *known));
-        let path = file.strip_prefix(folder)?;
         let is_empty = file.metadata()?.len() == 0;
         if is_empty || !(has_extension || has_header) {
             let why = if is_empty { "empty" } else { "not a SQLite file" };
             output::complain(format!("leaving out {}, which is {why}", path.display()));
             continue;
         }
-        let stem = if has_extension { path.with_extension("") } else { path.into() };
-        let name = pattern.replace('*', &stem.to_string_lossy());
         if let Some(other) = found.insert(name.clone(), file.clone()) {
             bail!("{} and {} would both be {name}; rename one", other.display(), file.display());
         }
     }
     ensure!(has_retired || !found.is_empty(), "it has no SQLite files");
     Ok(found)
+}
+
+fn is_dangling(link: &Path) -> bool {
+    link.try_exists().is_ok_and(|exists| !exists)
 }
 
 fn import_once(file: &Path, name: &Name, retires: bool, client: &Client) -> anyhow::Result<String> {

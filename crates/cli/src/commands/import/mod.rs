@@ -75,6 +75,8 @@ fn import(file: &Path, name: &Name, retires: bool) -> anyhow::Result<()> {
 /// The checked file, its tables with other keys than their rowids, and its lock if it is to be retired.
 fn prepare(file: &Path, retires: bool) -> anyhow::Result<(Source, Vec<String>, Option<Retiring>)> {
     let mut source = Source::prepare(file)?;
+    let about_file = |doubt| format!("{}: {doubt}", file.display());
+    output::warn(&Vec::from_iter(source.doubts.iter().map(about_file)));
     let tables = source.tables_with_other_keys().unwrap_or_default();
     source.unlink_copy()?;
     // The lock keeps our own SQLite out too, so it comes last. The copy fails if the file has changed meanwhile.

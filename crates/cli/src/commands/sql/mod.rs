@@ -1,27 +1,23 @@
 mod process;
+mod statements;
 mod transactions;
 
-use std::cell::RefCell;
 use std::ffi::c_int;
 use std::path::PathBuf;
-use std::rc::Rc;
 use std::{fs, io};
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use pagefold_format::Label;
 use rusqlite::ffi::{SQLITE_AUTH, SQLITE_BUSY, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
 
-use crate::each::{Each, UnknownOutcome};
+use crate::each::{Done, Each, UnknownOutcome};
 use crate::library::{self, Connection, Library};
 use crate::options::admin;
-use crate::output;
-use transactions::{Heard, Transactions};
+use statements::Script;
 
 /// How long one database's other writers are waited for.
 const BUSY_TIMEOUT_MS: c_int = 60_000;
 
-const TWO_SETTINGS: &str =
-    "it writes both with foreign_keys on and with it off, which one transaction can't; split the file";
 const UNWRITTEN: &str =
     "it has never been written, as after an interrupted import; if it is meant, name it in full";
 const NOT_ALLOWED: &str = "ROLLBACK needs --no-transaction, and ATTACH a path that starts with / or ./";
@@ -29,7 +25,10 @@ const NOT_ALLOWED: &str = "ROLLBACK needs --no-transaction, and ATTACH a path th
 /// Apply a file of SQL to many databases, and say how each went
 ///
 /// Each database gets all of it or none, in one transaction under the exclusive lock. The file's own
-/// BEGIN and COMMIT are left out, and it may set foreign_keys. Rows that it returns are not shown.
+/// BEGIN and COMMIT are left out, and it may set foreign_keys. Rows that it returns are shown under their
+/// database. If integrity_check, quick_check or foreign_key_check finds anything, that database fails.
+///
+/// After Ctrl-C it finishes the databases that it has begun, and says where it stopped.
 #[derive(clap::Args)]
 pub struct Args {
     /// The databases: a name, or a pattern as for SQLite's GLOB, such as 'tenants/*'
@@ -49,10 +48,10 @@ pub struct Args {
     #[arg(long)]
     no_limits: bool,
     // Gains indexes and defaults that are right for applications which bring their own SQLite. No speed was measured.
-    // Off because only the operator knows which library that is, and most use the system's. Use it if yours don't, or if
-    // the file's SQL is too new for the system's. See journal/bugs/sql-uses-another-sqlite.md.
-    /// The SQLite that the applications use: the path of its shared library, or built-in. An index on an expression that one
-    /// release fills can be corrupt for another [default: the system's libsqlite3.so.0 if that is 3.40 or newer, else built-in]
+    // Off because only the operator knows which library that is, and most files give the same on all. The command asks for it
+    // where they may not. Use it too if the file's SQL is too new for the system's. See journal/tools-do-not-guess.md.
+    /// The SQLite that the applications use: the path of its shared library, or built-in. It is needed to change a table
+    /// with a computed index or column, which one release can leave corrupt for another [default: the system's libsqlite3.so.0 if that is 3.40 or newer, else built-in]
     #[arg(long, value_name = "LIBRARY")]
     sqlite: Option<String>,
     /// This is the process for that database, and the script is on standard input
@@ -73,16 +72,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ensure!(!script.contains('\0'), "{} has a NUL, at which SQLite would stop reading", file.display());
     let names = matching(&pattern)?;
     ensure!(!names.is_empty(), "no database matches {pattern}; `pagefold list` has their names");
-    let library = Library::choose(sqlite.as_deref())?.describe();
-    if sqlite.is_none() {
-        output::complain(format!(
-            "this runs on {library}; if the applications use another, name it with --sqlite"
-        ));
-    }
+    // One that can't be loaded is reported once, and not for each database.
+    Library::choose(sqlite.as_deref())?;
     each.run(names.into_iter().map(|name| (name, ())).collect(), |name, ()| process::apply(name, &script))
 }
 
-fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<String> {
+fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<Done> {
     if !args.no_limits {
         process::limit(name, script)?;
     }
@@ -90,13 +85,21 @@ fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<String> {
     library.register()?;
     let note =
         Label::truncated(&format!("pagefold sql {}", args.file.file_name().unwrap_or_default().display()));
-    let open = || open(&library, name, &note);
-    ensure!(name == args.pattern || version(&open()?)? != "0", UNWRITTEN);
-    let db = match args.no_transaction {
-        true => apply_as_written(open()?, script).context("what it had committed before is kept")?,
-        false => apply_whole(open, script)?,
+    let mut db = open(&library, name, &note)?;
+    ensure!(name == args.pattern || version(&db)? != "0", UNWRITTEN);
+    let run = |db: &mut Connection| Script::new(args.sqlite.is_some()).run(db, script);
+    let rows = if args.no_transaction {
+        process::announce_saving()?;
+        run(&mut db).context("what it had committed before is kept")?
+    } else {
+        execute(&db, "BEGIN IMMEDIATE")?;
+        let rows = run(&mut db).context("nothing was changed")?;
+        process::announce_saving()?;
+        execute(&db, "COMMIT").map(|()| rows)?
     };
-    Ok(format!("applied, now at version {}", version(&db)?))
+    // It is saved, so nothing may fail any more.
+    let version = version(&db).map(|version| format!(", now at version {version}")).unwrap_or_default();
+    Ok(Done { words: format!("applied{version}"), rows })
 }
 
 fn version(db: &Connection) -> Result<String, library::Error> {
@@ -119,56 +122,6 @@ fn open<'a>(library: &'a Library, name: &str, note: &Label) -> anyhow::Result<Co
     // That is SQLite's default, which some builds change. With it on, DROP TABLE deletes other tables' rows.
     db.execute("PRAGMA foreign_keys = OFF")?;
     db.execute(&format!("PRAGMA pagefold_note = '{}'", note.as_str().replace('\'', "''")))?;
-    Ok(db)
-}
-
-/// Applies all of the script or none, with `foreign_keys` as that has set it by its first write.
-fn apply_whole<'a>(
-    open: impl Fn() -> anyhow::Result<Connection<'a>>,
-    script: &str,
-) -> anyhow::Result<Connection<'a>> {
-    for foreign_keys in [false, true] {
-        let mut db = open()?;
-        db.execute(&format!("PRAGMA foreign_keys = {foreign_keys}"))?;
-        execute(&db, "BEGIN IMMEDIATE")?;
-        if stage(&mut db, script, foreign_keys).context("nothing was changed")? {
-            process::announce_saving()?;
-            return execute(&db, "COMMIT").map(|()| db);
-        }
-    }
-    bail!("nothing was changed: {TWO_SETTINGS}")
-}
-
-/// Runs the script in the open transaction. False if it writes with the other setting of `foreign_keys`.
-fn stage(db: &mut Connection, script: &str, foreign_keys: bool) -> anyhow::Result<bool> {
-    let shared = Rc::new(RefCell::new(Heard::default()));
-    let theirs = shared.clone();
-    db.set_authorizer(Some(Box::new(move |action, first, second| {
-        theirs.borrow_mut().authorize(action, first, second)
-    })));
-    let mut transactions = Transactions::default();
-    for statement in db.statements(script) {
-        let statement = statement.map_err(|error| explain(db, error))?;
-        let (heard, writes, is_run) = (shared.take(), statement.writes(), !statement.is_explain());
-        if writes && transactions.foreign_keys != foreign_keys {
-            return Ok(false);
-        }
-        statement.finish().map_err(|error| explain(db, error))?;
-        if is_run {
-            transactions.follow(db, heard, writes)?;
-        }
-        // A statement may be prepared again as it runs.
-        shared.take();
-    }
-    ensure!(!transactions.is_open(), "the file ends inside a transaction");
-    db.set_authorizer(None);
-    Ok(true)
-}
-
-fn apply_as_written<'a>(db: Connection<'a>, script: &str) -> anyhow::Result<Connection<'a>> {
-    process::announce_saving()?;
-    execute(&db, script)?;
-    ensure!(db.is_autocommit(), "the file ends inside a transaction, which was rolled back");
     Ok(db)
 }
 

@@ -5,7 +5,7 @@
 
 use std::env;
 use std::io::{self, Write};
-use std::os::unix::process::ExitStatusExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, Stdio};
 
 use anyhow::anyhow;
@@ -13,7 +13,7 @@ use pagefold_client::{At, Client, Connection, Settings, Target};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit};
 use serde::{Deserialize, Serialize};
 
-use crate::each::UnknownOutcome;
+use crate::each::{Done, UnknownOutcome};
 use crate::output;
 
 /// Seconds of CPU time for any database, and one more for each megabyte of it and of the script.
@@ -32,7 +32,7 @@ const STOPPED: &str =
 enum Report {
     /// Until this, nothing has been saved.
     MaySave,
-    Applied(String),
+    Applied(Done),
     Failed {
         why: String,
         is_unknown: bool,
@@ -40,16 +40,19 @@ enum Report {
 }
 
 /// Runs this command again for one database, and returns what it says of that.
-pub fn apply(name: &str, script: &str) -> anyhow::Result<String> {
+pub fn apply(name: &str, script: &str) -> anyhow::Result<Done> {
     // The file may have been replaced by an upgrade since this started.
     let mut command = Command::new("/proc/self/exe");
     command.args(["sql", &format!("--only={name}")]).args(env::args_os().skip(2));
     // The allocator would otherwise reserve all that the child may have before it has used any.
     command.env("MIMALLOC_ARENA_RESERVE", "64MiB");
+    // Ctrl-C is for the parent, which lets this one finish.
+    command.process_group(0);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
     // If it has died, its status says more than this error.
     _ = child.stdin.take().expect("it was piped").write_all(format!("{script}\0").as_bytes());
-    let reports = serde_json::Deserializer::from_reader(child.stdout.take().expect("it was piped"));
+    let reports =
+        serde_json::Deserializer::from_reader(io::BufReader::new(child.stdout.take().expect("it was piped")));
     let last = reports.into_iter().map_while(Result::ok).last();
     // There is no status if we were started with SIGCHLD ignored, and the reports are true all the same.
     let status = child.wait();
@@ -60,7 +63,7 @@ pub fn apply(name: &str, script: &str) -> anyhow::Result<String> {
         Err(_) => anyhow!("its process ended early"),
     };
     match last {
-        Some(Report::Applied(words)) => Ok(words),
+        Some(Report::Applied(done)) => Ok(done),
         Some(Report::Failed { why, is_unknown: false }) => Err(anyhow!(why)),
         Some(Report::Failed { why, .. }) => Err(anyhow!(why).context(UnknownOutcome)),
         Some(Report::MaySave) => Err(stopped().context(UnknownOutcome)),
@@ -69,7 +72,7 @@ pub fn apply(name: &str, script: &str) -> anyhow::Result<String> {
 }
 
 /// The child's side. `work` is given the script.
-pub fn serve(work: impl FnOnce(&str) -> anyhow::Result<String>) -> anyhow::Result<()> {
+pub fn serve(work: impl FnOnce(&str) -> anyhow::Result<Done>) -> anyhow::Result<()> {
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let script = io::read_to_string(io::stdin())?;
     // The parent may have died as it wrote, and the first half of a script can be a script.

@@ -56,7 +56,6 @@ impl Heard {
 /// The state that SQLite would be in, had it run the script as that is written.
 #[derive(Default)]
 pub struct Transactions {
-    pub foreign_keys: bool,
     has_begun: bool,
     savepoints: Vec<String>,
 }
@@ -67,9 +66,9 @@ impl Transactions {
     }
 
     /// Follows a statement that has been run, and fails where SQLite would have.
-    pub fn follow(&mut self, db: &Connection, heard: Heard, writes: bool) -> anyhow::Result<()> {
+    pub fn follow(&mut self, db: &Connection, heard: &Heard, writes: bool) -> anyhow::Result<()> {
         let was_open = self.is_open();
-        match heard.request {
+        match &heard.request {
             Some(Request::Begin) => {
                 ensure!(!was_open, "cannot start a transaction within a transaction");
                 self.has_begun = true;
@@ -79,10 +78,10 @@ impl Transactions {
                 self.has_begun = false;
                 self.savepoints.clear();
             }
-            Some(Request::Savepoint(name)) => self.savepoints.push(name),
-            Some(Request::Release(name)) => self.savepoints.truncate(self.find(&name)?),
-            Some(Request::RollbackTo(name)) => self.savepoints.truncate(self.find(&name)? + 1),
-            Some(Request::ForeignKeys(value)) if !was_open => self.foreign_keys = means_on(&value)?,
+            Some(Request::Savepoint(name)) => self.savepoints.push(name.clone()),
+            Some(Request::Release(name)) => self.savepoints.truncate(self.find(name)?),
+            Some(Request::RollbackTo(name)) => self.savepoints.truncate(self.find(name)? + 1),
+            Some(Request::ForeignKeys(value)) if !was_open => db.enforce_foreign_keys(means_on(value)?)?,
             _ => {}
         }
         if !self.is_open() && (was_open || writes || heard.reads) {

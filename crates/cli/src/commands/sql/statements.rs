@@ -1,0 +1,135 @@
+//! Running a script's statements one by one, so that nothing that they find is lost and nothing is computed on a guess.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ffi::c_int;
+use std::rc::Rc;
+
+use anyhow::{bail, ensure};
+use rusqlite::ffi;
+
+use super::transactions::{Heard, Transactions};
+use super::{execute, explain};
+use crate::computed;
+use crate::each::Rows;
+use crate::library::{Connection, Statement};
+
+/// What the authorizer has learned that a statement changes, through triggers and foreign keys too.
+#[derive(Default)]
+struct Changes {
+    tables: BTreeSet<String>,
+    /// The table that gets a new index.
+    indexed: Option<String>,
+    reindexed: Vec<String>,
+    dropped: Option<String>,
+    redefines: bool,
+}
+
+impl Changes {
+    fn note(&mut self, action: c_int, first: Option<&str>, second: Option<&str>) {
+        let (first, second) = (first.map(String::from), second.map(String::from));
+        self.redefines |= [ffi::SQLITE_CREATE_TABLE, ffi::SQLITE_ALTER_TABLE].contains(&action);
+        match action {
+            ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => self.tables.extend(first),
+            ffi::SQLITE_ALTER_TABLE => self.tables.extend(second),
+            ffi::SQLITE_CREATE_INDEX => self.indexed = second,
+            ffi::SQLITE_REINDEX => self.reindexed.extend(first),
+            ffi::SQLITE_DROP_TABLE => self.dropped = first,
+            _ => {}
+        }
+    }
+}
+
+/// One run of a script.
+pub struct Script {
+    /// Whether the operator has said which SQLite the applications use.
+    is_named: bool,
+    /// The tables that every SQLite writes alike, as they are defined now.
+    plain: BTreeSet<String>,
+    rows: Rows,
+}
+
+impl Script {
+    pub fn new(is_named: bool) -> Self {
+        Self { is_named, plain: BTreeSet::new(), rows: Rows::default() }
+    }
+
+    /// Returns the rows that it gives. If a transaction is open, the script's own run inside that one.
+    pub fn run(mut self, db: &mut Connection, script: &str) -> anyhow::Result<Rows> {
+        let mut nested = (!db.is_autocommit()).then(Transactions::default);
+        let shared = Rc::new(RefCell::new((Heard::default(), Changes::default())));
+        let (theirs, is_nested) = (shared.clone(), nested.is_some());
+        db.set_authorizer(Some(Box::new(move |action, first, second| {
+            let (heard, changes) = &mut *theirs.borrow_mut();
+            changes.note(action, first, second);
+            if is_nested { heard.authorize(action, first, second) } else { ffi::SQLITE_OK }
+        })));
+        for statement in db.statements(script) {
+            let statement = statement.map_err(|error| explain(db, error))?;
+            let ((heard, changes), writes) = (shared.take(), statement.writes());
+            if statement.is_explain() {
+                self.finish(db, statement)?;
+            } else {
+                self.change(db, statement, changes)?;
+                nested.iter_mut().try_for_each(|nested| nested.follow(db, &heard, writes))?;
+            }
+            // Our own statements are heard too, and so is one that is prepared again as it runs.
+            shared.take();
+        }
+        let is_open = nested.map_or(!db.is_autocommit(), |nested| nested.is_open());
+        ensure!(!is_open, "the file ends inside a transaction, which was rolled back");
+        db.set_authorizer(None);
+        Ok(self.rows)
+    }
+
+    fn change(&mut self, db: &Connection, statement: Statement, mut changes: Changes) -> anyhow::Result<()> {
+        for index in &changes.reindexed {
+            let index = index.replace('\'', "''");
+            let table = db.text(&format!("SELECT tbl_name FROM main.sqlite_schema WHERE name = '{index}'"));
+            changes.tables.insert(table.map_err(|error| explain(db, error))?);
+        }
+        for table in changes.tables.iter().filter(|it| Some(*it) != changes.dropped.as_ref()) {
+            self.allow(db, table)?;
+        }
+        // What an index is on shows only once it exists, and it must not be saved before that.
+        let needs_transaction = changes.indexed.is_some() && db.is_autocommit();
+        needs_transaction.then(|| execute(db, "BEGIN IMMEDIATE")).transpose()?;
+        self.finish(db, statement)?;
+        if changes.redefines || changes.indexed.is_some() {
+            self.plain.clear();
+        }
+        // A new table has no rows to compute anything of.
+        changes.indexed.filter(|_| !changes.redefines).map(|table| self.allow(db, &table)).transpose()?;
+        needs_transaction.then(|| execute(db, "COMMIT")).transpose().map(drop)
+    }
+
+    /// Fails if what is stored in a table depends on which SQLite this is, and nobody has said that it is the right one.
+    fn allow(&mut self, db: &Connection, table: &str) -> anyhow::Result<()> {
+        if !self.is_named && self.plain.insert(table.into()) {
+            let what = db.text(&computed::query(table)).map_err(|error| explain(db, error))?;
+            ensure!(
+                what.is_empty(),
+                "releases of SQLite may compute {what} of {table} differently, which would corrupt it; name the \
+                 applications' SQLite with --sqlite, such as --sqlite libsqlite3.so.0 for the system's"
+            );
+        }
+        Ok(())
+    }
+
+    /// Runs a statement to its end, and fails if it is one of SQLite's checks and has found something.
+    fn finish(&mut self, db: &Connection, statement: Statement) -> anyhow::Result<()> {
+        while statement.step().map_err(|error| explain(db, error))? {
+            let (columns, row) = statement.row();
+            match &Vec::from_iter(columns.iter().map(String::as_str))[..] {
+                [check @ ("integrity_check" | "quick_check")] if row[0].as_deref() != Some("ok") => {
+                    bail!("{check} found: {}", Rows::line(&row))
+                }
+                ["table", "rowid", "parent", "fkid"] => {
+                    bail!("foreign_key_check found: {}", Rows::line(&row))
+                }
+                _ => self.rows.push(row),
+            }
+        }
+        Ok(())
+    }
+}

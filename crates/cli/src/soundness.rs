@@ -1,0 +1,83 @@
+//! Whether a SQLite file is damaged, as far as can be told without its application.
+//!
+//! The pages, the trees and the plain tables are the same for every SQLite, so a fault there is damage. The rest depends on the
+//! application's own release, functions, collations and tokenizers, so what is found there is only a doubt.
+
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use rusqlite::functions::FunctionFlags;
+use rusqlite::{Connection, ErrorCode, OpenFlags};
+
+use crate::{computed, library};
+
+pub const DAMAGED: &str = "it is damaged; restore it from a backup, or try sqlite3's .recover";
+
+/// How `integrity_check` begins what it finds in pages and trees. That comes before anything else.
+const OF_STRUCTURE: &str = "*** in database";
+
+/// Fails if the file is damaged, and otherwise returns the doubts, in words.
+pub fn check(path: &Path) -> anyhow::Result<Vec<String>> {
+    let db = open(path)?;
+    if finding(&db, "integrity_check(1)").is_ok_and(|it| it.is_none()) {
+        return Ok(Vec::new());
+    }
+    check_structure(path)?;
+    let mut tables = db.prepare("SELECT name, NOT rootpage FROM sqlite_schema WHERE type = 'table'")?;
+    let mut doubts = Vec::new();
+    for table in tables.query_map([], |row| Ok((row.get::<_, String>(0)?, row.get::<_, bool>(1)?)))? {
+        let (table, is_virtual) = table.context(DAMAGED)?;
+        let (why, is_certain) =
+            match finding(&db, &format!("integrity_check('{}')", table.replace('\'', "''"))) {
+                Ok(None) => continue,
+                Ok(Some(finding)) => (finding, true),
+                Err(error) => (error.to_string(), !lacks_code(&error)),
+            };
+        if is_certain && !is_virtual && !db.prepare(&computed::query(&table))?.exists([])? {
+            bail!("{DAMAGED}: {why}");
+        }
+        doubts.push(format!(
+            "{table} could not be shown to be sound ({why}). That may only be for lack of the application's own SQLite, so \
+             run PRAGMA integrity_check in the application"
+        ));
+    }
+    Ok(doubts)
+}
+
+fn open(path: &Path) -> rusqlite::Result<Connection> {
+    let db = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    db.execute_batch("PRAGMA ignore_check_constraints = ON")?;
+    Ok(db)
+}
+
+/// The first thing that a check finds.
+fn finding(db: &Connection, pragma: &str) -> rusqlite::Result<Option<String>> {
+    let verdict: String = db.query_row(&format!("PRAGMA {pragma}"), [], |row| row.get(0))?;
+    Ok((verdict != "ok").then(|| verdict.replace('\n', " ")))
+}
+
+/// Whether SQLite could not go on for lack of a function, a collation or a tokenizer.
+fn lacks_code(error: &rusqlite::Error) -> bool {
+    error.sqlite_error_code().is_none_or(|code| code == ErrorCode::Unknown)
+}
+
+/// Checks pages and trees, which takes none of the application's code. But SQLite wants something under each of its names.
+fn check_structure(path: &Path) -> anyhow::Result<()> {
+    let db = open(path)?;
+    library::drop_modules(&db);
+    db.collation_needed(|db, name| db.create_collation(name, |a: &str, b: &str| a.cmp(b)))?;
+    let mut stood_in = Vec::new();
+    loop {
+        let error = match finding(&db, "quick_check(1)") {
+            Ok(Some(finding)) if finding.starts_with(OF_STRUCTURE) => bail!("{DAMAGED}: {finding}"),
+            Ok(_) => return Ok(()),
+            Err(error) if lacks_code(&error) => error.to_string(),
+            Err(error) => return Err(error).context(DAMAGED),
+        };
+        let function = error.strip_prefix("unknown function: ").and_then(|rest| rest.split_once("()"));
+        let function = function.with_context(|| format!("its structure can't be checked: {error}"))?.0;
+        ensure!(!stood_in.contains(&error), "its structure can't be checked: {error}");
+        db.create_scalar_function(function, -1, FunctionFlags::SQLITE_DETERMINISTIC, |_| Ok(0))?;
+        stood_in.push(error);
+    }
+}
