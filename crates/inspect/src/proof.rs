@@ -151,10 +151,10 @@ pub fn check_chain(
     }
     if let Some(chain) = &mut chain {
         times.finish()?;
-        // Only commits from before the chain began may go without digests. So may the oldest, which in a fork can be
+        // Only commits from before the chain began may go without digests. So may the oldest alone, which in a fork can be
         // another scope's. The chain does not claim to cover it.
-        unproved = unproved.saturating_sub(1);
-        chain.unproved += if later.is_some_and(|(_, previous)| previous == ORIGIN) { 0 } else { unproved };
+        let is_excused = unproved == 1 || later.is_some_and(|(_, previous)| previous == ORIGIN);
+        chain.unproved += if is_excused { 0 } else { unproved };
     }
     chain.ok_or_else(|| {
         Error::Disproved(format!(

@@ -183,6 +183,10 @@ fn a_fork_is_in_the_log_of_the_database_that_it_made() {
     assert!(!command(&outsider, "fork other shop").status.success());
     assert!(command(&mallory, "fork other shop").status.success());
     let log = serde_json::from_slice(&command(&auditor, "log --cluster shop --json").stdout).unwrap();
-    assert_eq!((each(&log, "subject"), &log[0]["database"]), (vec![json!("mallory")], &json!("other")));
+    assert_eq!((each(&log, "subject"), &log[0]["action"]), (vec![json!("mallory")], &json!("fork")));
+    assert!(!log.to_string().contains("other"), "the parent's name is another scope's: {log}");
+    let log: serde_json::Value =
+        serde_json::from_slice(&command(&mallory, "log --cluster shop --json").stdout).unwrap();
+    assert_eq!(log[0]["database"], "other");
     assert!(!command(&auditor, "verify --cluster").status.success());
 }
