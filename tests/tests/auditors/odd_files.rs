@@ -144,6 +144,11 @@ fn a_dropped_column_is_not_given_as_the_past_of_an_added_one() {
         format!("{swap} DEFAULT 1"),
         format!("{swap}; UPDATE t SET active = id = 1"),
         "ALTER TABLE t ADD active; ALTER TABLE t DROP is_admin".into(),
+        format!("BEGIN; {swap}; COMMIT"),
+        "ALTER TABLE t DROP is_admin; BEGIN; ALTER TABLE t ADD active; UPDATE t SET active = 5; COMMIT".into(),
+        "CREATE TABLE u(id INTEGER PRIMARY KEY, name, active); INSERT INTO u SELECT id, name, 5 FROM t; DROP TABLE t;
+         ALTER TABLE u RENAME TO t"
+            .into(),
     ];
     for (number, migration) in migrations.iter().enumerate() {
         let [forwards, backwards] = diffs_of(&pagefold, &format!("shop{number}"), migration);
@@ -159,12 +164,10 @@ fn a_renamed_column_changes_no_row() {
     let (rename, update) = ("ALTER TABLE t RENAME is_admin TO admin", "UPDATE t SET admin = 7 WHERE id = 2");
     let migrations = [
         format!("{rename}; {update}"),
-        format!("BEGIN; {rename}; {update}; COMMIT"),
         format!("{rename}; ALTER TABLE t ADD note; {update}"),
         format!("BEGIN; {rename}; ALTER TABLE t ADD note; COMMIT; {update}; VACUUM"),
         format!("{rename}; CREATE TABLE other(a); {update}; ALTER TABLE t RENAME admin TO boss"),
         format!("BEGIN; {rename}; UPDATE t SET name = 'bo' WHERE id = 2; COMMIT"),
-        "BEGIN; ALTER TABLE t RENAME name TO nick; UPDATE t SET nick = 'bo' WHERE id = 2; COMMIT".into(),
         "ALTER TABLE t RENAME name TO nick; UPDATE t SET nick = 'bo' WHERE id = 2".into(),
         "ALTER TABLE t RENAME id TO number; UPDATE t SET name = 'bo' WHERE number = 2".into(),
         format!(
@@ -179,8 +182,28 @@ fn a_renamed_column_changes_no_row() {
     }
 }
 
+/// So `diff` can't call the first a renaming without inventing one in the second.
 #[test]
-fn a_renamed_column_that_held_only_its_default_shows_just_the_row_that_changed() {
+fn renaming_a_column_and_writing_to_it_leaves_the_history_that_replacing_it_does() {
+    let pagefold = Pagefold::serve();
+    let ways = [
+        ("renamed", "ALTER TABLE t RENAME is_admin TO admin; UPDATE t SET admin = 7 WHERE id = 2"),
+        (
+            "replaced",
+            "ALTER TABLE t DROP is_admin; ALTER TABLE t ADD admin; UPDATE t SET admin = (id = 1) + 7 * (id = 2)",
+        ),
+    ];
+    let [renamed, replaced] = ways.map(|(name, migration)| {
+        let [shown, _] = diffs_of(&pagefold, name, &format!("BEGIN; {migration}; COMMIT"));
+        assert!(shown.contains("(added) → 7  0 → (dropped)"), "{shown}");
+        let (db, rows) = (pagefold.open(name), "SELECT group_concat(id || name || admin) FROM t");
+        (db.text("SELECT sql FROM sqlite_schema"), db.text(rows), db.version())
+    });
+    assert_eq!(renamed, replaced);
+}
+
+#[test]
+fn a_renamed_column_that_held_only_its_default_hides_no_change() {
     let pagefold = Pagefold::serve();
     let db = pagefold.open("shop");
     db.run("CREATE TABLE t(id INTEGER PRIMARY KEY, admin DEFAULT 0); INSERT INTO t VALUES (1, 0), (2, 0), (3, 0)");
@@ -192,11 +215,11 @@ fn a_renamed_column_that_held_only_its_default_shows_just_the_row_that_changed()
          UPDATE t SET is_admin = 1 WHERE id = 1",
     );
     let shown = run(&pagefold, &format!("diff shop --from {from}"));
-    assert!(shown.contains("0 → 1") && shown.contains("0 inserted, 1 updated, 0 deleted"), "{shown}");
+    assert!(shown.contains("(added) → 1  0 → (dropped)"), "{shown}");
 }
 
 #[test]
-fn a_renamed_column_that_is_restored_changes_no_row() {
+fn a_column_that_a_restore_replaces_is_shown_as_dropped() {
     let pagefold = Pagefold::serve();
     for (number, mistake) in ["UPDATE t SET b = 7 WHERE id = 2", "ALTER TABLE t DROP b"].iter().enumerate() {
         let name = format!("shop{number}");
@@ -208,6 +231,16 @@ fn a_renamed_column_that_is_restored_changes_no_row() {
         db.run(mistake);
         pagefold.command(&["restore", &name, "--version", &good.to_string()]);
         let shown = run(&pagefold, &format!("diff {name} --from {from}"));
-        assert!(shown.contains("0 inserted, 1 updated, 0 deleted"), "{mistake}: {shown}");
+        assert!(shown.contains("(added) → 2  5 → (dropped)"), "{mistake}: {shown}");
     }
+}
+
+/// A local file has no one answer either: SQLite 3.40 reads the number 0 from the same bytes.
+#[test]
+fn a_default_that_no_row_stores_is_shown_as_the_built_in_sqlite_reads_it() {
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t ADD paid TEXT DEFAULT false");
+    let read: String = db.query_row("SELECT paid FROM t", [], |row| row.get(0)).unwrap();
+    assert_eq!(json(&pagefold, "blame shop t 1")[0]["row"]["paid"], read);
 }

@@ -239,8 +239,17 @@ impl TableDiff {
                 [0, 1].map(|side| values[side].or_else(|| Some(&self.column(1 - side, places)?.default)));
             old == new
         };
+        // Unless it stands in for one with another default. If that was a renaming without proof, the value has changed.
+        let is_swap = |places: &[Option<usize>; 2]| {
+            let added = [None, places[0]];
+            places[1].is_none()
+                && self.columns.contains(&added)
+                && self.column(0, places).map(|it| &it.default)
+                    != self.column(1, &added).map(|it| &it.default)
+        };
         change.before.is_some()
             && change.after.is_some()
+            && !self.columns.iter().any(is_swap)
             && self.columns.iter().zip(self.cells(change)).all(is_same)
     }
 }
