@@ -88,7 +88,7 @@ fn nothing_that_releases_compute_differently_is_stored_unless_the_sqlite_is_name
     db.run(
         "CREATE TABLE t(price, n DEFAULT 0, paid BOOLEAN DEFAULT false, state DEFAULT 'new', fee TEXT DEFAULT 0.00);
          CREATE TABLE stored(a, b AS (round(a, 2)) STORED); CREATE TABLE indexed(a); CREATE INDEX i ON indexed(round(a, 2));
-         CREATE TABLE door(a); CREATE TRIGGER pass AFTER INSERT ON door BEGIN INSERT INTO indexed VALUES (new.a); END;
+         CREATE TABLE inbox(a); CREATE TRIGGER pass AFTER INSERT ON inbox BEGIN INSERT INTO indexed VALUES (new.a); END;
          INSERT INTO t(price) VALUES (2.675)",
     );
     let version = || (db.number("SELECT count(*) FROM t"), db.text("PRAGMA pagefold_version"));
@@ -98,7 +98,7 @@ fn nothing_that_releases_compute_differently_is_stored_unless_the_sqlite_is_name
         "CREATE INDEX b ON t(n) WHERE round(price, 2) > 2.67",
         "CREATE INDEX c ON t(fee)",
         "INSERT INTO stored VALUES (2.675)",
-        "INSERT INTO door VALUES (2.675)",
+        "INSERT INTO inbox VALUES (2.675)",
         "REINDEX",
     ];
     for script in computed {
