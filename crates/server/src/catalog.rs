@@ -75,7 +75,9 @@ impl Node {
         if self.owner(listing.id).is_some() {
             return Ok(Some(listing.id));
         }
-        let Some(mut ownership) = self.ownership(listing.id).await? else { return Err(lost(name)) };
+        let Some(mut ownership) = OwnershipRecord::of(&self.groups, listing.id).await? else {
+            return Err(lost(name));
+        };
         let group = self.groups.of(listing.id).await?;
         let key = OwnershipRecord::key(&group, listing.id);
         if let OwnershipState::Unnamed | OwnershipState::Discarding(_) | OwnershipState::Discarded(_) =
@@ -352,7 +354,7 @@ impl Node {
         if self.listed(&listing.name).await?.is_some() {
             return Ok(());
         }
-        let is_due = match self.ownership(listing.id).await? {
+        let is_due = match OwnershipRecord::of(&self.groups, listing.id).await? {
             // The drop was undone after the copy. With its name it is live again, and refused until it is recovered.
             Some(OwnershipRecord { state: OwnershipState::Discarded(dropped), listing: known }) => {
                 let is_back = known.name == listing.name
@@ -413,7 +415,7 @@ impl Node {
         let first = self.groups.first();
         let key = key(&first, name.as_str());
         let named = key.get().await?.ok_or(Refusal::NoDatabase)?;
-        if self.ownership(named.id).await?.is_some() {
+        if OwnershipRecord::of(&self.groups, named.id).await?.is_some() {
             return Err(Refusal::Invalid(format!("{name} is not lost")));
         }
         key.swap(Some(&named), successor).await.map(drop)

@@ -26,7 +26,8 @@ use crate::refusal;
 impl Node {
     /// Takes a database from its owner and leaves `state` on its ownership record, unless it is held.
     pub async fn give_up(&self, owner: &Arc<Owner>, state: OwnershipState) -> Result<(), Refusal> {
-        let released = owner.history().unless_held(self.release(owner, state)).await.map_err(refusal::of)?;
+        let released =
+            owner.history().unless_held(self.handovers.release(owner, state)).await.map_err(refusal::of)?;
         // A write that timed out may have marked the ownership record all the same.
         released.map_err(|_| Refusal::Abandoned)?.then_some(()).ok_or(Refusal::NotOwner)
     }
@@ -87,7 +88,7 @@ impl Node {
                 allow(grant, &name, Access::Admin)?;
                 let forget = async {
                     let lost = self.listed(&name).await?.ok_or(Refusal::NoDatabase)?;
-                    if self.ownership(lost).await?.is_none() {
+                    if OwnershipRecord::of(&self.groups, lost).await?.is_none() {
                         self.archive.drop_lost(lost).await.map_err(refusal::of)?;
                         announce(self.archive.pack_store()).await?;
                     }

@@ -74,7 +74,8 @@ impl Node {
             }
             Cluster::Status => self.status().await,
             Cluster::Activity => {
-                let reports = stream::iter(self.owners()).map(|owner| async move { owner.activity().await });
+                let reports =
+                    stream::iter(self.owners.serving()).map(|owner| async move { owner.activity().await });
                 admin::Answer::Activity(reports.buffered(REPORTS_AT_ONCE).collect().await)
             }
             // Version 4 asks in the first way when it is refused in the second, and takes this answer to both.
@@ -86,7 +87,7 @@ impl Node {
                 return Err(denied("checking the cluster's log needs a token for all databases, *"));
             }
             Cluster::DigestActionLog => admin::Answer::Digest(self.actions.digest().await?),
-            Cluster::Describe => match self.superseded().first() {
+            Cluster::Describe => match crate::recovery::superseded(&self.owners).first() {
                 Some(owner) => {
                     let name = &owner.ownership().listing.name;
                     return Err(Refusal::Unavailable(format!(
@@ -207,7 +208,7 @@ impl Node {
                 if !requester.grant.databases.is_everything() {
                     return Err(denied("moving a database needs a token for all databases, *"));
                 }
-                self.move_to(owner, &server).await.map(|()| Answer::Done)?
+                self.handovers.move_to(owner, &server).await.map(|()| Answer::Done)?
             }
             Manage::Collect(time) => {
                 history.vouch_for(time);
@@ -288,7 +289,7 @@ impl Node {
         let _ = self.groups.refresh().await;
         let groups = self.groups.all();
         let (backup, packs, server_pools, nodes) = tokio::join!(
-            self.backup_status(),
+            self.backups.status(),
             pack_store_trouble(self.archive.pack_store(), &groups, PROBE_TIMEOUT),
             join_all(groups.iter().map(|group| members::all(group))),
             join_all(groups.iter().map(|group| health(group)))

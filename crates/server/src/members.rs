@@ -9,13 +9,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_format::Timestamp;
 use pagefold_history::{Archive, Clock};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::{Instant, timeout};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::groups::Group;
 use crate::keys::Key;
@@ -31,8 +31,6 @@ pub const STALE: Duration = Duration::from_secs(10);
 pub const FORGOTTEN: Duration = Duration::from_secs(3600);
 const SAMPLE: usize = 16;
 const MAX_MEMBERS: usize = 10_000;
-/// Loads closer than this, in requests a second, count as equal.
-const LOAD_STEP: u64 = 1000;
 /// What a starved server reports as its load. Servers of every release then prefer any other.
 pub const STARVED_LOAD: u64 = u64::MAX;
 
@@ -61,14 +59,6 @@ impl Member {
     pub fn is_starved(&self) -> bool {
         self.load == STARVED_LOAD
     }
-
-    /// Small differences are ignored, or hundreds of databases that are placed at once would all follow them.
-    fn has_much_less_than(&self, other: &Self) -> bool {
-        if self.load.abs_diff(other.load) >= LOAD_STEP {
-            return self.load < other.load;
-        }
-        self.databases + self.databases / 16 < other.databases
-    }
 }
 
 /// A changing sample of each server pool that this server has needed to know.
@@ -89,11 +79,6 @@ fn key(home: &Group, position: u64) -> Key<'_, Member> {
 /// Where a server comes in the order of keys.
 pub fn position(address: &str) -> u64 {
     xxh3_64(address.as_bytes())
-}
-
-/// The machine that a server is on.
-pub fn host(address: &str) -> &str {
-    address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
 /// Every member of a server pool that has not left.
@@ -195,25 +180,6 @@ impl Members {
         let samples = self.samples.lock();
         let (taken, sample) = samples.get(&self.home.number)?;
         Some((*taken, sample.iter().map(|member| (member.address.clone(), member.reported)).collect()))
-    }
-
-    /// An owner for a database: the less burdened of two servers that its id picks, from its group's server pool or
-    /// else from ours. Always taking the least would send all of a dead server's databases to one survivor.
-    /// Starved servers come last.
-    pub async fn choose(&self, group: &Group, database: DatabaseId, avoid: &[String]) -> Option<Member> {
-        for group in [group, &self.home] {
-            let mut server_pool = self.server_pool(group).await;
-            server_pool.retain(|member| !avoid.contains(&member.address));
-            server_pool.sort_by_key(|member| {
-                (member.is_starved(), xxh3_64_with_seed(member.address.as_bytes(), database.0))
-            });
-            match &server_pool[..] {
-                [first, second, ..] if second.has_much_less_than(first) => return Some(second.clone()),
-                [first, ..] => return Some(first.clone()),
-                [] => {}
-            }
-        }
-        None
     }
 
     fn is_silent(&self, member: &Member, limit: Duration) -> bool {

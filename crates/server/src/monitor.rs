@@ -140,12 +140,12 @@ async fn ready(State(node): State<Arc<Node>>) -> (StatusCode, String) {
 }
 
 async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
-    let databases = node.owners();
+    let databases = node.owners.serving();
     let mut registry = Registry::with_prefix("pagefold");
     let gauges = [
         ("healthy", "Whether the server is fit to own databases", node.describe().is_ok().into()),
         ("databases", "Databases that it owns", databases.len()),
-        ("requests_per_second", "Its load at its last report to the cluster", node.load() as usize),
+        ("requests_per_second", "Its load at its last report to the cluster", node.heartbeat.load() as usize),
         ("client_bytes", "Memory held for connections and requests", node.tenants.everything.budget.used()),
         ("set_aside", "Databases that it could not open, and has set aside", node.quarantine.count()),
         ("standbys", "Databases of other servers that it follows", node.standbys.count()),
@@ -153,10 +153,11 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as f64));
     }
-    let lag = node.owners().iter().map(|owner| owner.history().recovery_lag()).max().unwrap_or_default();
+    let lag =
+        node.owners.serving().iter().map(|owner| owner.history().recovery_lag()).max().unwrap_or_default();
     let help = "The age of the oldest commit that is not yet in a checkpoint";
     registry.register("recovery_lag_seconds", help, ConstGauge::new(lag.as_secs_f64()));
-    if let Some((_, age)) = node.last_backup().await {
+    if let Some((_, age)) = node.backups.last().await {
         let help = "How long ago the last complete backup began";
         registry.register("backup_age_seconds", help, ConstGauge::new(age.as_secs_f64()));
     }
@@ -164,7 +165,7 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         registry.register(
             name,
             "Unfinished work, as a part of its limit",
-            ConstGauge::new(node.backlog.fullness(work)),
+            ConstGauge::new(node.owners.backlog.fullness(work)),
         );
     }
     registry.register(

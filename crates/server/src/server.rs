@@ -94,7 +94,7 @@ impl Server {
         let packs = marked.clone().map_or(packs, |marked| marked as _);
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
-        node.compare_clocks().await;
+        node.clocks.compare().await;
         let began = Instant::now();
         while let Err(refusal) = node.announce().await {
             if matches!(refusal, Refusal::Later(_))

@@ -4,15 +4,18 @@
 //! so it keeps a tally of the time that it has seen pass.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_format::Timestamp;
+use pagefold_history::{Archive, Clock};
 use pagefold_protocol::Refusal;
 use tokio::time::{sleep, timeout};
 
+use crate::groups::Groups;
 use crate::keys::Key;
-use crate::members::{self, HEARTBEAT, host};
-use crate::node::Node;
+use crate::members::{self, HEARTBEAT, Members};
+use crate::placement::host;
 
 const EVERY: Duration = Duration::from_secs(10);
 /// A report that has been made since a look as recent as this says what time it is.
@@ -24,9 +27,18 @@ fn renewed(before: &BTreeMap<String, Timestamp>, reports: &BTreeMap<String, Time
     renewed.map(|(server, time)| (host(server), *time)).collect::<BTreeMap<_, _>>().into_values().collect()
 }
 
-impl Node {
+/// Keeps the archive's trusted clock in touch with the other machines' clocks.
+pub struct Clocks {
+    pub address: String,
+    pub groups: Arc<Groups>,
+    pub members: Arc<Members>,
+    pub archive: Arc<Archive>,
+    pub clock: Arc<dyn Clock>,
+}
+
+impl Clocks {
     /// For a server that is starting: if no other machine's report bears its clock out, waits for their next ones.
-    pub async fn compare_clocks(&self) {
+    pub async fn compare(&self) {
         let trusted_clock = self.archive.trusted_clock();
         let look = async || {
             let all = timeout(HEARTBEAT, members::all(&self.members.home)).await.ok()?.ok()?;
@@ -34,7 +46,7 @@ impl Node {
             Some(others.map(|it| (it.address, it.reported)).collect::<BTreeMap<_, _>>())
         };
         let Some(before) = look().await else { return };
-        self.check_clock(&before);
+        self.check(&before);
         if !before.is_empty() && before.values().all(|time| trusted_clock.disagrees_with(*time)) {
             sleep(HEARTBEAT * 3 / 2).await;
             trusted_clock.compare_with(renewed(&before, &look().await.unwrap_or_default()));
@@ -44,7 +56,7 @@ impl Node {
 
     /// Notes whether other machines' reports bear the clock out. To see that they are alive takes 10 s or more, and a
     /// machine's date is often set just after its start.
-    pub fn check_clock(&self, reports: &BTreeMap<String, Timestamp>) {
+    pub fn check(&self, reports: &BTreeMap<String, Timestamp>) {
         let mut machines = BTreeMap::new();
         for (server, time) in reports.iter().filter(|(server, _)| host(server) != host(&self.address)) {
             let latest = machines.entry(host(server)).or_insert(*time);
@@ -54,7 +66,7 @@ impl Node {
     }
 
     /// Compares the clocks until it is cancelled.
-    pub async fn keep_trusted_clock(&self) {
+    pub async fn keep_comparing(&self) {
         let mut last = None;
         loop {
             let mut reports = self.members.reports();

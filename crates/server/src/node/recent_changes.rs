@@ -6,11 +6,21 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::owner::Owner;
+use crate::owner_table::OwnerTable;
 
 /// As in a [`Budget`](crate::budget::Budget), a tenant may have no more of this than it leaves free.
 pub const SERVER_BYTES: usize = 1 << 30;
+
+/// Does so every second, until it is cancelled.
+pub async fn keep_bounding(owners: &OwnerTable) {
+    loop {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        bound(&owners.serving(), SERVER_BYTES).await;
+    }
+}
 
 /// Has the owners forget some, whose tenants have more than their share of `limit`.
 pub async fn bound(owners: &[Arc<Owner>], limit: usize) {

@@ -14,11 +14,12 @@ use pagefold_protocol::{recovery, transaction};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{Node, OwnerEntry};
+use super::Node;
 use crate::authorization::{Authorization, Requester, Security, allow, needed_to_manage, needed_to_transact};
 use crate::chores::{Kind, LineId};
 use crate::overload::{AdmissionQueue, Arrival, may_wait_for_writers};
 use crate::owner::Owner;
+use crate::owner_table::OwnerEntry;
 use crate::reply::{Caller, Peer, PeerId, Reply};
 use crate::sight::Sight;
 use crate::throttle::{give_way, measure};
@@ -101,8 +102,7 @@ impl ClientSession {
         match (request, owner_entry) {
             (Request::Authenticate(token), _) => self.authorization.show(token, &self.node.tenants),
             (Request::Transaction(_, handle, request), Some(owner_entry)) => {
-                owner_entry.requests.fetch_add(1, Relaxed);
-                owner_entry.was_asked.store(true, Relaxed);
+                owner_entry.count_request();
                 if request.may_commit() {
                     reply.author.subject = self.authorization.subject.clone();
                 }
@@ -359,7 +359,8 @@ impl ClientSession {
         known.or_else(|| {
             owner_entries.remove(&database);
             self.node
-                .owner_entry(database)
+                .owners
+                .entry(database)
                 .inspect(|owner_entry| drop(owner_entries.insert(database, Arc::downgrade(owner_entry))))
         })
     }

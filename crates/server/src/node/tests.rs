@@ -1,10 +1,11 @@
 //! A server without its sockets, on one thread. Nothing else runs until a test waits, so requests pile up at will.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use pagefold_access::{Access, Scope};
-use pagefold_format::{CommitId, Delta, Epoch, Label, PageNo, Timestamp};
+use pagefold_format::{CommitId, Delta, Epoch, Label, PageNo, Timestamp, Version};
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::frame::{self, Decoder, Frame};
 use pagefold_protocol::transaction::{self, Commit, Footprint, Request as Step};
@@ -303,11 +304,11 @@ async fn a_tenants_owners_remember_no_more_than_its_share_and_its_neighbours_for
     for number in 0..8 {
         greedy.create_and_cut(&format!("greedy/{number}"), 8).await;
     }
-    let total = || node.owners().iter().map(|owner| owner.remembered_bytes().1).sum::<usize>();
+    let total = || node.owners.serving().iter().map(|owner| owner.remembered_bytes().1).sum::<usize>();
     let before = small.remembered_bytes();
     assert!(total() > LIMIT * 3 / 4);
     for _ in 0..10 {
-        recent_changes::bound(&node.owners(), LIMIT).await;
+        recent_changes::bound(&node.owners.serving(), LIMIT).await;
     }
     assert!(total() < LIMIT * 3 / 5);
     assert_eq!(small.remembered_bytes(), before);
@@ -324,7 +325,7 @@ async fn an_owner_that_has_barred_many_ids_stops_if_its_tenant_has_too_much() {
         client.receive().await.unwrap();
     }
     for (limit, is_serving) in [(recent_changes::SERVER_BYTES, true), (100_000, false)] {
-        recent_changes::bound(&node.owners(), limit).await;
+        recent_changes::bound(&node.owners.serving(), limit).await;
         assert_eq!(node.owner(database).is_some(), is_serving);
     }
 }
@@ -371,8 +372,8 @@ async fn a_starved_server_is_known_to_be_up_and_is_handed_nothing_when_it_gains_
     keep_house_late(&first, 200);
     keep_house_late(&second, 200);
     assert!(stays_for(&owner, 60).await);
-    let is_up = first.find_successor("second").await.unwrap().is_some();
-    second.gained.notify_one();
+    let is_up = first.planner.find_successor("second").await.unwrap().is_some();
+    second.owners.gained.notify_one();
     assert_eq!((is_up, stays_for(&owner, 20).await), (true, true));
 }
 
@@ -381,7 +382,7 @@ async fn a_starved_server_does_not_soon_pass_on_a_database_that_it_was_handed() 
     let (first, second, owner) = start_two().await;
     let database = owner.ownership().listing.id;
     let vacant = OwnershipState::Vacant { successor: Some("second".into()) };
-    assert!(first.release(&owner, vacant).await.unwrap());
+    assert!(first.handovers.release(&owner, vacant).await.unwrap());
     second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
     let owner = second.owner(database).unwrap();
     keep_house_late(&first, 0);
@@ -396,9 +397,9 @@ async fn a_server_that_is_handed_a_database_before_it_knows_that_it_is_starved_d
     let database = owner.ownership().listing.id;
     keep_house_late(&first, 0);
     keep_house_late(&second, 200);
-    assert!(stays_for(&owner, 5).await && !second.is_starved.load(Relaxed));
+    assert!(stays_for(&owner, 5).await && !second.heartbeat.is_starved());
     let vacant = OwnershipState::Vacant { successor: Some("second".into()) };
-    assert!(first.release(&owner, vacant).await.unwrap());
+    assert!(first.handovers.release(&owner, vacant).await.unwrap());
     second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
     assert!(!stays_for(&second.owner(database).unwrap(), 60).await);
 }
@@ -407,7 +408,8 @@ async fn a_server_that_is_handed_a_database_before_it_knows_that_it_is_starved_d
 async fn standby_after(node: &Node, owner: &Owner, seconds: u64) -> Option<String> {
     let database = owner.ownership().listing.id;
     for _ in 0..seconds {
-        node.owner_entry(database).unwrap().requests.fetch_add(1000, Relaxed);
+        let entry = node.owners.entry(database).unwrap();
+        (0..1000).for_each(|_| entry.count_request());
         assert!(stays_for(owner, 1).await);
     }
     Standby::of(&node.groups.first(), database, owner.ownership().nonce().unwrap()).await.unwrap()
@@ -458,7 +460,7 @@ async fn opens_that_wait_for_the_pack_store_keep_none_of_their_tenants_other_dat
     for name in &cold {
         let database = other.create(name).await;
         node.owner(database).unwrap().history().verify(Version(1)).await.unwrap();
-        node.evict(database);
+        node.owners.evict(database);
     }
     stores.packs.is_hung.store(true, Relaxed);
     cold.iter().cycle().take(1000).for_each(|name| waiting.send(open(name)));
@@ -505,7 +507,9 @@ async fn a_transaction_that_is_open_while_its_database_is_folded_and_moved_loses
             }
             client.commit(database, rewrite(3, 1, &[1, 3], 1, 7)).await;
             owner.history().verify(Version(4)).await.unwrap();
-            assert!(first.release(&owner, OwnershipState::Vacant { successor: None }).await.unwrap());
+            assert!(
+                first.handovers.release(&owner, OwnershipState::Vacant { successor: None }).await.unwrap()
+            );
             second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
             assert!(
                 second
@@ -641,7 +645,7 @@ async fn a_request_for_the_lock_that_waits_for_the_layers_ends_with_its_transact
         client.commit(database, grow).await;
         client.commit(database, rewrite(2, 1, &[1, 2], 1, 7)).await;
         owner.history().verify(Version(3)).await.unwrap();
-        assert!(first.release(&owner, OwnershipState::Vacant { successor: None }).await.unwrap());
+        assert!(first.handovers.release(&owner, OwnershipState::Vacant { successor: None }).await.unwrap());
         second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
         let lock = |position| {
             let step = Step::Lock { seen: None, position, is_reclaimable: false };

@@ -4,19 +4,28 @@
 //! *lease* keeps reads fresh: a database's ownership record names a lease, and passes to another server only when its
 //! holder gives it up or that lease has been waited out and revoked. A busy database has a *standby*, to which it
 //! then passes.
+//!
+//! Which server is chosen is up to `placement`. The `planner` gathers its facts, and the modules here act on its plans.
 
+mod appointments;
 mod balance;
 mod durations;
+mod handover;
 mod lag;
 mod lease;
 mod orphan_scan;
+mod planner;
 mod quarantine;
 mod record;
 mod release_requests;
 mod standby;
 
-pub use balance::Strain;
+pub use appointments::keep_standbys;
+pub use balance::Balancer;
+pub use handover::{Handovers, retire_for_shutdown};
+pub use lag::Lag;
 pub use lease::{Conditions, Lease, LeaseId, Leases, on_lease_thread};
+pub use planner::Planner;
 pub use quarantine::Quarantine;
 pub use record::{OwnershipRecord, OwnershipState, label};
 pub use release_requests::keep_answering as keep_answering_release_requests;

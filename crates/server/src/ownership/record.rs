@@ -1,12 +1,10 @@
-//! Finding, acquiring and giving up a database. Servers send each other no messages: a client carries the news
+//! Finding and acquiring a database. Servers send each other no messages: a client carries the news
 //! that an owner is unwell, and the commit store settles who comes next.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::join_all;
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, PageSet, Timestamp};
 use pagefold_history::{DatabaseLabel, Dropped, Error, Follower, History};
@@ -21,19 +19,16 @@ use super::standby::Standby;
 use super::{LeaseId, release_requests};
 use crate::authorization::{allow, needed_to_manage};
 use crate::chores::AwaitingTakeover;
-use crate::groups::Group;
+use crate::groups::{Group, Groups};
 use crate::keys::Key;
 use crate::node::Node;
-use crate::owner::{Owner, Suspension};
+use crate::owner::Owner;
+use crate::placement::Situation;
 use crate::recovery::go_on_after_watermarks;
 use crate::refusal;
 
 /// How often to look at an ownership record again after losing a race for it.
 const RACES: usize = 3;
-/// How long an owner that is leaving waits for its commits to become durable.
-const DRAIN_LIMIT: Duration = Duration::from_secs(3);
-/// How long it waits before that for the writers that have reservations.
-const HOLDERS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The record of who owns a database. It exists for as long as the database does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +93,14 @@ impl OwnershipRecord {
         Key::new(&group.records, format!("deed/{database}"))
     }
 
+    /// That of an id whose group this cluster may not have.
+    pub async fn of(groups: &Groups, database: DatabaseId) -> Result<Option<Self>, Refusal> {
+        match groups.of(database).await {
+            Err(Refusal::NoDatabase) => Ok(None),
+            group => Self::key(&*group?, database).get().await,
+        }
+    }
+
     /// The nonce under which it is held, if it is.
     pub fn nonce(&self) -> Option<u64> {
         match self.state {
@@ -127,7 +130,7 @@ impl Node {
     ) -> Result<Destination, Refusal> {
         let group = self.groups.of(database).await?;
         // A server that is leaving still shows the way to the databases that it has handed over.
-        let is_leaving = self.accepting().is_err();
+        let is_leaving = self.owners.accepting().is_err();
         suspects.extend(is_leaving.then(|| self.address.clone()));
         for _ in 0..RACES {
             if self.owner(database).is_some_and(|owner| owner.lease().check().is_ok())
@@ -183,7 +186,10 @@ impl Node {
             };
             let candidate = match successor {
                 _ if chosen => None,
-                None => self.members.choose(&group, database, &suspects).await.map(|it| it.address),
+                None => {
+                    let unowned = Situation::Unowned { avoid: suspects.clone() };
+                    self.planner.choose(database, unowned).await.map(|it| it.address)
+                }
                 successor => successor,
             };
             if let Some(other) = candidate.filter(|candidate| *candidate != self.address) {
@@ -191,7 +197,7 @@ impl Node {
             }
             let waiting = AwaitingTakeover::in_group(group.number)?;
             let takeover = waiting.lead(Box::pin(self.acquire_ownership(&group, ownership)));
-            if self.takeovers.share(database, takeover).await? {
+            if self.handovers.takeovers.share(database, takeover).await? {
                 return Ok(Destination::Owner(self.address.clone()));
             }
         }
@@ -229,7 +235,7 @@ impl Node {
         if self.owner(database).is_some_and(|owner| owner.ownership() == &old && !owner.lease().is_lost()) {
             return Ok(true);
         }
-        self.accepting()?;
+        self.owners.accepting()?;
         let (lease, key) = (group.leases.take().await?, OwnershipRecord::key(group, database));
         lease.note_use();
         let (server, home) = (self.address.clone(), self.members.home.number);
@@ -239,7 +245,7 @@ impl Node {
             return Ok(false);
         }
         // Not before the swap: `old` may have been read just before another takeover of ours succeeded.
-        let remembered = self.evict(database);
+        let remembered = self.owners.evict(database);
         let began = Instant::now();
         let (history, free) = match self.open_history(&ownership).await? {
             Ok(opened) => opened,
@@ -277,7 +283,7 @@ impl Node {
                 // The drop has been undone.
                 owner.history().set_dropped(None).await.map_err(refusal::of)?;
             }
-            Ok(self.install(was_handed_over, owner.clone()))
+            Ok(self.owners.install(was_handed_over && !self.heartbeat.was_late(), owner.clone()))
         };
         let result = confirm.await;
         match result {
@@ -351,56 +357,5 @@ impl Node {
         self.actions
             .record(grant, &ownership.listing.name, "drop", "which could not be opened".into(), drop)
             .await
-    }
-
-    /// Stops owning a database, and leaves `state` on its ownership record. Says whether the record was still ours.
-    ///
-    /// If it is only to move, it stays here rather than break a reservation.
-    pub async fn release(&self, owner: &Arc<Owner>, state: OwnershipState) -> Result<bool, Refusal> {
-        let suspension = Suspension::of(owner);
-        if matches!(state, OwnershipState::Vacant { .. })
-            && !suspension.outlasts_holders(HOLDERS_TIMEOUT).await
-        {
-            return Err(Refusal::Unavailable(format!(
-                "a transaction has kept its lock on {} for {HOLDERS_TIMEOUT:?}, so nothing was moved; try again once it has ended",
-                owner.ownership().listing.name
-            )));
-        }
-        let (ownership, mut released) = (owner.ownership(), false);
-        let group = self.groups.of(ownership.listing.id).await?;
-        // Clients that are turned away come to acquire it again. They wait for this, and then look afresh.
-        let work = async {
-            Self::retire(owner).await;
-            released = OwnershipRecord::key(&group, ownership.listing.id)
-                .swap(Some(ownership), Some(&ownership.with(state)))
-                .await?;
-            Ok(false)
-        };
-        self.takeovers.share(ownership.listing.id, work).await?;
-        Ok(released)
-    }
-
-    /// Stops the owners of a server that is leaving, and so can't wait for ever for those who have reservations.
-    ///
-    /// Nobody can take a database over until the lease that they share is given up. So all of them go on serving while
-    /// any waits for a long transaction, and only then stop granting reservations together.
-    pub async fn retire_for_shutdown(owners: &[Arc<Owner>]) {
-        let wait = async |owner: &Arc<Owner>| Suspension::of(owner).outlasts_holders(HOLDERS_TIMEOUT).await;
-        let were_clear = join_all(owners.iter().map(wait)).await;
-        let suspensions: Vec<_> = owners.iter().map(|owner| Suspension::of(owner)).collect();
-        let wait_again = async |((owner, suspension), was_clear): ((&Arc<Owner>, &Suspension<'_>), bool)| {
-            if !suspension.outlasts_holders(if was_clear { HOLDERS_TIMEOUT } else { Duration::ZERO }).await {
-                tracing::warn!(database = %owner.ownership().listing.name, "left while a transaction still had its lock");
-            }
-        };
-        join_all(owners.iter().zip(&suspensions).zip(were_clear).map(wait_again)).await;
-        join_all(owners.iter().map(|owner| Self::retire(owner))).await;
-    }
-
-    /// Lets an owner finish the commits that it has ordered, and stops it.
-    pub async fn retire(owner: &Owner) {
-        // Past the limit, its clients learn their commits' fate from the next owner.
-        let _ = tokio::time::timeout(DRAIN_LIMIT, owner.drain()).await;
-        owner.stop();
     }
 }

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::handover::retire;
 use super::lease::Verdict;
 use super::standby::Standby;
 use super::{LeaseId, OwnershipRecord, OwnershipState};
@@ -115,7 +116,7 @@ pub async fn keep_answering(node: &Arc<Node>) {
                 releases.spawn(async move {
                     // Clients that are turned away wait for this, as they would for a takeover.
                     let work = async { release(&node, &group, lease, request).await.map(|()| false) };
-                    node.takeovers.share(request.database, work).await
+                    node.handovers.takeovers.share(request.database, work).await
                 });
             }
         }
@@ -134,9 +135,9 @@ async fn release(node: &Node, group: &Group, own: LeaseId, request: ReleaseReque
     };
     let successor = Standby::of(group, database, nonce).await?;
     if let Some(owner) = node.owner(database) {
-        Node::retire(&owner).await;
+        retire(&owner).await;
     }
-    node.evict(database);
+    node.owners.evict(database);
     node.quarantine.remove(database);
     if OwnershipRecord::key(group, database)
         .swap(Some(&ownership), Some(&ownership.with(OwnershipState::Vacant { successor })))

@@ -15,8 +15,10 @@ use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, MARKS, Request, State};
 use pagefold_protocol::{Name, Refusal};
 
+pub use self::backups::Backups;
 pub use self::borrowers::Borrowers;
 use self::lock::Lock;
+pub use self::watch::{Watermarks, fold_for, keep_listening, superseded};
 pub use self::watch::{announce, go_on_after_watermarks};
 use crate::groups::Group;
 use crate::keys::Key;
@@ -64,7 +66,7 @@ impl Node {
                 self.adopt(grant, database, checkpoint, copied_to).await?;
             }
             Request::Release(database) => self.release_packs(database).await?,
-            Request::NoteBackup { destination, age } => self.note_backup(destination, age).await?,
+            Request::NoteBackup { destination, age } => self.backups.note(destination, age).await?,
             Request::Time => {
                 let trusted_clock = self.archive.trusted_clock();
                 return Ok(Answer::Time {
@@ -124,16 +126,9 @@ impl Node {
         Ok((databases, None))
     }
 
-    /// The ownership record of an id whose group this cluster may not have.
-    pub async fn ownership(&self, database: DatabaseId) -> Result<Option<OwnershipRecord>, Refusal> {
-        match self.groups.of(database).await {
-            Err(Refusal::NoDatabase) => Ok(None),
-            group => OwnershipRecord::key(&*group?, database).get().await,
-        }
-    }
-
     pub async fn examine(&self, database: DatabaseId) -> Result<Condition, Refusal> {
-        let state = self.ownership(database).await?.map(|ownership| ownership.state.as_listed());
+        let state =
+            OwnershipRecord::of(&self.groups, database).await?.map(|ownership| ownership.state.as_listed());
         if self.groups.known(database).is_none() {
             return Ok(Condition::Lost);
         }
@@ -172,7 +167,7 @@ impl Node {
                 self.borrowers.forget().await;
                 // Other servers find out within seconds.
                 self.quarantine.remove(database);
-                self.evict(database);
+                self.owners.evict(database);
                 Ok(())
             }
         }
@@ -211,8 +206,7 @@ impl Node {
 
     async fn check_upload(&self, name: &str) -> Result<(), Refusal> {
         let is_open = match name.split_once('/').map(|(folder, _)| folder.parse()) {
-            Some(Ok(id)) => self
-                .ownership(id)
+            Some(Ok(id)) => OwnershipRecord::of(&self.groups, id)
                 .await?
                 .is_some_and(|ownership| ownership.state == OwnershipState::Recovering),
             _ => false,
@@ -230,7 +224,7 @@ impl Node {
         if successor(&self.groups.first(), checkpoint.id).get().await? != Some(database) {
             return Err(Refusal::Invalid(format!("{database} was not reserved for {}", checkpoint.id)));
         }
-        let ownership = self.ownership(database).await?.ok_or(Refusal::NoDatabase)?;
+        let ownership = OwnershipRecord::of(&self.groups, database).await?.ok_or(Refusal::NoDatabase)?;
         if ownership.state != OwnershipState::Recovering {
             return Ok(());
         }
@@ -242,7 +236,7 @@ impl Node {
         let adopt = async { self.archive.adopt(database, checkpoint, copied_to).await.map_err(refusal::of) };
         self.actions.record(grant, &ownership.listing.name, "recover", detail, adopt).await?;
         // A hold may have set it back, which a restart must not undo.
-        self.keep_tally().await
+        self.clocks.keep_tally().await
     }
 
     /// Fails if a checkpoint that an admin has handed in claims another database's packs, or its place.
@@ -252,8 +246,9 @@ impl Node {
         copied_to: Option<DatabaseId>,
     ) -> Result<(), Refusal> {
         for former in checkpoint.ancestors().iter().copied() {
-            let is_here =
-                self.ownership(former).await?.is_some_and(|it| it.state != OwnershipState::Recovering);
+            let is_here = OwnershipRecord::of(&self.groups, former)
+                .await?
+                .is_some_and(|it| it.state != OwnershipState::Recovering);
             if is_here && self.examine(former).await? == Condition::Present {
                 return Err(Refusal::Invalid(format!("the database {former} is not lost")));
             }
@@ -272,7 +267,9 @@ impl Node {
             let is_fenced = Folder::list(store, rival).await.map_err(refusal::of)?.is_fenced();
             let is_unpublished = async || {
                 Ok::<_, Refusal>(
-                    self.ownership(rival).await?.is_some_and(|it| it.state == OwnershipState::Recovering),
+                    OwnershipRecord::of(&self.groups, rival)
+                        .await?
+                        .is_some_and(|it| it.state == OwnershipState::Recovering),
                 )
             };
             if !is_fenced && self.examine(rival).await? != Condition::Destroyed && !is_unpublished().await? {
@@ -357,13 +354,15 @@ impl Node {
             self.take_from_lost(&listing.name, Some(listing)).await?;
             return self.register_again(listing).await;
         }
-        Ok(self.ownership(named).await?.is_some()
+        Ok(OwnershipRecord::of(&self.groups, named).await?.is_some()
             && self.look_up(&listing.name).await?.is_none()
             && self.register_again(listing).await?)
     }
 
     async fn release_packs(&self, database: DatabaseId) -> Result<(), Refusal> {
-        if self.examine(database).await? == Condition::Present || self.ownership(database).await?.is_some() {
+        if self.examine(database).await? == Condition::Present
+            || OwnershipRecord::of(&self.groups, database).await?.is_some()
+        {
             return Ok(());
         }
         if !self.may_release(database).await? {

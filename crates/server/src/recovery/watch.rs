@@ -7,17 +7,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use pagefold_format::Timestamp;
-use pagefold_history::{Error, History, Watermark};
+use pagefold_history::{Archive, Clock, Error, History, Watermark};
 use pagefold_protocol::Refusal;
 use pagefold_store::{ANNOUNCEMENTS, PackStore};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::packs::later;
-use crate::groups::Group;
+use crate::groups::{Group, Groups};
 use crate::keys::Key;
-use crate::node::Node;
 use crate::owner::Owner;
-use crate::ownership::LeaseId;
+use crate::owner_table::OwnerTable;
+use crate::ownership::{LeaseId, OwnershipRecord};
 use crate::refusal;
 
 /// How often the watermarks are raised. With the margin, it bounds how far back an idle database is recovered.
@@ -60,9 +60,17 @@ pub async fn announce(store: &dyn PackStore) -> Result<(), Refusal> {
     store.put(&format!("{ANNOUNCEMENTS}/{:016x}", fastrand::u64(..)), Bytes::new()).await.map_err(later)
 }
 
-impl Node {
-    /// Does so until it is cancelled. A lease that is lost leaves its last watermarks standing.
-    pub async fn keep_raising_watermarks(&self) {
+/// Says now and then, in the pack store, up to when the checkpoints of this server's databases are their newest versions.
+pub struct Watermarks<'a> {
+    pub groups: &'a Groups,
+    pub owners: &'a OwnerTable,
+    pub archive: &'a Archive,
+    pub clock: &'a dyn Clock,
+}
+
+impl Watermarks<'_> {
+    /// Raises them until it is cancelled. A lease that is lost leaves its last watermarks standing.
+    pub async fn keep_raising(&self) {
         let (mut stored, mut forgot) = (HashMap::<LeaseId, Stored>::new(), Instant::now());
         loop {
             sleep(WATERMARK_EVERY.mul_f64(0.75 + fastrand::f64() / 4.0)).await;
@@ -70,8 +78,7 @@ impl Node {
             for group in self.groups.all() {
                 let Some(lease) = group.leases.own().map(|lease| lease.id) else { continue };
                 let last = current.entry(lease).or_insert(stored.remove(&lease).unwrap_or_default());
-                if let Ok(Err(refusal)) = timeout(TO_STORE, self.raise_watermarks(&group, lease, last)).await
-                {
+                if let Ok(Err(refusal)) = timeout(TO_STORE, self.raise(&group, lease, last)).await {
                     tracing::debug!(%refusal, "could not store the watermarks");
                 }
             }
@@ -85,13 +92,8 @@ impl Node {
         }
     }
 
-    async fn raise_watermarks(
-        &self,
-        group: &Group,
-        lease: LeaseId,
-        last: &mut Stored,
-    ) -> Result<(), Refusal> {
-        let owners = || self.owners().into_iter().filter(|owner| owner.lease().id == lease);
+    async fn raise(&self, group: &Group, lease: LeaseId, last: &mut Stored) -> Result<(), Refusal> {
+        let owners = || self.owners.serving().into_iter().filter(|owner| owner.lease().id == lease);
         if owners().next().is_none() {
             return Ok(());
         }
@@ -116,46 +118,45 @@ impl Node {
             (replaced, _) => store.delete(&replaced).await.map_err(later),
         }
     }
+}
 
-    /// Listens for recoveries until it is cancelled, and stops serving what they have taken over.
-    pub async fn keep_listening(&self) {
-        let mut heard = Vec::new();
-        loop {
-            sleep(LISTEN_EVERY).await;
-            let Ok(announcements) = self.archive.pack_store().list(ANNOUNCEMENTS).await else { continue };
-            if announcements != heard {
-                let check = |owner: Arc<Owner>| async move { owner.history().check_fence().await }.boxed();
-                let checks: Vec<_> = self.owners().into_iter().map(check).collect();
-                let outcomes: Vec<_> =
-                    stream::iter(checks).buffer_unordered(PARALLEL_DATABASES).collect().await;
-                if !outcomes.iter().any(|outcome| matches!(outcome, Err(Error::Unavailable(_)))) {
-                    heard = announcements;
-                }
+/// Listens for recoveries until it is cancelled, and stops serving what they have taken over.
+pub async fn keep_listening(groups: &Groups, archive: &Archive, owners: &OwnerTable) {
+    let mut heard = Vec::new();
+    loop {
+        sleep(LISTEN_EVERY).await;
+        let Ok(announcements) = archive.pack_store().list(ANNOUNCEMENTS).await else { continue };
+        if announcements != heard {
+            let check = |owner: Arc<Owner>| async move { owner.history().check_fence().await }.boxed();
+            let checks: Vec<_> = owners.serving().into_iter().map(check).collect();
+            let outcomes: Vec<_> = stream::iter(checks).buffer_unordered(PARALLEL_DATABASES).collect().await;
+            if !outcomes.iter().any(|outcome| matches!(outcome, Err(Error::Unavailable(_)))) {
+                heard = announcements;
             }
-            for owner in self.superseded() {
-                // A recovery in this cluster takes the ownership record away.
-                if self.ownership(owner.ownership().listing.id).await == Ok(None) {
-                    owner.stop();
-                }
+        }
+        for owner in superseded(owners) {
+            // A recovery in this cluster takes the ownership record away.
+            if OwnershipRecord::of(groups, owner.ownership().listing.id).await == Ok(None) {
+                owner.stop();
             }
         }
     }
+}
 
-    /// The owners here whose databases have been recovered elsewhere.
-    pub fn superseded(&self) -> Vec<Arc<Owner>> {
-        self.owners().into_iter().filter(|owner| owner.history().unless_superseded().is_err()).collect()
-    }
+/// The owners here whose databases have been recovered elsewhere.
+pub fn superseded(owners: &OwnerTable) -> Vec<Arc<Owner>> {
+    owners.serving().into_iter().filter(|owner| owner.history().unless_superseded().is_err()).collect()
+}
 
-    /// Folds for owners that have stopped. Their databases may be without one for minutes.
-    pub async fn fold_for(owners: Vec<Arc<Owner>>) {
-        let fold = |owner: Arc<Owner>| {
-            async move {
-                // This fails if there is a successor already, who will do it instead.
-                let _ = async { owner.history().fold().await.and(owner.history().checkpoint().await) }.await;
-            }
-            .boxed()
-        };
-        let folds: Vec<_> = owners.into_iter().map(fold).collect();
-        let _ = timeout(LAST_FOLDS, stream::iter(folds).buffer_unordered(PARALLEL_DATABASES).count()).await;
-    }
+/// Folds for owners that have stopped. Their databases may be without one for minutes.
+pub async fn fold_for(owners: Vec<Arc<Owner>>) {
+    let fold = |owner: Arc<Owner>| {
+        async move {
+            // This fails if there is a successor already, who will do it instead.
+            let _ = async { owner.history().fold().await.and(owner.history().checkpoint().await) }.await;
+        }
+        .boxed()
+    };
+    let folds: Vec<_> = owners.into_iter().map(fold).collect();
+    let _ = timeout(LAST_FOLDS, stream::iter(folds).buffer_unordered(PARALLEL_DATABASES).count()).await;
 }

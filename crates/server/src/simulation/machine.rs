@@ -217,9 +217,12 @@ async fn hand_everything_over(node: Arc<Node>) {
         if let Some(owner) = node.owner(listing.id) {
             let successor = fastrand::usize(..super::SERVERS).to_string();
             if fastrand::bool() {
-                let _ = node.move_to(&owner, &successor).await;
+                let _ = node.handovers.move_to(&owner, &successor).await;
             } else {
-                let _ = node.release(&owner, OwnershipState::Vacant { successor: Some(successor) }).await;
+                let _ = node
+                    .handovers
+                    .release(&owner, OwnershipState::Vacant { successor: Some(successor) })
+                    .await;
             }
         }
     }
