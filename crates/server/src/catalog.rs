@@ -3,47 +3,33 @@
 //! A database's ownership record is made before its name and removed after it, so a name always leads somewhere. One that
 //! does not belongs to a database that was lost with its group, and stays taken until that is recovered.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_access::Scope;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Checkpoint, Dropped, Folder};
+use pagefold_history::Dropped;
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
-use pagefold_protocol::recovery::{Condition, State};
+use pagefold_protocol::recovery::State;
 use pagefold_protocol::{Name, Refusal};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::authorization::Requester;
-use crate::chores::AwaitingTakeover;
-use crate::groups::Group;
+use crate::groups::{Group, Groups};
 use crate::keys::{Key, Swap};
 use crate::limits::too_many;
-use crate::node::Node;
-use crate::ownership::{OwnershipRecord, OwnershipState, label};
+use crate::ownership::OwnershipRecord;
 
 /// A scope with fewer databases than this is counted afresh for each that is added.
 const QUICK_TO_COUNT: u64 = 256;
 /// How often to try again after losing a race for a scope's tally.
 const RACES: usize = 16;
-const PARALLEL_NAMES: usize = 32;
 /// Less than it takes for a new name to vanish from one replica, and for that to fill both the others.
 const OWNED_NAMES_LAST: Duration = Duration::from_secs(10);
-/// A folder that is empty and no database's, so that listing it asks every cell for nothing.
-const IN_ALL_CELLS: &str = "nothing";
-const TO_HEAR_FROM_ALL_CELLS: Duration = Duration::from_secs(2);
-/// A pack store that gives only errors, or no answer, for this long is down.
-const TO_HEAR_FROM_PACK_STORE: Duration = Duration::from_secs(5);
-const BETWEEN_PROBES: Duration = Duration::from_secs(1);
-/// For how long creations then don't ask it again.
-const OUTAGE_LASTS: Duration = Duration::from_secs(10);
-
-/// The names in the first group's ownership records, and when they were read. Not every creation need read them all.
-#[derive(Default)]
-pub struct OwnedNames(Mutex<Option<(Instant, HashMap<Name, DatabaseId>)>>);
 
 /// How many databases a scope has. It changes in one write with each name that the scope's tokens add, so no race
 /// between servers can pass the limit. Drops leave it too high, which a count mends before anyone is refused.
@@ -54,7 +40,8 @@ pub struct Tally {
     serial: u64,
 }
 
-fn key<'a>(first: &'a Group, name: &str) -> Key<'a, Listing> {
+/// A name's record.
+pub fn key<'a>(first: &'a Group, name: &str) -> Key<'a, Listing> {
     Key::new(&first.records, format!("name/{name}"))
 }
 
@@ -63,91 +50,25 @@ fn unnamed(first: &Group, id: DatabaseId, at: Timestamp) -> Key<'_, ()> {
     Key::new(&first.records, format!("unnamed/{id}/{at}"))
 }
 
-impl Node {
+/// The records of names, in the first group, and the signposts that repeat them in the others.
+pub struct Catalog {
+    groups: Arc<Groups>,
+    /// The names in the first group's ownership records, and when they were read. Not every creation need read them all.
+    owned_names: Mutex<Option<(Instant, HashMap<Name, DatabaseId>)>>,
+}
+
+impl Catalog {
+    pub fn new(groups: Arc<Groups>) -> Self {
+        Self { groups, owned_names: Mutex::default() }
+    }
+
     /// The database that the catalog has for this name, which may be on its way out.
     pub async fn listed(&self, name: &Name) -> Result<Option<DatabaseId>, Refusal> {
         Ok(key(&self.groups.first(), name.as_str()).get().await?.map(|listing| listing.id))
     }
 
-    /// The database with this name. One that is being dropped has none.
-    pub async fn look_up(&self, name: &Name) -> Result<Option<DatabaseId>, Refusal> {
-        let Some(listing) = key(&self.groups.first(), name.as_str()).get().await? else { return Ok(None) };
-        if self.owner(listing.id).is_some() {
-            return Ok(Some(listing.id));
-        }
-        let Some(mut ownership) = OwnershipRecord::of(&self.groups, listing.id).await? else {
-            return Err(lost(name));
-        };
-        let group = self.groups.of(listing.id).await?;
-        let key = OwnershipRecord::key(&group, listing.id);
-        if let OwnershipState::Unnamed | OwnershipState::Discarding(_) | OwnershipState::Discarded(_) =
-            ownership.state
-        {
-            match ownership.state {
-                OwnershipState::Discarding(dropped) | OwnershipState::Discarded(dropped) => {
-                    self.reconcile(&group, &ownership, dropped).await?;
-                }
-                // An orphan scan that looked before the name was there may be about to drop it. This settles who wins.
-                _ => {
-                    _ = key
-                        .swap(
-                            Some(&ownership),
-                            Some(&ownership.with(OwnershipState::Vacant { successor: None })),
-                        )
-                        .await?
-                }
-            }
-            let Some(settled) = key.get().await? else { return Ok(None) };
-            ownership = settled;
-        }
-        match ownership.state {
-            OwnershipState::Dropping | OwnershipState::Dropped(_) => {
-                self.finish_drop(&listing).await.map(|()| None)
-            }
-            OwnershipState::Discarding(_) | OwnershipState::Discarded(_) => Ok(None),
-            _ => Ok(Some(listing.id)),
-        }
-    }
-
-    /// Creates an empty database, unless another has just taken the name, and returns whichever has it.
-    pub async fn create(&self, name: &Name, creator: &Requester) -> Result<DatabaseId, Refusal> {
-        self.groups.refresh().await?;
-        let mut group = self.group_for(name);
-        if group.check_number().await.is_err() {
-            group = self.groups.first();
-        }
-        let id = group.database_id(fastrand::u64(..));
-        let registered = self.register(&self.reserve(name, &group, id).await?, creator, None).await?;
-        if registered == Ok(true) {
-            return Ok(id);
-        }
-        OwnershipRecord::key(&group, id).set(None).await?;
-        registered?;
-        self.look_up_used(name).await
-    }
-
-    /// The database with a name that has just been found to be in use.
-    pub async fn look_up_used(&self, name: &Name) -> Result<DatabaseId, Refusal> {
-        let why =
-            "the name is being created and dropped, or its record is being mended; see `pagefold status`";
-        self.look_up(name).await?.ok_or_else(|| Refusal::Later(why.into()))
-    }
-
-    /// Whether anything shows that a name is in use, though a read of the catalog may not.
-    ///
-    /// Two replicas that lack it are no proof, since one may be a copy of the other's damaged store. So all are asked,
-    /// and unless one has it, the other records that repeat the name.
-    pub async fn is_used(&self, name: &Name) -> Result<bool, Refusal> {
-        match key(&self.groups.first(), name.as_str()).is_on_any_replica().await {
-            Some(true) => Ok(true),
-            Some(false) => self.put_back(name).await,
-            None => Ok(self.read_owned_names().await?.contains_key(name)
-                || self.follow_signpost(name).await.is_some()),
-        }
-    }
-
     /// For a name that every replica lacks. If a live database has it all the same, lists that again, and says so.
-    async fn put_back(&self, name: &Name) -> Result<bool, Refusal> {
+    pub async fn put_back(&self, name: &Name) -> Result<bool, Refusal> {
         let Some(id) = self.lately_owned(name).await? else { return Ok(false) };
         let first = self.groups.first();
         let record_key = OwnershipRecord::key(&first, id);
@@ -162,7 +83,7 @@ impl Node {
 
     /// The database in the first group whose ownership record had this name a moment ago.
     async fn lately_owned(&self, name: &Name) -> Result<Option<DatabaseId>, Refusal> {
-        let mut known = self.owned_names.0.lock().await;
+        let mut known = self.owned_names.lock().await;
         if known.as_ref().is_none_or(|(read, _)| read.elapsed() > OWNED_NAMES_LAST) {
             let names = match self.read_owned_names().await {
                 // One damaged record must not stop all creation.
@@ -175,7 +96,7 @@ impl Node {
     }
 
     /// The live databases of the first group, by their ownership records.
-    async fn read_owned_names(&self) -> Result<HashMap<Name, DatabaseId>, Refusal> {
+    pub async fn read_owned_names(&self) -> Result<HashMap<Name, DatabaseId>, Refusal> {
         let first = self.groups.first();
         let (mut names, mut after) = (HashMap::new(), Some(first.database_id(0)));
         while let Some(id) = after {
@@ -184,45 +105,6 @@ impl Node {
             names.extend(records.into_iter().filter(is_live).map(|it| (it.listing.name, it.listing.id)));
         }
         Ok(names)
-    }
-
-    /// Makes the ownership record of a new id, by which all that is then stored for it can be found.
-    pub async fn reserve(&self, name: &Name, group: &Group, id: DatabaseId) -> Result<Listing, Refusal> {
-        group.check_number().await?;
-        group.records.catch_up().await?;
-        self.seed_if_due(id).await?;
-        let listing = Listing { name: name.clone(), id, group: group.number, created: self.clock.wall() };
-        let ownership = OwnershipRecord { listing, state: OwnershipState::Unnamed };
-        if !OwnershipRecord::key(group, id).swap(None, Some(&ownership)).await? {
-            return Err(Refusal::Later("two databases drew the same id".into()));
-        }
-        Ok(ownership.listing)
-    }
-
-    /// Gives a reserved id its name, and says whether the name was free. After the inner error the id certainly
-    /// has no name, and after the outer one it may.
-    ///
-    /// A name is free again after a drop, however long ago the request began. One that must not undo that drop gives
-    /// `once`, a swap in the first group that is made with the name, and that fails if another server has made it.
-    pub async fn register(
-        &self,
-        listing: &Listing,
-        creator: &Requester,
-        once: Option<Swap>,
-    ) -> Result<Result<bool, Refusal>, Refusal> {
-        let first = self.groups.first();
-        let key = key(&first, listing.name.as_str());
-        let is_added = match creator.limits.databases {
-            _ if self.is_used(&listing.name).await? => Ok(false),
-            Some(limit) => self.add_within(limit, listing, creator, once).await?,
-            None => Ok(key.create_with(listing, once).await?),
-        };
-        let named = if is_added == Ok(true) { Some(listing.clone()) } else { key.get().await? };
-        let Some(named) = named else { return Ok(is_added) };
-        if named == *listing {
-            self.post(&listing.name, Some(listing.id)).await;
-        }
-        Ok(Ok(named == *listing))
     }
 
     /// The same, for a database that had the name before, and so is not counted against any limit.
@@ -236,89 +118,8 @@ impl Node {
         Ok(is_ours)
     }
 
-    /// Before the catalog gives out a name, it takes those that the pack store has. Otherwise an application would
-    /// create an empty database in place of its own, if it came before the recovery.
-    ///
-    /// An old copy of a catalog says that this has been done. So a server does it again under each of its leases, none of
-    /// which lasts while a copy is put back. That is put off while the pack store is down, which must not stop creation.
-    async fn seed_if_due(&self, new: DatabaseId) -> Result<(), Refusal> {
-        let first = self.groups.first();
-        let (seeded, lease) = (Key::new(&first.records, "catalog".into()), first.leases.take().await?.id);
-        let was_seeded = seeded.get().await?.is_some();
-        let is_put_off = self.seeding_put_off.lock().is_some_and(|at| at.elapsed() < OUTAGE_LASTS);
-        if was_seeded && (is_put_off || *self.seeded_under.lock() == Some(lease)) {
-            return Ok(());
-        }
-        // Like a takeover it waits for the pack store, which must not hold up the tenant's other opens.
-        let _waiting = AwaitingTakeover::in_group(self.groups.number_of(new))?;
-        let seed = async {
-            self.seed().await?;
-            seeded.set(Some(&())).await?;
-            *self.seeded_under.lock() = Some(lease);
-            Ok(())
-        };
-        if !was_seeded {
-            return self.seeding.share(lease, seed).await;
-        }
-        let seed_again = async {
-            self.hear_from_cell_of(new).await;
-            if self.is_any_cell_down().await { Ok(()) } else { self.seeding.share(lease, seed).await }
-        };
-        let outage = async {
-            while timeout(TO_HEAR_FROM_PACK_STORE, self.hear_from_cell_of(new)).await.is_ok() {
-                sleep(BETWEEN_PROBES).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            seeded = seed_again => seeded,
-            () = outage => {
-                *self.seeding_put_off.lock() = Some(Instant::now());
-                Ok(())
-            }
-        }
-    }
-
-    /// Waits until the pack store answers for this id.
-    async fn hear_from_cell_of(&self, id: DatabaseId) {
-        while Folder::list(self.archive.pack_store(), id).await.is_err() {
-            sleep(BETWEEN_PROBES).await;
-        }
-    }
-
-    /// Whether there are several cells, and not all answer. That must not stop the others.
-    async fn is_any_cell_down(&self) -> bool {
-        let store = self.archive.pack_store();
-        self.groups.numbers().len() > 1
-            && !matches!(timeout(TO_HEAR_FROM_ALL_CELLS, store.list(IN_ALL_CELLS)).await, Ok(Ok(_)))
-    }
-
-    async fn seed(&self) -> Result<(), Refusal> {
-        // As a rule no name is missing, and the checkpoints of the databases that have one need not be read.
-        let named = self.read_catalog().await?;
-        let names: BTreeSet<_> = named.iter().map(|it| &it.name).collect();
-        let others = self.live_in_pack_store(&named.iter().map(|it| it.id).collect()).await?;
-        if others.iter().all(|it| names.contains(&it.name)) {
-            return Ok(());
-        }
-        // One that was left out may be what a recovery has made of one of those.
-        let live = if named.is_empty() { others } else { self.live_in_pack_store(&BTreeSet::new()).await? };
-        let take = |listing: Listing| {
-            async move {
-                match self.seed_name(&listing).await {
-                    // One damaged record must not stop all creation.
-                    Err(Refusal::Damaged(_)) => Ok(()),
-                    taken => taken,
-                }
-            }
-            .boxed()
-        };
-        let takes: Vec<_> = live.into_iter().filter(|it| !names.contains(&it.name)).map(take).collect();
-        stream::iter(takes).buffer_unordered(PARALLEL_NAMES).try_collect().await
-    }
-
     /// The catalog's names, as far as the first that is damaged.
-    async fn read_catalog(&self) -> Result<Vec<Listing>, Refusal> {
+    pub async fn read_all(&self) -> Result<Vec<Listing>, Refusal> {
         let (first, mut all) = (self.groups.first(), Vec::<Listing>::new());
         loop {
             let after = key(&first, all.last().map_or("", |it| it.name.as_str()));
@@ -328,54 +129,6 @@ impl Node {
                 Err(refusal) => return Err(refusal),
             }
         }
-    }
-
-    /// The databases that are not dropped, by the checkpoints of all ids but some.
-    async fn live_in_pack_store(&self, left_out: &BTreeSet<DatabaseId>) -> Result<Vec<Listing>, Refusal> {
-        let folders =
-            Folder::read_all_but(self.archive.pack_store(), left_out).await.map_err(crate::refusal::of)?;
-        let mut all: Vec<_> = folders.into_values().flat_map(|(_, found)| found.checkpoints).collect();
-        all.sort_by_key(Checkpoint::sequence);
-        let mut newest = BTreeMap::<DatabaseId, Checkpoint>::new();
-        newest.extend(all.into_iter().map(|checkpoint| (checkpoint.origin(), checkpoint)));
-        let listing = |Checkpoint { id, label, .. }: Checkpoint| {
-            Some(Listing {
-                name: label.name.parse().ok()?,
-                id,
-                group: self.groups.number_of(id),
-                created: label.created,
-            })
-        };
-        Ok(newest.into_values().filter(|it| it.dropped().is_none()).filter_map(listing).collect())
-    }
-
-    async fn seed_name(&self, listing: &Listing) -> Result<(), Refusal> {
-        // First, or a name that a drop frees meanwhile would be put back.
-        if self.listed(&listing.name).await?.is_some() {
-            return Ok(());
-        }
-        let is_due = match OwnershipRecord::of(&self.groups, listing.id).await? {
-            // The drop was undone after the copy. With its name it is live again, and refused until it is recovered.
-            Some(OwnershipRecord { state: OwnershipState::Discarded(dropped), listing: known }) => {
-                let is_back = known.name == listing.name
-                    && self.archive.has_gone_back_to_drop(listing.id).await.map_err(crate::refusal::of)?;
-                if is_back {
-                    self.free_name_once(&known, dropped.at).await?;
-                }
-                is_back
-            }
-            // It can't have gone back without its name. One that has vanished is left to `is_used`, which asks every replica.
-            Some(_) if listing.group == 0 => false,
-            Some(ownership) => {
-                ownership.listing.name == listing.name
-                    && matches!(ownership.state, OwnershipState::Vacant { .. } | OwnershipState::Held { .. })
-            }
-            None => self.examine(listing.id).await? == Condition::Lost,
-        };
-        if is_due {
-            key(&self.groups.first(), listing.name.as_str()).swap(None, Some(listing)).await?;
-        }
-        Ok(())
     }
 
     /// Gives a new drop a date that no earlier one of this database had, or it would seem to have been undone already.
@@ -422,7 +175,7 @@ impl Node {
     }
 
     /// Adds a name unless it is taken, or its creator's scope has `limit` of them. The errors are as above.
-    async fn add_within(
+    pub async fn add_within(
         &self,
         limit: u64,
         listing: &Listing,
@@ -502,14 +255,28 @@ impl Node {
         Ok(ownership.ok_or(Refusal::NoDatabase)?.listing.name)
     }
 
-    /// Deletes a database that is being dropped, or will never be named. Whoever finds such an ownership record calls this.
-    pub async fn finish_drop(&self, listing: &Listing) -> Result<(), Refusal> {
-        let group = self.groups.of(listing.id).await?;
-        self.archive.destroy(listing.id, Some(label(listing))).await.map_err(crate::refusal::of)?;
-        self.free_name_of(&listing.name, listing.id).await?;
-        let ownership =
-            OwnershipRecord { listing: listing.clone(), state: OwnershipState::Dropped(self.clock.wall()) };
-        OwnershipRecord::key(&group, listing.id).set(Some(&ownership)).await
+    /// The group that a name picks. A group that is added takes over only its own share of the names.
+    pub fn group_for(&self, name: &Name) -> Arc<Group> {
+        self.groups.all().into_iter().max_by_key(|group| rank(name, group)).expect("there is a first group")
+    }
+
+    /// Where a name's signpost is. If it picks the first group, a fork or a recovery may yet put its database in another.
+    pub fn signpost_group(&self, name: &Name) -> Arc<Group> {
+        let groups = self.groups.all().into_iter();
+        groups.max_by_key(|group| (group.number > 0, rank(name, group))).expect("there is a first group")
+    }
+
+    /// Sets a name's signpost, which must repeat what the catalog has said, or removes it.
+    pub async fn post(&self, name: &Name, database: Option<DatabaseId>) {
+        let is_in_first = |database| self.groups.known(database).is_some_and(|group| group.number == 0);
+        if self.group_for(name).number == 0 && database.is_some_and(is_in_first) {
+            return;
+        }
+        if let Some(key) = signpost(&self.signpost_group(name), name)
+            && let Err(refusal) = key.set(database.as_ref()).await
+        {
+            tracing::debug!(%name, %refusal, "left a signpost for whoever opens the name next");
+        }
     }
 }
 
@@ -517,6 +284,11 @@ fn is_live(record: &OwnershipRecord) -> bool {
     record.state.as_listed() == State::Live
 }
 
-fn lost(name: &Name) -> Refusal {
-    Refusal::Damaged(format!("{name} was lost with its commit store; `pagefold recover` brings it back"))
+/// The first group has the catalog itself, and needs no signposts.
+pub fn signpost<'a>(group: &'a Group, name: &Name) -> Option<Key<'a, DatabaseId>> {
+    (group.number > 0).then(|| Key::new(&group.records, format!("sign/{name}")))
+}
+
+fn rank(name: &Name, group: &Group) -> u64 {
+    xxh3_64_with_seed(name.as_str().as_bytes(), group.number.into())
 }

@@ -34,7 +34,8 @@ impl Node {
 
     /// Drops a database so that it can be brought back.
     pub async fn discard(&self, owner: &Arc<Owner>) -> Result<(), Refusal> {
-        let dropped = self.with_unused_date(owner.ownership().listing.id, owner.history().drop_now()).await?;
+        let dropped =
+            self.catalog.with_unused_date(owner.ownership().listing.id, owner.history().drop_now()).await?;
         self.give_up(owner, OwnershipState::Discarding(dropped)).await
     }
 
@@ -87,12 +88,12 @@ impl Node {
             recovery::Dropped::Forget(name) => {
                 allow(grant, &name, Access::Admin)?;
                 let forget = async {
-                    let lost = self.listed(&name).await?.ok_or(Refusal::NoDatabase)?;
+                    let lost = self.catalog.listed(&name).await?.ok_or(Refusal::NoDatabase)?;
                     if OwnershipRecord::of(&self.groups, lost).await?.is_none() {
                         self.archive.drop_lost(lost).await.map_err(refusal::of)?;
                         announce(self.archive.pack_store()).await?;
                     }
-                    self.take_from_lost(&name, None).await
+                    self.catalog.take_from_lost(&name, None).await
                 };
                 self.actions.record(grant, &name, "drop", "which was lost".into(), forget).await?;
             }
@@ -116,7 +117,7 @@ impl Node {
         ownership: OwnershipRecord,
     ) -> Result<OwnershipRecord, Refusal> {
         let OwnershipState::Discarding(dropped) = ownership.state else { return Ok(ownership) };
-        self.free_name_once(&ownership.listing, dropped.at).await?;
+        self.catalog.free_name_once(&ownership.listing, dropped.at).await?;
         let key = OwnershipRecord::key(group, ownership.listing.id);
         let opened = self.archive.take_over(ownership.listing.id, Some(ownership.label())).await;
         opened.iter().for_each(|history| history.close());
@@ -166,7 +167,7 @@ impl Node {
             && !self.register(&ownership.listing, requester, Some(once)).await??
             && undrops.get().await? == count
         {
-            self.check_room_to_replace(requester).await?;
+            self.catalog.check_room_to_replace(requester).await?;
             return Err(Refusal::Invalid(format!(
                 "another database is named {name} now; --replace drops that one first, which can be undone too"
             )));
@@ -182,8 +183,8 @@ impl Node {
         ownership: &OwnershipRecord,
         dropped: Dropped,
     ) -> Result<(), Refusal> {
-        self.free_name_once(&ownership.listing, dropped.at).await?;
-        if self.listed(&ownership.listing.name).await? == Some(ownership.listing.id) {
+        self.catalog.free_name_once(&ownership.listing, dropped.at).await?;
+        if self.catalog.listed(&ownership.listing.name).await? == Some(ownership.listing.id) {
             let vacant = ownership.with(OwnershipState::Vacant { successor: None });
             OwnershipRecord::key(group, ownership.listing.id).swap(Some(ownership), Some(&vacant)).await?;
         }

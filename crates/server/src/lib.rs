@@ -9,6 +9,7 @@ mod authorization;
 mod budget;
 mod catalog;
 mod chores;
+mod creation;
 mod dropped;
 mod groups;
 mod heartbeat;
@@ -32,6 +33,7 @@ mod reader;
 mod recovery;
 mod refusal;
 mod reply;
+mod seeding;
 mod server;
 mod sight;
 #[cfg(test)]

@@ -57,7 +57,7 @@ impl Node {
             Cluster::Route { database, suspects, chosen } => {
                 let route = async {
                     if !grant.databases.is_everything() {
-                        allow(grant, &self.name_of(database).await?, Access::Read)?;
+                        allow(grant, &self.catalog.name_of(database).await?, Access::Read)?;
                     }
                     self.route(database, suspects, chosen, grant.access).await
                 };
@@ -67,7 +67,7 @@ impl Node {
                 }
             }
             Cluster::List { after } => {
-                admin::Answer::Listed(self.list(&grant.databases, after.as_ref()).await?)
+                admin::Answer::Listed(self.catalog.list(&grant.databases, after.as_ref()).await?)
             }
             Cluster::Status | Cluster::Describe | Cluster::Activity if !grant.databases.is_everything() => {
                 return Err(denied("the cluster's status needs a token for all databases, *"));

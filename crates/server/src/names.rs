@@ -7,7 +7,6 @@
 //! Hundreds of processes open each name, and all ask the same server. That one remembers its answer for a few
 //! seconds, and says so. The client then has the owner confirm that the database is there.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_access::Access;
@@ -16,11 +15,9 @@ use pagefold_protocol::admin::Destination;
 use pagefold_protocol::{Name, Refusal};
 use quick_cache::sync::Cache;
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::authorization::Requester;
-use crate::groups::Group;
-use crate::keys::Key;
+use crate::catalog::signpost;
 use crate::node::Node;
 
 const REMEMBER_FOR: Duration = Duration::from_secs(10);
@@ -35,36 +32,16 @@ impl Default for Recent {
     }
 }
 
-/// The first group has the catalog itself, and needs no signposts.
-fn signpost<'a>(group: &'a Group, name: &Name) -> Option<Key<'a, DatabaseId>> {
-    (group.number > 0).then(|| Key::new(&group.records, format!("sign/{name}")))
-}
-
-fn rank(name: &Name, group: &Group) -> u64 {
-    xxh3_64_with_seed(name.as_str().as_bytes(), group.number.into())
-}
-
 impl Node {
-    /// The group that a name picks. A group that is added takes over only its own share of the names.
-    pub fn group_for(&self, name: &Name) -> Arc<Group> {
-        self.groups.all().into_iter().max_by_key(|group| rank(name, group)).expect("there is a first group")
-    }
-
     /// The number of the group that opening a name will ask first.
     pub fn likely_group(&self, name: &Name) -> u16 {
         let remembered = self.recent.0.get(name).and_then(|(database, ..)| self.groups.known(database));
-        remembered.unwrap_or_else(|| self.group_for(name)).number
-    }
-
-    /// Where a name's signpost is. If it picks the first group, a fork or a recovery may yet put its database in another.
-    fn signpost_group(&self, name: &Name) -> Arc<Group> {
-        let groups = self.groups.all().into_iter();
-        groups.max_by_key(|group| (group.number > 0, rank(name, group))).expect("there is a first group")
+        remembered.unwrap_or_else(|| self.catalog.group_for(name)).number
     }
 
     /// Where a name leads without the catalog, if it has a signpost that can be read.
     pub async fn follow_signpost(&self, name: &Name) -> Option<(DatabaseId, Destination)> {
-        let posted = signpost(&self.signpost_group(name), name)?.get().await.ok()?;
+        let posted = signpost(&self.catalog.signpost_group(name), name)?.get().await.ok()?;
         self.follow(posted).await.ok()?
     }
 
@@ -96,7 +73,7 @@ impl Node {
         if let Some(found) = self.follow(self.recent.0.get(name).map(|(database, ..)| database)).await? {
             return Ok(found);
         }
-        let group = self.group_for(name);
+        let group = self.catalog.group_for(name);
         let mut needs_signpost = false;
         if let Some(key) = signpost(&group, name)
             && let Ok(posted) = key.get().await
@@ -106,7 +83,7 @@ impl Node {
                 None => needs_signpost = true,
             }
         }
-        let listed = match self.listed(name).await {
+        let listed = match self.catalog.listed(name).await {
             Err(refusal) if group.number == 0 => return self.follow_signpost(name).await.ok_or(refusal),
             listed => listed?,
         };
@@ -117,7 +94,7 @@ impl Node {
         }
         if let Some(found) = found {
             if needs_signpost {
-                self.post(name, Some(found.0)).await;
+                self.catalog.post(name, Some(found.0)).await;
             }
             return Ok(found);
         }
@@ -138,19 +115,6 @@ impl Node {
         match self.route(database, Vec::new(), false, Access::Read).await {
             Err(Refusal::NoDatabase) => Ok(None),
             routed => Ok(Some((database, routed?))),
-        }
-    }
-
-    /// Sets a name's signpost, which must repeat what the catalog has said, or removes it.
-    pub async fn post(&self, name: &Name, database: Option<DatabaseId>) {
-        let is_in_first = |database| self.groups.known(database).is_some_and(|group| group.number == 0);
-        if self.group_for(name).number == 0 && database.is_some_and(is_in_first) {
-            return;
-        }
-        if let Some(key) = signpost(&self.signpost_group(name), name)
-            && let Err(refusal) = key.set(database.as_ref()).await
-        {
-            tracing::debug!(%name, %refusal, "left a signpost for whoever opens the name next");
         }
     }
 }

@@ -16,14 +16,13 @@ use pagefold_format::DatabaseId;
 use pagefold_history::{Archive, Clock, Options};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::PackStore;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tracing::{Instrument, debug_span};
 
 use self::gaps::Gaps;
 pub use self::session::ClientSession;
 use crate::actions::Actions;
-use crate::catalog::OwnedNames;
+use crate::catalog::Catalog;
 use crate::groups::{Group, Groups};
 use crate::heartbeat::Heartbeat;
 use crate::keys::{Marker, Upgrade};
@@ -33,11 +32,11 @@ use crate::names::Recent;
 use crate::owner::{Owner, TurnSettings};
 use crate::owner_table::OwnerTable;
 use crate::ownership::{
-    Balancer, Handovers, LeaseId, Planner, Quarantine, Standbys, keep_answering_release_requests,
-    keep_standbys, retire_for_shutdown,
+    Balancer, Handovers, Planner, Quarantine, Standbys, keep_answering_release_requests, keep_standbys,
+    retire_for_shutdown,
 };
 use crate::recovery::{Backups, Borrowers, Watermarks, fold_for, keep_listening};
-use crate::single_flight::SingleFlight;
+use crate::seeding::Seeder;
 use crate::tenant::Tenants;
 use crate::trusted_clock::Clocks;
 use crate::upgrade::{OldestRunning, Upgrader};
@@ -64,17 +63,13 @@ pub struct Node {
     pub handovers: Handovers,
     pub backups: Backups,
     pub recent: Recent,
-    pub owned_names: OwnedNames,
+    pub catalog: Arc<Catalog>,
+    pub seeder: Seeder,
     pub turns: TurnSettings,
     pub tenants: Tenants,
     pub quarantine: Quarantine,
     pub borrowers: Borrowers,
     pub standbys: Arc<Standbys>,
-    pub seeding: SingleFlight<LeaseId, Result<(), Refusal>>,
-    /// The lease in the first group under which this server last gave the catalog the pack store's names.
-    pub seeded_under: Mutex<Option<LeaseId>>,
-    /// When it last went on without them, because the pack store was down.
-    pub seeding_put_off: Mutex<Option<Instant>>,
     /// Its pack store, if that is checked for being the cluster's.
     pub marked: OnceLock<Arc<Marked>>,
     gaps: Gaps,
@@ -109,7 +104,10 @@ impl Node {
         let owners = Arc::new(OwnerTable::new(address.clone()));
         let planner =
             Arc::new(Planner { address: address.clone(), groups: groups.clone(), members: members.clone() });
+        let catalog = Arc::new(Catalog::new(groups.clone()));
         Arc::new(Self {
+            borrowers: Borrowers::new(groups.clone(), archive.clone()),
+            seeder: Seeder::new(groups.clone(), catalog.clone(), archive.clone()),
             heartbeat: Heartbeat::new(address.clone(), members.clone(), owners.clone()),
             clocks: Clocks {
                 address: address.clone(),
@@ -131,16 +129,12 @@ impl Node {
             planner,
             clock,
             recent: Recent::default(),
-            owned_names: OwnedNames::default(),
+            catalog,
             archive,
             turns,
             tenants: Tenants::default(),
             quarantine: Quarantine::default(),
-            borrowers: Borrowers::default(),
             marked: OnceLock::new(),
-            seeding: SingleFlight::default(),
-            seeded_under: None.into(),
-            seeding_put_off: None.into(),
             gaps: Gaps::default(),
             oldest_running: OldestRunning::default(),
             client_sessions: AtomicU64::new(0),

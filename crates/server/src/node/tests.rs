@@ -11,6 +11,7 @@ use pagefold_protocol::frame::{self, Decoder, Frame};
 use pagefold_protocol::transaction::{self, Commit, Footprint, Request as Step};
 use pagefold_protocol::{Answer, At, Handle, Request, Response};
 use pagefold_store::{CommitStore, Memory, Objects, Op, PackEntry, PackError, StoreError, Write};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -682,7 +683,7 @@ async fn the_first_creation_under_a_lease_reads_no_checkpoint_of_a_database_that
     let mut client = Client::connect(&node, Arc::default()).joining(&node, "*");
     let shop = client.create("shop").await;
     node.owner(shop).unwrap().history().checkpoint().await.unwrap();
-    assert!(node.seeded_under.lock().take().is_some());
+    assert!(node.seeder.seeded_under.lock().take().is_some());
     stores.packs.refuses_reads.store(true, Relaxed);
     let first = node.groups.first();
     node.reserve(&"new".parse().unwrap(), &first, first.database_id(1)).await.unwrap();
@@ -701,7 +702,7 @@ async fn creations_that_wait_for_the_pack_store_keep_none_of_their_tenants_datab
         Request::Cluster(Cluster::Open { name: name.parse().unwrap(), create: true, may_recall: false })
     };
     other.create("acme/warm").await;
-    assert!(node.seeded_under.lock().take().is_some());
+    assert!(node.seeder.seeded_under.lock().take().is_some());
     stores.packs.is_hung.store(true, Relaxed);
     (0..300).for_each(|number| waiting.send(open(&format!("acme/{number}"))));
     sleep(Duration::from_millis(100)).await;
@@ -721,16 +722,16 @@ async fn the_first_creation_under_a_lease_goes_on_in_an_outage_and_a_later_one_r
     let node = start_on(&stores, "here").await;
     let mut client = Client::connect(&node, Arc::default()).joining(&node, "*");
     client.create("shop").await;
-    assert!(node.seeded_under.lock().take().is_some());
+    assert!(node.seeder.seeded_under.lock().take().is_some());
     stores.packs.is_hung.store(true, Relaxed);
     timeout(Duration::from_secs(10), client.create("new")).await.expect("it waited for the pack store");
     timeout(Duration::from_secs(1), client.create("next")).await.expect("it waited again");
-    assert!(node.seeded_under.lock().is_none());
+    assert!(node.seeder.seeded_under.lock().is_none());
 
     stores.packs.is_hung.store(false, Relaxed);
     sleep(Duration::from_secs(11)).await;
     client.create("later").await;
-    assert!(node.seeded_under.lock().is_some());
+    assert!(node.seeder.seeded_under.lock().is_some());
 }
 
 #[tokio::test(start_paused = true)]
@@ -747,11 +748,11 @@ async fn a_repair_that_waits_for_the_pack_store_does_not_undo_a_drop() {
         let (key, dropped) = (OwnershipRecord::key(&first, shop), owner.history().drop_now());
         let record = key.get().await.unwrap().unwrap();
         key.set(Some(&record.with(OwnershipState::Discarding(dropped)))).await.unwrap();
-        node.free_name_once(&record.listing, dropped.at).await.unwrap();
+        node.catalog.free_name_once(&record.listing, dropped.at).await.unwrap();
         stores.packs.is_hung.store(false, Relaxed);
     };
     let (name, ()) = tokio::join!(node.publish(shop), drop);
-    assert_eq!(node.listed(&name.unwrap()).await.unwrap(), None);
+    assert_eq!(node.catalog.listed(&name.unwrap()).await.unwrap(), None);
 }
 
 /// A commit store that can keep back the next write of a name, as a server does that is paused just before it.

@@ -226,7 +226,7 @@ impl Node {
         let key = OwnershipRecord::key(group, listing.id);
         match *state {
             OwnershipState::Unnamed if has_settled(listing.created) => {
-                let is_named = self.listed(&listing.name).await? == Some(listing.id);
+                let is_named = self.catalog.listed(&listing.name).await? == Some(listing.id);
                 let state = if is_named {
                     OwnershipState::Vacant { successor: None }
                 } else {

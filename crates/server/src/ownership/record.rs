@@ -337,7 +337,7 @@ impl Node {
             let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
             let state = match request {
                 Manage::Discard => {
-                    OwnershipState::Discarding(self.with_unused_date(database, dropped).await?)
+                    OwnershipState::Discarding(self.catalog.with_unused_date(database, dropped).await?)
                 }
                 _ => OwnershipState::Dropping,
             };

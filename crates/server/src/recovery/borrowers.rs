@@ -7,21 +7,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_format::DatabaseId;
-use pagefold_history::{Checkpoint, Folder};
+use pagefold_history::{Archive, Checkpoint, Folder};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::recovery::Condition;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use crate::node::Node;
+use super::examine;
+use crate::groups::Groups;
 use crate::refusal;
 
 /// A release asks about each of thousands of ids, and cannot have every checkpoint read for each.
 const REUSED_FOR: Duration = Duration::from_secs(10);
 
-/// The last reading of the pack store's checkpoints, and when it ended.
-#[derive(Default)]
-pub struct Borrowers(Mutex<Option<(Arc<Reading>, Instant)>>);
+pub struct Borrowers {
+    groups: Arc<Groups>,
+    archive: Arc<Archive>,
+    /// The last reading of the pack store's checkpoints, and when it ended.
+    last: Mutex<Option<(Arc<Reading>, Instant)>>,
+}
 
 /// The databases in the pack store, by their first ids.
 struct Reading(BTreeMap<DatabaseId, Database>);
@@ -35,13 +39,15 @@ struct Database {
 }
 
 impl Borrowers {
+    pub fn new(groups: Arc<Groups>, archive: Arc<Archive>) -> Self {
+        Self { groups, archive, last: Mutex::default() }
+    }
+
     /// Has the next release read the checkpoints again.
     pub async fn forget(&self) {
-        *self.0.lock().await = None;
+        *self.last.lock().await = None;
     }
-}
 
-impl Node {
     /// Whether the packs of `home` may go. They stay while its own database is lost, as after a recovery that fenced it
     /// and got no further. It fails if another that this cluster lacks has layers there.
     pub(super) async fn may_release(&self, home: DatabaseId) -> Result<bool, Refusal> {
@@ -49,7 +55,7 @@ impl Node {
             return Ok(true);
         }
         // They may have been recovered since the reading.
-        self.borrowers.forget().await;
+        self.forget().await;
         let users = self.lost_users(home).await?;
         users.iter().find(|(id, _)| *id != home).map_or(Ok(users.is_empty()), |(_, name)| {
             Err(Refusal::Invalid(format!(
@@ -61,7 +67,7 @@ impl Node {
     async fn lost_users(&self, home: DatabaseId) -> Result<Vec<(DatabaseId, String)>, Refusal> {
         let (reading, mut lost) = (self.recent_reading().await?, Vec::new());
         for database in reading.0.values().filter(|it| it.homes.contains(&home)) {
-            if self.examine(database.id).await? == Condition::Lost {
+            if examine(&self.groups, &self.archive, database.id).await? == Condition::Lost {
                 lost.push((database.id, database.name.clone()));
             }
         }
@@ -69,7 +75,7 @@ impl Node {
     }
 
     async fn recent_reading(&self) -> Result<Arc<Reading>, Refusal> {
-        let mut last = self.borrowers.0.lock().await;
+        let mut last = self.last.lock().await;
         if let Some((reading, _)) = last.as_ref().filter(|(_, at)| at.elapsed() < REUSED_FOR) {
             return Ok(reading.clone());
         }

@@ -10,7 +10,7 @@ mod watch;
 use bytes::Bytes;
 use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, Locator, words};
-use pagefold_history::{Checkpoint, Folder, Presence};
+use pagefold_history::{Archive, Checkpoint, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, MARKS, Request, State};
 use pagefold_protocol::{Name, Refusal};
@@ -20,7 +20,7 @@ pub use self::borrowers::Borrowers;
 use self::lock::Lock;
 pub use self::watch::{Watermarks, fold_for, keep_listening, superseded};
 pub use self::watch::{announce, go_on_after_watermarks};
-use crate::groups::Group;
+use crate::groups::{Group, Groups};
 use crate::keys::Key;
 use crate::node::Node;
 use crate::ownership::{OwnershipRecord, OwnershipState};
@@ -29,6 +29,19 @@ use crate::{actions, refusal};
 /// The id under which a lost one comes back.
 fn successor(first: &Group, lost: DatabaseId) -> Key<'_, DatabaseId> {
     Key::new(&first.records, format!("recovered/{lost}"))
+}
+
+/// Whether this cluster has a database that the pack store knows of.
+pub async fn examine(groups: &Groups, archive: &Archive, database: DatabaseId) -> Result<Condition, Refusal> {
+    let state = OwnershipRecord::of(groups, database).await?.map(|ownership| ownership.state.as_listed());
+    if groups.known(database).is_none() {
+        return Ok(Condition::Lost);
+    }
+    Ok(match (state, archive.presence(database).await.map_err(refusal::of)?) {
+        (Some(State::Destroyed), _) | (_, Presence::Destroyed) => Condition::Destroyed,
+        (None, _) | (_, Presence::Stale) => Condition::Lost,
+        (Some(_), Presence::Current | Presence::Unused) => Condition::Present,
+    })
 }
 
 impl Node {
@@ -45,7 +58,9 @@ impl Node {
             }
             Request::ListFolders => return store.folders().await.map(Answer::Folders).map_err(packs::later),
             Request::ReadPack { name, range } => return packs::read(store, &name, range).await,
-            Request::Examine(database) => return self.examine(database).await.map(Answer::Condition),
+            Request::Examine(database) => {
+                return examine(&self.groups, &self.archive, database).await.map(Answer::Condition);
+            }
             Request::Reserve { name, created, lost } => {
                 let lost = Listing { name, id: lost, group: self.groups.number_of(lost), created };
                 return self.reserve_successor(lost).await.map(Answer::Reserved);
@@ -126,19 +141,6 @@ impl Node {
         Ok((databases, None))
     }
 
-    pub async fn examine(&self, database: DatabaseId) -> Result<Condition, Refusal> {
-        let state =
-            OwnershipRecord::of(&self.groups, database).await?.map(|ownership| ownership.state.as_listed());
-        if self.groups.known(database).is_none() {
-            return Ok(Condition::Lost);
-        }
-        Ok(match (state, self.archive.presence(database).await.map_err(refusal::of)?) {
-            (Some(State::Destroyed), _) | (_, Presence::Destroyed) => Condition::Destroyed,
-            (None, _) | (_, Presence::Stale) => Condition::Lost,
-            (Some(_), Presence::Current | Presence::Unused) => Condition::Present,
-        })
-    }
-
     /// Fences a lost id. If the pack store says that it is gone for good, no later step would free its name.
     async fn fence(&self, database: DatabaseId) -> Result<(), Refusal> {
         self.fence_lost(database).await?;
@@ -147,7 +149,7 @@ impl Node {
             && last.dropped().is_some_and(|dropped| dropped.until <= now)
             && let Ok(name) = last.label.name.parse()
         {
-            self.free_name_of(&name, database).await?;
+            self.catalog.free_name_of(&name, database).await?;
         }
         Ok(())
     }
@@ -156,7 +158,7 @@ impl Node {
         if database == DatabaseId(0) {
             return Err(Refusal::Invalid("only a backup has a fence under that id".into()));
         }
-        match self.examine(database).await? {
+        match examine(&self.groups, &self.archive, database).await? {
             Condition::Present => Err(Refusal::Invalid(format!("the database {database} is not lost"))),
             Condition::Destroyed => Ok(()),
             Condition::Lost => {
@@ -175,14 +177,14 @@ impl Node {
 
     /// All who ask get the same answer, so a recovery that is repeated goes on where the last one stopped.
     async fn reserve_successor(&self, lost: Listing) -> Result<DatabaseId, Refusal> {
-        if self.examine(lost.id).await? == Condition::Present {
+        if examine(&self.groups, &self.archive, lost.id).await? == Condition::Present {
             return Err(Refusal::Invalid(format!("{} is not lost", lost.name)));
         }
         let first = self.groups.first();
         let key = successor(&first, lost.id);
         let earlier = key.get().await?;
         if let Some(earlier) = earlier
-            && self.examine(earlier).await? == Condition::Present
+            && examine(&self.groups, &self.archive, earlier).await? == Condition::Present
         {
             return Ok(earlier);
         }
@@ -249,7 +251,7 @@ impl Node {
             let is_here = OwnershipRecord::of(&self.groups, former)
                 .await?
                 .is_some_and(|it| it.state != OwnershipState::Recovering);
-            if is_here && self.examine(former).await? == Condition::Present {
+            if is_here && examine(&self.groups, &self.archive, former).await? == Condition::Present {
                 return Err(Refusal::Invalid(format!("the database {former} is not lost")));
             }
         }
@@ -272,7 +274,10 @@ impl Node {
                         .is_some_and(|it| it.state == OwnershipState::Recovering),
                 )
             };
-            if !is_fenced && self.examine(rival).await? != Condition::Destroyed && !is_unpublished().await? {
+            if !is_fenced
+                && examine(&self.groups, &self.archive, rival).await? != Condition::Destroyed
+                && !is_unpublished().await?
+            {
                 return Err(Refusal::Invalid(format!("another recovery has just taken it, as {rival}")));
             }
         }
@@ -292,21 +297,30 @@ impl Node {
         let group = self.groups.of(database).await?;
         let key = OwnershipRecord::key(&group, database);
         let ownership = key.get().await?.ok_or(Refusal::NoDatabase)?;
-        if ownership.state == OwnershipState::Recovering && self.examine(database).await? == Condition::Lost {
+        if ownership.state == OwnershipState::Recovering
+            && examine(&self.groups, &self.archive, database).await? == Condition::Lost
+        {
             return Err(Refusal::Invalid("another recovery has just taken it".into()));
         }
         let mut listing = ownership.listing.clone();
         let checkpoint =
             self.archive.current_checkpoint(database, ownership.label()).await.map_err(refusal::of)?;
-        if self.listed(&listing.name).await?.is_some_and(|named| checkpoint.ancestors().contains(&named)) {
-            self.take_from_lost(&listing.name, checkpoint.dropped().is_none().then_some(&listing)).await?;
+        if self
+            .catalog
+            .listed(&listing.name)
+            .await?
+            .is_some_and(|named| checkpoint.ancestors().contains(&named))
+        {
+            self.catalog
+                .take_from_lost(&listing.name, checkpoint.dropped().is_none().then_some(&listing))
+                .await?;
         }
         if ownership.state != OwnershipState::Recovering {
             self.archive.store_if_lost(&checkpoint).await.map_err(refusal::of)?;
         }
         match (&ownership.state, checkpoint.dropped()) {
             (OwnershipState::Recovering, Some(dropped)) => {
-                self.free_name_once(&listing, dropped.at).await?;
+                self.catalog.free_name_once(&listing, dropped.at).await?;
                 key.swap(Some(&ownership), Some(&ownership.with(OwnershipState::Discarded(dropped)))).await?;
             }
             (OwnershipState::Recovering, None) => {
@@ -325,9 +339,9 @@ impl Node {
             }
             (state, _) if state.as_listed() == State::Live => {
                 // A name undoes a drop. One that has freed the name meanwhile changed the record first, so that is read last.
-                let is_named = self.listed(&listing.name).await? == Some(database);
+                let is_named = self.catalog.listed(&listing.name).await? == Some(database);
                 if is_named {
-                    self.post(&listing.name, Some(database)).await;
+                    self.catalog.post(&listing.name, Some(database)).await;
                 } else if key.get().await?.is_some_and(|it| it.state.as_listed() == State::Live) {
                     self.take_name(&listing).await?.then_some(()).ok_or_else(|| taken(&listing))?;
                 }
@@ -339,33 +353,33 @@ impl Node {
 
     /// Registers a name, once any drop that it is waiting for has been completed.
     async fn take_name(&self, listing: &Listing) -> Result<bool, Refusal> {
-        if self.register_again(listing).await? {
+        if self.catalog.register_again(listing).await? {
             return Ok(true);
         }
-        let Some(named) = self.listed(&listing.name).await? else {
-            return self.register_again(listing).await;
+        let Some(named) = self.catalog.listed(&listing.name).await? else {
+            return self.catalog.register_again(listing).await;
         };
         // A catalog that has gone back has missed that drop.
-        if self.examine(named).await? == Condition::Lost
+        if examine(&self.groups, &self.archive, named).await? == Condition::Lost
             && let Some(last) = self.archive.last_checkpoint(named).await.map_err(refusal::of)?
             && last.dropped().is_some()
         {
             self.fence_lost(named).await?;
-            self.take_from_lost(&listing.name, Some(listing)).await?;
-            return self.register_again(listing).await;
+            self.catalog.take_from_lost(&listing.name, Some(listing)).await?;
+            return self.catalog.register_again(listing).await;
         }
         Ok(OwnershipRecord::of(&self.groups, named).await?.is_some()
             && self.look_up(&listing.name).await?.is_none()
-            && self.register_again(listing).await?)
+            && self.catalog.register_again(listing).await?)
     }
 
     async fn release_packs(&self, database: DatabaseId) -> Result<(), Refusal> {
-        if self.examine(database).await? == Condition::Present
+        if examine(&self.groups, &self.archive, database).await? == Condition::Present
             || OwnershipRecord::of(&self.groups, database).await?.is_some()
         {
             return Ok(());
         }
-        if !self.may_release(database).await? {
+        if !self.borrowers.may_release(database).await? {
             return Ok(());
         }
         let stores = self.groups.every_store().await?;

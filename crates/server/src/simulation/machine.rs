@@ -213,7 +213,7 @@ impl Drop for Machine {
 
 /// Does what an overloaded server or an operator would.
 async fn hand_everything_over(node: Arc<Node>) {
-    for listing in node.list(&Scope("*".into()), None).await.unwrap_or_default() {
+    for listing in node.catalog.list(&Scope("*".into()), None).await.unwrap_or_default() {
         if let Some(owner) = node.owner(listing.id) {
             let successor = fastrand::usize(..super::SERVERS).to_string();
             if fastrand::bool() {
