@@ -40,12 +40,15 @@ def count(application, programs, folder):
         return subprocess.run([programs / "pagefold", *arguments], check=True, stdout=subprocess.PIPE).stdout
 
     file = folder / application / "application.db"
-    if not (file.parent / "filled").exists():
+    filled = file.with_name("filled.db")
+    if not filled.exists():
         file.parent.mkdir(parents=True, exist_ok=True)
         file.unlink(missing_ok=True)
         run(application, "fill", file)
-        (file.parent / "filled").touch()
-    pagefold("import", file, application)
+        pagefold("import", "--retire", file, application)
+        pagefold("export", application, filled)
+    else:
+        pagefold("import", filled, application)
     extension = str(programs / "libpagefold.so")
     run(application, "use", file, PAGEFOLD_EXTENSION=extension, PAGEFOLD_FILES=f"{file.name}={application}",
         PAGEFOLD_WRITERS="many")

@@ -204,7 +204,6 @@ impl Pagefold {
     pub fn client(&self, program: impl AsRef<std::ffi::OsStr>) -> Command {
         let mut command = Command::new(program);
         command.env("PAGEFOLD_URL", &self.url).current_dir(self.folder.path()).stdin(Stdio::null());
-        command.env("XDG_STATE_HOME", self.path(".state"));
         command
     }
 

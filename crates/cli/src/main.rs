@@ -7,7 +7,6 @@ mod each;
 mod inherited;
 #[allow(unsafe_code)]
 mod library;
-mod local_copy;
 mod log_queue;
 mod options;
 mod output;

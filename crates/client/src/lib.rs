@@ -31,7 +31,7 @@ mod write_predictor;
 pub use admin::Admin;
 pub use client::Client;
 pub use connection::{Connection, Target};
-pub use files::{Files, Place, Resolved, note, record};
+pub use files::{Asker, Existence, Files, Place, Resolved, note};
 pub use inspector::Inspector;
 pub use net::take_inherited_sockets;
 pub use pagefold_protocol::admin::{Activity, Info, Listing, LogEntry, NodeStatus, Status};

@@ -3,7 +3,8 @@
 //! It comes before SQLite's functions that open a database, and loads the extension at the first call. A SQLite that is
 //! built into the program never calls those, so it also comes before the C library's `open`, and refuses such a SQLite
 //! the files that Pagefold stands in for. Nor can the program remove or replace those, or start a child that is without this library.
-//! `journal/unchanged-programs.md` has the alternatives.
+//! When the program asks whether a listed file exists, the cluster answers.
+//! `journal/unchanged-programs.md` and `journal/listed-files.md` have the alternatives.
 
 #![allow(unsafe_code)]
 #![warn(clippy::undocumented_unsafe_blocks)]
@@ -11,8 +12,13 @@
 mod children;
 #[cfg(target_arch = "x86_64")]
 mod deep_binding;
+mod entry;
+mod existence;
+mod hearing;
 mod library;
+mod listings;
 mod local_files;
+mod looks;
 mod removal;
 mod setting;
 mod sqlite;

@@ -13,9 +13,10 @@ use crate::setting::FILES;
 
 const ADVICE: &str = "This program has its own copy of SQLite, bypasses the default VFS, or has cleared its \
     environment. Build it with the system's SQLite and let it keep the PAGEFOLD_ settings, \
-    or have it load libpagefold.so before it opens the file: docs/clients.md shows how in each language";
+    or have it load libpagefold.so before it opens the file: docs/unchanged-programs.md shows how in each language";
 
-/// Such a file may be no database at all, so tools that only read it or copy onto it are left alone.
+/// Such a file may be no database at all, so tools that only read it or copy onto it are left alone. So are SQLite's
+/// temporary files, which it makes with `O_EXCL`.
 const SQLITE_WRITES: c_int = libc::O_RDWR | libc::O_CLOEXEC;
 
 /// `mode` is optional in C. Linux's calling conventions pass it as if it were not, and the flags say whether it counts.
@@ -48,7 +49,9 @@ unsafe fn is_refused(path: *const c_char, flags: c_int) -> bool {
             "{} is to be the database {name}, and must not be opened as a local file. {ADVICE}",
             path.display()
         )),
-        Place::Refused(why) if flags & SQLITE_WRITES == SQLITE_WRITES => crate::complain(&why),
+        Place::Refused(why) if flags & (SQLITE_WRITES | libc::O_EXCL) == SQLITE_WRITES => {
+            crate::complain(&why)
+        }
         _ => return false,
     }
     // SAFETY: each thread has its own. After this error SQLite does not try again for reading alone.

@@ -6,6 +6,8 @@
 //! An alias is an absolute path, such as `/./home/ann/shop~7`, though there is no such file. SQLite names a super-journal
 //! after it, and writes that name into the journals of local files. After a crash, a program that does not find the
 //! super-journal there takes the commit for finished, and leaves the local file half written.
+//!
+//! The alias of a listed file is a spelling of its path, such as `/.//././/srv/app.db`, so a program can use it as that.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -23,6 +25,11 @@ const SLASH: &str = "\u{2215}";
 /// No local file's full name starts like this.
 const ROOT: &str = "/./";
 
+/// How the alias of a listed file starts. Its serial number follows, with `./` for each 1 and `/` for each 0.
+const SPELLED: &str = "/.//./";
+
+static SERIAL: AtomicU64 = AtomicU64::new(1);
+
 /// The folder of super-journals if the working directory can't be named. It outlasts a reboot.
 const SPARE_FOLDER: &str = "/var/tmp";
 
@@ -31,12 +38,17 @@ const LONGEST: usize = 490;
 
 /// A new alias. The name is checked first, since one with our own signs in it would come back as another database's.
 pub fn new(name: &str) -> Result<String, Failure> {
-    static SERIAL: AtomicU64 = AtomicU64::new(1);
     name.parse::<Name>().map_err(|why| Failure::new(ffi::CANTOPEN, why.to_string()))?;
     let file = format!("{}~{}", name.replace('/', SLASH), SERIAL.fetch_add(1, Ordering::Relaxed));
     let within = |folder: &str| format!("{ROOT}{}/{file}", folder.trim_start_matches('/'));
     let usual = env::current_dir().ok().and_then(|folder| folder.to_str().map(within));
     Ok(usual.filter(|alias| alias.len() <= LONGEST).unwrap_or_else(|| within(SPARE_FOLDER)))
+}
+
+/// A new alias for the listed file at this absolute path.
+pub fn of_file(file: &Path) -> Vec<u8> {
+    let serial = format!("{:b}", SERIAL.fetch_add(1, Ordering::Relaxed)).replace('1', "./").replace('0', "/");
+    [SPELLED.as_bytes(), serial.as_bytes(), file.as_os_str().as_encoded_bytes()].concat()
 }
 
 /// Makes a super-journal's folder again, if that has been removed. An open database can't be given another alias.
@@ -49,8 +61,8 @@ pub fn restore_folder(journal: &Path) -> io::Result<()> {
 
 /// Whether `name` is an alias, or that of a journal which is named after one.
 pub fn is_in(name: &[u8]) -> bool {
-    name.starts_with(ROOT.as_bytes())
-        && name.rsplit(|byte| *byte == b'/').next().is_some_and(|it| it.contains(&b'~'))
+    let has_serial = || name.rsplit(|byte| *byte == b'/').next().is_some_and(|it| it.contains(&b'~'));
+    name.starts_with(SPELLED.as_bytes()) || (name.starts_with(ROOT.as_bytes()) && has_serial())
 }
 
 /// The database that `text` stands for, if it has the form of an alias.

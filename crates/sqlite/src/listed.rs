@@ -1,91 +1,118 @@
-//! Opening the files that `PAGEFOLD_FILES` lists.
+//! Opening the files that `PAGEFOLD_FILES` lists. If the folder and the cluster disagree, the open fails.
 
-use std::cell::RefCell;
 use std::env;
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::ffi::{c_int, c_void};
+use std::mem::transmute;
+use std::path::{self, Path};
 
 use pagefold_callbacks::{During, Failure};
-use pagefold_client::{Connection, Files, Place, Resolved, note, record};
+use pagefold_client::note::{self, Contents};
+use pagefold_client::{Files, Place, Resolved, Writers};
 
+use crate::database::Database;
+use crate::open::{self, Parameters};
 use crate::{alias, ffi};
 
-thread_local! {
-    /// SQLite asks for a file's full name just before it opens the file, and then gives only our answer.
-    static OPENING: RefCell<Option<(String, PathBuf)>> = const { RefCell::new(None) };
-}
-
-/// The database that stands in for the file, or `None` for a local file.
-pub fn database(files: &Files, path: &Path) -> Result<Option<String>, Failure> {
-    let refuse = |why: String| Failure::new(ffi::CANTOPEN, why);
+/// What SQLite is to call the file, or `None` for a local file.
+pub fn alias(files: &Files, path: &Path) -> Result<Option<Vec<u8>>, Failure> {
     match files.place(path) {
-        Place::Pagefold(name) => {
-            let file = Resolved::new(path).path;
-            files.ensure_undisturbed(&file, &name).map_err(refuse)?;
-            _ = OPENING.try_with(|opening| opening.replace(Some((name.clone(), file))));
-            Ok(Some(name))
+        listed @ Place::Pagefold(_) => {
+            // A link on the way may be what lists the file.
+            let resolved = Some(Resolved::new(path).path).filter(|it| files.place(it) == listed);
+            let file = resolved.map_or_else(|| path::absolute(path), Ok);
+            Ok(Some(alias::of_file(&file.map_err(|error| refusal(error.to_string()))?)))
         }
-        Place::Refused(why) => Err(refuse(why)),
-        _ if !path.exists() && path.to_str().and_then(alias::database).is_some() => Err(refuse(format!(
-            "{} is what SQLite calls a connection's database, and no file; open the file that PAGEFOLD_FILES lists",
+        Place::Refused(why) => Err(refusal(why)),
+        _ if !path.exists() && path.to_str().and_then(alias::database).is_some() => Err(refusal(format!(
+            "{} is what SQLite calls a database that was opened by its URI, and no file; open that URI",
             path.display()
         ))),
         Place::Local | Place::Unlisted => Ok(None),
     }
 }
 
-/// Why this database must not be created for the file that is being opened: it would be empty, and the file's data is in another.
-///
-/// That is surely a mistake if the names differ only by the file's extension or stem, since an import of a folder and a pattern can
-/// each leave one out. Any other name may be meant to be new.
-pub fn why_not_create(name: &str) -> Option<String> {
-    let opening = OPENING.try_with(|opening| opening.borrow().clone()).ok()?;
-    let (_, file) = opening.filter(|(expected, _)| expected == name)?;
-    let (stem, extension) = (file.file_stem()?.to_str()?, file.extension()?.to_str()?);
-    let is_meant = |it: &String| name == format!("{it}.{extension}") || *it == format!("{name}/{stem}");
-    let imported = note::imported_as(&file).filter(is_meant)?;
-    Some(format!(
-        "{0} was imported as {imported}, so correct PAGEFOLD_FILES. To start with an empty {name} instead, run `echo moved >{0}`",
-        file.display()
-    ))
-}
-
-/// Told when a database has been opened. Under `pagefold run` its file then gets a note, if the folder allows.
-pub fn opened(files: &Files, name: &str, connection: &mut Connection) -> Result<(), Failure> {
-    let opening = OPENING.try_with(RefCell::take).ok().flatten().filter(|(expected, _)| expected == name);
-    let Some((_, file)) = opening else { return Ok(()) };
-    let since = files.deployed_at(&file);
-    if record::ensure_undisturbed(&file, connection.database(), since).is_err() {
-        // The process may only remember a database that has been dropped.
-        connection.look().map_err(|error| Failure::of(&error, During::Open))?;
-        record::ensure_undisturbed(&file, connection.database(), since)
-            .map_err(|why| Failure::new(ffi::CANTOPEN, why))?;
-    }
-    if !record::is_known(&file, connection.database(), since) {
-        warn_if_empty(&file, name, connection);
-    }
-    if env::var_os(Files::HOME).is_some() {
-        _ = note::leave(&file, name);
-    }
-    record::keep_if_new(&file, connection.database(), since);
-    Ok(())
-}
-
-/// For a file whose data is elsewhere. That may be meant, as when a release brings a developer's file along, so it is no error.
-fn warn_if_empty(file: &Path, name: &str, connection: &mut Connection) {
-    let (what, cure) = match note::imported_as(file) {
-        Some(other) if other != name => (format!("was imported as {other}"), "and correct PAGEFOLD_FILES"),
-        _ if note::is_local_database(file) => {
-            ("is still a local database".into(), "drop the empty one, and import the file with --retire")
-        }
-        _ => return,
+/// Opens the database of the listed file with this alias. Under `pagefold run` the file then has a note, if its folder allows.
+pub fn open(files: &Files, alias: &Path, uri: &dyn Parameters, flags: c_int) -> Result<Database, Failure> {
+    let file = Resolved::new(alias).path;
+    let path = file.display();
+    let Place::Pagefold(name) = files.place(alias) else {
+        return Err(refusal(format!("{path} has moved while it was being opened")));
     };
-    if connection.look().is_ok() && connection.page_count() == 0 {
-        _ = writeln!(
-            io::stderr(),
-            "pagefold: warning: {} {what}, and its data is not in {name}, which is empty and stands in for it. \
-             To use that data, stop the program, {cure}",
-            file.display()
-        );
+    // Nobody has taught a program that comes in through `PAGEFOLD_FILES` to retry.
+    let open = |why_not_create| open::database(&name, uri, flags, Writers::One, why_not_create);
+    match Contents::at(&file) {
+        Contents::Other => Err(refusal(format!(
+            "{path} is a local file, though the database {name} is to stand in for it. To use its data, run \
+             `pagefold import --retire {path} {name}`. If {name} has that already, move the file away"
+        ))),
+        Contents::Note(Some(noted)) if noted != name && files.is_anothers_note(&file, &noted) => {
+            Err(refusal(format!(
+                "{path} says that it has moved to {noted}, which PAGEFOLD_FILES gives to another file. A file that is \
+                 copied or moved does nothing to a database; use `pagefold fork` for that. Correct the patterns, or to go \
+                 on with {name} as it is, run `echo moved >{path}`"
+            )))
+        }
+        Contents::Note(noted) => {
+            let noted = noted.as_ref().unwrap_or(&name);
+            open(Some(&format!(
+                "{path} says that it has moved to {noted}, so check PAGEFOLD_URL and PAGEFOLD_FILES. To start with an \
+                 empty {name} instead, remove the file"
+            )))
+        }
+        Contents::Nothing => {
+            let mut database = open(None)?;
+            if let Some(why) = why_note_is_needed(&file, &name, uri) {
+                database.connection.look().map_err(|error| Failure::of(&error, During::Open))?;
+                // Another process of this machine may have set it up just now. That left its note first.
+                if database.connection.page_count() > 0 && note::is_missing(&file) {
+                    return Err(refusal(why));
+                }
+            }
+            if is_under_run() {
+                _ = note::leave(&file, &name);
+            }
+            Ok(database)
+        }
     }
+}
+
+/// Why a program must not be given this missing file's database if that has data.
+fn why_note_is_needed(file: &Path, name: &str, uri: &dyn Parameters) -> Option<String> {
+    let path = file.display();
+    if note::is_removed(file) {
+        return Some(format!(
+            "{path} has been removed or emptied, which does nothing to its database. Use `pagefold drop {name}` for \
+             that. To go on with the database as it is, run `echo moved >{path}`"
+        ));
+    }
+    let never_asks = env::var_os(Files::NEVER_ASKS).is_some_and(|it| it == "1");
+    // Any answer came from the servers in the environment.
+    let is_answered = || uri.text(c"url").is_none() && has_been_answered(file);
+    (is_under_run() && !never_asks && !is_answered()).then(|| {
+        format!(
+            "{name} has data, but {path} is missing, and the program may have taken it for new: it has listed the folder, \
+             or asks for files in a way that the cluster cannot answer, as Go does. Run `pagefold link` with the same \
+             patterns, and start it again. If it never asks whether a file exists, use `pagefold run --never-asks`"
+        )
+    })
+}
+
+fn is_under_run() -> bool {
+    env::var_os(Files::HOME).is_some()
+}
+
+/// Asks the library of `pagefold run`, which knows whether the cluster has answered each of the program's looks at the file.
+#[allow(unsafe_code)]
+fn has_been_answered(file: &Path) -> bool {
+    let path = file.as_os_str().as_encoded_bytes();
+    // SAFETY: `crates/preload/src/existence.rs` defines the function with this signature.
+    unsafe {
+        let found = libc::dlsym(libc::RTLD_DEFAULT, c"pagefold_has_answered".as_ptr());
+        let ask = transmute::<*mut c_void, Option<unsafe extern "C" fn(*const u8, usize) -> bool>>(found);
+        ask.is_some_and(|ask| ask(path.as_ptr(), path.len()))
+    }
+}
+
+fn refusal(why: String) -> Failure {
+    Failure::new(ffi::CANTOPEN, why)
 }

@@ -11,6 +11,7 @@ use std::sync::OnceLock;
 
 use pagefold_client::{Files, Place};
 
+use crate::alias;
 use crate::api::Api;
 use crate::ffi::{self, Vfs};
 use crate::file::guard;
@@ -44,7 +45,9 @@ unsafe extern "C" fn open(path: *const c_char, flags: c_int, mode: c_int) -> c_i
     let file = OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes());
     let verdict = guard(ffi::CANTOPEN, || {
         let files = FILES.get().filter(|files| files.may_list(file.as_bytes()) && !Path::new(file).is_dir());
-        let files = files.filter(|files| !files.is_journal_of_local(file.as_ref()));
+        // A super-journal is named after an alias, and must be a local file.
+        let files =
+            files.filter(|files| !alias::is_in(file.as_bytes()) && !files.is_journal_of_local(file.as_ref()));
         let Some(Place::Pagefold(name)) = files.map(|files| files.place(file)) else { return ffi::OK };
         let advice = "use a connection that was opened after the extension was loaded, with the default VFS";
         _ = writeln!(

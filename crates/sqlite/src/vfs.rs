@@ -17,7 +17,7 @@ use crate::open::{self, Parameters};
 use crate::{alias, busy_handler, listed};
 
 const NO_SUPER_JOURNAL: &str = "to commit to an attached database as well, SQLite needs a file in the \
-    working directory in which the database was opened; make that writable, or commit to each database separately";
+    working directory in which the database was opened, or beside a listed file; make that writable, or commit to each database separately";
 
 /// Our subclass of `sqlite3_vfs`.
 #[repr(C)]
@@ -144,18 +144,15 @@ unsafe extern "C" fn open(
             let open_locally = || Ok(((*local).open)(local, path, file, flags, granted));
             let Some(name) = optional(path) else { return open_locally() };
             if flags & ffi::OPEN_MAIN_DB != 0 {
+                let alias = OsStr::from_bytes(name.to_bytes()).as_ref();
                 let (name, uri) = (name.to_string_lossy(), Uri(api, path));
                 if open::stays_local(&name, &uri, files)? {
                     return open_locally();
                 }
-                // Nobody has taught a program that comes in through `PAGEFOLD_FILES` to retry.
-                let writers = if files.is_some() { Writers::One } else { Writers::Many };
-                let name = alias::or_name(&name);
-                let why_not_create = files.and_then(|_| listed::why_not_create(&name));
-                let mut database = open::database(&name, &uri, flags, writers, why_not_create.as_deref())?;
-                if let Some(files) = files {
-                    listed::opened(files, &name, &mut database.connection)?;
-                }
+                let database = match files {
+                    Some(files) => listed::open(files, alias, &uri, flags)?,
+                    None => open::database(&alias::or_name(&name), &uri, flags, Writers::Many, None)?,
+                };
                 if database.connection.is_read_only() {
                     flags = flags & !(ffi::OPEN_READWRITE | ffi::OPEN_CREATE) | ffi::OPEN_READONLY;
                 }
@@ -221,8 +218,7 @@ unsafe extern "C" fn full_pathname(
     // SAFETY: SQLite passes our VFS, a name and `room` writable bytes.
     unsafe {
         enter(vfs, |_, local, files| {
-            let answer = |name: &str| {
-                let name = alias::new(name)?;
+            let answer = |name: Vec<u8>| {
                 if name.len() >= room as usize {
                     return Err(Failure::new(ffi::CANTOPEN, "that name is too long for a database"));
                 }
@@ -232,11 +228,12 @@ unsafe extern "C" fn full_pathname(
             };
             let given = CStr::from_ptr(path).to_bytes();
             let name = match files {
-                Some(files) => listed::database(files, OsStr::from_bytes(given).as_ref())?,
+                Some(files) => listed::alias(files, OsStr::from_bytes(given).as_ref())?,
                 // An application may open again what `sqlite3_db_filename` told it.
-                None => (!open::is_path(given)).then(|| alias::or_name(&String::from_utf8_lossy(given))),
+                None if open::is_path(given) => None,
+                None => Some(alias::new(&alias::or_name(&String::from_utf8_lossy(given)))?.into()),
             };
-            name.map_or_else(|| Ok(((*local).full_pathname)(local, path, room, full)), |name| answer(&name))
+            name.map_or_else(|| Ok(((*local).full_pathname)(local, path, room, full)), answer)
         })
     }
 }

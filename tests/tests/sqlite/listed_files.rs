@@ -1,7 +1,6 @@
 //! One listed file is one database, and no other file is. Nothing that is done to the file is ignored in silence.
 
 use std::fs;
-use std::net::TcpListener;
 use std::process::Command;
 
 use pagefold_tests::{Pagefold, Sql, binary, connect, extension, output};
@@ -23,13 +22,13 @@ fn patterns(pagefold: &Pagefold) -> String {
     format!("shop.db=shop,{}/*.db=tenants/*", pagefold.path("tenants").display())
 }
 
-fn shell(pagefold: &Pagefold, files: &str, script: &str) -> Command {
+pub fn shell(pagefold: &Pagefold, files: &str, script: &str) -> Command {
     let mut command = pagefold.client(binary());
     command.args(["run", "--files", files, "--", "sh", "-ec", script]);
     command
 }
 
-fn rows(pagefold: &Pagefold, name: &str) -> i64 {
+pub fn rows(pagefold: &Pagefold, name: &str) -> i64 {
     pagefold.open(name).number("SELECT count(*) FROM t")
 }
 
@@ -37,11 +36,14 @@ fn rows(pagefold: &Pagefold, name: &str) -> i64 {
 fn a_file_of_the_same_name_in_another_folder_is_never_the_database() {
     let pagefold = moved();
     let backup = "sqlite3 shop.db '.backup backups/shop.db'";
-    assert!(complaint(&mut shell(&pagefold, "shop.db=shop", backup)).contains("not in PAGEFOLD_FILES"));
+    for files in ["shop.db=shop", "shop.db=shop,!*.db"] {
+        assert!(complaint(&mut shell(&pagefold, files, backup)).contains("/backups/shop.db=DATABASE"));
+    }
     let drill = format!(
         "{backup}; cd backups; sqlite3 shop.db 'DELETE FROM t'; sqlite3 ../shop.db 'SELECT n FROM t'"
     );
-    assert_eq!(output(&mut shell(&pagefold, "shop.db=shop,!*.db", &drill)), "1\n");
+    let files = format!("shop.db=shop,!{}/*", pagefold.path("backups").display());
+    assert_eq!(output(&mut shell(&pagefold, &files, &drill)), "1\n");
     assert_eq!(rows(&pagefold, "shop"), 1);
 }
 
@@ -63,44 +65,79 @@ fn a_pattern_that_names_files_otherwise_than_their_import_creates_no_empty_datab
         shell(&pagefold, files, &script)
     };
     let with_extension = format!("{}/*=tenants/*", pagefold.path("tenants").display());
-    assert!(complaint(&mut count(&with_extension, "tenants/ann.db")).contains("imported as tenants/ann,"));
+    assert!(complaint(&mut count(&with_extension, "tenants/ann.db")).contains("moved to tenants/ann,"));
     let by_folder = format!("{}/*/pay.db=tenants/*", pagefold.path("tenants").display());
-    assert!(
-        complaint(&mut count(&by_folder, "tenants/acme/pay.db")).contains("imported as tenants/acme/pay,")
-    );
-    assert!(!pagefold.command(&["list"]).contains("ann.db"));
+    assert!(complaint(&mut count(&by_folder, "tenants/acme/pay.db")).contains("moved to tenants/acme/pay,"));
+    assert!(complaint(&mut count("shop.db=shpo", "shop.db")).contains("moved to shop,"));
+    let list = pagefold.command(&["list"]);
+    assert!(!list.contains("ann.db") && !list.contains("shpo"), "{list}");
 
-    // A deployment that has such a database goes on with it, and one can be told to start with none.
+    // A deployment that has such a database can be told to go on with it, and another to start with none.
     pagefold.command(&["fork", "tenants/ann", "tenants/ann.db"]);
+    fs::write(pagefold.path("tenants/ann.db"), "moved\n").unwrap();
     assert_eq!(output(&mut count(&with_extension, "tenants/ann.db")), "1\n");
-    fs::write(pagefold.path("tenants/acme/pay.db"), "moved\n").unwrap();
+    output(&mut shell(&pagefold, &by_folder, "rm tenants/acme/pay.db"));
     assert_eq!(output(&mut count(&by_folder, "tenants/acme/pay.db")), "0\n");
 }
 
 #[test]
-fn a_file_that_was_never_imported_does_not_open_as_an_empty_database_in_silence() {
+fn a_local_database_in_a_listed_files_place_is_refused_until_it_is_retired_or_moved_away() {
     let pagefold = moved();
-    let layout = "for file in left copied; do sqlite3 tenants/acme/$file.db 'CREATE TABLE t(n)'; done";
+    let layout =
+        "for file in left copied; do sqlite3 tenants/$file.db 'CREATE TABLE t AS SELECT 7 AS n'; done";
     output(pagefold.client("sh").args(["-ec", layout]));
-    pagefold.command(&["import", "tenants/acme/copied.db", "tenants/acme/copied"]);
-    for (file, is_warned) in
-        [("left", true), ("left", false), ("copied", false), ("pay", false), ("new", false)]
-    {
-        let script = format!("sqlite3 tenants/acme/{file}.db 'CREATE TABLE IF NOT EXISTS t(n)'");
-        let result = shell(&pagefold, &patterns(&pagefold), &script).output().unwrap();
-        let said = String::from_utf8_lossy(&result.stderr);
-        assert!(
-            result.status.success() && said.contains("its data is not in") == is_warned,
-            "{file}: {said}"
-        );
+    pagefold.command(&["import", "tenants/copied.db", "tenants/copied"]);
+    let read = |name| {
+        shell(&pagefold, &patterns(&pagefold), &format!("sqlite3 tenants/{name}.db 'SELECT n FROM t'"))
+    };
+    for name in ["left", "copied"] {
+        assert!(complaint(&mut read(name)).contains("is a local file"), "{name}");
     }
+    assert!(!pagefold.command(&["list"]).contains("left"));
+    pagefold.command(&["import", "--retire", "tenants/left.db", "tenants/left"]);
+    output(&mut shell(&pagefold, &patterns(&pagefold), "mv tenants/copied.db backups/old"));
+    assert_eq!(["left", "copied"].map(|name| output(&mut read(name))), ["7\n", "7\n"]);
 }
 
 #[test]
-fn nor_does_one_that_was_imported_under_another_name() {
+fn a_file_that_a_program_outside_run_has_made_is_reported_at_the_next_open() {
+    let pagefold = Pagefold::serve();
+    set_up(&pagefold, &["old"]);
+    output(&mut shell(&pagefold, "named.db=named,*.db=*", "true"));
+    for file in ["named.db", "old.db", "new.db"] {
+        output(pagefold.client("sqlite3").args([file, "CREATE TABLE t AS SELECT 7 AS n"]));
+        let mut program =
+            shell(&pagefold, "named.db=named,*.db=*", &format!("sqlite3 {file} 'DELETE FROM t'"));
+        assert!(complaint(&mut program).contains("is a local file"), "{file}");
+        assert_eq!(output(pagefold.client("sqlite3").args([file, "SELECT n FROM t"])), "7\n");
+    }
+    assert_eq!(rows(&pagefold, "old"), 1);
+}
+
+#[test]
+fn a_connections_file_name_opens_its_database_and_lies_in_the_files_folder() {
     let pagefold = moved();
-    let result = shell(&pagefold, "shop.db=shpo", "sqlite3 shop.db 'PRAGMA user_version'").output().unwrap();
-    assert!(String::from_utf8_lossy(&result.stderr).contains("was imported as shop,"), "{result:?}");
+    let program = "if True:
+        import os, sqlite3
+        sqlite3.enable_shared_cache(True)
+        one = sqlite3.connect('tenants/ann.db')
+        [(_, _, path)] = one.execute('PRAGMA database_list')
+        assert os.path.normpath(path) == os.path.abspath('tenants/ann.db'), path
+        one.execute('INSERT INTO t VALUES (2)')
+        print(*sqlite3.connect(path).execute('SELECT count(*) FROM t'))";
+    let mut python = shell(&pagefold, &patterns(&pagefold), "/usr/bin/python3 -c \"$0\"");
+    assert_eq!(output(python.arg(program)), "(1,)\n");
+}
+
+#[test]
+fn a_listed_file_and_a_local_one_commit_together_among_databases() {
+    let pagefold = Pagefold::serve();
+    let script = "mkdir all; cd all
+        sqlite3 ann \"ATTACH 'a.cache' AS a; BEGIN; CREATE TABLE t AS SELECT 1; CREATE TABLE a.t(n); COMMIT\"
+        sqlite3 a.cache .tables; LC_ALL=C ls | xargs";
+    let files = format!("!*.cache,{}/*=*", pagefold.path("all").display());
+    assert_eq!(output(&mut shell(&pagefold, &files, script)), "t\na.cache ann\n");
+    assert_eq!(rows(&pagefold, "ann"), 1);
 }
 
 #[test]
@@ -113,7 +150,7 @@ fn a_file_that_is_kept_local_among_databases_can_be_written() {
         done
         sqlite3 delete.cache \"ATTACH 'truncate.cache' AS b; BEGIN; CREATE TABLE u(n); CREATE TABLE b.u(n); COMMIT\"
         sqlite3 ann-journal 'CREATE TABLE t AS SELECT 1 AS n'; LC_ALL=C ls | xargs";
-    let left = "ann-journal ann-journal.noted delete.cache persist.cache truncate.cache wal.cache\n";
+    let left = "ann-journal delete.cache persist.cache truncate.cache wal.cache\n";
     assert_eq!(output(&mut shell(&pagefold, &files, script)), left);
     for mode in ["delete", "truncate", "persist", "wal"] {
         let file = format!("tenants/jobs/{mode}.cache");
@@ -181,7 +218,6 @@ fn a_program_cannot_remove_or_replace_a_listed_file() {
         "mv old/a.db tenants/ann.db",
         "mv tenants/ann.db tenants/bob.db",
         "mv tenants/acme gone",
-        "mv old tenants/old",
         ": >shop.db",
         "tee shop.db",
         "cp old/a.db shop.db",
@@ -189,8 +225,10 @@ fn a_program_cannot_remove_or_replace_a_listed_file() {
     ] {
         assert!(complaint(&mut shell(&pagefold, &files, script)).contains("pagefold drop"), "{script}");
     }
-    let others = "mkdir tenants/a; echo >tenants/a/b; mv tenants/a tenants/c; mv old/a.db old/shop.db; rm -r tenants/c old";
+    let others = "mkdir tenants/a; echo >tenants/a/b; mv tenants/a tenants/c; cp old/a.db old/shop.db; rm -r tenants/c";
     output(&mut shell(&pagefold, &files, others));
+    let arrival = "mv old tenants/old; sqlite3 tenants/old/a.db 'SELECT n FROM t'";
+    assert!(complaint(&mut shell(&pagefold, &files, arrival)).contains("is a local file"));
 }
 
 #[test]
@@ -198,11 +236,11 @@ fn a_file_that_somebody_else_has_removed_or_replaced_is_not_opened_as_if_nothing
     let pagefold = moved();
     fs::remove_file(pagefold.path("shop.db")).unwrap();
     fs::copy(pagefold.path("shop.db.imported"), pagefold.path("tenants/ann.db")).unwrap();
-    for (file, what) in [("shop.db", "removed"), ("tenants/ann.db", "replaced")] {
+    for (file, what) in [("shop.db", "has been removed"), ("tenants/ann.db", "is a local file")] {
         let mut sqlite = pagefold.client("sqlite3");
         sqlite.args([":memory:", &format!(".load {}", extension().display()), &format!(".open {file}")]);
         let said = complaint(sqlite.arg("SELECT n FROM t").env("PAGEFOLD_FILES", patterns(&pagefold)));
-        assert!(said.contains(&format!("has been {what}")), "{said}");
+        assert!(said.contains(what), "{said}");
     }
 }
 
@@ -215,185 +253,12 @@ fn a_child_that_misses_pagefold_cannot_make_a_listed_file_on_a_new_machine() {
         format!("test ! -e shop.db; env -i {create} || {create}; ! env -i sqlite3 shop.db 'DROP TABLE t'");
     output(&mut shell(&pagefold, "shop.db=shop", &script));
     assert_eq!(rows(&pagefold, "shop"), 0);
-    assert!(!pagefold.path("shop.db-wal").exists());
 }
 
-#[test]
-fn a_program_on_a_new_machine_finds_its_file_if_and_only_if_its_database_has_been_set_up() {
-    let pagefold = Pagefold::serve();
-    let on = |machine: &str, script: &str| {
-        fs::create_dir(pagefold.path(machine)).unwrap();
-        let mut command = shell(&pagefold, "shop.db=shop", script);
-        command.current_dir(pagefold.path(machine));
-        command
-    };
-    let order = "test -e shop.db || sqlite3 shop.db 'DROP TABLE IF EXISTS t; CREATE TABLE t(n)'
-        sqlite3 shop.db 'INSERT INTO t VALUES (1)'";
-    output(&mut on("only-opens", "sqlite3 shop.db 'SELECT * FROM sqlite_schema'"));
-    output(&mut on("first", order));
-    output(&mut on("second", order));
-    assert_eq!(rows(&pagefold, "shop"), 2);
-
-    // The cluster could be back by the time that the program had decided.
-    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let url = format!("pagefold://{}", silent.local_addr().unwrap());
-    let mut cut_off = on("cut-off", "touch started");
-    assert!(complaint(cut_off.env("PAGEFOLD_URL", url).env("PAGEFOLD_TIMEOUT", "1")).contains("echo moved"));
-    assert!(!pagefold.path("cut-off/started").exists());
-}
-
-#[test]
-fn so_does_one_that_has_yet_to_make_the_files_folder() {
-    let pagefold = Pagefold::serve();
-    let order = "mkdir -p data
-        test -e data/shop.db || sqlite3 data/shop.db 'DROP TABLE IF EXISTS t; CREATE TABLE t(n)'
-        sqlite3 data/shop.db 'INSERT INTO t VALUES (1)'";
-    for machine in ["first", "second"].map(|name| pagefold.path(name)) {
-        fs::create_dir(&machine).unwrap();
-        let files = format!("{}/data/shop.db=shop", machine.display());
-        output(shell(&pagefold, &files, order).current_dir(machine));
-    }
-    assert_eq!(rows(&pagefold, "shop"), 2);
-}
-
-fn set_up(pagefold: &Pagefold, names: &[&str]) {
+pub fn set_up(pagefold: &Pagefold, names: &[&str]) {
     for name in names {
         pagefold.open(name).run("CREATE TABLE t AS SELECT 1 AS n");
     }
-}
-
-#[test]
-fn so_does_one_whose_files_a_star_matches() {
-    let pagefold = Pagefold::serve();
-    set_up(&pagefold, &["tenants/ann", "tenants/acme/pay"]);
-    pagefold.open("tenants/empty").number("SELECT count(*) FROM sqlite_schema");
-    let files = |machine| format!("{}/*.db=tenants/*", pagefold.path(machine).display());
-    let order =
-        "mkdir -p first/acme; for file in first/ann.db first/acme/pay.db first/empty.db first/new.db; do
-        test -e $file || sqlite3 $file 'DROP TABLE IF EXISTS t; CREATE TABLE t AS SELECT 1 AS n'
-        sqlite3 $file 'INSERT INTO t VALUES (2)'
-    done";
-    output(&mut shell(&pagefold, &files("first"), order));
-    output(&mut shell(&pagefold, &files("second"), &order.replace("first", "second")));
-    for name in ["ann", "acme/pay", "empty", "new"] {
-        assert_eq!(rows(&pagefold, &format!("tenants/{name}")), 3, "{name}");
-    }
-
-    // Only a machine that has its files can start the program in an outage.
-    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    let cut_off = |machine| {
-        let mut command = shell(&pagefold, &files(machine), "true");
-        command.env("PAGEFOLD_URL", format!("pagefold://{}", silent.local_addr().unwrap()));
-        command.env("PAGEFOLD_TIMEOUT", "1");
-        command
-    };
-    assert!(complaint(&mut cut_off("third")).contains("which databases exist"));
-    assert!(cut_off("second").output().unwrap().status.success());
-}
-
-#[test]
-fn no_database_gets_a_second_file_from_another_pattern() {
-    let pagefold = moved();
-    set_up(&pagefold, &["either", "logs/ann"]);
-    let files = format!("*.sqlite=*,*.db=*,{}/*.db=logs/*", pagefold.path("backups").display());
-    let result = shell(&pagefold, &files, "ls *.db backups/*.db; ! ls *.sqlite").output().unwrap();
-    assert!(result.status.success() && result.stdout == b"backups/ann.db\nshop.db\n", "{result:?}");
-    assert!(
-        String::from_utf8_lossy(&result.stderr).contains("either exists, but more than one"),
-        "{result:?}"
-    );
-
-    let files = format!("{0}/all/*.db=*,{0}/logs/*.db=logs/*", pagefold.path("new").display());
-    assert_eq!(output(&mut shell(&pagefold, &files, "find new -path '*/logs/*.db'")), "new/logs/ann.db\n");
-}
-
-#[test]
-fn a_tenant_whose_name_ends_as_a_journals_gets_its_note() {
-    let pagefold = Pagefold::serve();
-    set_up(&pagefold, &["t/a.cache-journal", "t/city-journal", "t/city-wal"]);
-    let found = |folder: &str, rest: &str| {
-        let files = format!("!*.cache,{}/{rest}=t/*", pagefold.path(folder).display());
-        output(&mut shell(
-            &pagefold,
-            &files,
-            &format!("find {folder} -name '*.noted' | LC_ALL=C sort | xargs"),
-        ))
-    };
-    assert_eq!(found("a", "*/app.db"), "a/city-journal/app.db.noted a/city-wal/app.db.noted\n");
-    assert_eq!(found("b", "*"), "b/city-journal.noted\n");
-}
-
-#[test]
-fn a_program_starts_in_an_outage_however_deep_its_pattern_puts_its_notes() {
-    let pagefold = Pagefold::serve();
-    set_up(&pagefold, &["t/ann"]);
-    let mut start =
-        shell(&pagefold, &format!("{}/*/var/lib/app.db=t/*", pagefold.path("srv").display()), "true");
-    output(&mut start);
-    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    start
-        .env("PAGEFOLD_URL", format!("pagefold://{}", silent.local_addr().unwrap()))
-        .env("PAGEFOLD_TIMEOUT", "1");
-    let result = start.output().unwrap();
-    assert!(result.status.success(), "{result:?}");
-}
-
-#[test]
-fn a_program_starts_in_an_outage_on_notes_that_were_written_by_hand() {
-    let pagefold = Pagefold::serve();
-    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
-    for (folder, layout, starts) in [
-        ("advised", "echo moved >ann", true),
-        ("signed", "echo gone >ann; touch ann.noted", true),
-        ("unrelated", "echo started >log", false),
-        ("emptied", "touch ann ann.noted", false),
-    ] {
-        output(pagefold.client("sh").args(["-ec", &format!("mkdir {folder}; cd {folder}; {layout}")]));
-        let result = shell(&pagefold, &format!("{}/*=t/*", pagefold.path(folder).display()), "true")
-            .env("PAGEFOLD_URL", format!("pagefold://{}", silent.local_addr().unwrap()))
-            .env("PAGEFOLD_TIMEOUT", "1")
-            .output()
-            .unwrap();
-        assert_eq!(result.status.success(), starts, "{folder}: {result:?}");
-    }
-}
-
-#[test]
-fn a_machine_that_has_some_tenants_is_told_how_many_others_it_is_given() {
-    let pagefold = moved();
-    set_up(&pagefold, &["tenants/bob", "tenants/eve"]);
-    pagefold.open("tenants/empty").number("SELECT count(*) FROM sqlite_schema");
-    let said = |folder: &str| {
-        let files = format!("{}/*.db=tenants/*", pagefold.path(folder).display());
-        let result = shell(&pagefold, &files, &format!("test -s {folder}/bob.db")).output().unwrap();
-        assert!(result.status.success(), "{result:?}");
-        String::from_utf8(result.stderr).unwrap()
-    };
-    let first = said("tenants");
-    assert!(first.contains("Files added: 2"), "{first}");
-    for folder in ["tenants", "new"] {
-        assert!(!said(folder).contains("Files added"), "{folder}");
-    }
-}
-
-#[test]
-fn no_name_of_a_database_puts_a_note_in_the_way_of_another_file() {
-    let pagefold = Pagefold::serve();
-    let names =
-        ["ann", "ann/x", "bob.noted", "bob-wal/x", "../out", "", "kept", "log", "folder", "link", "a.cache"];
-    for name in names {
-        set_up(&pagefold, &[&format!("t/{name}")]);
-    }
-    let layout =
-        "mkdir -p t/folder; echo mine >t/log; ln -s ../target t/link; sqlite3 t/kept 'CREATE TABLE mine(n)'";
-    output(pagefold.client("sh").args(["-ec", layout]));
-    let kept = fs::read(pagefold.path("t/kept")).unwrap();
-    let files = format!("!*.cache,{}/*=t/*", pagefold.path("t").display());
-    let found =
-        output(&mut shell(&pagefold, &files, "find t -mindepth 1 | LC_ALL=C sort | xargs; cat t/log"));
-    assert_eq!(found, "t/ann t/ann.noted t/folder t/kept t/link t/log\nmine\n");
-    assert_eq!(fs::read(pagefold.path("t/kept")).unwrap(), kept);
-    assert!(!pagefold.path("out").exists() && !pagefold.path("target").exists());
 }
 
 #[test]
@@ -406,70 +271,14 @@ fn a_file_may_be_given_a_fork_though_a_star_matches_its_former_database() {
 }
 
 #[test]
-fn a_program_that_has_changed_its_user_can_mark_an_early_note_as_opened() {
-    let pagefold = Pagefold::serve();
-    set_up(&pagefold, &["shop"]);
-    output(&mut shell(&pagefold, "app.db=shop", "mkdir var; chmod a-w app.db.noted"));
-    output(pagefold.client("sqlite3").args(["var/app.db", "CREATE TABLE mine(n)"]));
-    // Without this capability root can't write the sign either, as if it were another user's.
-    let script = "limited='setpriv --bounding-set -dac_override'; $limited true 2>/dev/null || limited=
-        $limited sqlite3 app.db 'SELECT n FROM t'; sqlite3 var/app.db 'SELECT count(*) FROM mine'";
-    assert_eq!(output(&mut shell(&pagefold, "app.db=shop", script)), "1\n0\n");
-}
-
-#[test]
-fn another_users_link_does_not_lead_roots_notes_into_a_folder_of_roots() {
-    use std::os::unix::fs::{lchown, symlink};
-
-    let pagefold = Pagefold::serve();
-    set_up(&pagefold, &["tenants/ann"]);
-    fs::create_dir(pagefold.path("etc")).unwrap();
-    symlink("etc", pagefold.path("tenants")).unwrap();
-    // Only root can give a link away.
-    if lchown(pagefold.path("tenants"), Some(54321), None).is_ok() {
-        let files = format!("{}/*=tenants/*", pagefold.path("tenants").display());
-        assert_eq!(output(&mut shell(&pagefold, &files, "ls etc")), "");
-    }
-}
-
-#[test]
-fn what_root_makes_for_a_note_belongs_to_the_owner_of_the_folder_and_nothing_else_does() {
-    use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
-
-    let pagefold = Pagefold::serve();
-    output(&mut shell(&pagefold, "shop.db=shop", "sqlite3 shop.db 'CREATE TABLE t(n)'"));
-    let site = pagefold.path("site");
-    fs::create_dir(&site).unwrap();
-    // Only root can give a folder away.
-    if chown(&site, Some(54321), Some(54322)).is_err() {
-        return;
-    }
-    fs::set_permissions(site.parent().unwrap(), fs::Permissions::from_mode(0o755)).unwrap();
-    let owner = |name| site.join(name).metadata().map(|it| (it.uid(), it.gid())).unwrap();
-    let run =
-        |name, script| output(&mut shell(&pagefold, &format!("{}/{name}=shop", site.display()), script));
-    run("data/app.db", "touch site/by-program");
-    for name in ["data", "data/app.db", "data/app.db.noted"] {
-        assert_eq!(owner(name), (54321, 54322), "{name}");
-    }
-    assert_eq!(owner("by-program").0, 0);
-    symlink("by-program", site.join("planted.db")).unwrap();
-    run("planted.db", "true");
-    assert_eq!(owner("by-program").0, 0);
-}
-
-#[test]
-fn a_note_that_no_program_has_opened_does_not_hide_a_wrong_pattern() {
+fn a_note_does_not_hide_a_wrong_pattern() {
     let pagefold = Pagefold::serve();
     output(pagefold.client("sh").args(["-ec", "mkdir var; sqlite3 var/app.db 'CREATE TABLE t(n)'"]));
     pagefold.command(&["import", "var/app.db", "shop"]);
-    let order = "sqlite3 var/app.db 'INSERT INTO t VALUES (1)'";
-    for _ in 0..2 {
-        assert!(complaint(&mut shell(&pagefold, "app.db=shop", order)).contains("=DATABASE"));
+    for before in ["true", "sqlite3 app.db 'SELECT * FROM t'"] {
+        let order = format!("{before}; sqlite3 var/app.db 'INSERT INTO t VALUES (1)'");
+        assert!(complaint(&mut shell(&pagefold, "app.db=shop", &order)).contains("=DATABASE"));
     }
-    // Once the listed file is in use, the other is just another file.
-    output(&mut shell(&pagefold, "app.db=shop", &format!("sqlite3 app.db 'SELECT * FROM t'; {order}")));
-    assert_eq!(rows(&pagefold, "shop"), 0);
 }
 
 #[test]
@@ -484,34 +293,15 @@ fn the_connection_that_loaded_the_extension_cannot_write_a_listed_file_locally()
 }
 
 #[test]
-fn removing_or_replacing_a_file_that_was_never_imported_is_noticed_at_the_next_open() {
-    let pagefold = Pagefold::serve();
-    let open = || shell(&pagefold, "shop.db=shop", "sqlite3 shop.db 'CREATE TABLE IF NOT EXISTS t(n)'");
-    output(&mut open());
-    fs::remove_file(pagefold.path("shop.db")).unwrap();
-    assert!(complaint(&mut open()).contains("has been removed"));
-    output(pagefold.client("sh").args(["-c", "sqlite3 new 'CREATE TABLE t(n)'; mv new shop.db"]));
-    assert!(complaint(&mut open()).contains("has been replaced"));
-    output(pagefold.client("rm").args(["shop.db", "shop.db.noted"]));
-    assert!(complaint(&mut open()).contains("has been removed"));
-    fs::write(pagefold.path("shop.db"), "moved\n").unwrap();
-    output(&mut open());
-}
-
-#[test]
-fn removing_a_whole_folder_is_noticed_until_its_database_is_dropped() {
+fn a_note_whose_database_was_dropped_creates_nothing_and_can_be_removed() {
     let pagefold = moved();
-    let open = |file: &str| {
-        let script = format!("mkdir -p tenants/acme; sqlite3 tenants/acme/{file} 'CREATE TABLE t(n)'");
-        shell(&pagefold, &patterns(&pagefold), &script)
-    };
-    output(&mut open("new.db"));
-    fs::remove_dir_all(pagefold.path("tenants")).unwrap();
-    for name in ["new", "pay"] {
-        assert!(complaint(&mut open(&format!("{name}.db"))).contains("has been removed"), "{name}");
-        pagefold.command(&["drop", "--yes", &format!("tenants/acme/{name}")]);
-        output(&mut open(&format!("{name}.db")));
-    }
+    let run = |script: &str| shell(&pagefold, &patterns(&pagefold), script);
+    let sign_up = "sqlite3 tenants/ann.db 'CREATE TABLE t(n)'";
+    pagefold.command(&["drop", "--yes", "tenants/ann"]);
+    assert!(complaint(&mut run(sign_up)).contains("remove the file"));
+    assert!(!pagefold.command(&["list"]).contains("tenants/ann"));
+    output(&mut run(&format!("rm tenants/ann.db; {sign_up}")));
+    assert_eq!(rows(&pagefold, "tenants/ann"), 0);
 }
 
 #[test]
@@ -524,37 +314,14 @@ fn a_deployment_may_make_the_programs_folder_anew() {
         program.current_dir(pagefold.path("app"));
         program
     };
-    for contents in ["", "cp seed app/app.db", "cp seed app/app.db", "", ""] {
-        // Files are dated by a coarse clock.
-        output(pagefold.client("sh").args(["-ec", &format!("sleep 0.1; rm -rf app; mkdir app; {contents}")]));
-        if pagefold.path("app").metadata().unwrap().created().is_err() {
-            return eprintln!("this file system does not say when a folder was made");
-        }
-        output(&mut open());
-    }
-    assert_eq!(rows(&pagefold, "shop"), 5);
-    output(pagefold.client("sh").args(["-c", "rm app/*"]));
-    assert!(complaint(&mut open()).contains("has been removed"));
-}
-
-#[test]
-fn a_record_is_never_written_through_a_link_or_among_another_users_folders() {
-    let pagefold = Pagefold::serve();
-    output(pagefold.client("sqlite3").args(["app.db", "CREATE TABLE t(n)"]));
-    pagefold.command(&["import", "app.db", "a"]);
-    let plant = "echo precious >victim; ln -sf $PWD/victim .state/pagefold/files/*";
-    output(pagefold.client("sh").args(["-ec", plant]));
-    pagefold.command(&["import", "app.db", "b"]);
-    assert_eq!(fs::read_to_string(pagefold.path("victim")).unwrap(), "precious\n");
-
-    let home = pagefold.path("ann");
-    fs::create_dir(&home).unwrap();
-    // Only root can give a folder away, or could write there.
-    if std::os::unix::fs::chown(&home, Some(54321), None).is_ok() {
-        let mut import = pagefold.client(binary());
-        output(import.args(["import", "app.db", "c"]).env_remove("XDG_STATE_HOME").env("HOME", &home));
-        assert_eq!(fs::read_dir(home).unwrap().count(), 0);
-    }
+    let deploy = |contents: &str| {
+        output(pagefold.client("sh").args(["-ec", &format!("rm -rf app; mkdir app; {contents}")]));
+        open()
+    };
+    output(&mut deploy(""));
+    assert!(complaint(&mut deploy("cp seed app/app.db")).contains("is a local file"));
+    output(&mut deploy(""));
+    assert_eq!(rows(&pagefold, "shop"), 2);
 }
 
 #[test]
@@ -580,7 +347,7 @@ fn a_file_that_was_imported_and_not_retired_may_be_deleted_but_not_changed() {
         output(pagefold.client("sh").args(["-ec", &layout]));
         pagefold.command(&["import", &file, name]);
         output(pagefold.client("sh").args(["-ec", change]));
-        assert!(complaint(&mut open()).contains("has been replaced or written"), "{change}");
+        assert!(complaint(&mut open()).contains("is a local file"), "{change}");
         fs::remove_file(pagefold.path(&file)).unwrap();
         output(&mut open());
     }
@@ -621,31 +388,20 @@ fn a_file_can_be_imported_though_a_program_was_run_before_it_was_there() {
 }
 
 #[test]
-fn the_sign_beside_a_note_never_becomes_a_database() {
-    let pagefold = Pagefold::serve();
-    for files in ["*=tenants/*", "*.db=tenants/*"] {
-        let script =
-            "for file in ann.db ann.db.noted; do sqlite3 $file 'CREATE TABLE IF NOT EXISTS t(n)'; done";
-        assert!(complaint(&mut shell(&pagefold, files, script)).contains("is no database"), "{files}");
-    }
-}
-
-#[test]
 fn a_template_that_a_program_copies_to_a_new_listed_file_is_not_ignored() {
     let pagefold = moved();
     let files = patterns(&pagefold);
-    for (template, file) in [("shop.db.imported", "tenants/bob.db"), ("tenants/ann.db", "tenants/cy.db")] {
+    for (template, file, why) in [
+        ("shop.db.imported", "tenants/bob.db", "is a local file"),
+        ("tenants/ann.db", "tenants/cy.db", "copied or moved"),
+    ] {
         let script = format!("cp -p {template} {file}; sqlite3 {file} 'CREATE TABLE IF NOT EXISTS t(n)'");
-        assert!(
-            complaint(&mut shell(&pagefold, &files, &script)).contains("has been replaced"),
-            "{template}"
-        );
+        assert!(complaint(&mut shell(&pagefold, &files, &script)).contains(why), "{template}");
     }
     let by_stream =
         "tee tenants/ed.db <shop.db.imported >/dev/null; sqlite3 tenants/ed.db 'CREATE TABLE t(n)'";
-    assert!(complaint(&mut shell(&pagefold, &files, by_stream)).contains("has been replaced"));
+    assert!(complaint(&mut shell(&pagefold, &files, by_stream)).contains("is a local file"));
     output(&mut shell(&pagefold, &files, "touch tenants/di.db; sqlite3 tenants/di.db 'CREATE TABLE t(n)'"));
-    assert!(!pagefold.path("tenants/di.db-wal").exists());
     pagefold.command(&["import", "--retire", "tenants/bob.db", "tenants/bob"]);
     assert_eq!(output(&mut shell(&pagefold, &files, "sqlite3 tenants/bob.db 'SELECT n FROM t'")), "1\n");
 }
@@ -653,21 +409,23 @@ fn a_template_that_a_program_copies_to_a_new_listed_file_is_not_ignored() {
 #[test]
 fn a_program_that_was_started_by_way_of_a_link_follows_it_to_the_next_release() {
     let pagefold = moved();
-    let layout = "chmod o-w .; mkdir 1 2 3 4; cp shop.db.imported 2/shop.db; ln -s ../shop.db 4; ln -s 1 live; ln -s 1 current";
+    let layout =
+        "chmod o-w .; mkdir 1 2 3 4; cp shop.db 2; ln -s ../shop.db 4; ln -s 1 live; ln -s 1 current";
     output(pagefold.client("sh").args(["-ec", layout]));
     let deployments = "top=${0%/*}; add() { sqlite3 $1/shop.db 'INSERT INTO t VALUES (2)'; }
         for release in 2 3 4; do add .; ln -sfn $release $0; add $0; done
         sqlite3 $0/shop.db \".backup $top/backups/shop.db\"; sqlite3 $top/backups/shop.db 'DELETE FROM t'";
+    let files = format!("shop.db=shop,!{}/*", pagefold.path("backups").display());
     // As from a shell, and as from a supervisor.
     for (link, pwd, total) in [("live", pagefold.path("live"), 7), ("current", "".into(), 13)] {
-        let mut program = shell(&pagefold, "shop.db=shop,!*", deployments);
+        let mut program = shell(&pagefold, &files, deployments);
         output(program.arg(pagefold.path(link)).current_dir(pagefold.path(link)).env("PWD", pwd));
         assert_eq!(rows(&pagefold, "shop"), total);
     }
 
     // That link goes wherever the program does.
     let drill = "cd backups; sqlite3 shop.db 'DELETE FROM t'";
-    output(shell(&pagefold, "shop.db=shop,!*", drill).env("PWD", "/proc/self/cwd"));
+    output(shell(&pagefold, &files, drill).env("PWD", "/proc/self/cwd"));
     assert_eq!(rows(&pagefold, "shop"), 13);
 }
 
@@ -689,18 +447,17 @@ fn a_release_that_cannot_be_known_as_one_is_refused_its_file_and_never_writes_it
         program.arg(pagefold.path(link)).current_dir(pagefold.path(link)).env("PWD", pwd);
         assert!(complaint(&mut program).contains("/2/shop.db=DATABASE"), "{link}: {deployment}");
     }
-    // A whole path has left this release too, but a backup beside the releases is just another file.
+    // A whole path has left this release too.
     let files = format!("{}/shop.db=shop,!*", pagefold.path("live").display());
     assert!(
         complaint(&mut shell(&pagefold, &files, &format!("cd 2; {insert}"))).contains("/2/shop.db=DATABASE")
     );
-    output(&mut shell(&pagefold, &files, "cd live; sqlite3 shop.db '.backup ../backups/shop.db'"));
     assert_eq!(output(pagefold.client("sqlite3").args(["2/shop.db", "SELECT count(*) FROM t"])), "1\n");
     assert_eq!(rows(&pagefold, "shop"), 1);
 }
 
 #[test]
-fn a_file_of_the_same_name_outside_the_programs_folder_stays_local() {
+fn a_file_of_the_same_name_outside_the_programs_folder_stays_local_if_a_whole_path_says_so() {
     let pagefold = moved();
     let layout =
         "mkdir -p srv/app srv/copies srv/2027 var/backups tmp/app; cp shop.db srv/app; touch srv/app/main.py
@@ -713,37 +470,32 @@ fn a_file_of_the_same_name_outside_the_programs_folder_stays_local() {
             sqlite3 shop.db \".backup $to/shop.db\"; rm $to/shop.db; sqlite3 shop.db \"VACUUM INTO '$to/shop.db'\"
             (cd $to; sqlite3 shop.db 'DELETE FROM t RETURNING n'; rm shop.db)
         done";
-    for files in ["shop.db=shop,!*".into(), format!("{}/*.db=*,!*", pagefold.path("app").display())] {
+    let local = format!("!{}/*", pagefold.path("").display());
+    for files in
+        [format!("shop.db=shop,{local}"), format!("{}/*.db=*,{local}", pagefold.path("app").display())]
+    {
         assert_eq!(run(&files, drills), "1\n1\n1\n", "{files}");
     }
-    assert_eq!(run("shop.db=shop", "sqlite3 ../../tmp/app/shop.db 'DELETE FROM t RETURNING n'"), "1\n");
+    assert_eq!(
+        run(&format!("shop.db=shop,{local}"), "sqlite3 ../../tmp/app/shop.db 'DELETE FROM t RETURNING n'"),
+        "1\n"
+    );
     assert_eq!(rows(&pagefold, "shop"), 1);
 }
 
 #[test]
-fn a_volume_of_backups_is_no_release_for_having_what_any_volume_has() {
-    let pagefold = moved();
-    let layout =
-        "for it in volume backups; do mkdir -p $it/lost+found; touch $it/.gitkeep; done; cp shop.db volume";
-    output(pagefold.client("sh").args(["-ec", layout]));
-    let backup = "sqlite3 shop.db '.backup ../backups/shop.db'";
-    output(shell(&pagefold, "shop.db=shop,!*", backup).current_dir(pagefold.path("volume")));
-    assert_eq!(output(pagefold.client("sqlite3").args(["backups/shop.db", "SELECT n FROM t"])), "1\n");
-}
-
-#[test]
-fn a_program_is_no_release_of_its_volume_of_data_for_having_the_same_folders() {
+fn a_name_that_is_kept_local_before_a_pattern_stays_local_in_every_folder() {
     let pagefold = moved();
     let layout = "mkdir -p mnt/volume/uploads srv/app/uploads; ln -s mnt/volume link; touch srv/app/main.py";
     output(pagefold.client("sh").args(["-ec", layout]));
-    let files = format!("{}/*.db=*,!cache.db", pagefold.path("link").display());
+    let files = format!("!cache.db,{}/*.db=*", pagefold.path("link").display());
     let create = "sqlite3 cache.db 'CREATE TABLE t AS SELECT 1 AS n'";
     output(shell(&pagefold, &files, create).current_dir(pagefold.path("srv/app")));
     assert_eq!(output(pagefold.client("sqlite3").args(["srv/app/cache.db", "SELECT n FROM t"])), "1\n");
 }
 
 #[test]
-fn another_release_is_known_by_its_name_its_files_or_a_link_and_is_never_written_locally() {
+fn another_release_is_never_written_locally() {
     let pagefold = moved();
     let insert = "sqlite3 $0/shop.db 'INSERT INTO t VALUES (2)'";
     let program = "touch $1/main.py $2/main.py";
@@ -759,6 +511,8 @@ fn another_release_is_known_by_its_name_its_files_or_a_link_and_is_never_written
         ("2", "1", "ln -s $1 live", "TOP/live/*.db=*", "$0"),
         ("blue", "green", "ln -s $1 live; touch $1/main.py $2/main.py", "TOP/live/*.db=*", "/"),
         // The releases do not lie side by side.
+        ("blue/app", "green/app", "ln -s $1 live", "TOP/live/shop.db=shop", "/"),
+        ("blue/app", "green/app", "ln -s $1 live", "TOP/live/*.db=*", "/"),
         (
             "blue/app",
             "green/app",
@@ -807,27 +561,28 @@ with open('all/ann', 'r+') as note:
     except PermissionError: print('refused')
 ";
     let files = format!("{}/*=tenants/*", pagefold.path("all").display());
-    let script = "mkdir all; echo moved >all/ann; /usr/bin/python3 -c \"$0\" 2>&1 | tail -n 1";
+    set_up(&pagefold, &["tenants/ann"]);
+    let script = "mkdir all; test -e all/ann; /usr/bin/python3 -c \"$0\" 2>&1 | tail -n 1";
     assert_eq!(output(shell(&pagefold, &files, script).arg(program)), "refused\n");
 }
 
 #[test]
-fn a_log_can_be_rotated_among_databases_that_still_cannot_be_removed() {
+fn logs_and_lock_files_come_and_go_among_databases_that_still_cannot_be_removed() {
     let pagefold = Pagefold::serve();
-    let layout =
-        "mkdir all; cd all; seq 9 >early.log; head -c 1024 /dev/zero >full.log; echo see the wiki >ann
-        sqlite3 bob 'CREATE TABLE t(n)'; seq 9 >shop.db";
+    set_up(&pagefold, &["tenants/ann", "tenants/elsewhere", "tenants/touched"]);
+    let layout = "mkdir all; cd all; seq 9 >early.log; head -c 1024 /dev/zero >full.log; echo moved >ann; touch touched";
     output(pagefold.client("sh").args(["-ec", layout]));
-    let files = format!("{0}/shop.db=shop,{0}/*=tenants/*", pagefold.path("all").display());
+    let files = format!("{}/*=tenants/*", pagefold.path("all").display());
     let run = |script: &str| shell(&pagefold, &files, &format!("cd all; {script}"));
     let rotate = "for n in 1 2 3; do echo $n >app.log; echo $n >app.log; mv app.log old.log; done
-        cat old.log; rm old.log; mv full.log early.log; mv early.log ..; ls -d *log* 2>/dev/null || true";
-    assert_eq!(output(&mut run(rotate)), "3\n");
+        touch app.lock; rm app.lock; rm -f app.lock
+        cat old.log; rm old.log; mv full.log early.log; mv early.log ..; LC_ALL=C ls | xargs";
+    assert_eq!(output(&mut run(rotate)), "3\nann touched\n");
 
-    output(&mut run(
-        "sqlite3 cy 'CREATE TABLE t(n)'; touch di; echo moved >ed; echo a >app.log; seq 9 >flo; sqlite3 flo 'CREATE TABLE t(n)'",
-    ));
-    for file in ["ann", "bob", "cy", "di", "ed", "flo", "shop.db"] {
+    output(&mut run("sqlite3 cy 'CREATE TABLE t(n)'; echo a >app.log"));
+    // It may stand for a database that has only been opened on other machines.
+    assert!(complaint(&mut run("unlink elsewhere")).contains("pagefold drop"));
+    for file in ["ann", "cy", "touched"] {
         for script in [
             format!("rm {file}"),
             format!("mv {file} new"),
@@ -837,8 +592,6 @@ fn a_log_can_be_rotated_among_databases_that_still_cannot_be_removed() {
             assert!(complaint(&mut run(&script)).contains("pagefold drop"), "{script}");
         }
     }
-    // It may stand for a database that has only been opened on other machines.
-    assert!(complaint(&mut run("unlink missing")).contains("pagefold drop"));
 }
 
 #[test]
@@ -846,7 +599,7 @@ fn a_child_that_is_given_the_patterns_and_not_their_home_takes_no_copy_for_the_d
     let pagefold = moved();
     let drill = "cp shop.db.imported backups/shop.db; cd backups
         env -i PAGEFOLD_URL=$PAGEFOLD_URL PAGEFOLD_FILES=shop.db=shop sh -ec \"
-            sqlite3 shop.db 'DELETE FROM t'; sqlite3 ../shop.db 'INSERT INTO t VALUES (2)'\"";
+            sqlite3 shop.db 'DELETE FROM t' && exit 1; sqlite3 ../shop.db 'INSERT INTO t VALUES (2)'\"";
     output(&mut shell(&pagefold, "shop.db=shop", drill));
     assert_eq!(rows(&pagefold, "shop"), 2);
 }
@@ -856,9 +609,10 @@ fn copying_or_renaming_a_listed_file_outside_run_is_noticed_at_the_next_open() {
     let pagefold = moved();
     let open =
         |files: &str, file: &str| shell(&pagefold, files, &format!("sqlite3 {file} 'PRAGMA user_version'"));
+    set_up(&pagefold, &["restored", "staging/ann", "tenants/bob", "tenants/apex/pay", "tenants/cy"]);
     // A pattern may be given another database.
     output(&mut open("shop.db=restored,*.db=*x", "shop.db"));
-    output(&mut open(&format!("{}/*.db=*", pagefold.path("tenants").display()), "tenants/ann.db"));
+    output(&mut open(&format!("{}/*.db=staging/*", pagefold.path("tenants").display()), "tenants/ann.db"));
     for (change, file) in [
         ("cp shop.db tenants/bob.db", "tenants/bob.db"),
         ("mv tenants/acme tenants/apex", "tenants/apex/pay.db"),
@@ -872,28 +626,23 @@ fn copying_or_renaming_a_listed_file_outside_run_is_noticed_at_the_next_open() {
 }
 
 #[test]
-fn what_is_written_locally_after_an_import_is_noticed_by_every_user_even_if_it_is_only_in_the_log() {
+fn what_is_written_locally_after_an_import_is_noticed_on_every_machine_even_if_it_is_only_in_the_log() {
     let pagefold = Pagefold::serve();
     let write_and_die = |sql: &str| {
         let script = "import os, sqlite3, sys; db = sqlite3.connect('app.db'); db.executescript(sys.argv[1]); os._exit(0)";
         output(pagefold.client("/usr/bin/python3").args(["-c", script, sql]));
     };
-    let open = |user: &str| {
-        let mut program = shell(&pagefold, "app.db=shop", "sqlite3 app.db 'SELECT n FROM t'");
-        program.env("XDG_STATE_HOME", pagefold.path(user));
-        program
-    };
     write_and_die("PRAGMA journal_mode = WAL; CREATE TABLE t(n)");
     pagefold.command(&["import", "app.db", "shop"]);
-    output(&mut open("ann"));
     write_and_die("INSERT INTO t VALUES (1)");
-    // Bob has no record of his own, and some sandboxes have no such folder to write.
-    let bob = tempfile::tempfile_in("/var/tmp").map(|_| "bob");
-    for user in [".state", "ann"].into_iter().chain(bob) {
-        assert!(complaint(&mut open(user)).contains("has been replaced or written"), "{user}");
+    output(pagefold.client("sh").args(["-ec", "mkdir elsewhere; cp app.db* elsewhere"]));
+    for machine in [".", "elsewhere"] {
+        let mut program = shell(&pagefold, "app.db=shop", "sqlite3 app.db 'SELECT n FROM t'");
+        assert!(
+            complaint(program.current_dir(pagefold.path(machine))).contains("is a local file"),
+            "{machine}"
+        );
     }
-    fs::write(pagefold.path("app.db"), "moved\n").unwrap();
-    output(&mut open("bob"));
 }
 
 #[test]
@@ -912,7 +661,7 @@ fn a_program_starts_though_hundreds_of_files_are_listed_one_by_one() {
 fn a_run_within_another_keeps_its_home_only_for_the_same_patterns() {
     let pagefold = moved();
     output(pagefold.client("cp").args(["shop.db.imported", "backups/shop.db"]));
-    pagefold.command(&["import", "backups/shop.db", "other"]);
+    pagefold.command(&["import", "--retire", "backups/shop.db", "other"]);
     let inner = "cd backups; \"$0\" run sqlite3 ../shop.db 'DELETE FROM t'
         PAGEFOLD_FILES=shop.db=other \"$0\" run sqlite3 shop.db 'INSERT INTO t VALUES (2)'";
     output(shell(&pagefold, "shop.db=shop", inner).arg(binary()));

@@ -10,6 +10,7 @@ mod conflicts;
 mod listed_files;
 mod loading;
 mod named;
+mod new_machine;
 mod processes;
 mod rerun;
 mod run;

@@ -111,24 +111,22 @@ fn a_program_that_escapes_cannot_use_the_file_that_was_imported() {
     let pagefold = Pagefold::serve();
     output(pagefold.client("sqlite3").args(["app.db", "PRAGMA journal_mode = WAL; CREATE TABLE t(n)"]));
     let insert = ["sqlite3", "app.db", "INSERT INTO t VALUES (1)"];
-    pagefold.command(&["import", "app.db", "shop"]);
     // A function that is taken from the C library by its name is not ours.
     let script = "import ctypes, os, shlex, sys; os.environ.clear()
 exit(ctypes.CDLL('libc.so.6').system(shlex.join(sys.argv[1:]).encode()) != 0)";
     let escaping = [&["/usr/bin/python3", "-c", script][..], &insert].concat();
-    let said = complaint(&mut run(&pagefold, &escaping));
-    assert!(said.contains("database is locked") && said.contains("--retire"), "{said}");
 
     let idle = rusqlite::Connection::open(pagefold.path("app.db")).unwrap();
     idle.number("SELECT count(*) FROM t");
-    let said = complaint(pagefold.client(binary()).args(["import", "--retire", "app.db", "other"]));
+    let said = complaint(pagefold.client(binary()).args(["import", "--retire", "app.db", "shop"]));
     assert!(said.contains("stop every program that has it open"), "{said}");
     drop(idle);
 
     // As if an earlier try had been interrupted.
     fs::hard_link(pagefold.path("app.db"), pagefold.path("app.db.imported")).unwrap();
     // Once it is retired, that goes for a program that was never under `run`, too.
-    pagefold.command(&["import", "--retire", "app.db", "other"]);
+    pagefold.command(&["import", "--retire", "app.db", "shop"]);
+    assert!(complaint(&mut run(&pagefold, &escaping)).contains("not a database"));
     assert!(complaint(pagefold.client("env").args(insert)).contains("not a database"));
     output(&mut run(&pagefold, &insert));
     assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), 1);

@@ -16,6 +16,7 @@ mod hold;
 mod hot;
 mod import;
 mod info;
+mod link;
 mod list;
 mod log;
 mod r#move;
@@ -41,6 +42,7 @@ pub enum Command {
     Node(node::Args),
     Status(status::Args),
     Run(run::Args),
+    Link(link::Args),
     Import(import::Args),
     Export(export::Args),
     Sql(sql::Args),
@@ -81,6 +83,7 @@ impl Command {
             Self::Node(args) => node::run(args),
             Self::Status(args) => status::run(args),
             Self::Run(args) => run::run(args),
+            Self::Link(args) => link::run(args),
             Self::Import(args) => import::run(args),
             Self::Export(args) => export::run(args),
             Self::Sql(args) => sql::run(args),

@@ -1,6 +1,7 @@
 //! Following a path's links and `..`, as the kernel does, though the file need not exist.
 
-use std::fs;
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
 use std::path::{Component, Path, PathBuf};
 
 /// Linux gives up after as many.
@@ -28,10 +29,13 @@ impl Resolved {
                 Some(part) => path.push(part),
             }
             rest = parts.as_path().into();
-            if let Some(target) = fs::read_link(&path).ok().filter(|_| links.len() < MOST_LINKS) {
+            // Not through the C library, which under `pagefold run` would ask the cluster for a missing file.
+            let target =
+                rustix::fs::readlink(&path, Vec::new()).map(|it| OsString::from_vec(it.into_bytes()));
+            if let Some(target) = target.ok().filter(|_| links.len() < MOST_LINKS) {
                 links.push((path.clone(), rest.clone()));
                 path.pop();
-                rest = target.join(rest);
+                rest = Path::new(&target).join(rest);
             }
         }
     }

@@ -4,8 +4,7 @@ use std::path::{Path, PathBuf};
 
 use pagefold_protocol::Name;
 
-use super::Resolved;
-use super::release::{self, Neighbours};
+use super::{Resolved, note};
 
 #[derive(Clone)]
 pub struct Rule {
@@ -17,6 +16,8 @@ pub struct Rule {
     pub folder: PathBuf,
     /// The rest of the pattern.
     rest: String,
+    /// The ways to the file from each folder that is its alone: those that the `*` names, or that have yet to be made.
+    pub ends: Vec<PathBuf>,
     /// A release's link may be moved on while the last release is still running, so both places count.
     at_start: Followed,
 }
@@ -56,6 +57,7 @@ impl Rule {
             pattern: pattern.into(),
             database: database.map(Into::into),
             at_start: Followed::new(&folder, rest),
+            ends: ends(&folder, rest),
             folder,
             rest: rest.into(),
         })
@@ -63,14 +65,6 @@ impl Rule {
 
     pub fn is_absolute(&self) -> bool {
         self.pattern.starts_with('/')
-    }
-
-    pub fn depth(&self) -> usize {
-        self.rest.matches('/').count()
-    }
-
-    pub fn ends_in_star(&self) -> bool {
-        self.pattern.ends_with('*')
     }
 
     /// What the pattern's `*` stands for, if the pattern matches this resolved path.
@@ -88,34 +82,22 @@ impl Rule {
     }
 
     /// The same for a pattern that is only a name, whichever folder the file is in.
-    pub fn matched_by_name(&self, path: &Path) -> Option<String> {
+    fn matched_by_name(&self, path: &Path) -> Option<String> {
         star(&self.pattern, &path.file_name()?.to_string_lossy()).filter(|_| !self.is_absolute())
     }
 
-    /// The listed file, if this one has its place in what looks like another release of the program.
+    /// The file of the same name in the pattern's own folder, if the pattern may be meant for this resolved path.
     ///
-    /// A deployment moves a link: one in the pattern's folder, or one to the home that we were not told of.
-    pub fn file_in_own_release(&self, path: &Path, is_listed: &impl Fn(&Path) -> bool) -> Option<PathBuf> {
-        self.database.as_ref()?;
-        let Resolved { path: folder, links } = Resolved::new(&self.folder);
-        let home = (!self.is_absolute()).then_some(&folder);
-        let targets: Vec<_> = links.iter().map(|(link, _)| Resolved::new(link).path).collect();
-        let beside = targets.iter().chain(home).find_map(|release| {
-            let pair = Neighbours::new(release, path)?;
-            let is_release = || pair.are_alike(is_listed) || (home.is_some() && pair.has_link_moved());
-            self.matched(&pair.twin()).filter(|_| is_release())
-        });
-        let afar = || self.matched_by_name(path).filter(|_| release::is_new_home(&folder, path, is_listed));
-        let at_work = || {
-            let mut pairs = targets.iter().filter_map(|release| Neighbours::at_work(release, path));
-            let is_release = |pair: &Neighbours| pair.have_same_files(is_listed) && pair.share_plain_file();
-            pairs.find_map(|pair| self.matched(&pair.twin()).filter(|_| is_release(&pair)))
-        };
-        beside.or_else(afar).or_else(at_work).map(|part| self.file(&part))
+    /// A `*` in a folder that no deployment can move matches any number of names, so there only those in use count.
+    pub fn namesake(&self, path: &Path) -> Option<PathBuf> {
+        let end = path.strip_prefix(path.ancestors().nth(self.rest.split('/').count())?).ok()?;
+        let file = self.file(&star(&self.rest, &end.to_string_lossy())?);
+        let can_move = !self.is_absolute() || !Resolved::new(&self.folder).links.is_empty();
+        (self.at_start.file.is_some() || can_move || note::exists(&file)).then_some(file)
     }
 
     /// The file in the pattern's own folder for which its `*` stands for `part`.
-    pub fn file(&self, part: &str) -> PathBuf {
+    fn file(&self, part: &str) -> PathBuf {
         self.folder.join(self.rest.replace('*', part))
     }
 
@@ -135,6 +117,16 @@ impl Rule {
         let target = self.at_start.file.as_deref().and_then(Path::file_name);
         path.ends_with(end.as_bytes()) || target.is_some_and(|name| path.ends_with(name.as_encoded_bytes()))
     }
+}
+
+fn ends(folder: &Path, rest: &str) -> Vec<PathBuf> {
+    let file = folder.join(rest);
+    let own = file.ancestors().skip(1).take_while(|it| match rest.contains('*') {
+        true => it.components().count() > folder.components().count(),
+        false => !note::exists(it),
+    });
+    let ends = own.filter_map(|it| file.strip_prefix(it).ok());
+    ends.filter(|end| !end.to_string_lossy().contains('*')).map(Into::into).collect()
 }
 
 fn star(pattern: &str, text: &str) -> Option<String> {

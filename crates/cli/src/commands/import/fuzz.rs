@@ -79,7 +79,7 @@ fn opinion(path: impl AsRef<Path>) -> Option<(String, i64)> {
 /// Imports a file. If it is accepted, SQLite must make the same of the database as of the file.
 fn import(file: &Path, url: &str, client: &Client, name: &str) -> anyhow::Result<()> {
     let source = Source::prepare(file)?;
-    super::copy(&source, client.clone(), &name.parse()?, None, true, &ProgressBar::hidden())?;
+    super::copy(&source, client.clone(), &name.parse()?, None, &ProgressBar::hidden())?;
     assert_eq!(opinion(format!("file:{name}?vfs=pagefold&url={url}")), opinion(&source.path), "{name}");
     Ok(())
 }

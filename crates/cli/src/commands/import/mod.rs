@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
-use pagefold_client::{Admin, At, Client, Connection, Ids, Name, Purpose, Target, record};
+use pagefold_client::{Admin, At, Client, Connection, Ids, Name, Purpose, Target};
 use pagefold_format::{Label, Version, header};
 
 use crate::each::Each;
@@ -62,7 +62,7 @@ fn import(file: &Path, name: &Name, retires: bool) -> anyhow::Result<()> {
     let (source, tables, retiring) = prepare(file, retires)?;
     drop(checking);
     let progress = output::progress("importing", source.shape.file_size());
-    let version = copy(&source, Client::from_env()?, name, note, retires, &progress)?;
+    let version = copy(&source, Client::from_env()?, name, note, &progress)?;
     drop(progress);
     retire(&source, retiring, name)?;
     output::print(format!(
@@ -102,9 +102,7 @@ fn retire(source: &Source, retiring: Option<Retiring>, name: &Name) -> anyhow::R
     source
         .ensure_unchanged()
         .and_then(|()| retiring.finish(name))
-        .context("it was imported, but is not retired")?;
-    record::refresh(&source.original);
-    Ok(())
+        .context("it was imported, but is not retired")
 }
 
 /// Retires a file that an earlier run has imported with this note.
@@ -137,7 +135,6 @@ fn copy(
     client: Client,
     name: &Name,
     note: Option<Label>,
-    retires: bool,
     progress: &ProgressBar,
 ) -> anyhow::Result<Version> {
     let file = source.open()?;
@@ -162,10 +159,5 @@ fn copy(
     }
     source.ensure_unchanged()?;
     db.commit(&mut busy_handler())?;
-    record::keep(&source.original, db.database());
-    // A file that is retired has its sign.
-    if !retires {
-        record::share(&source.original, db.database());
-    }
     Ok(db.version())
 }

@@ -11,11 +11,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use nix::errno::Errno;
+use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use pagefold_client::Name;
 use pagefold_client::note::{self, RETIRED, with_suffix};
 
-use crate::local_copy;
 use crate::source::{self, ALL_SIDE_FILES, SIDE_FILES};
 
 /// Ends the name of a copy until that is whole.
@@ -37,7 +37,7 @@ impl Retiring {
             kept.symlink_metadata().is_err() || source::hash(&kept, &[""])? == source::hash(&path, &[""])?;
         ensure!(is_free, "{} exists already; move it away", kept.display());
         let locked = source::open(&path, File::options().read(true).write(true))?;
-        local_copy::lock(&locked).context(IN_USE)?;
+        lock(&locked).context(IN_USE)?;
         ensure!(!is_open_elsewhere(&locked, &path), IN_USE);
         Ok(Self { path, locked })
     }
@@ -79,6 +79,13 @@ impl Retiring {
     }
 }
 
+/// Keeps every SQLite out of a file that is open for writing, until that is closed.
+fn lock(file: &File) -> nix::Result<()> {
+    let whole = libc::flock { l_type: libc::F_WRLCK as _, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
+    // This kind belongs to the descriptor, and keeps even this process's SQLite out.
+    fcntl(file, FcntlArg::F_OFD_SETLK(&whole)).map(drop)
+}
+
 fn remove(file: &Path) -> io::Result<()> {
     fs::remove_file(file)
         .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
@@ -117,6 +124,6 @@ pub fn is_retired(file: &Path) -> bool {
     };
     let name = file.to_string_lossy();
     is_note(file)
-        || [UNFINISHED, note::NOTED].iter().any(|end| name.ends_with(end))
+        || name.ends_with(UNFINISHED)
         || name.strip_suffix(RETIRED).is_some_and(|it| is_copy_of(it.as_ref()))
 }
