@@ -5,20 +5,19 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
 use std::time::Duration;
-use std::{slice, thread};
 
 use pagefold_client::{Asker, Existence, Files, Place, Resolved, note};
 use rustix::fs::AtFlags;
 use rustix::io::Errno;
 
 use crate::entry::Entry;
+use crate::hearing;
 use crate::setting::{FILES, GUARD};
-use crate::{hearing, listings};
 
 const BETWEEN_TRIES: Duration = Duration::from_millis(200);
 
@@ -67,8 +66,8 @@ fn leave_note(files: &Files, path: &Path) -> Option<String> {
     let is_wanted = note::is_missing(&file)
         && !note::is_removed(&file)
         && !files.is_journal_of_local(&file)
-        && hearing::is_heard();
-    if !is_wanted || unanswered().contains(&file) {
+        && has_answered(&file);
+    if !is_wanted {
         return None;
     }
     match ask(&name) {
@@ -110,13 +109,7 @@ fn unanswered() -> MutexGuard<'static, BTreeSet<PathBuf>> {
     UNANSWERED.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// For the extension: whether the cluster has answered each look that the program may have taken at this resolved file.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pagefold_has_answered(file: *const u8, length: usize) -> bool {
-    // SAFETY: the caller passes that many bytes.
-    let file = Path::new(OsStr::from_bytes(unsafe { slice::from_raw_parts(file, length) }));
-    FILES.get().is_some()
-        && hearing::is_heard()
-        && !unanswered().contains(file)
-        && !listings::may_have_missed(file)
+/// Whether the cluster has answered each look that the program may have taken at this resolved file.
+pub fn has_answered(file: &Path) -> bool {
+    hearing::is_heard() && !unanswered().contains(file)
 }

@@ -23,7 +23,18 @@ mod removal;
 mod setting;
 mod sqlite;
 
+use std::ffi::OsStr;
 use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+/// For the extension: whether the program can't have been misled into taking this resolved file for missing.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pagefold_has_answered(file: *const u8, length: usize) -> bool {
+    // SAFETY: the caller passes that many bytes.
+    let file = Path::new(OsStr::from_bytes(unsafe { std::slice::from_raw_parts(file, length) }));
+    setting::FILES.get().is_some() && existence::has_answered(file) && !listings::may_have_missed(file)
+}
 
 /// Nothing else can tell the user, since the program knows nothing of us.
 fn complain(message: &str) {

@@ -105,7 +105,7 @@ fn is_under_run() -> bool {
 #[allow(unsafe_code)]
 fn has_been_answered(file: &Path) -> bool {
     let path = file.as_os_str().as_encoded_bytes();
-    // SAFETY: `crates/preload/src/existence.rs` defines the function with this signature.
+    // SAFETY: `crates/preload/src/lib.rs` defines the function with this signature.
     unsafe {
         let found = libc::dlsym(libc::RTLD_DEFAULT, c"pagefold_has_answered".as_ptr());
         let ask = transmute::<*mut c_void, Option<unsafe extern "C" fn(*const u8, usize) -> bool>>(found);
