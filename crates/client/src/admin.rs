@@ -226,7 +226,7 @@ impl Admin {
                         lost = true;
                         retries.retry(&reason)?;
                     }
-                    (Outcome::Again(reason), _) => retries.retry(&reason)?,
+                    (Outcome::Again(retry), _) => retry.wait(&mut retries)?,
                 }
             }
         };

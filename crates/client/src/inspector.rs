@@ -205,7 +205,8 @@ fn ask(network: &Network, remote: &mut Remote, request: Manage) -> Result<admin:
             Outcome::Answered(Answer::Admin(answer)) => return Ok(answer),
             Outcome::Answered(_) => return Err(Error::unexpected_answer()),
             Outcome::Failed(error) => return Err(error),
-            Outcome::Lost(reason) | Outcome::Again(reason) => retries.retry(&reason)?,
+            Outcome::Again(retry) => retry.wait(&mut retries)?,
+            Outcome::Lost(reason) => retries.retry(&reason)?,
         }
     }
 }

@@ -6,17 +6,16 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use pagefold_format::{Epoch, Page, PageNo, Version};
-use pagefold_protocol::Refusal;
 use pagefold_protocol::rows::ValidationMode;
 use pagefold_protocol::transaction::{
-    AbortReason, AdvisoryLock, Answer, Changes, Fetched, LockName, Lookup, Request, Snapshot, Want,
+    AbortReason, AdvisoryLock, Answer, Changes, Claim, Fetched, Lookup, Request, Snapshot, Want,
 };
 use pagefold_transaction::ReadSet;
 
 use crate::cache::{Head, Moment};
 use crate::client::Process;
 use crate::fallbacks::Fallbacks;
-use crate::net::{Deadline, Outcome, Remote};
+use crate::net::{Deadline, Outcome, Remote, Retry};
 use crate::prefetch::Predictor;
 use crate::statement_prefetch::{Occasion, StatementPrefetcher};
 use crate::statement_stats::Prediction;
@@ -234,14 +233,15 @@ impl ClientSession {
                     result => break result.map(|_| answer),
                 },
                 Outcome::Answered(answer) => break Ok(answer),
-                Outcome::Again(reason) if !is_for_reader && self.must_wait_for_room(&reason) => {
+                Outcome::Again(Retry::NoRoom) if !is_for_reader && self.must_wait_for_room() => {
                     if wait_for_room.pause(busy_handler).is_none() {
                         break Ok(Answer::Lost(AbortReason::NoTurn));
                     }
                     deadline.skip();
                     continue;
                 }
-                Outcome::Again(reason) | Outcome::Lost(reason) => deadline.retry(&reason),
+                Outcome::Again(retry) => retry.wait(&mut deadline),
+                Outcome::Lost(reason) => deadline.retry(&reason),
                 Outcome::Failed(error) => Err(error),
             };
             if let Err(error) = may_retry.or_else(|error| self.remote.wait_out(error)) {
@@ -260,20 +260,20 @@ impl ClientSession {
         answer
     }
 
-    /// Whether a request that was put off for `reason` is to wait as it would for other writers. Those who have the memory
+    /// Whether a request for which there was no room is to wait as it would for other writers. Those who have the memory
     /// may be waiting for the holder of a lock, so that one goes on trying as it would in an outage.
-    pub fn must_wait_for_room(&self, reason: &str) -> bool {
-        reason == Refusal::NO_ROOM && !self.remote.is_holder()
+    pub fn must_wait_for_room(&self) -> bool {
+        !self.remote.is_holder()
     }
 
     /// Whether an answer grants a reservation that has ended since. It may have lain unread while this process was frozen.
     fn has_lapsed(&mut self, answer: &Answer, asked: Instant) -> Result<bool, Error> {
-        let name = match answer {
-            Answer::Locked { name, .. } => name.unwrap_or(LockName::NONE),
-            Answer::PredicateLocked => LockName::NONE,
+        let claim = match answer {
+            Answer::Locked { name, .. } => name.map_or(Claim::Nothing, Claim::Exclusive),
+            Answer::PredicateLocked => Claim::Nothing,
             _ => return Ok(false),
         };
-        self.remote.confirm_grant(name, asked).map(|is_held| !is_held)
+        self.remote.confirm_grant(claim, asked).map(|is_held| !is_held)
     }
 
     /// Sends a request once. When the busy handler gives up, it has the owner answer at once.

@@ -17,6 +17,7 @@ pub mod rows;
 mod settings;
 pub mod transaction;
 mod version;
+pub mod version_4;
 
 pub use at::At;
 pub use message::{Answer, Handle, Refusal, Request, Response, Token};

@@ -109,10 +109,7 @@ pub enum Refusal {
     /// Tell the user to call the operator: stored data is damaged, and asking again will not help.
     #[error("{0}")]
     Damaged(String),
-}
-
-impl Refusal {
-    /// The words of a [`Refusal::Later`] that is no outage: the tenant's other requests have its memory. Clients know it
-    /// by them, so they must not change.
-    pub const NO_ROOM: &str = "the server has no room for more of this tenant's requests";
+    /// Wait as for other writers. This is no outage: the tenant's other requests have its share of the server's memory.
+    #[error("the server has no room for more of this tenant's requests")]
+    NoRoom,
 }

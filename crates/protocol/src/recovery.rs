@@ -9,10 +9,6 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::name::{Listing, Name};
 
-/// The folder of the objects by which a cluster knows its pack store. A [`Request::Mend`] of this name has a server take
-/// a new store in place of a lost one. An earlier release refuses that as invalid.
-pub const MARKS: &str = "marks";
-
 /// The most bytes in one [`Request::ReadPack`].
 pub const READ_BYTES: u64 = 2 << 20;
 /// The most bytes in one [`Request::Upload`].
@@ -137,6 +133,8 @@ pub enum Request {
         /// The part.
         content: Bytes,
     },
+    /// Has a server take a new pack store in place of a lost one.
+    ReplaceLostStore,
 }
 
 /// What those requests return.

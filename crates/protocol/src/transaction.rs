@@ -140,10 +140,12 @@ pub enum Request {
     ConfirmReservation,
     /// Says that a writer's process is alive, though its application may be doing something else. It needs no answer.
     Heartbeat,
+    /// Version 4's form of [`Request::Reclaim`].
+    ReclaimLock(LockName),
     /// As [`Request::ConfirmReservation`], but the caller is first given the reservation that it had over an earlier
     /// link, or from the last owner. A new owner answers [`Answer::NotSaved`] for a predicate lock, of which it has no
     /// record, and then takes the caller's next [`Request::PredicateLock`] for a description of it.
-    ReclaimLock(LockName),
+    Reclaim(Claim),
 }
 
 impl Request {
@@ -168,6 +170,7 @@ impl Request {
                 | ConvertLock { .. }
                 | ConfirmReservation
                 | ReclaimLock(_)
+                | Reclaim(_)
         )
     }
 }
@@ -190,22 +193,23 @@ pub struct LockName {
     pub version: Version,
 }
 
-impl LockName {
-    /// That of every predicate lock. Its holder is known by its handle, and no generation is 0.
-    pub const PREDICATE: Self = Self { generation: 0, version: Version(0) };
+/// Which reservation a writer says that it has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    /// The exclusive lock.
+    Exclusive(LockName),
+    /// A predicate lock. Its holder is known by its handle.
+    Predicate {
+        /// For how long the holder has had no word of it.
+        unconfirmed: Duration,
+    },
+    /// None that could be given back. The writer only asks whether it has one.
+    Nothing,
+}
 
-    /// That of no lock, for a caller that only asks whether it has one.
-    pub const NONE: Self = Self { generation: u64::MAX, version: Version(u64::MAX) };
-
-    /// That of a predicate lock whose holder has had no word of it for so long. It has no version, so that field says this.
-    pub fn unconfirmed_for(time: Duration) -> Self {
-        Self { version: Version(time.as_micros() as u64), ..Self::PREDICATE }
-    }
-
-    /// That time, if this is the name of a predicate lock.
-    pub fn unconfirmed(self) -> Option<Duration> {
-        (self.generation == Self::PREDICATE.generation).then(|| Duration::from_micros(self.version.0))
-    }
+impl Claim {
+    /// A predicate lock that has just been granted.
+    pub const PREDICATE: Self = Self::Predicate { unconfirmed: Duration::ZERO };
 }
 
 /// Where a running transaction stands.

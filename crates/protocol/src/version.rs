@@ -7,7 +7,8 @@ use std::borrow::Borrow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Refusal, Request, Setting, transaction};
+use crate::admin::{Cluster, Manage};
+use crate::{Answer, Refusal, Request, Setting, recovery, transaction, version_4};
 
 /// A version of the protocol. Each release that adds a message or a stored record has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,11 +36,31 @@ impl std::fmt::Display for ProtocolVersion {
 }
 
 const V4: ProtocolVersion = ProtocolVersion::V4;
+const V5: ProtocolVersion = ProtocolVersion::V5;
 
 impl<T: Borrow<transaction::Request>> Request<T> {
     /// The oldest version whose servers understand this. An older one would close the connection.
     pub fn since(&self) -> ProtocolVersion {
-        V4
+        match self {
+            Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
+            Self::Manage(_, Manage::Set(setting)) => setting.since(),
+            Self::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) => V5,
+            _ => V4,
+        }
+    }
+
+    /// The oldest version whose servers can be asked this, be it in their own way.
+    pub fn oldest_server(&self) -> ProtocolVersion {
+        version_4::write_request(self).map_or_else(|| self.since(), |_| V4)
+    }
+}
+
+impl transaction::Request {
+    fn since(&self) -> ProtocolVersion {
+        match self {
+            Self::Reclaim(_) => V5,
+            _ => V4,
+        }
     }
 }
 
@@ -60,15 +81,17 @@ impl Answer {
 impl Refusal {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
-        V4
+        match self {
+            Self::NoRoom => V5,
+            _ => V4,
+        }
     }
 
-    /// This refusal, as a client of `version` can understand it. One that it does not know keeps its words, and
-    /// still says that the request had no effect.
+    /// This refusal, as a client of `version` can understand it.
     pub fn for_version(self, version: ProtocolVersion) -> Self {
         match self {
             known if known.since() <= version.max(V4) => known,
-            other => Self::Unavailable(other.to_string()),
+            new => version_4::write_refusal(new),
         }
     }
 }

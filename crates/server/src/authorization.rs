@@ -243,6 +243,7 @@ pub fn needed_to_transact(request: &transaction::Request) -> Access {
         | ConvertLock { .. }
         | ConfirmReservation
         | ReclaimLock(_)
+        | Reclaim(_)
         | CommitLocked(..) => Access::Write,
     }
 }

@@ -6,8 +6,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use pagefold_protocol::Refusal;
-
 use crate::uploads::Uploads;
 
 /// One part in this many of a writers' budget is its reserve.
@@ -155,9 +153,4 @@ impl Drop for Charge {
     fn drop(&mut self) {
         self.release();
     }
-}
-
-/// The refusal for a request that its tenant has no memory for.
-pub fn exhausted() -> Refusal {
-    Refusal::Later(Refusal::NO_ROOM.into())
 }

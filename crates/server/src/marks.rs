@@ -14,7 +14,6 @@ use futures::future::join_all;
 use pagefold_format::DatabaseId;
 use pagefold_history::{Archive, Checkpoint, Error, Folder, Options};
 use pagefold_protocol::Refusal;
-use pagefold_protocol::recovery::MARKS;
 use pagefold_store::{PackEntry, PackError, PackStore};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -25,6 +24,8 @@ use crate::keys::Key;
 use crate::ownership::OwnershipRecord;
 use crate::single_flight::SingleFlight;
 
+/// The folder of the objects by which a cluster knows its pack store.
+const MARKS: &str = "marks";
 const CHECK_EVERY: Duration = Duration::from_secs(3);
 /// How long a server that finds a mark has to say so, before that counts as lost.
 const TO_OBJECT: Duration = Duration::from_secs(7);

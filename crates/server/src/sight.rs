@@ -94,7 +94,11 @@ fn read_by_step(step: &transaction::Request) -> At {
         Acquire(acquire) => acquire.snapshot,
         PredicateLock(lock) => lock.snapshot,
         Lock { position: Some(position), .. } => position.snapshot,
-        Lock { position: None, .. } | BeginWriting { .. } | ConvertLock { .. } | ReclaimLock(_) => {
+        Lock { position: None, .. }
+        | BeginWriting { .. }
+        | ConvertLock { .. }
+        | ReclaimLock(_)
+        | Reclaim(_) => {
             return At::Latest;
         }
         Renew | GiveUp | End { .. } | Report(_) | ConfirmReservation | Heartbeat => return At::Latest,

@@ -17,7 +17,8 @@ BEGIN, PREFETCH, LOOK_UP, ADVISORY_LOCK, COMMIT = 0, 2, 3, 5, 7
 BEGIN_WRITING, ACQUIRE, COMMIT_ROWS, PREDICATE_LOCK = 12, 13, 14, 15
 LOCK, COMMIT_LOCKED, CONFIRM_RESERVATION = 17, 18, 20
 #: A thread sends this by the clock while a lock is held, and again if it fails. It is no step of the transaction.
-RECLAIM_LOCK = 22
+#: The first form is for a server whose version is not known yet.
+RECLAIMS = (22, 23)
 CAN_LOSE = (ADVISORY_LOCK, COMMIT, ACQUIRE, COMMIT_ROWS, PREDICATE_LOCK, LOCK, COMMIT_LOCKED)
 NO_PAGES = bytes([0, 1, 2, 0])
 STALE = bytes([0, 1, 7, 0, 2])
@@ -60,7 +61,7 @@ class Proxy:
         self.has_begun_again = False
         #: The kinds of request that the victim has made since.
         self.kinds = set()
-        #: What each `RECLAIM_LOCK` gets in place of the server's answer.
+        #: What each of `RECLAIMS` gets in place of the server's answer.
         self.answer_to_reclaims = None
 
     def disarm(self):
@@ -77,7 +78,7 @@ class Proxy:
     def decide(self, body):
         """Returns whether the server should get a request, and the answer to give in place of its own, if any."""
         kind = kind_of(body)
-        if kind == RECLAIM_LOCK:
+        if kind in RECLAIMS:
             return self.answer_to_reclaims is None, self.answer_to_reclaims
         self.kinds.add(kind)
         self.has_begun_again |= self.has_struck and takes_snapshot(body)

@@ -227,7 +227,7 @@ fn commits_that_wait_leave_their_tenant_room_for_its_other_databases() {
     let [mut holder, mut line] = [(); 2].map(|()| Writers::connect(&server, &token));
     holder.ask(lock()).unwrap();
     send_commits(&mut line, 1..1000, 200);
-    assert!(matches!(line.receive(), Err(Refusal::Later(_))));
+    assert!(matches!(line.receive(), Err(Refusal::NoRoom)));
     server.open("ours/other", &token).unwrap().run("CREATE TABLE t AS SELECT randomblob(5000000)");
 }
 

@@ -288,6 +288,6 @@ fn requests_that_wait_for_a_lock_are_charged_for_their_lists_as_they_are_in_memo
         attacker.client.socket.write_all(&frame::encode(2, &request).unwrap()).unwrap();
     }
     let outcome = attacker.ask(step);
-    assert!(matches!(outcome, Err(Refusal::Later(_))), "{outcome:?}");
+    assert!(matches!(outcome, Err(Refusal::NoRoom)), "{outcome:?}");
     attacker.server.check_neighbour();
 }

@@ -122,7 +122,7 @@ fn upload_side_by_side(server: Guarded, hold_locks: bool) {
                 Batch { attempt: CommitId(1), number: *number, snapshot, page_size, pages: pages.collect() };
             match client.ask(&request(Step::Stage(batch))) {
                 Ok(Answer::Transaction(Reply::Staged)) => *number += 1,
-                Ok(Answer::Transaction(Reply::NotSaved(_))) | Err(Refusal::Later(_)) => {
+                Ok(Answer::Transaction(Reply::NotSaved(_))) | Err(Refusal::NoRoom) => {
                     wasted += std::mem::take(number)
                 }
                 other => panic!("{other:?}"),

@@ -36,7 +36,7 @@ impl Attacker {
     fn ask(&mut self, request: &Request) -> Response {
         loop {
             match self.client.ask(request) {
-                Err(Refusal::Later(_)) => {}
+                Err(Refusal::Later(_) | Refusal::NoRoom) => {}
                 Err(Refusal::Unavailable(why)) if why.contains("until the pack store takes the log") => {}
                 response => return response,
             }

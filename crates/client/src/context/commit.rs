@@ -6,7 +6,6 @@
 use std::time::Instant;
 
 use pagefold_format::{CommitId, PageNo, PageSet};
-use pagefold_protocol::Refusal;
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, Rows};
 use pagefold_protocol::transaction::{
     AbortReason, Answer, BATCH_BYTES, Batch, Changes, Commit, Fetched, Request, Snapshot,
@@ -14,7 +13,7 @@ use pagefold_protocol::transaction::{
 use pagefold_transaction::{Conversion, FileState, PageSource, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
-use crate::net::{Deadline, Outcome};
+use crate::net::{Deadline, Outcome, Retry};
 use crate::session::WaitForRoom;
 use crate::{At, BusyHandler, Error, cache};
 
@@ -177,19 +176,19 @@ impl TransactionContext<'_> {
                     Outcome::Answered(_) => {
                         return Err(Error::Unknown(Error::unexpected_answer().to_string()));
                     }
-                    Outcome::Again(reason) if self.session.must_wait_for_room(&reason) => {
-                        wait_for_room.pause(busy_handler).ok_or(Error::Busy(reason))
-                    }
                     // A holder goes on for as long as in an outage, and then for as long as any other writer.
-                    Outcome::Again(reason) if reason == Refusal::NO_ROOM => {
+                    Outcome::Again(Retry::NoRoom) if !self.session.must_wait_for_room() => {
                         wait_for_room.has_paused = true;
-                        retry(&mut holders_wait, &reason)
+                        Retry::NoRoom
+                            .wait(holders_wait.get_or_insert_with(|| network.deadline()))
                             .or_else(|error| wait_for_room.pause(busy_handler).ok_or(error))
                     }
-                    Outcome::Failed(Error::Busy(reason)) if reason == Refusal::Overloaded.to_string() => {
-                        wait_for_room.pause(busy_handler).ok_or(Error::Busy(reason))
+                    Outcome::Again(why @ (Retry::NoRoom | Retry::Overloaded)) => {
+                        wait_for_room.pause(busy_handler).ok_or(why.busy())
                     }
-                    Outcome::Again(reason) | Outcome::Lost(reason) => retry(&mut retries, &reason),
+                    Outcome::Again(Retry::Outage(reason)) | Outcome::Lost(reason) => {
+                        retry(&mut retries, &reason)
+                    }
                     Outcome::Failed(error) => Err(error),
                 };
             may_retry.or_else(|error| self.session.remote.wait_out(error))?;

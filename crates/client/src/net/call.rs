@@ -9,9 +9,8 @@ use std::time::{Duration, Instant};
 use pagefold_format::DatabaseId;
 use pagefold_protocol::frame::Frame;
 use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response};
-use serde::Serialize;
 
-use super::link::Link;
+use super::link::{Link, Step};
 use crate::Error;
 
 /// Probes start this far apart, and come less often as a wait goes on.
@@ -55,7 +54,7 @@ impl Call {
     pub fn send(
         link: Arc<Link>,
         database: Option<DatabaseId>,
-        request: &impl Serialize,
+        request: &Request<impl Step>,
         is_replaced: &dyn Fn() -> bool,
     ) -> Result<Self, Error> {
         let (id, sent) = (link.expect(), Instant::now());

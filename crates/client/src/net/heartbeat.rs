@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
-use pagefold_protocol::transaction::LockName;
+use pagefold_protocol::transaction::Claim;
 use pagefold_protocol::{Handle, Request, frame, transaction};
 
 use super::background;
@@ -62,7 +62,7 @@ struct Beating {
 #[derive(Clone)]
 pub struct KeptLock {
     pub network: Weak<Network>,
-    pub name: LockName,
+    pub claim: Claim,
     /// If it is a predicate lock, the request that a new owner has to be sent again.
     pub description: Option<Arc<transaction::Request>>,
 }
@@ -176,11 +176,11 @@ impl Heartbeat {
         }
         let (mut remote, asked) = (Remote::new(network, route.clone(), handle), Instant::now());
         let unconfirmed = self.with_confidence(handle, &kept_lock, |it| it.unconfirmed(asked));
-        let name = match kept_lock.name {
-            LockName::PREDICATE => LockName::unconfirmed_for(unconfirmed.unwrap_or_default()),
-            name => name,
+        let claim = match kept_lock.claim {
+            Claim::Predicate { .. } => Claim::Predicate { unconfirmed: unconfirmed.unwrap_or_default() },
+            claim => claim,
         };
-        match remote.ask_once(&transaction::Request::ReclaimLock(name), &mut deadline) {
+        match remote.ask_once(&transaction::Request::Reclaim(claim), &mut deadline) {
             Outcome::Answered(transaction::Answer::Reserved(is_held)) => {
                 self.with_confidence(handle, &kept_lock, |it| it.note_answer(is_held, asked));
             }
@@ -217,7 +217,7 @@ impl Heartbeat {
 
 impl KeptLock {
     fn is(&self, other: &Self) -> bool {
-        let identity = |it: &Self| (it.name, it.description.as_ref().map(Arc::as_ptr));
+        let identity = |it: &Self| (it.claim, it.description.as_ref().map(Arc::as_ptr));
         identity(self) == identity(other)
     }
 }
@@ -262,7 +262,8 @@ mod tests {
     fn a_server_that_is_slow_to_read_costs_no_reservation_at_another() {
         let ((slow, mut slow_end), (sound, mut sound_end)) = (route(), route());
         let (link, heartbeat) = (slow.current().unwrap(), Heartbeat::default());
-        let upload = thread::spawn(move || drop(link.send(frame::ONE_WAY, &"x".repeat(15 << 20))));
+        let long = <Request>::Authenticate(pagefold_protocol::Token("x".repeat(15 << 20)));
+        let upload = thread::spawn(move || drop(link.send(frame::ONE_WAY, &long)));
         slow_end.read_exact(&mut [0; 1024]).unwrap();
         heartbeat.start(Handle(1), &slow, Beat::Renewal).unwrap();
         heartbeat.start(Handle(2), &sound, Beat::Renewal).unwrap();

@@ -3,6 +3,7 @@
 //! No thread is set aside for reading. One of the threads that wait for a response reads the socket, hands
 //! the others theirs, and passes the job on when it has its own. A lone caller never changes threads.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
@@ -10,7 +11,7 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
-use pagefold_protocol::{ProtocolVersion, Refusal, Response};
+use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response, transaction, version_4};
 use serde::Serialize;
 
 use super::wire::{Credentials, Handshake, Wire};
@@ -20,6 +21,10 @@ const MOST_PENDING_READS: usize = 64;
 
 /// How long a silence is remembered after it has ended.
 const SILENCE_MEMORY: Duration = Duration::from_secs(5);
+
+/// A transaction's request, or a reference to one.
+pub trait Step: Borrow<transaction::Request> + Serialize {}
+impl<T: Borrow<transaction::Request> + Serialize> Step for T {}
 
 /// A connection to a server. Once broken it stays broken.
 pub struct Link {
@@ -111,7 +116,7 @@ impl Link {
     }
 
     /// Sends a request, and returns its length. If the socket fails, whoever waits will be told.
-    pub fn send(&self, id: u32, request: &impl Serialize) -> Result<usize, FrameError> {
+    pub fn send(&self, id: u32, request: &Request<impl Step>) -> Result<usize, FrameError> {
         self.send_unless(id, request, &|| false)
     }
 
@@ -119,10 +124,14 @@ impl Link {
     pub fn send_unless(
         &self,
         id: u32,
-        request: &impl Serialize,
+        request: &Request<impl Step>,
         is_replaced: &dyn Fn() -> bool,
     ) -> Result<usize, FrameError> {
-        let frame = frame::encode(id, request)?;
+        // A server whose version is not known yet may have the oldest.
+        let frame = match version_4::write_request(request) {
+            Some(older) if self.version() < Some(ProtocolVersion::V5) => frame::encode(id, &older),
+            _ => frame::encode(id, request),
+        }?;
         if let Err(error) = self.wire.write(&frame, is_replaced) {
             self.fail(&error.to_string());
         }
@@ -246,12 +255,15 @@ impl Link {
     }
 
     fn deliver(&self, decoder: &mut Decoder) -> Result<(), FrameError> {
-        while let Some(frame) = decoder.frame()? {
+        while let Some(mut frame) = decoder.frame::<Response>()? {
             let version = decoder.version().expect("a frame has come");
             if version < ProtocolVersion::OLDEST || !decoder.has_named_version() {
                 return Err(FrameError::OldServer);
             }
             self.version.get_or_init(|| version);
+            if version == ProtocolVersion::V4 {
+                frame.message = frame.message.map_err(version_4::read_refusal);
+            }
             let sleeper = lock(&self.state).put(frame);
             if let Some(thread) = sleeper {
                 thread.unpark();

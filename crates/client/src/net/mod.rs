@@ -21,6 +21,6 @@ mod wire;
 
 pub use deadline::{Deadline, LONGEST_WORK};
 pub use network::Network;
-pub use remote::{Outcome, Remote};
+pub use remote::{Outcome, Remote, Retry};
 pub use socket::take_inherited_sockets;
 pub use wire::Credentials;

@@ -122,8 +122,8 @@ impl Network {
                 self.hurry_if_unreached(deadline);
             }
         })?;
-        if request.since() > ProtocolVersion::OLDEST
-            && request.since() > Call::version_of(&link).inspect_err(|_| self.suspect(address))?
+        if request.oldest_server() > ProtocolVersion::OLDEST
+            && request.oldest_server() > Call::version_of(&link).inspect_err(|_| self.suspect(address))?
         {
             return Ok(Err(link.too_old()));
         }
@@ -136,7 +136,9 @@ impl Network {
                     match frame.message {
                         Err(Refusal::Later(reason) | Refusal::Ailing(reason)) => break reason,
                         // A server that loses the race to take a database over says that it is not the owner.
-                        Err(refusal @ (Refusal::Abandoned | Refusal::NotOwner)) => break refusal.to_string(),
+                        Err(refusal @ (Refusal::Abandoned | Refusal::NotOwner | Refusal::NoRoom)) => {
+                            break refusal.to_string();
+                        }
                         response => {
                             self.trust(address);
                             return Ok(response);

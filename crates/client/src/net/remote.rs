@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{DatabaseId, Label, Version};
 use pagefold_protocol::admin::Manage;
-use pagefold_protocol::transaction::{LockName, SURELY_HELD};
+use pagefold_protocol::transaction::{Claim, SURELY_HELD};
 use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction};
 
 use super::background;
@@ -30,11 +30,45 @@ pub struct Traffic {
 pub enum Outcome<A = transaction::Answer> {
     Answered(A),
     /// It had no effect, and may be sent again.
-    Again(String),
+    Again(Retry),
     /// It may have had its effect, or may yet.
     Lost(String),
     /// It had no effect, and sending it again will not help.
     Failed(Error),
+}
+
+/// Why a request that had no effect may do better if it is sent again.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Retry {
+    /// The tenant's other requests have its share of the server's memory.
+    NoRoom,
+    /// The server has more work than it can do. Only a commit is worth waiting with.
+    Overloaded,
+    /// The owner is moving, is unwell, or lacks one of its stores. This says which, in words.
+    Outage(String),
+}
+
+impl Retry {
+    /// Pauses before the next try, or fails if there is to be none. It is for a caller with no better way to wait.
+    pub fn wait(self, deadline: &mut Deadline) -> Result<(), Error> {
+        match self {
+            Self::Overloaded => Err(self.busy()),
+            Self::NoRoom | Self::Outage(_) => deadline.retry(&self.words()),
+        }
+    }
+
+    /// The error for a writer whose busy handler has given up.
+    pub fn busy(self) -> Error {
+        Error::Busy(self.words())
+    }
+
+    fn words(self) -> String {
+        match self {
+            Self::NoRoom => Refusal::NoRoom.to_string(),
+            Self::Overloaded => Refusal::Overloaded.to_string(),
+            Self::Outage(words) => words,
+        }
+    }
 }
 
 /// Sends requests to whoever owns one database.
@@ -46,8 +80,8 @@ pub struct Remote {
     route: Arc<Route>,
     handle: Handle,
     reservation: Reservation,
-    /// The name of that, and the link over which the owner last heard of it from this thread.
-    claim: Option<(LockName, Weak<Link>)>,
+    /// What to claim that by, and the link over which the owner last heard of it from this thread.
+    claim: Option<(Claim, Weak<Link>)>,
 }
 
 /// What rests on the connection's reservation.
@@ -161,7 +195,8 @@ impl Remote {
         loop {
             match self.ask_once(request, deadline) {
                 Outcome::Answered(answer) => return Ok(answer),
-                Outcome::Again(reason) | Outcome::Lost(reason) => deadline.retry(&reason)?,
+                Outcome::Again(retry) => retry.wait(deadline)?,
+                Outcome::Lost(reason) => deadline.retry(&reason)?,
                 Outcome::Failed(error) => return Err(error),
             }
         }
@@ -209,7 +244,7 @@ impl Remote {
     fn tell_as(&mut self, handle: Handle, request: &transaction::Request) {
         let request = Request::Transaction(self.route.id, handle, request);
         if let Some(link) = self.route.current()
-            && request.since() <= link.version().unwrap_or(ProtocolVersion::OLDEST)
+            && request.oldest_server() <= link.version().unwrap_or(ProtocolVersion::OLDEST)
         {
             self.traffic.bytes_sent += link.send(frame::ONE_WAY, &request).unwrap_or(0) as u64;
         }
@@ -241,11 +276,11 @@ impl Remote {
 
     /// Until the same, watches the owner of the lock that is being kept, and reclaims the lock over any new link. A
     /// predicate lock comes with the request that has got it.
-    pub fn keep_reclaiming(&mut self, name: LockName, description: Option<transaction::Request>) {
+    pub fn keep_reclaiming(&mut self, claim: Claim, description: Option<transaction::Request>) {
         let (network, description) = (Arc::downgrade(&self.network), description.map(Arc::new));
-        self.network.heartbeat.watch(self.handle, KeptLock { network, name, description });
+        self.network.heartbeat.watch(self.handle, KeptLock { network, claim, description });
         // The link that brought the grant may have been replaced since, so the next request reclaims in any case.
-        self.claim = Some((name, Weak::new()));
+        self.claim = Some((claim, Weak::new()));
     }
 
     /// Whether it has been granted a lock that it would reclaim, or on which rows rest.
@@ -265,12 +300,12 @@ impl Remote {
 
     /// Whether the owner confirms that lock. One that has no name can't be asked about.
     pub fn has_lock_still(&mut self) -> Result<bool, Error> {
-        self.claim.as_ref().map(|(name, _)| *name).map_or(Ok(false), |name| self.has_lock(name))
+        self.claim.as_ref().map(|(claim, _)| *claim).map_or(Ok(false), |claim| self.has_lock(claim))
     }
 
     /// Whether a reservation that was granted some time after `asked` is still held. An answer is good only for a moment
     /// from its question, since nothing tells how long it has lain unread.
-    pub fn confirm_grant(&mut self, name: LockName, mut asked: Instant) -> Result<bool, Error> {
+    pub fn confirm_grant(&mut self, claim: Claim, mut asked: Instant) -> Result<bool, Error> {
         for _ in 0..MOST_CONFIRMATIONS {
             if asked.elapsed() < SURELY_HELD {
                 break;
@@ -278,15 +313,15 @@ impl Remote {
             asked = Instant::now();
             // Or it could be confirmed in its last moment.
             self.tell(&transaction::Request::Renew);
-            if !self.has_lock(name)? {
+            if !self.has_lock(claim)? {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    fn has_lock(&mut self, name: LockName) -> Result<bool, Error> {
-        Ok(matches!(self.ask(&transaction::Request::ReclaimLock(name))?, transaction::Answer::Reserved(true)))
+    fn has_lock(&mut self, claim: Claim) -> Result<bool, Error> {
+        Ok(matches!(self.ask(&transaction::Request::Reclaim(claim))?, transaction::Answer::Reserved(true)))
     }
 
     /// Until the same, tells the owner that the process is alive. If that fails, it is only taken for a frozen one.
@@ -342,10 +377,17 @@ impl Remote {
         let (request, mut deadline) =
             (Request::Pin(route.id, handle, snapshot), Deadline::after(Duration::from_secs(1)));
         let mut remote = Self::new(network, route, handle);
-        while let call = remote.send_any(&request, &mut deadline)
-            && let Outcome::Again(reason) | Outcome::Lost(reason) = remote.finish(call, &mut deadline)
-            && deadline.retry(&reason).is_ok()
-        {}
+        loop {
+            let call = remote.send_any(&request, &mut deadline);
+            let waited = match remote.finish(call, &mut deadline) {
+                Outcome::Answered(_) | Outcome::Failed(_) => return,
+                Outcome::Again(retry) => retry.wait(&mut deadline),
+                Outcome::Lost(reason) => deadline.retry(&reason),
+            };
+            if waited.is_err() {
+                return;
+            }
+        }
     }
 
     fn finish(&mut self, call: Result<Call, Error>, deadline: &mut Deadline) -> Outcome<Answer> {
@@ -368,7 +410,7 @@ impl Remote {
         request: &Request<&transaction::Request>,
         deadline: &mut Deadline,
     ) -> Result<Call, Error> {
-        let link = self.link_with_claim(request.since(), deadline)?;
+        let link = self.link_with_claim(request.oldest_server(), deadline)?;
         // On another thread, since this one has the link's lock, and asking takes that of another link.
         let inquiry = Cell::new(None::<JoinHandle<bool>>);
         let is_replaced = || match inquiry.take() {
@@ -393,11 +435,11 @@ impl Remote {
         deadline: &mut Deadline,
     ) -> Result<Arc<Link>, Error> {
         let link = self.link_for(version, deadline)?;
-        if let Some((name, last)) = &mut self.claim
+        if let Some((claim, last)) = &mut self.claim
             && !std::mem::replace(last, Arc::downgrade(&link)).ptr_eq(last)
         {
-            let claim = transaction::Request::ReclaimLock(*name);
-            self.tell(&claim);
+            let request = transaction::Request::Reclaim(*claim);
+            self.tell(&request);
         }
         Ok(link)
     }
@@ -434,14 +476,16 @@ impl Remote {
         self.traffic.bytes_received += frame.length as u64;
         Some(match frame.message {
             Ok(answer) => Outcome::Answered(answer),
-            Err(Refusal::Later(reason)) => Outcome::Again(reason),
+            Err(Refusal::NoRoom) => Outcome::Again(Retry::NoRoom),
+            Err(Refusal::Overloaded) => Outcome::Again(Retry::Overloaded),
+            Err(Refusal::Later(reason)) => Outcome::Again(Retry::Outage(reason)),
             Err(Refusal::Ailing(reason)) => {
                 self.route.replace(&self.network, &call.link);
-                Outcome::Again(reason)
+                Outcome::Again(Retry::Outage(reason))
             }
             Err(refusal @ Refusal::NotOwner) => {
                 self.route.disown(&call.link);
-                Outcome::Again(refusal.to_string())
+                Outcome::Again(Retry::Outage(refusal.to_string()))
             }
             Err(refusal @ Refusal::Abandoned) => Outcome::Lost(refusal.to_string()),
             Err(refusal) => {
@@ -459,7 +503,7 @@ impl Outcome<Answer> {
         match self {
             Self::Answered(Answer::Transaction(answer)) => Outcome::Answered(answer),
             Self::Answered(_) => Outcome::Lost(Error::unexpected_answer().to_string()),
-            Self::Again(reason) => Outcome::Again(reason),
+            Self::Again(retry) => Outcome::Again(retry),
             Self::Lost(reason) => Outcome::Lost(reason),
             Self::Failed(error) => Outcome::Failed(error),
         }

@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_client::{Listing, Name, Partial};
 use pagefold_format::{DatabaseId, Locator, Timestamp, Version};
 use pagefold_history::{Checkpoint, Damage, Now, Supply};
-use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, MARKS, Request, State};
+use pagefold_protocol::recovery::{Answer, Condition, LOCK_TERM, Request, State};
 use pagefold_store::PackStore;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -128,8 +128,7 @@ pub async fn recover(
         && Survey::is_source(&**from).await?
     {
         // The pack store may be a new one. If no server takes it, whatever is then stored says why.
-        let mend = Request::Mend { name: MARKS.into(), part: 0, is_last: true, content: Default::default() };
-        let _ = cluster.step(mend).await;
+        let _ = cluster.step(Request::ReplaceLostStore).await;
     }
     match cluster.step(Request::Lock).await {
         // The lock needs every cell, and no database's safety rests on it.

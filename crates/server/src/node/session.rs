@@ -23,7 +23,7 @@ use crate::owner_table::OwnerEntry;
 use crate::reply::{Caller, Peer, PeerId, Reply};
 use crate::sight::Sight;
 use crate::throttle::{give_way, measure};
-use crate::{actions, budget, refusal};
+use crate::{actions, refusal};
 
 /// The most requests that one process may have waiting.
 const MAX_UNANSWERED: usize = 4096;
@@ -179,7 +179,7 @@ impl ClientSession {
     /// Refuses a request that there was no memory to read.
     pub fn refuse_unread(&self, id: u32, version: ProtocolVersion) {
         Reply::new(self.peer.clone(), id, version)
-            .refuse(self.authorization.denial().unwrap_or_else(budget::exhausted));
+            .refuse(self.authorization.denial().unwrap_or(Refusal::NoRoom));
     }
 
     /// Ends all that the client has under way, and its locks, since its grant has ended.
@@ -347,7 +347,7 @@ impl ClientSession {
             // Or uploads that are each half done could hold all of the room, and wait for each other.
             owner.abandon_upload(caller);
         }
-        reply.charge.as_ref().map(drop).ok_or_else(budget::exhausted)
+        reply.charge.as_ref().map(drop).ok_or(Refusal::NoRoom)
     }
 
     fn owner_entry(&mut self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {

@@ -90,6 +90,7 @@ impl Owner {
             | Request::ConfirmReservation
             | Request::Heartbeat
             | Request::ReclaimLock(_)
+            | Request::Reclaim(_)
             | Request::GiveUp
             | Request::End { .. }
             | Request::Report(_) => 0,

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, Version};
 use pagefold_history::{Clock, SystemClock};
 use pagefold_protocol::rows::{MaxRowid, PredicateLock, RowidAllocation, Sequence};
-use pagefold_protocol::transaction::{AbortReason, Answer, LockName, SURELY_HELD};
+use pagefold_protocol::transaction::{AbortReason, Answer, Claim, LockName, SURELY_HELD};
 use pagefold_protocol::{Handle, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
@@ -180,13 +180,14 @@ impl LockRecovery {
     fn earlier_self<T, C>(
         &self,
         caller: Caller,
-        name: LockName,
+        claim: Claim,
         sequencer: &Sequencer<T, C>,
     ) -> Option<WriterId> {
         let (new, reservations) = (WriterId::from(caller), &sequencer.validator().reservations);
-        let is_named = |old: WriterId| match name {
-            LockName::PREDICATE => reservations.has_predicate_lock(old),
-            _ => {
+        let is_named = |old: WriterId| match claim {
+            Claim::Nothing => false,
+            Claim::Predicate { .. } => reservations.has_predicate_lock(old),
+            Claim::Exclusive(name) => {
                 self.is_last_name(name)
                     && self.last_grant.and_then(|grant| grant.holder).map(WriterId::from) == Some(old)
             }
@@ -256,13 +257,12 @@ impl Owner {
     pub(super) fn reclaim_lock(
         self: &Arc<Self>,
         caller: Caller,
-        name: LockName,
+        claim: Claim,
         throttle: Option<Arc<Throttle>>,
     ) -> Result<Answer, Refusal> {
         let mut state = self.serving()?;
-        let unconfirmed = name.unconfirmed();
-        let name = unconfirmed.map_or(name, |_| LockName::PREDICATE);
-        let has_returned = self.give_back(&mut state, caller, name)?;
+        let unconfirmed = if let Claim::Predicate { unconfirmed } = claim { Some(unconfirmed) } else { None };
+        let has_returned = self.give_back(&mut state, caller, claim)?;
         let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *state;
         let is_held = sequencer.has_reservation(caller.into());
         if !is_held
@@ -297,21 +297,23 @@ impl Owner {
 
     /// Gives a caller what it had over an older link, or the exclusive lock that it had from the last owner. Says
     /// whether there was either.
-    fn give_back(&self, state: &mut State, caller: Caller, name: LockName) -> Result<bool, Refusal> {
+    fn give_back(&self, state: &mut State, caller: Caller, claim: Claim) -> Result<bool, Refusal> {
         let (State { sequencer, lock_recovery, .. }, past) = (state, InMemory(self));
-        if let Some(old) = lock_recovery.earlier_self(caller, name, sequencer) {
+        if let Some(old) = lock_recovery.earlier_self(caller, claim, sequencer) {
             sequencer.transfer_reservation(old, caller.into(), &past, now());
             if let Some(Grace { restored, .. }) = &mut lock_recovery.grace
                 && let Some(confirmed) = restored.remove(&old)
             {
                 restored.insert(caller.into(), confirmed);
             }
-        } else if lock_recovery.accepts(name, now()) {
+        } else if let Claim::Exclusive(name) = claim
+            && lock_recovery.accepts(name, now())
+        {
             sequencer.restore_lock(caller.into(), &past, now()).map_err(|_| moving())?;
         } else {
             return Ok(false);
         }
-        if name != LockName::PREDICATE {
+        if let Claim::Exclusive(name) = claim {
             lock_recovery.note_reclaim(caller, name.version);
         }
         Ok(true)

@@ -293,8 +293,14 @@ impl Owner {
             }
             Request::ConvertLock { seen } => self.convert_lock(caller, limits, seen, reply),
             Request::ConfirmReservation => reply.send(self.confirm_reservation(caller)),
-            Request::ReclaimLock(name) => {
-                let answer = self.reclaim_lock(caller, name, reply.throttle.clone());
+            Request::ReclaimLock(name) => self.handle(
+                caller,
+                limits,
+                Request::Reclaim(pagefold_protocol::version_4::read_claim(name)),
+                reply,
+            ),
+            Request::Reclaim(claim) => {
+                let answer = self.reclaim_lock(caller, claim, reply.throttle.clone());
                 reply.send(answer)
             }
             Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),

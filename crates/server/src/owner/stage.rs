@@ -7,7 +7,7 @@ use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Footpri
 
 use super::Owner;
 use super::turns::now;
-use crate::budget::{Charge, exhausted};
+use crate::budget::Charge;
 use crate::limits::{Limits, too_large};
 use crate::reader::behind;
 use crate::reply::Caller;
@@ -112,7 +112,7 @@ impl Owner {
             }
             None => {
                 let group = self.ownership.listing.group;
-                let place = charge.budget().uploads(is_holder).admit(group, now()).ok_or_else(exhausted)?;
+                let place = charge.budget().uploads(is_holder).admit(group, now()).ok_or(Refusal::NoRoom)?;
                 let staging =
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
                 Upload { staging, progress, bytes: 0, charges: Vec::new(), place }
@@ -122,7 +122,7 @@ impl Owner {
         // One that has all that it will ever keep must find room for each further batch, however long it goes on.
         let Some(charge) = (if is_growing { charge.for_long(is_holder) } else { Some(charge) }) else {
             upload.abandon();
-            return Err(exhausted());
+            return Err(Refusal::NoRoom);
         };
         let bytes =
             (pages.iter().filter(|(_, content)| content.is_some()).count() * page_size.bytes()) as u64;

@@ -21,7 +21,7 @@ use super::activity::Form;
 use super::lock_recovery::in_grace;
 use super::{Owner, Phase, State, start_here};
 use crate::authorization::allow_reservation;
-use crate::budget::{self, Charge};
+use crate::budget::Charge;
 use crate::limits::{Limits, too_large};
 use crate::log::Urgency;
 use crate::overload::WorkPermit;
@@ -400,7 +400,7 @@ impl Owner {
             && !matches!(request, Request::Commit(..))
             && !state.sequencer.has_reservation(waiter.caller.into())
         {
-            return waiter.reply.refuse(budget::exhausted());
+            return waiter.reply.refuse(Refusal::NoRoom);
         }
         if !state.sequencer.has_room_for(waiter.caller.into()) {
             return waiter.reply.refuse(Refusal::Later("the database has too many writers at once".into()));
@@ -513,7 +513,7 @@ impl Owner {
                 Decision::BehindConverter => {
                     Due::Verdict(Err(Refusal::Later("another writer has converted its lock".into())))
                 }
-                Decision::CannotWait => Due::Verdict(Err(budget::exhausted())),
+                Decision::CannotWait => Due::Verdict(Err(Refusal::NoRoom)),
                 Decision::NoRoom => Due::Verdict(Err(log_is_full())),
                 Decision::Missing(page, request) => Due::Missing(page, state.saved.version, request),
                 Decision::Proceed { want, from, to } => {
@@ -596,7 +596,7 @@ impl Owner {
         let Waiter { caller, seen, .. } = waiter;
         // All that have such an answer are safe to repeat.
         if !matches!(answer, Due::Verdict(_) | Due::Missing(..)) && !waiter.reply.charge_for_answer() {
-            return waiter.reply.refuse(budget::exhausted());
+            return waiter.reply.refuse(Refusal::NoRoom);
         }
         match answer {
             Due::Begin(lock_hints) => self.promptly(waiter.reply, async move |owner| {

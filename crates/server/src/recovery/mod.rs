@@ -12,8 +12,8 @@ use pagefold_access::Grant;
 use pagefold_format::{DatabaseId, Locator, words};
 use pagefold_history::{Archive, Checkpoint, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
-use pagefold_protocol::recovery::{Answer, Condition, MARKS, Request, State};
-use pagefold_protocol::{Name, Refusal};
+use pagefold_protocol::recovery::{Answer, Condition, Request, State};
+use pagefold_protocol::{Name, Refusal, version_4};
 
 pub use self::backups::Backups;
 pub use self::borrowers::Borrowers;
@@ -47,7 +47,7 @@ pub async fn examine(groups: &Groups, archive: &Archive, database: DatabaseId) -
 impl Node {
     pub async fn answer_for_recovery(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
         let store = self.archive.pack_store();
-        match request {
+        match version_4::read_recovery(request) {
             Request::Inventory { after } => {
                 let (databases, next) = self.inventory(after).await?;
                 return Ok(Answer::Databases(databases, next));
@@ -91,7 +91,7 @@ impl Node {
             }
             Request::Lock => Lock::of(&self.groups, store).await?.take().await?,
             Request::Unlock => Lock::of(&self.groups, store).await?.release().await?,
-            Request::Mend { name, .. } if name == MARKS => {
+            Request::ReplaceLostStore => {
                 if let Some(packs) = self.marked.get() {
                     packs.replace_lost().await;
                 }

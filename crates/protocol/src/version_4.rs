@@ -1,0 +1,127 @@
+//! How version 4 says the things that version 5 has a message for.
+//!
+//! It gives some fields and some words a second meaning. They are translated here as they are sent and received, and no
+//! other code knows of them.
+
+use std::borrow::Borrow;
+use std::time::Duration;
+
+use pagefold_format::Version;
+
+use crate::admin::Cluster;
+use crate::transaction::{self, Claim, LockName};
+use crate::{Refusal, Request, recovery};
+
+/// The words of the [`Refusal::Later`] that means [`Refusal::NoRoom`].
+const NO_ROOM: &str = "the server has no room for more of this tenant's requests";
+/// The generation that means a predicate lock. The version is then a number of microseconds.
+const PREDICATE: u64 = 0;
+/// The name that means no lock.
+const NOTHING: LockName = LockName { generation: u64::MAX, version: Version(u64::MAX) };
+/// The name of the pack whose mending means [`recovery::Request::ReplaceLostStore`].
+const LOST_STORE: &str = "marks";
+
+/// What to send a server of version 4 in place of a request that it lacks, if it has another way.
+pub fn write_request<T: Borrow<transaction::Request>>(request: &Request<T>) -> Option<Request> {
+    match request {
+        Request::Transaction(database, handle, step) => match step.borrow() {
+            transaction::Request::Reclaim(claim) => Some(Request::Transaction(
+                *database,
+                *handle,
+                transaction::Request::ReclaimLock(write_claim(*claim)),
+            )),
+            _ => None,
+        },
+        Request::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) => {
+            let (name, content) = (LOST_STORE.into(), Default::default());
+            Some(Request::Cluster(Cluster::Recovery(recovery::Request::Mend {
+                name,
+                part: 0,
+                is_last: true,
+                content,
+            })))
+        }
+        _ => None,
+    }
+}
+
+/// What a step of a recovery means.
+pub fn read_recovery(request: recovery::Request) -> recovery::Request {
+    match request {
+        recovery::Request::Mend { name, .. } if name == LOST_STORE => recovery::Request::ReplaceLostStore,
+        request => request,
+    }
+}
+
+fn write_claim(claim: Claim) -> LockName {
+    match claim {
+        Claim::Exclusive(name) => name,
+        Claim::Predicate { unconfirmed } => {
+            LockName { generation: PREDICATE, version: Version(unconfirmed.as_micros() as u64) }
+        }
+        Claim::Nothing => NOTHING,
+    }
+}
+
+/// What the name in a [`transaction::Request::ReclaimLock`] means.
+pub fn read_claim(name: LockName) -> Claim {
+    match name {
+        LockName { generation: PREDICATE, version } => {
+            Claim::Predicate { unconfirmed: Duration::from_micros(version.0) }
+        }
+        NOTHING => Claim::Nothing,
+        name => Claim::Exclusive(name),
+    }
+}
+
+/// What to tell a client of version 4 in place of a refusal that it lacks. Unless there is a better way, it gets the
+/// words, and still learns that the request had no effect.
+pub(crate) fn write_refusal(refusal: Refusal) -> Refusal {
+    match refusal {
+        Refusal::NoRoom => Refusal::Later(NO_ROOM.into()),
+        other => Refusal::Unavailable(other.to_string()),
+    }
+}
+
+/// What a refusal from a server of version 4 means.
+pub fn read_refusal(refusal: Refusal) -> Refusal {
+    match refusal {
+        Refusal::Later(words) if words == NO_ROOM => Refusal::NoRoom,
+        refusal => refusal,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ProtocolVersion;
+
+    #[test]
+    fn claims_have_the_names_that_version_4_gives_them() {
+        let name = |generation, version| LockName { generation, version: Version(version) };
+        for (claim, name) in [
+            (Claim::Exclusive(name(7, 9)), name(7, 9)),
+            (Claim::PREDICATE, name(0, 0)),
+            (Claim::Predicate { unconfirmed: Duration::from_millis(3) }, name(0, 3000)),
+            (Claim::Nothing, name(u64::MAX, u64::MAX)),
+        ] {
+            assert_eq!((write_claim(claim), read_claim(name)), (name, claim));
+        }
+    }
+
+    #[test]
+    fn a_lack_of_room_has_the_words_that_version_4_knows_it_by() {
+        let old = Refusal::Later("the server has no room for more of this tenant's requests".into());
+        assert_eq!(Refusal::NoRoom.for_version(ProtocolVersion::V4), old);
+        assert_eq!(Refusal::NoRoom.for_version(ProtocolVersion::V5), Refusal::NoRoom);
+        assert_eq!(read_refusal(old), Refusal::NoRoom);
+    }
+
+    #[test]
+    fn a_lost_store_is_replaced_by_mending_its_marks() {
+        let new = <Request>::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore));
+        let Some(Request::Cluster(Cluster::Recovery(old))) = write_request(&new) else { panic!() };
+        assert!(matches!(&old, recovery::Request::Mend { name, is_last: true, .. } if name == "marks"));
+        assert!(matches!(read_recovery(old), recovery::Request::ReplaceLostStore));
+    }
+}
