@@ -149,29 +149,27 @@ pub enum Request {
 }
 
 impl Request {
-    /// False only for the steps that are known to make no commit, so a new form of commit needs no mention here.
+    /// Whether it makes a commit, which keeps its connection's note.
     pub fn may_commit(&self) -> bool {
         use Request::*;
-        !matches!(
-            self,
+        match self {
+            Commit(_) | CommitRows(..) | CommitLocked(..) => true,
             Begin { .. }
-                | Fetch { .. }
-                | Prefetch { .. }
-                | LookUp { .. }
-                | FreePages(_)
-                | AdvisoryLock(..)
-                | Stage(_)
-                | Resolve { .. }
-                | BeginWriting { .. }
-                | Acquire(_)
-                | PredicateLock(_)
-                | Report(_)
-                | Lock { .. }
-                | ConvertLock { .. }
-                | ConfirmReservation
-                | ReclaimLock(_)
-                | Reclaim(_)
-        )
+            | Fetch { .. }
+            | Prefetch { .. }
+            | LookUp { .. }
+            | FreePages(_)
+            | Stage(_)
+            | Resolve { .. } => false,
+            BeginWriting { .. }
+            | AdvisoryLock(..)
+            | Acquire(_)
+            | PredicateLock(_)
+            | Lock { .. }
+            | ConvertLock { .. } => false,
+            ConfirmReservation | ReclaimLock(_) | Reclaim(_) => false,
+            Renew | Heartbeat | GiveUp | End { .. } | Report(_) => false,
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! What one connection is allowed to do, and what each request needs.
+//! What one connection is allowed to do.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -8,8 +8,7 @@ use pagefold_access::tls::Identity;
 use pagefold_access::{Access, Grant, Keyring, Quota, Scope};
 use pagefold_format::Label;
 use pagefold_history::{Clock, SystemClock};
-use pagefold_protocol::admin::Manage;
-use pagefold_protocol::{Name, Refusal, Token, transaction};
+use pagefold_protocol::{Name, Refusal, Token};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -213,47 +212,4 @@ pub fn subject_of(grant: &Grant) -> Option<Label> {
 
 pub fn denied(reason: impl ToString) -> Refusal {
     Refusal::Denied(reason.to_string())
-}
-
-/// Whatever takes a turn counts as writing, so that a reader cannot keep writers waiting.
-pub fn needed_to_transact(request: &transaction::Request) -> Access {
-    use transaction::Request::*;
-    match request {
-        Begin { writer_hints: None, .. }
-        | Fetch { .. }
-        | Prefetch { .. }
-        | LookUp { .. }
-        | FreePages(_)
-        | End { blamed: None } => Access::Read,
-        Begin { .. }
-        | AdvisoryLock(..)
-        | Stage(_)
-        | Commit(_)
-        | Resolve { .. }
-        | Renew
-        | Heartbeat
-        | GiveUp
-        | End { .. } => Access::Write,
-        BeginWriting { .. }
-        | Acquire(_)
-        | CommitRows(..)
-        | PredicateLock(_)
-        | Report(_)
-        | Lock { .. }
-        | ConvertLock { .. }
-        | ConfirmReservation
-        | ReclaimLock(_)
-        | Reclaim(_)
-        | CommitLocked(..) => Access::Write,
-    }
-}
-
-pub fn needed_to_manage(request: &Manage) -> Access {
-    use Manage::*;
-    match request {
-        Info | Log { .. } | Verify(_) | Activity | Inquire(_) | Hold(None) => Access::Read,
-        Drop | Fork { .. } | Differences { .. } | Retain(_) | Collect(_) => Access::Admin,
-        Settings | Validation | VerifyIndexes => Access::Read,
-        Set(_) | Move(_) | Discard | Hold(Some(_)) | Lend | RenewLoan { .. } => Access::Admin,
-    }
 }

@@ -33,6 +33,7 @@ mod reader;
 mod recovery;
 mod refusal;
 mod reply;
+mod request;
 mod seeding;
 mod server;
 mod sight;

@@ -168,9 +168,9 @@ fn a_fork_into_anothers_scope_is_at_no_time_in_their_log() {
 
     let (mut entries, mut after) = (Vec::new(), None);
     loop {
-        let read = Request::Cluster(Cluster::Actions { since: Timestamp(0), after });
-        let Ok(Answer::Admin(admin::Answer::Actions(some, next))) = tenant.ask(&read) else { panic!() };
-        entries.extend(some);
+        let read = Request::Cluster(Cluster::ActionLog { since: Timestamp(0), after });
+        let Ok(Answer::Admin(admin::Answer::ActionLog(some, next))) = tenant.ask(&read) else { panic!() };
+        entries.extend(some.iter().flat_map(|part| part.actions()).cloned());
         let Some(next) = next else { break };
         after = Some(next);
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use pagefold_format::Shape;
-use pagefold_protocol::transaction::Request;
+use pagefold_protocol::transaction::Footprint;
 
 use crate::limits::Limits;
 use crate::owner::Owner;
@@ -28,15 +28,9 @@ impl Gaps {
         self.0.store(free.filter(|pages| *pages > SMALL_GAP).sum(), Relaxed);
     }
 
-    /// The limits for a step. Once the server has too many such pages, no file may grow into a wide gap.
-    pub fn restrict(&self, limits: Limits, owner: &Owner, step: &Request) -> Limits {
-        let footprint = match step {
-            Request::Commit(commit) | Request::CommitRows(commit, _) | Request::CommitLocked(commit, _) => {
-                Some(&commit.footprint)
-            }
-            Request::PredicateLock(_) => None,
-            _ => return limits,
-        };
+    /// The limits for a step that may grow a file, with the footprint of its commit if it makes one. Once the server has too
+    /// many such pages, no file may grow into a wide gap.
+    pub fn restrict(&self, limits: Limits, owner: &Owner, footprint: Option<&Footprint>) -> Limits {
         if self.0.load(Relaxed) < MOST_IN_WIDE_GAPS {
             if let Some(growth) = footprint.map(|it| owner.growth(it).into()).filter(|it| *it > SMALL_GAP) {
                 self.0.fetch_add(growth, Relaxed);

@@ -5,25 +5,24 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use pagefold_access::Access;
-use pagefold_format::DatabaseId;
-use pagefold_protocol::admin::Cluster;
+use pagefold_format::{DatabaseId, Version};
+use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::frame::Frame;
-use pagefold_protocol::{Answer, At, ProtocolVersion, Refusal, Request};
-use pagefold_protocol::{recovery, transaction};
+use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Request, transaction};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Node;
-use crate::authorization::{Authorization, Requester, Security, allow, needed_to_manage, needed_to_transact};
+use crate::authorization::{Authorization, Requester, Security, allow};
 use crate::chores::{Kind, LineId};
-use crate::overload::{AdmissionQueue, Arrival, may_wait_for_writers};
+use crate::overload::{AdmissionQueue, Arrival};
 use crate::owner::Owner;
 use crate::owner_table::OwnerEntry;
+use crate::refusal;
 use crate::reply::{Caller, Peer, PeerId, Reply};
+use crate::request::{CommitStep, Notice, Owed, Sought, Step, Terms, WAITING_BYTES, Wait};
 use crate::sight::Sight;
 use crate::throttle::{give_way, measure};
-use crate::{actions, refusal};
 
 /// The most requests that one process may have waiting.
 const MAX_UNANSWERED: usize = 4096;
@@ -31,7 +30,6 @@ const MAX_UNANSWERED: usize = 4096;
 const SMALL_BYTES: usize = 1024;
 /// A connection's own charge covers this many small requests. Each further one is charged for a task and a page.
 const FEW_UNANSWERED: usize = 16;
-const WAITING_BYTES: usize = 32 << 10;
 /// One that waits for other writers has neither, only its places in the sequencer.
 const WAITER_BYTES: usize = 4 << 10;
 /// Telling a connection's owners that it is alive takes each one's lock, so it is done no more often than this.
@@ -82,7 +80,7 @@ impl ClientSession {
         Frame { id, length, message: request }: Frame<Request>,
         version: ProtocolVersion,
     ) {
-        let (mut reply, peer) = (Reply::new(self.peer.clone(), id, version), self.id);
+        let mut reply = Reply::new(self.peer.clone(), id, version);
         if version < ProtocolVersion::OLDEST {
             return reply.refuse(Refusal::Invalid(format!(
                 "this program speaks protocol version {version}, and the server needs {} or later; \
@@ -90,65 +88,138 @@ impl ClientSession {
                 ProtocolVersion::OLDEST
             )));
         }
-        let request = match self.take_note(request, &mut reply) {
-            Ok(request) => request,
-            Err(refusal) => return reply.refuse(refusal),
-        };
-        let owner_entry = match self.admit(&request, length, &mut reply) {
-            Ok(owner_entry) => owner_entry,
-            Err(refusal) => return reply.refuse(refusal),
-        };
-        let line = self.line_for(&request);
-        match (request, owner_entry) {
-            (Request::Authenticate(token), _) => self.authorization.show(token, &self.node.tenants),
-            (Request::Transaction(_, handle, request), Some(owner_entry)) => {
-                owner_entry.count_request();
-                if request.may_commit() {
-                    reply.author.subject = self.authorization.subject.clone();
-                }
-                let (owner, share, caller) =
-                    (owner_entry.owner.clone(), owner_entry.share.clone(), Caller { peer, handle });
-                reply.throttle = self.authorization.tenant.throttle.clone();
-                let limits = self.node.gaps.restrict(self.authorization.limits, &owner, &request);
-                self.pass_on(Arrival { owner, share, caller, limits, request, reply });
+        match request {
+            Request::Authenticate(token) => self.authorization.show(token, &self.node.tenants),
+            Request::Transaction(database, handle, request) => {
+                self.take_step(database, handle, request, length, reply)
             }
-            (Request::Pin(_, handle, snapshot), Some(owner_entry)) => {
-                // An owner whose clients only read old snapshots must still find out if it is deposed.
-                let held = owner_entry.owner.reader().pin_snapshot(
-                    Caller { peer, handle },
-                    snapshot,
-                    &self.authorization.budget,
-                );
-                reply.send(held.and(owner_entry.owner.lease().check()).map(|()| Answer::Done));
+            Request::Noted(database, handle, note, request) => {
+                reply.author.note = Some(note);
+                self.take_step(database, handle, request, length, reply)
             }
-            (Request::Probe(_), owner_entry) => {
-                let lease = owner_entry
-                    .as_ref()
-                    .map(|owner_entry| owner_entry.owner.lease())
-                    .inspect(|lease| lease.note_use());
-                reply.send(lease.map_or(Ok(()), |lease| lease.fitness()).map(|()| Answer::Done));
+            Request::Pin(database, handle, snapshot) => {
+                let pinned = self.pin(database, handle, snapshot, length, &mut reply);
+                reply.send(pinned.map(|()| Answer::Done));
             }
-            (Request::Manage(_, request), Some(owner_entry)) => {
-                let owner = owner_entry.owner.clone();
-                self.start_chore(line, reply, async move |node, requester| {
-                    let work = node.manage(&requester, &owner, request);
-                    requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))
-                });
+            Request::Probe(database) => {
+                let fitness = self.probe(database, length, &mut reply);
+                reply.send(fitness.map(|()| Answer::Done));
             }
-            (Request::Cluster(request), _) => self.start_chore(line, reply, async move |node, requester| {
-                node.answer(&requester, request).await.map(Answer::from)
-            }),
-            (Request::Manage(database, request), None) => {
-                self.start_chore(line, reply, async move |node, requester| {
-                    node.manage_unopened(&requester.grant, database, &request).await
-                })
-            }
-            (Request::Transaction(database, ..) | Request::Pin(database, ..), None) => {
-                let refusal = |requester: Requester| self.node.quarantine.refusal(&requester.grant, database);
-                reply.refuse(self.authorization.requester().map_or_else(|denial| denial, refusal));
-            }
-            (Request::Noted(..), _) => unreachable!("the note has been taken off"),
+            Request::Manage(database, request) => self.manage(database, request, length, reply),
+            Request::Cluster(request) => self.answer(request, length, reply),
         }
+    }
+
+    fn take_step(
+        &mut self,
+        database: DatabaseId,
+        handle: Handle,
+        request: transaction::Request,
+        length: usize,
+        mut reply: Reply,
+    ) {
+        let Some(entry) = self.owner_entry(database) else {
+            let refusal = self.not_owned(database, &mut reply);
+            return reply.refuse(refusal);
+        };
+        let (caller, (step, terms)) = (Caller { peer: self.id, handle }, Step::of(request, &entry.owner));
+        if let Err(refusal) = self.admit(Some(&entry.owner), Some(caller), terms, length, &mut reply) {
+            if refusal == Refusal::NoRoom && matches!(step, Step::Commit(CommitStep::Stage(_))) {
+                // Or uploads that are each half done could hold all of the room, and wait for each other.
+                entry.owner.abandon_upload(caller);
+            }
+            return reply.refuse(refusal);
+        }
+        entry.count_request();
+        if let Step::Commit(_) = step {
+            reply.author.subject = self.authorization.subject.clone();
+        }
+        if let Step::Notice(Notice::GiveUp) = step {
+            self.admission_queue.withdraw(|waiting| waiting == caller);
+        }
+        if terms.is_timed {
+            reply.throttle = self.authorization.tenant.throttle.clone();
+        }
+        let (owner, share, mut limits) =
+            (entry.owner.clone(), entry.share.clone(), self.authorization.limits);
+        if terms.may_grow_file {
+            limits = self.node.gaps.restrict(limits, &owner, step.footprint());
+        }
+        let arrival = Arrival { owner, share, caller, limits, step, work: terms.work, reply };
+        if terms.begins { self.admission_queue.enter(arrival) } else { arrival.proceed() }
+    }
+
+    fn pin(
+        &mut self,
+        database: DatabaseId,
+        handle: Handle,
+        snapshot: Version,
+        length: usize,
+        reply: &mut Reply,
+    ) -> Result<(), Refusal> {
+        let Some(entry) = self.owner_entry(database) else { return Err(self.not_owned(database, reply)) };
+        self.admit(Some(&entry.owner), None, Terms::AT_ONCE.at(snapshot), length, reply)?;
+        entry
+            .owner
+            .reader()
+            .pin_snapshot(Caller { peer: self.id, handle }, snapshot, &self.authorization.budget)
+            // An owner whose clients only read old snapshots must still find out if it is deposed.
+            .and(entry.owner.lease().check())
+    }
+
+    fn probe(
+        &mut self,
+        database: Option<DatabaseId>,
+        length: usize,
+        reply: &mut Reply,
+    ) -> Result<(), Refusal> {
+        let entry = database.and_then(|database| self.owner_entry(database));
+        let owner = entry.as_ref().map(|entry| &*entry.owner);
+        self.admit(owner, None, Terms::AT_ONCE, length, reply)?;
+        owner.map(Owner::lease).inspect(|lease| lease.note_use()).map_or(Ok(()), |lease| lease.fitness())
+    }
+
+    fn manage(&mut self, database: DatabaseId, request: Manage, length: usize, mut reply: Reply) {
+        let (owner, mut terms) =
+            (self.owner_entry(database).map(|entry| entry.owner.clone()), Terms::of_chore(&request));
+        if owner.is_none() {
+            terms.bytes = WAITING_BYTES;
+        }
+        if let Err(refusal) = self.admit(owner.as_deref(), None, terms, length, &mut reply) {
+            return reply.refuse(refusal);
+        }
+        let line = (Kind::Other, self.group_of(database));
+        match owner {
+            Some(owner) => self.start_chore(line, reply, async move |node, requester| {
+                let work = node.manage(&requester, &owner, request);
+                requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))
+            }),
+            None => self.start_chore(line, reply, async move |node, requester| {
+                node.manage_unopened(&requester.grant, database, &request).await
+            }),
+        }
+    }
+
+    fn answer(&mut self, request: Cluster, length: usize, mut reply: Reply) {
+        let (terms, sought) = Terms::of_cluster(&request);
+        if let Err(refusal) = self.admit(None, None, terms, length, &mut reply) {
+            return reply.refuse(refusal);
+        }
+        let line = match sought {
+            Some(Sought::Name(name)) => (Kind::Finding, Some(self.node.likely_group(name))),
+            Some(Sought::Id(database)) => (Kind::Finding, self.group_of(database)),
+            None => (Kind::Other, None),
+        };
+        self.start_chore(line, reply, async move |node, requester| {
+            node.answer(&requester, request).await.map(Answer::from)
+        });
+    }
+
+    /// The refusal for a request that only the owner of a database can answer, when that is not here.
+    fn not_owned(&mut self, database: DatabaseId, reply: &mut Reply) -> Refusal {
+        let requester =
+            self.admit(None, None, Terms::AT_ONCE, 0, reply).and_then(|()| self.authorization.requester());
+        requester.map_or_else(|denial| denial, |it| self.node.quarantine.refusal(&it.grant, database))
     }
 
     /// Notes that part of a request has come. On a slow link that can go on for long, with the probes and the renewals
@@ -209,24 +280,8 @@ impl ClientSession {
         });
     }
 
-    /// Takes the note off a request and puts it on the reply, where the commit will find it.
-    fn take_note(&self, request: Request, reply: &mut Reply) -> Result<Request, Refusal> {
-        let Request::Noted(database, handle, note, step) = request else { return Ok(request) };
-        reply.author.note = Some(note);
-        Ok(Request::Transaction(database, handle, step))
-    }
-
-    /// The line in which a request waits, if it is a chore.
-    fn line_for(&self, request: &Request) -> LineId {
-        let group_of = |database: &DatabaseId| self.node.groups.known(*database).map(|group| group.number);
-        match request {
-            Request::Cluster(Cluster::Open { name, .. }) => {
-                (Kind::Finding, Some(self.node.likely_group(name)))
-            }
-            Request::Cluster(Cluster::Route { database, .. }) => (Kind::Finding, group_of(database)),
-            Request::Manage(database, _) => (Kind::Other, group_of(database)),
-            _ => (Kind::Other, None),
-        }
+    fn group_of(&self, database: DatabaseId) -> Option<u16> {
+        self.node.groups.known(database).map(|group| group.number)
     }
 
     /// Answers from a task of its own, once few enough of the tenant's other such requests are under way.
@@ -253,101 +308,76 @@ impl ClientSession {
         });
     }
 
-    fn pass_on(&self, arrival: Arrival) {
-        match arrival.request {
-            transaction::Request::Begin { at: At::Latest, .. }
-            | transaction::Request::BeginWriting { .. }
-            | transaction::Request::Lock { position: None, .. } => {
-                return self.admission_queue.enter(arrival);
-            }
-            transaction::Request::GiveUp => self.admission_queue.withdraw(|caller| caller == arrival.caller),
-            _ => {}
-        }
-        arrival.proceed();
-    }
-
     /// The one way to a database's owner: it checks the token, and that there is room for the request.
     fn admit(
         &mut self,
-        request: &Request,
+        owner: Option<&Owner>,
+        caller: Option<Caller>,
+        terms: Terms,
         length: usize,
         reply: &mut Reply,
-    ) -> Result<Option<Arc<OwnerEntry>>, Refusal> {
-        use transaction::Request::{Lock, PredicateLock};
-        let (database, needed) = match request {
-            Request::Authenticate(_) => return Ok(None),
-            Request::Transaction(database, _, request) | Request::Noted(database, _, _, request) => {
-                (Some(*database), needed_to_transact(request))
-            }
-            Request::Pin(database, ..) => (Some(*database), Access::Read),
-            Request::Manage(database, request) => (Some(*database), needed_to_manage(request)),
-            Request::Probe(database) => (*database, Access::Read),
-            Request::Cluster(_) => (None, Access::Read),
-        };
-        let owner_entry = database.and_then(|database| self.owner_entry(database));
+    ) -> Result<(), Refusal> {
+        let writer = owner.zip(caller);
         let grant = match self.authorization.grant(&self.node.tenants) {
             Ok(grant) => grant,
             Err(denial) => {
-                let is_owed =
-                    |_: &_| owner_entry.as_ref().is_some_and(|it| is_owed(request, &it.owner, self.id));
-                self.authorization.grant_in_overtime().filter(is_owed).ok_or(denial)?
+                let is_owed = |(owner, caller): (&Owner, Caller)| match terms.owed {
+                    Owed::Never => false,
+                    Owed::ToPredicateHolder => owner.has_predicate_lock(caller),
+                    Owed::ToAnyHolder => owner.has_reservation(caller),
+                };
+                self.authorization
+                    .grant_in_overtime()
+                    .filter(|_| writer.is_some_and(is_owed))
+                    .ok_or(denial)?
             }
         };
         reply.is_operator = grant.databases.is_everything();
-        if let Some(owner_entry) = &owner_entry {
-            allow(grant, &owner_entry.owner.ownership().listing.name, needed)?;
-            Sight::of(owner_entry.owner.history(), &grant.databases).admit(request)?;
-            if let Request::Transaction(_, _, Lock { .. } | PredicateLock(_)) = request {
+        if let Some(owner) = owner {
+            allow(grant, &owner.ownership().listing.name, terms.access)?;
+            Sight::of(owner.history(), &grant.databases).admit(terms.reads)?;
+            if terms.reserves {
                 reply.grant = Some(grant.clone());
             }
-            if needs_the_present(request) {
-                owner_entry.owner.history().unless_superseded().map_err(refusal::of)?;
+            if terms.needs_the_present {
+                owner.history().unless_superseded().map_err(refusal::of)?;
             }
         }
-        self.charge(owner_entry.as_ref().map(|owner_entry| &*owner_entry.owner), request, length, reply)?;
-        Ok(owner_entry)
+        self.charge(
+            terms,
+            length,
+            || writer.is_some_and(|(owner, caller)| owner.has_reservation(caller)),
+            reply,
+        )
     }
 
     /// Finds room for a request. Those who wait for a reservation's holder must never leave it without.
     fn charge(
         &self,
-        owner: Option<&Owner>,
-        request: &Request,
+        terms: Terms,
         length: usize,
+        is_holder: impl Fn() -> bool,
         reply: &mut Reply,
     ) -> Result<(), Refusal> {
-        let step = match (request, owner) {
-            (Request::Transaction(_, handle, step), Some(owner)) => {
-                Some((owner, Caller { peer: self.id, handle: *handle }, step))
-            }
-            _ => None,
-        };
-        let is_holder = || step.is_some_and(|(owner, caller, _)| owner.has_reservation(caller));
         // Every unanswered request holds a reference to the peer.
-        let unanswered = if is_immediate(request) { 0 } else { Arc::strong_count(&self.peer) };
+        let unanswered = if terms.wait == Wait::Never { 0 } else { Arc::strong_count(&self.peer) };
         if unanswered > MAX_UNANSWERED && !is_holder() {
             return Err(Refusal::Later("this process has too many requests under way".into()));
         }
-        let answer = step.map_or(0, |(owner, _, step)| owner.cost_of_answer(step));
-        let besides = if step.is_some_and(|(.., step)| may_wait_for_writers(step)) {
-            reply.answer_bytes = answer;
+        let besides = if terms.wait == Wait::ForWriters {
+            reply.answer_bytes = terms.answer_bytes;
             WAITER_BYTES
         } else {
-            answer + if unanswered > FEW_UNANSWERED { WAITING_BYTES } else { 0 }
+            terms.answer_bytes + if unanswered > FEW_UNANSWERED { WAITING_BYTES } else { 0 }
         };
-        let (bytes, budget) = (length + besides + cost(owner, request), &self.authorization.budget);
+        let (bytes, budget) = (length + besides + terms.bytes, &self.authorization.budget);
         if bytes > budget.limit {
             return Err(Refusal::Invalid("the transaction touches too many pages at once; split it".into()));
         }
-        if bytes < SMALL_BYTES {
-            return Ok(());
+        if bytes >= SMALL_BYTES {
+            reply.charge = Some(budget.charge_for(bytes, is_holder).ok_or(Refusal::NoRoom)?);
         }
-        reply.charge = budget.charge_for(bytes, is_holder);
-        if let (None, Some((owner, caller, transaction::Request::Stage(_)))) = (&reply.charge, step) {
-            // Or uploads that are each half done could hold all of the room, and wait for each other.
-            owner.abandon_upload(caller);
-        }
-        reply.charge.as_ref().map(drop).ok_or(Refusal::NoRoom)
+        Ok(())
     }
 
     fn owner_entry(&mut self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {
@@ -368,69 +398,6 @@ impl ClientSession {
 
 fn has_holder_on(owner_entries: &Mutex<OwnerEntries>, peer: PeerId) -> bool {
     owner_entries.lock().values().filter_map(Weak::upgrade).any(|entry| entry.owner.has_holder_on(peer))
-}
-
-/// Whether a request is a step toward saving rows that a reservation's holder has handed out. A commit that insists on the
-/// exclusive lock is none, since its application hears if it fails.
-fn is_owed(request: &Request, owner: &Owner, peer: PeerId) -> bool {
-    use transaction::Request::*;
-    let Request::Transaction(_, handle, step) = request else { return false };
-    let caller = Caller { peer, handle: *handle };
-    match step {
-        CommitLocked(..) | ConvertLock { .. } => owner.has_predicate_lock(caller),
-        Commit(_)
-        | CommitRows(..)
-        | Stage(_)
-        | Fetch { .. }
-        | FreePages(_)
-        | Renew
-        | ConfirmReservation
-        | End { .. } => owner.has_reservation(caller),
-        _ => false,
-    }
-}
-
-/// Whether a request takes the newest version for the database's, as it is not once a recovery has replaced it.
-fn needs_the_present(request: &Request) -> bool {
-    use transaction::Request::{Begin, Resolve};
-    match request {
-        Request::Transaction(_, _, Begin { at, .. }) => *at == At::Latest,
-        Request::Transaction(_, _, Resolve { .. }) => false,
-        Request::Transaction(_, _, step) => {
-            needed_to_transact(step) == Access::Write && !is_immediate(request)
-        }
-        _ => false,
-    }
-}
-
-/// Whether a request is over as soon as it has been read, and so can't pile up.
-fn is_immediate(request: &Request) -> bool {
-    use transaction::Request::{End, GiveUp, Heartbeat, Renew, Report};
-    matches!(
-        request,
-        Request::Probe(_)
-            | Request::Pin(..)
-            | Request::Transaction(_, _, Renew | Heartbeat | GiveUp | End { .. } | Report(_))
-    )
-}
-
-/// The memory that a request can take on top of its own bytes.
-fn cost(owner: Option<&Owner>, request: &Request) -> usize {
-    match (request, owner) {
-        (Request::Transaction(_, _, step), Some(owner)) => owner.cost_of_step(step),
-        (Request::Manage(_, chore), Some(owner)) => owner.cost_of_chore(chore),
-        (Request::Cluster(Cluster::Recovery(recovery::Request::ReadPack { .. })), _) => {
-            recovery::READ_BYTES as usize
-        }
-        (Request::Cluster(Cluster::Route { suspects, .. }), _) => WAITING_BYTES + size_of_val(&suspects[..]),
-        (
-            Request::Cluster(Cluster::Actions { .. } | Cluster::ActionLog { .. } | Cluster::DigestActionLog),
-            _,
-        ) => actions::READING_BYTES,
-        // These can wait for their turn long after their connection has closed.
-        (Request::Cluster(_) | Request::Manage(..), _) => WAITING_BYTES,
-        _ => 0,
-    }
 }
 
 impl Drop for ClientSession {

@@ -12,15 +12,15 @@ mod quota;
 
 use std::sync::Arc;
 
-use pagefold_protocol::transaction::Request;
-use pagefold_protocol::{At, Refusal};
+use pagefold_protocol::Refusal;
 
 pub use self::admission_queue::AdmissionQueue;
-pub use self::quota::{Backlog, DatabaseQuota, Work, WorkPermit};
+pub use self::quota::{Backlog, DatabaseQuota, Size, Work, WorkPermit};
 use crate::limits::Limits;
 use crate::monitor::REFUSED;
 use crate::owner::Owner;
 use crate::reply::{Caller, Reply};
+use crate::request::Step;
 
 /// A database or a process that has one part in this many of a queue is taken to be its cause, and others may pass it.
 /// Short of that, all are treated alike: equal shares for all would favour the many databases that are
@@ -33,28 +33,10 @@ pub struct Arrival {
     pub share: Arc<DatabaseQuota>,
     pub caller: Caller,
     pub limits: Limits,
-    pub request: Request,
+    pub step: Step,
+    /// What it adds to the backlog.
+    pub work: Option<(Work, Size)>,
     pub reply: Reply,
-}
-
-/// Whether a step asks for a turn, a lock or ids.
-fn is_for_turn(request: &Request) -> bool {
-    matches!(
-        request,
-        Request::Begin { at: At::Latest, writer_hints: Some(_), .. }
-            | Request::AdvisoryLock(..)
-            | Request::BeginWriting { .. }
-            | Request::Acquire(_)
-            | Request::PredicateLock(_)
-            | Request::Lock { .. }
-            | Request::ConvertLock { .. }
-    )
-}
-
-/// Whether a step goes to the sequencer, where it may stay for as long as another's transaction lasts.
-pub fn may_wait_for_writers(request: &Request) -> bool {
-    is_for_turn(request)
-        || matches!(request, Request::Commit(_) | Request::CommitRows(..) | Request::CommitLocked(..))
 }
 
 fn refuse(arrivals: Vec<Arrival>) {

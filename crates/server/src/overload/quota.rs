@@ -7,21 +7,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use pagefold_protocol::transaction::{Answer, Request};
+use pagefold_protocol::transaction::Answer;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Arrival, DOMINANT, is_for_turn, refuse};
+use super::{Arrival, DOMINANT, refuse};
+use crate::request::Step;
 
 /// The requests of each kind that four cores may have under way, and what a small and a large one count as.
 const BACKLOG: usize = 256;
 const SMALL: usize = 1;
 const LARGE: usize = 4;
-/// From these sizes on a request is large. A commit's bytes go through the log, which is slower than a socket.
-const LARGE_READ_BYTES: usize = 256 << 10;
-const LARGE_COMMIT_BYTES: usize = 64 << 10;
-/// What it counts as to find a key in a tree, however short the key is.
-const BYTES_FOR_A_SEARCH: usize = 128;
 /// A large request keeps the database's next one waiting for as long as it takes, up to this, and then for
 /// [`REST`] times as long again. One that takes longer is waiting itself, perhaps for that next one.
 const LONGEST_TURN: Duration = Duration::from_millis(25);
@@ -34,6 +30,13 @@ const MOST_LARGE: usize = 128;
 pub enum Work {
     Reads,
     Commits,
+}
+
+/// Large requests are paced where their database has neighbours.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Size {
+    Small,
+    Large,
 }
 
 /// A server's unfinished work.
@@ -145,13 +148,16 @@ impl Drop for WorkPermit {
 impl Arrival {
     /// Counts the request into the backlog, and passes it to its owner.
     pub fn proceed(mut self) {
-        match self.weigh().map(|(work, weight)| self.share.owe(work, weight)) {
+        match self
+            .work
+            .map(|(work, size)| self.share.owe(work, if size == Size::Large { LARGE } else { SMALL }))
+        {
             Some(permit) if permit.weight == LARGE && self.share.has_neighbours.load(Relaxed) => {
                 self.pace(permit)
             }
             permit => {
                 self.reply.permit = permit;
-                self.owner.handle(self.caller, self.limits, self.request, self.reply);
+                self.owner.handle(self.caller, self.limits, self.step, self.reply);
             }
         }
     }
@@ -159,30 +165,7 @@ impl Arrival {
     /// Whether the backlog allows this transaction to begin.
     pub(super) fn has_room(&self) -> bool {
         !(self.share.is_exceeded(Work::Reads)
-            || is_for_turn(&self.request) && self.share.is_exceeded(Work::Commits))
-    }
-
-    fn weigh(&self) -> Option<(Work, usize)> {
-        Some(match &self.request {
-            _ if is_for_turn(&self.request) => return None,
-            Request::Prefetch { chains, .. } => {
-                let pages: usize = chains.iter().map(|chain| chain.length as usize).sum();
-                let bytes = pages.saturating_mul(self.owner.history().head().shape.page_size.bytes());
-                (Work::Reads, if bytes < LARGE_READ_BYTES { SMALL } else { LARGE })
-            }
-            Request::Commit(commit) => {
-                let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
-                (Work::Commits, if bytes < LARGE_COMMIT_BYTES { SMALL } else { LARGE })
-            }
-            Request::CommitRows(commit, rows) | Request::CommitLocked(commit, rows) => {
-                let bytes: usize = commit.writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
-                let items = rows.ranges.len() + rows.max_rowids.len() + rows.changes.len();
-                let bytes = bytes + rows.changed_bytes() + items * BYTES_FOR_A_SEARCH;
-                (Work::Commits, if bytes < LARGE_COMMIT_BYTES { SMALL } else { LARGE })
-            }
-            Request::Resolve { .. } | Request::Stage(_) => (Work::Commits, SMALL),
-            _ => (Work::Reads, SMALL),
-        })
+            || matches!(self.step, Step::Turn(_)) && self.share.is_exceeded(Work::Commits))
     }
 
     fn pace(mut self, mut permit: WorkPermit) {
@@ -201,7 +184,7 @@ impl Arrival {
         self.reply.permit = Some(permit);
         tokio::spawn(async move {
             let (_turn, began) = (self.share.large_turns.acquire().await, Instant::now());
-            self.owner.handle(self.caller, self.limits, self.request, self.reply);
+            self.owner.handle(self.caller, self.limits, self.step, self.reply);
             let _ = timeout(LONGEST_TURN, answered).await;
             sleep(began.elapsed() * REST).await;
         });

@@ -6,6 +6,7 @@
 mod activity;
 mod commit;
 mod cost;
+mod dispatch;
 mod kept;
 mod lock_recovery;
 mod older_changes;
@@ -29,8 +30,7 @@ use futures::FutureExt;
 use pagefold_format::{CommitId, PageSet, Version};
 use pagefold_history::{History, SpinThenPark};
 use pagefold_protocol::fallbacks::ValidationReport;
-use pagefold_protocol::rows::Rows;
-use pagefold_protocol::transaction::{Request, Snapshot};
+use pagefold_protocol::transaction::Snapshot;
 use pagefold_protocol::{DatabaseSettings, Ids, Refusal, Setting};
 use pagefold_sequencer::{Sequencer, Validator};
 use parking_lot::{Mutex, MutexGuard};
@@ -48,8 +48,7 @@ use self::settings::{LOOSE_IN_EVERY_TABLE, SettingsCache};
 use self::submissions::Submissions;
 use self::tenure::Tenure;
 pub use self::tenure::locate;
-use self::turns::{Cargo, Waiter, WaitingStatement, now};
-use crate::limits::Limits;
+use self::turns::{Cargo, Waiter, now};
 use crate::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
 use crate::reader::{Reader, snapshot_of};
@@ -242,90 +241,6 @@ impl Owner {
         let mut state = self.state.lock();
         state.sequencer.give_up_if(has_lapsed, now());
         self.proceed(state);
-    }
-
-    /// Carries out a request, or starts to. It does not wait.
-    pub fn handle(self: &Arc<Self>, caller: Caller, limits: Limits, request: Request, mut reply: Reply) {
-        match request {
-            Request::Begin { at, seen, writer_hints, lookups } => {
-                self.begin(caller, at, seen, writer_hints, lookups, reply)
-            }
-            Request::LookUp { snapshot, lookups } => {
-                self.promptly(reply, async move |owner| owner.reader.search(snapshot, lookups).await)
-            }
-            Request::Fetch { snapshot, page } => {
-                self.promptly(reply, async move |owner| owner.reader.fetch(snapshot, page).await)
-            }
-            Request::Prefetch { snapshot, chains } => {
-                // An honest scan is all long requests. They are paced instead, and only for the sake of neighbours.
-                reply.throttle = None;
-                self.later(reply, async move |owner| owner.reader.prefetch(snapshot, chains).await)
-            }
-            Request::FreePages(snapshot) => {
-                self.later(reply, async move |owner| owner.reader.free_pages(snapshot).await)
-            }
-            Request::AdvisoryLock(advisory_lock, lookups) => {
-                self.advisory_lock(caller, advisory_lock, lookups, reply)
-            }
-            Request::Stage(batch) => {
-                // So is an honest upload, which has one batch under way at a time.
-                reply.throttle = None;
-                let charge = reply.charge.take().expect("a batch is always charged");
-                self.later(reply, async move |owner| owner.stage(caller, limits, batch, charge).await)
-            }
-            Request::Commit(commit) => self.commit(caller, limits, commit, Rows::default(), false, reply),
-            Request::CommitRows(commit, rows) => self.commit(caller, limits, commit, rows, false, reply),
-            Request::CommitLocked(commit, rows) => self.commit(caller, limits, commit, rows, true, reply),
-            Request::BeginWriting { seen, writer_hints, lookups, needs } => {
-                let statement = Some(WaitingStatement::First {
-                    needs,
-                    writer_hints,
-                    lock_hints: None,
-                    validation_mode: None,
-                });
-                let waiter = Waiter { lookups, statement, ..Waiter::new(caller, reply, Some(seen)) };
-                self.submit_unless_behind(pagefold_sequencer::Request::Begin(writer_hints), seen, waiter);
-            }
-            Request::Acquire(acquire) => self.acquire(caller, acquire, reply),
-            Request::PredicateLock(wanted) => self.predicate_lock(caller, limits, wanted, reply),
-            Request::Lock { seen, position, is_reclaimable } => {
-                self.lock(position, Waiter { limits, is_reclaimable, ..Waiter::new(caller, reply, seen) })
-            }
-            Request::ConvertLock { seen } => self.convert_lock(caller, limits, seen, reply),
-            Request::ConfirmReservation => reply.send(self.confirm_reservation(caller)),
-            Request::ReclaimLock(name) => self.handle(
-                caller,
-                limits,
-                Request::Reclaim(pagefold_protocol::version_4::read_claim(name)),
-                reply,
-            ),
-            Request::Reclaim(claim) => {
-                let answer = self.reclaim_lock(caller, claim, reply.throttle.clone());
-                reply.send(answer)
-            }
-            Request::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
-            Request::Renew => {
-                // Or an owner that hears only from the lock's holder would seem to be cut off, and be asked to leave.
-                self.lease.note_use();
-                self.state.lock().sequencer.renew(caller.into(), now());
-            }
-            Request::Heartbeat => self.state.lock().sequencer.note_heartbeat(caller.into(), now()),
-            Request::Report(counts) => self.add_report(&counts),
-            Request::GiveUp => {
-                let mut state = self.state_after_request_of(caller);
-                state.sequencer.give_up(caller.into(), now());
-                self.proceed(state);
-            }
-            Request::End { blamed } => {
-                self.withdraw_deferred(caller);
-                let mut state = self.state_after_request_of(caller);
-                self.reader.unpin(caller);
-                state.uploads.remove(&caller);
-                state.lock_recovery.note_release(caller);
-                state.sequencer.end(caller.into(), blamed, now());
-                self.proceed(state);
-            }
-        }
     }
 
     /// Forgets a client process whose connection has ended. Its pins run their time, since it may be back. So do its

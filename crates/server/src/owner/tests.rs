@@ -3,11 +3,14 @@
 use std::sync::mpsc;
 
 use pagefold_format::{PageNo, Version};
+use pagefold_protocol::transaction::Request;
 use pagefold_protocol::{At, Handle, ProtocolVersion};
 
 use super::*;
+use crate::limits::Limits;
 use crate::node::tests::start_with_database;
 use crate::reply::Peer;
+use crate::request::Step;
 
 struct Inbox(mpsc::Sender<Vec<u8>>);
 
@@ -32,7 +35,8 @@ async fn a_reader_begins_and_reads_while_the_writers_lock_is_held() {
         let _entered = runtime.enter();
         for request in requests {
             let reply = Reply::new(Arc::new(Inbox(sender.clone())), 1, ProtocolVersion::CURRENT);
-            reader.handle(Caller { peer: PeerId(9), handle: Handle(0) }, Limits::default(), request, reply);
+            let (step, _) = Step::of(request, &reader);
+            reader.handle(Caller { peer: PeerId(9), handle: Handle(0) }, Limits::default(), step, reply);
         }
     });
     let [begun, page] = [(); 2].map(|()| answers.recv_timeout(Duration::from_secs(60)).expect("it waits"));

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use super::lease::Verdict;
 use super::standby::Standby;
 use super::{LeaseId, release_requests};
-use crate::authorization::{allow, needed_to_manage};
+use crate::authorization::allow;
 use crate::chores::AwaitingTakeover;
 use crate::groups::{Group, Groups};
 use crate::keys::Key;
@@ -26,6 +26,7 @@ use crate::owner::Owner;
 use crate::placement::Situation;
 use crate::recovery::go_on_after_watermarks;
 use crate::refusal;
+use crate::request::Terms;
 
 /// How often to look at an ownership record again after losing a race for it.
 const RACES: usize = 3;
@@ -332,7 +333,7 @@ impl Node {
             return Err(self.quarantine.refusal(grant, database));
         };
         let (ownership, group) = (&unopened.ownership, self.groups.of(database).await?);
-        allow(grant, &ownership.listing.name, needed_to_manage(request))?;
+        allow(grant, &ownership.listing.name, Terms::of_chore(request).access)?;
         let drop = async {
             let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
             let state = match request {

@@ -1,0 +1,112 @@
+//! Passes each step of a transaction to the part of the owner that carries it out.
+
+use std::sync::Arc;
+
+use pagefold_protocol::At;
+
+use super::Owner;
+use super::turns::{Waiter, WaitingStatement, now};
+use crate::limits::Limits;
+use crate::reply::{Caller, Reply};
+use crate::request::{CommitStep, Notice, Read, Step, Turn};
+
+impl Owner {
+    /// Carries out a step, or starts to. It does not wait.
+    pub fn handle(self: &Arc<Self>, caller: Caller, limits: Limits, step: Step, reply: Reply) {
+        match step {
+            Step::Read(read) => self.handle_read(caller, read, reply),
+            Step::Turn(turn) => self.handle_turn(caller, limits, turn, reply),
+            Step::Commit(step) => self.handle_commit(caller, limits, step, reply),
+            Step::Notice(notice) => self.handle_notice(caller, notice),
+        }
+    }
+
+    fn handle_read(self: &Arc<Self>, caller: Caller, read: Read, reply: Reply) {
+        match read {
+            Read::Begin { at, seen, lookups } => self.begin(caller, at, seen, None, lookups, reply),
+            Read::LookUp { snapshot, lookups } => {
+                self.promptly(reply, async move |owner| owner.reader.search(snapshot, lookups).await)
+            }
+            Read::Fetch { snapshot, page } => {
+                self.promptly(reply, async move |owner| owner.reader.fetch(snapshot, page).await)
+            }
+            Read::Prefetch { snapshot, chains } => {
+                self.later(reply, async move |owner| owner.reader.prefetch(snapshot, chains).await)
+            }
+            Read::FreePages(snapshot) => {
+                self.later(reply, async move |owner| owner.reader.free_pages(snapshot).await)
+            }
+        }
+    }
+
+    fn handle_turn(self: &Arc<Self>, caller: Caller, limits: Limits, turn: Turn, reply: Reply) {
+        match turn {
+            Turn::Begin { seen, writer_hints, lookups } => {
+                self.begin(caller, At::Latest, seen, Some(writer_hints), lookups, reply)
+            }
+            Turn::BeginWithRows { seen, writer_hints, lookups, needs } => {
+                let statement = Some(WaitingStatement::First {
+                    needs,
+                    writer_hints,
+                    lock_hints: None,
+                    validation_mode: None,
+                });
+                let waiter = Waiter { lookups, statement, ..Waiter::new(caller, reply, Some(seen)) };
+                self.submit_unless_behind(pagefold_sequencer::Request::Begin(writer_hints), seen, waiter);
+            }
+            Turn::AdvisoryLock(advisory_lock, lookups) => {
+                self.advisory_lock(caller, advisory_lock, lookups, reply)
+            }
+            Turn::Acquire(acquire) => self.acquire(caller, acquire, reply),
+            Turn::PredicateLock(wanted) => self.predicate_lock(caller, limits, wanted, reply),
+            Turn::Lock { seen, position, is_reclaimable } => {
+                self.lock(position, Waiter { limits, is_reclaimable, ..Waiter::new(caller, reply, seen) })
+            }
+            Turn::ConvertLock { seen } => self.convert_lock(caller, limits, seen, reply),
+            Turn::Confirm => reply.send(self.confirm_reservation(caller)),
+            Turn::Reclaim(claim) => {
+                let answer = self.reclaim_lock(caller, claim, reply.throttle.clone());
+                reply.send(answer)
+            }
+        }
+    }
+
+    fn handle_commit(self: &Arc<Self>, caller: Caller, limits: Limits, step: CommitStep, mut reply: Reply) {
+        match step {
+            CommitStep::Stage(batch) => {
+                let charge = reply.charge.take().expect("a batch is always charged");
+                self.later(reply, async move |owner| owner.stage(caller, limits, batch, charge).await)
+            }
+            CommitStep::Save { commit, rows, is_exclusive } => {
+                self.commit(caller, limits, commit, rows, is_exclusive, reply)
+            }
+            CommitStep::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
+        }
+    }
+
+    fn handle_notice(self: &Arc<Self>, caller: Caller, notice: Notice) {
+        match notice {
+            Notice::Renew => {
+                // Or an owner that hears only from the lock's holder would seem to be cut off, and be asked to leave.
+                self.lease.note_use();
+                self.state.lock().sequencer.renew(caller.into(), now());
+            }
+            Notice::Heartbeat => self.state.lock().sequencer.note_heartbeat(caller.into(), now()),
+            Notice::Report(counts) => self.add_report(&counts),
+            Notice::GiveUp => {
+                let mut state = self.state_after_request_of(caller);
+                state.sequencer.give_up(caller.into(), now());
+                self.proceed(state);
+            }
+            Notice::End { blamed } => {
+                self.withdraw_deferred(caller);
+                let mut state = self.state_after_request_of(caller);
+                self.reader.unpin(caller);
+                state.uploads.remove(&caller);
+                state.lock_recovery.note_release(caller);
+                state.sequencer.end(caller.into(), blamed, now());
+                self.proceed(state);
+            }
+        }
+    }
+}

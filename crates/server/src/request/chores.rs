@@ -1,0 +1,72 @@
+//! The terms of the requests that are no part of a transaction. Each runs as a task of its own.
+
+use pagefold_access::Access;
+use pagefold_format::DatabaseId;
+use pagefold_protocol::admin::{Cluster, Manage};
+use pagefold_protocol::audit::Inquiry;
+use pagefold_protocol::{At, Name, recovery};
+
+use super::cost::{BROWSING_BYTES, VERIFY_BYTES, WAITING_BYTES};
+use super::{Terms, Wait};
+use crate::{actions, inquiry};
+
+/// The database that a request to any server looks for. Such requests wait in a line of their own.
+pub enum Sought<'a> {
+    Name(&'a Name),
+    Id(DatabaseId),
+}
+
+/// It can wait for its turn long after its connection has closed.
+const CHORE: Terms = Terms { wait: Wait::ForData, bytes: WAITING_BYTES, ..Terms::AT_ONCE };
+const BROWSE: Terms = Terms { bytes: BROWSING_BYTES, ..CHORE };
+const ADMINISTER: Terms = Terms { access: Access::Admin, ..BROWSE };
+const INQUIRE: Terms = Terms { bytes: inquiry::BYTES, ..CHORE };
+
+impl Terms {
+    /// For a request that looks after a database.
+    pub fn of_chore(request: &Manage) -> Self {
+        use Manage::*;
+        match request {
+            Log { from, .. } => Self { reads: *from, ..BROWSE },
+            Verify(at) => Self { reads: *at, bytes: VERIFY_BYTES, ..BROWSE },
+            VerifyIndexes => Self { bytes: VERIFY_BYTES, ..BROWSE },
+            Activity | Hold(None) | Settings | Validation => BROWSE,
+            // The answers to these two end where the token's sight does.
+            Info => BROWSE,
+            Inquire(Inquiry::Log { .. } | Inquiry::Timeline(_) | Inquiry::LastRecovered | Inquiry::Gaps) => {
+                INQUIRE
+            }
+            Inquire(Inquiry::Commits(versions)) => {
+                Self { reads: versions.iter().min().copied().map_or(At::Latest, At::Version), ..INQUIRE }
+            }
+            Inquire(Inquiry::Changed { from, to }) => INQUIRE.at(*from.min(to)),
+            Inquire(Inquiry::Writers(_, version)) => INQUIRE.at(*version),
+            Inquire(Inquiry::Trace(trace)) => INQUIRE.at(trace.oldest),
+            Fork { at, .. } => Self { reads: *at, ..ADMINISTER },
+            Differences { from, to } => ADMINISTER.at(*from.min(to)),
+            Drop | Discard | Hold(Some(_)) | Retain(_) | Collect(_) | Set(_) | Move(_) => ADMINISTER,
+            // A loan has the whole history, and so needs a token for all databases too.
+            Lend | RenewLoan { .. } => ADMINISTER,
+        }
+    }
+
+    /// For a request that any server takes. What its token must allow depends on the databases that it turns out to touch,
+    /// and is checked as it is carried out.
+    pub fn of_cluster(request: &Cluster) -> (Self, Option<Sought<'_>>) {
+        use Cluster::*;
+        match request {
+            Open { name, .. } => (CHORE, Some(Sought::Name(name))),
+            Route { database, suspects, .. } => (
+                Self { bytes: WAITING_BYTES + size_of_val(&suspects[..]), ..CHORE },
+                Some(Sought::Id(*database)),
+            ),
+            Actions { .. } | ActionLog { .. } | DigestActionLog => {
+                (Self { bytes: actions::READING_BYTES, ..CHORE }, None)
+            }
+            Recovery(recovery::Request::ReadPack { .. }) => {
+                (Self { bytes: recovery::READ_BYTES as usize, ..CHORE }, None)
+            }
+            List { .. } | Status | Describe | Activity | Dropped(_) | Recovery(_) => (CHORE, None),
+        }
+    }
+}
