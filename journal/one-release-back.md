@@ -52,7 +52,7 @@ The fixes before 23cab19 avoided a new version, and so gave second meanings to w
 | version 4 | version 5 |
 | --- | --- |
 | `Later` with certain words | `Refusal::NoRoom` |
-| a `LockName` of generation 0, whose version is microseconds; another of all ones | `Claim::Predicate { unconfirmed }`, `Claim::Nothing` |
+| a `LockName` of generation 0, whose version is microseconds; another of all ones | `HeldLock::Predicate { unconfirmed }`, `HeldLock::Nothing` |
 | mending a pack named `marks` | `ReplaceLostStore` |
 | a member's load of `u64::MAX` | `is_starved`, beside its real load |
 

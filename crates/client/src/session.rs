@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::{Epoch, Page, PageNo, Version};
 use pagefold_protocol::rows::ValidationMode;
 use pagefold_protocol::transaction::{
-    AbortReason, AdvisoryLock, Answer, Changes, Claim, Fetched, Lookup, Request, Snapshot, Want,
+    AbortReason, AdvisoryLock, Answer, Changes, Fetched, HeldLock, Lookup, Request, Snapshot, Want,
 };
 use pagefold_transaction::ReadSet;
 
@@ -269,8 +269,8 @@ impl ClientSession {
     /// Whether an answer grants a reservation that has ended since. It may have lain unread while this process was frozen.
     fn has_lapsed(&mut self, answer: &Answer, asked: Instant) -> Result<bool, Error> {
         let claim = match answer {
-            Answer::Locked { name, .. } => name.map_or(Claim::Nothing, Claim::Exclusive),
-            Answer::PredicateLocked => Claim::Nothing,
+            Answer::Locked { name, .. } => name.map_or(HeldLock::Nothing, HeldLock::Exclusive),
+            Answer::PredicateLocked => HeldLock::Nothing,
             _ => return Ok(false),
         };
         self.remote.confirm_grant(claim, asked).map(|is_held| !is_held)

@@ -145,7 +145,7 @@ pub enum Request {
     /// As [`Request::ConfirmReservation`], but the caller is first given the reservation that it had over an earlier
     /// link, or from the last owner. A new owner answers [`Answer::NotSaved`] for a predicate lock, of which it has no
     /// record, and then takes the caller's next [`Request::PredicateLock`] for a description of it.
-    Reclaim(Claim),
+    Reclaim(HeldLock),
 }
 
 impl Request {
@@ -193,7 +193,7 @@ pub struct LockName {
 
 /// Which reservation a writer says that it has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Claim {
+pub enum HeldLock {
     /// The exclusive lock.
     Exclusive(LockName),
     /// A predicate lock. Its holder is known by its handle.
@@ -205,7 +205,7 @@ pub enum Claim {
     Nothing,
 }
 
-impl Claim {
+impl HeldLock {
     /// A predicate lock that has just been granted.
     pub const PREDICATE: Self = Self::Predicate { unconfirmed: Duration::ZERO };
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use pagefold_format::Version;
 
 use crate::admin::Cluster;
-use crate::transaction::{self, Claim, LockName};
+use crate::transaction::{self, HeldLock, LockName};
 use crate::{Refusal, Request, recovery};
 
 /// The words of the [`Refusal::Later`] that means [`Refusal::NoRoom`].
@@ -28,7 +28,7 @@ pub fn write_request<T: Borrow<transaction::Request>>(request: &Request<T>) -> O
             transaction::Request::Reclaim(claim) => Some(Request::Transaction(
                 *database,
                 *handle,
-                transaction::Request::ReclaimLock(write_claim(*claim)),
+                transaction::Request::ReclaimLock(write_held_lock(*claim)),
             )),
             _ => None,
         },
@@ -53,24 +53,24 @@ pub fn read_recovery(request: recovery::Request) -> recovery::Request {
     }
 }
 
-fn write_claim(claim: Claim) -> LockName {
+fn write_held_lock(claim: HeldLock) -> LockName {
     match claim {
-        Claim::Exclusive(name) => name,
-        Claim::Predicate { unconfirmed } => {
+        HeldLock::Exclusive(name) => name,
+        HeldLock::Predicate { unconfirmed } => {
             LockName { generation: PREDICATE, version: Version(unconfirmed.as_micros() as u64) }
         }
-        Claim::Nothing => NOTHING,
+        HeldLock::Nothing => NOTHING,
     }
 }
 
 /// What the name in a [`transaction::Request::ReclaimLock`] means.
-pub fn read_claim(name: LockName) -> Claim {
+pub fn read_held_lock(name: LockName) -> HeldLock {
     match name {
         LockName { generation: PREDICATE, version } => {
-            Claim::Predicate { unconfirmed: Duration::from_micros(version.0) }
+            HeldLock::Predicate { unconfirmed: Duration::from_micros(version.0) }
         }
-        NOTHING => Claim::Nothing,
-        name => Claim::Exclusive(name),
+        NOTHING => HeldLock::Nothing,
+        name => HeldLock::Exclusive(name),
     }
 }
 
@@ -100,12 +100,12 @@ mod tests {
     fn claims_have_the_names_that_version_4_gives_them() {
         let name = |generation, version| LockName { generation, version: Version(version) };
         for (claim, name) in [
-            (Claim::Exclusive(name(7, 9)), name(7, 9)),
-            (Claim::PREDICATE, name(0, 0)),
-            (Claim::Predicate { unconfirmed: Duration::from_millis(3) }, name(0, 3000)),
-            (Claim::Nothing, name(u64::MAX, u64::MAX)),
+            (HeldLock::Exclusive(name(7, 9)), name(7, 9)),
+            (HeldLock::PREDICATE, name(0, 0)),
+            (HeldLock::Predicate { unconfirmed: Duration::from_millis(3) }, name(0, 3000)),
+            (HeldLock::Nothing, name(u64::MAX, u64::MAX)),
         ] {
-            assert_eq!((write_claim(claim), read_claim(name)), (name, claim));
+            assert_eq!((write_held_lock(claim), read_held_lock(name)), (name, claim));
         }
     }
 

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use pagefold_format::tree::{Action, BTree, Change};
 use pagefold_format::{CommitId, DatabaseId, PageNo};
 use pagefold_protocol::rows::{Counter, MaxRowid, PredicateLock, Rows};
-use pagefold_protocol::transaction::{Answer as Reply, Claim, Commit, Footprint, LockName, Request as Step};
+use pagefold_protocol::transaction::{
+    Answer as Reply, Commit, Footprint, HeldLock, LockName, Request as Step,
+};
 use pagefold_protocol::{Answer, Handle, Refusal, Request};
 use pagefold_tests::{Pagefold, Sql};
 
@@ -94,7 +96,7 @@ impl Writer {
 
     fn reclaim(&mut self, name: LockName) -> bool {
         matches!(
-            self.ask(Step::Reclaim(Claim::Exclusive(name))).unwrap(),
+            self.ask(Step::Reclaim(HeldLock::Exclusive(name))).unwrap(),
             Answer::Transaction(Reply::Reserved(true))
         )
     }
@@ -135,7 +137,8 @@ fn a_claim_that_is_refused_again_and_again_does_not_keep_writers_out() {
     let claim = PredicateLock { snapshot, reads: [1].into(), rows, writes: Vec::new() };
     let start = Instant::now();
     // A claimant is asked to describe its lock only during the grace period.
-    while let Answer::Transaction(Reply::NotSaved(_)) = claimant.ask(Step::Reclaim(Claim::PREDICATE)).unwrap()
+    while let Answer::Transaction(Reply::NotSaved(_)) =
+        claimant.ask(Step::Reclaim(HeldLock::PREDICATE)).unwrap()
     {
         let answer = claimant.ask(Step::PredicateLock(claim.clone().into()));
         assert!(matches!(answer, Ok(Answer::Transaction(Reply::Lost(_)))), "{answer:?}");

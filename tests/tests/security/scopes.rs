@@ -6,7 +6,7 @@ use pagefold_format::{DatabaseId, PageNo, Timestamp, Version};
 use pagefold_protocol::admin::{self, Cluster, Manage};
 use pagefold_protocol::audit::{Action, Inquiry, Outcome};
 use pagefold_protocol::recovery::{Dropped, Request as Recovery};
-use pagefold_protocol::transaction::{Claim, LockName, Request as Step};
+use pagefold_protocol::transaction::{HeldLock, LockName, Request as Step};
 use pagefold_protocol::{Answer, At, Handle, Ids, Name, Refusal, Request, Setting};
 use pagefold_tests::*;
 
@@ -64,7 +64,7 @@ fn locking(database: DatabaseId) -> impl Iterator<Item = Request> {
         Step::Lock { seen: None, position: None, is_reclaimable: true },
         Step::ConvertLock { seen: None },
         Step::ConfirmReservation,
-        Step::Reclaim(Claim::PREDICATE),
+        Step::Reclaim(HeldLock::PREDICATE),
         Step::ReclaimLock(LockName { generation: 1, version: Version(2) }),
         Step::GiveUp,
         Step::End { blamed: Some(PageNo(2)) },

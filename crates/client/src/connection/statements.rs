@@ -2,7 +2,7 @@
 
 use pagefold_bytecode::Environment;
 use pagefold_protocol::rows::GrantedLocks;
-use pagefold_protocol::transaction::{Answer, Claim, Request};
+use pagefold_protocol::transaction::{Answer, HeldLock, Request};
 use pagefold_transaction::{RowTransaction, Transaction};
 
 use super::{Connection, State};
@@ -216,7 +216,7 @@ impl Connection {
         let request = Request::PredicateLock(wanted.into());
         match context.await_turn(transaction.file(), &request, busy_handler)? {
             Answer::PredicateLocked => {
-                context.session.remote.keep_reclaiming(Claim::PREDICATE, Some(request));
+                context.session.remote.keep_reclaiming(HeldLock::PREDICATE, Some(request));
                 transaction.set_predicate_locked(true);
                 context.keep_reservation(true);
                 Ok(true)

@@ -10,7 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
-use pagefold_protocol::transaction::Claim;
+use pagefold_protocol::transaction::HeldLock;
 use pagefold_protocol::{Handle, Request, frame, transaction};
 
 use super::background;
@@ -62,7 +62,7 @@ struct Beating {
 #[derive(Clone)]
 pub struct KeptLock {
     pub network: Weak<Network>,
-    pub claim: Claim,
+    pub claim: HeldLock,
     /// If it is a predicate lock, the request that a new owner has to be sent again.
     pub description: Option<Arc<transaction::Request>>,
 }
@@ -177,7 +177,9 @@ impl Heartbeat {
         let (mut remote, asked) = (Remote::new(network, route.clone(), handle), Instant::now());
         let unconfirmed = self.with_confidence(handle, &kept_lock, |it| it.unconfirmed(asked));
         let claim = match kept_lock.claim {
-            Claim::Predicate { .. } => Claim::Predicate { unconfirmed: unconfirmed.unwrap_or_default() },
+            HeldLock::Predicate { .. } => {
+                HeldLock::Predicate { unconfirmed: unconfirmed.unwrap_or_default() }
+            }
             claim => claim,
         };
         match remote.ask_once(&transaction::Request::Reclaim(claim), &mut deadline) {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{DatabaseId, Label, Version};
 use pagefold_protocol::admin::Manage;
-use pagefold_protocol::transaction::{Claim, SURELY_HELD};
+use pagefold_protocol::transaction::{HeldLock, SURELY_HELD};
 use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction};
 
 use super::background;
@@ -81,7 +81,7 @@ pub struct Remote {
     handle: Handle,
     reservation: Reservation,
     /// What to claim that by, and the link over which the owner last heard of it from this thread.
-    claim: Option<(Claim, Weak<Link>)>,
+    claim: Option<(HeldLock, Weak<Link>)>,
 }
 
 /// What rests on the connection's reservation.
@@ -276,7 +276,7 @@ impl Remote {
 
     /// Until the same, watches the owner of the lock that is being kept, and reclaims the lock over any new link. A
     /// predicate lock comes with the request that has got it.
-    pub fn keep_reclaiming(&mut self, claim: Claim, description: Option<transaction::Request>) {
+    pub fn keep_reclaiming(&mut self, claim: HeldLock, description: Option<transaction::Request>) {
         let (network, description) = (Arc::downgrade(&self.network), description.map(Arc::new));
         self.network.heartbeat.watch(self.handle, KeptLock { network, claim, description });
         // The link that brought the grant may have been replaced since, so the next request reclaims in any case.
@@ -305,7 +305,7 @@ impl Remote {
 
     /// Whether a reservation that was granted some time after `asked` is still held. An answer is good only for a moment
     /// from its question, since nothing tells how long it has lain unread.
-    pub fn confirm_grant(&mut self, claim: Claim, mut asked: Instant) -> Result<bool, Error> {
+    pub fn confirm_grant(&mut self, claim: HeldLock, mut asked: Instant) -> Result<bool, Error> {
         for _ in 0..MOST_CONFIRMATIONS {
             if asked.elapsed() < SURELY_HELD {
                 break;
@@ -320,7 +320,7 @@ impl Remote {
         Ok(true)
     }
 
-    fn has_lock(&mut self, claim: Claim) -> Result<bool, Error> {
+    fn has_lock(&mut self, claim: HeldLock) -> Result<bool, Error> {
         Ok(matches!(self.ask(&transaction::Request::Reclaim(claim))?, transaction::Answer::Reserved(true)))
     }
 

@@ -20,7 +20,7 @@ use crate::owner::Owner;
 use crate::owner_table::OwnerEntry;
 use crate::refusal;
 use crate::reply::{Caller, Peer, PeerId, Reply};
-use crate::request::{CommitStep, Notice, Owed, Sought, Step, Terms, WAITING_BYTES, Wait};
+use crate::request::{CommitStep, Notice, Owed, Profile, Sought, Step, WAITING_BYTES, Wait};
 use crate::sight::Sight;
 use crate::throttle::{give_way, measure};
 
@@ -122,8 +122,8 @@ impl ClientSession {
             let refusal = self.not_owned(database, &mut reply);
             return reply.refuse(refusal);
         };
-        let (caller, (step, terms)) = (Caller { peer: self.id, handle }, Step::of(request, &entry.owner));
-        if let Err(refusal) = self.admit(Some(&entry.owner), Some(caller), terms, length, &mut reply) {
+        let (caller, (step, profile)) = (Caller { peer: self.id, handle }, Step::of(request, &entry.owner));
+        if let Err(refusal) = self.admit(Some(&entry.owner), Some(caller), profile, length, &mut reply) {
             if refusal == Refusal::NoRoom && matches!(step, Step::Commit(CommitStep::Stage(_))) {
                 // Or uploads that are each half done could hold all of the room, and wait for each other.
                 entry.owner.abandon_upload(caller);
@@ -137,16 +137,16 @@ impl ClientSession {
         if let Step::Notice(Notice::GiveUp) = step {
             self.admission_queue.withdraw(|waiting| waiting == caller);
         }
-        if terms.is_timed {
+        if profile.is_timed {
             reply.throttle = self.authorization.tenant.throttle.clone();
         }
         let (owner, share, mut limits) =
             (entry.owner.clone(), entry.share.clone(), self.authorization.limits);
-        if terms.may_grow_file {
+        if profile.may_grow_file {
             limits = self.node.gaps.restrict(limits, &owner, step.footprint());
         }
-        let arrival = Arrival { owner, share, caller, limits, step, work: terms.work, reply };
-        if terms.begins { self.admission_queue.enter(arrival) } else { arrival.proceed() }
+        let arrival = Arrival { owner, share, caller, limits, step, work: profile.work, reply };
+        if profile.begins { self.admission_queue.enter(arrival) } else { arrival.proceed() }
     }
 
     fn pin(
@@ -158,7 +158,7 @@ impl ClientSession {
         reply: &mut Reply,
     ) -> Result<(), Refusal> {
         let Some(entry) = self.owner_entry(database) else { return Err(self.not_owned(database, reply)) };
-        self.admit(Some(&entry.owner), None, Terms::AT_ONCE.at(snapshot), length, reply)?;
+        self.admit(Some(&entry.owner), None, Profile::AT_ONCE.at(snapshot), length, reply)?;
         entry
             .owner
             .reader()
@@ -175,17 +175,17 @@ impl ClientSession {
     ) -> Result<(), Refusal> {
         let entry = database.and_then(|database| self.owner_entry(database));
         let owner = entry.as_ref().map(|entry| &*entry.owner);
-        self.admit(owner, None, Terms::AT_ONCE, length, reply)?;
+        self.admit(owner, None, Profile::AT_ONCE, length, reply)?;
         owner.map(Owner::lease).inspect(|lease| lease.note_use()).map_or(Ok(()), |lease| lease.fitness())
     }
 
     fn manage(&mut self, database: DatabaseId, request: Manage, length: usize, mut reply: Reply) {
-        let (owner, mut terms) =
-            (self.owner_entry(database).map(|entry| entry.owner.clone()), Terms::of_chore(&request));
+        let (owner, mut profile) =
+            (self.owner_entry(database).map(|entry| entry.owner.clone()), Profile::of_chore(&request));
         if owner.is_none() {
-            terms.bytes = WAITING_BYTES;
+            profile.bytes = WAITING_BYTES;
         }
-        if let Err(refusal) = self.admit(owner.as_deref(), None, terms, length, &mut reply) {
+        if let Err(refusal) = self.admit(owner.as_deref(), None, profile, length, &mut reply) {
             return reply.refuse(refusal);
         }
         let line = (Kind::Other, self.group_of(database));
@@ -201,8 +201,8 @@ impl ClientSession {
     }
 
     fn answer(&mut self, request: Cluster, length: usize, mut reply: Reply) {
-        let (terms, sought) = Terms::of_cluster(&request);
-        if let Err(refusal) = self.admit(None, None, terms, length, &mut reply) {
+        let (profile, sought) = Profile::of_cluster(&request);
+        if let Err(refusal) = self.admit(None, None, profile, length, &mut reply) {
             return reply.refuse(refusal);
         }
         let line = match sought {
@@ -218,7 +218,7 @@ impl ClientSession {
     /// The refusal for a request that only the owner of a database can answer, when that is not here.
     fn not_owned(&mut self, database: DatabaseId, reply: &mut Reply) -> Refusal {
         let requester =
-            self.admit(None, None, Terms::AT_ONCE, 0, reply).and_then(|()| self.authorization.requester());
+            self.admit(None, None, Profile::AT_ONCE, 0, reply).and_then(|()| self.authorization.requester());
         requester.map_or_else(|denial| denial, |it| self.node.quarantine.refusal(&it.grant, database))
     }
 
@@ -313,7 +313,7 @@ impl ClientSession {
         &mut self,
         owner: Option<&Owner>,
         caller: Option<Caller>,
-        terms: Terms,
+        profile: Profile,
         length: usize,
         reply: &mut Reply,
     ) -> Result<(), Refusal> {
@@ -321,7 +321,7 @@ impl ClientSession {
         let grant = match self.authorization.grant(&self.node.tenants) {
             Ok(grant) => grant,
             Err(denial) => {
-                let is_owed = |(owner, caller): (&Owner, Caller)| match terms.owed {
+                let is_owed = |(owner, caller): (&Owner, Caller)| match profile.owed {
                     Owed::Never => false,
                     Owed::ToPredicateHolder => owner.has_predicate_lock(caller),
                     Owed::ToAnyHolder => owner.has_reservation(caller),
@@ -334,17 +334,17 @@ impl ClientSession {
         };
         reply.is_operator = grant.databases.is_everything();
         if let Some(owner) = owner {
-            allow(grant, &owner.ownership().listing.name, terms.access)?;
-            Sight::of(owner.history(), &grant.databases).admit(terms.reads)?;
-            if terms.reserves {
+            allow(grant, &owner.ownership().listing.name, profile.access)?;
+            Sight::of(owner.history(), &grant.databases).admit(profile.reads)?;
+            if profile.reserves {
                 reply.grant = Some(grant.clone());
             }
-            if terms.needs_the_present {
+            if profile.needs_the_present {
                 owner.history().unless_superseded().map_err(refusal::of)?;
             }
         }
         self.charge(
-            terms,
+            profile,
             length,
             || writer.is_some_and(|(owner, caller)| owner.has_reservation(caller)),
             reply,
@@ -354,23 +354,23 @@ impl ClientSession {
     /// Finds room for a request. Those who wait for a reservation's holder must never leave it without.
     fn charge(
         &self,
-        terms: Terms,
+        profile: Profile,
         length: usize,
         is_holder: impl Fn() -> bool,
         reply: &mut Reply,
     ) -> Result<(), Refusal> {
         // Every unanswered request holds a reference to the peer.
-        let unanswered = if terms.wait == Wait::Never { 0 } else { Arc::strong_count(&self.peer) };
+        let unanswered = if profile.wait == Wait::Never { 0 } else { Arc::strong_count(&self.peer) };
         if unanswered > MAX_UNANSWERED && !is_holder() {
             return Err(Refusal::Later("this process has too many requests under way".into()));
         }
-        let besides = if terms.wait == Wait::ForWriters {
-            reply.answer_bytes = terms.answer_bytes;
+        let besides = if profile.wait == Wait::ForWriters {
+            reply.answer_bytes = profile.answer_bytes;
             WAITER_BYTES
         } else {
-            terms.answer_bytes + if unanswered > FEW_UNANSWERED { WAITING_BYTES } else { 0 }
+            profile.answer_bytes + if unanswered > FEW_UNANSWERED { WAITING_BYTES } else { 0 }
         };
-        let (bytes, budget) = (length + besides + terms.bytes, &self.authorization.budget);
+        let (bytes, budget) = (length + besides + profile.bytes, &self.authorization.budget);
         if bytes > budget.limit {
             return Err(Refusal::Invalid("the transaction touches too many pages at once; split it".into()));
         }

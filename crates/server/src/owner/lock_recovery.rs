@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use pagefold_format::{PageNo, Version};
 use pagefold_history::{Clock, SystemClock};
 use pagefold_protocol::rows::{MaxRowid, PredicateLock, RowidAllocation, Sequence};
-use pagefold_protocol::transaction::{AbortReason, Answer, Claim, LockName, SURELY_HELD};
+use pagefold_protocol::transaction::{AbortReason, Answer, HeldLock, LockName, SURELY_HELD};
 use pagefold_protocol::{Handle, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
@@ -180,14 +180,14 @@ impl LockRecovery {
     fn earlier_self<T, C>(
         &self,
         caller: Caller,
-        claim: Claim,
+        claim: HeldLock,
         sequencer: &Sequencer<T, C>,
     ) -> Option<WriterId> {
         let (new, reservations) = (WriterId::from(caller), &sequencer.validator().reservations);
         let is_named = |old: WriterId| match claim {
-            Claim::Nothing => false,
-            Claim::Predicate { .. } => reservations.has_predicate_lock(old),
-            Claim::Exclusive(name) => {
+            HeldLock::Nothing => false,
+            HeldLock::Predicate { .. } => reservations.has_predicate_lock(old),
+            HeldLock::Exclusive(name) => {
                 self.is_last_name(name)
                     && self.last_grant.and_then(|grant| grant.holder).map(WriterId::from) == Some(old)
             }
@@ -257,11 +257,12 @@ impl Owner {
     pub(super) fn reclaim_lock(
         self: &Arc<Self>,
         caller: Caller,
-        claim: Claim,
+        claim: HeldLock,
         throttle: Option<Arc<Throttle>>,
     ) -> Result<Answer, Refusal> {
         let mut state = self.serving()?;
-        let unconfirmed = if let Claim::Predicate { unconfirmed } = claim { Some(unconfirmed) } else { None };
+        let unconfirmed =
+            if let HeldLock::Predicate { unconfirmed } = claim { Some(unconfirmed) } else { None };
         let has_returned = self.give_back(&mut state, caller, claim)?;
         let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *state;
         let is_held = sequencer.has_reservation(caller.into());
@@ -297,7 +298,7 @@ impl Owner {
 
     /// Gives a caller what it had over an older link, or the exclusive lock that it had from the last owner. Says
     /// whether there was either.
-    fn give_back(&self, state: &mut State, caller: Caller, claim: Claim) -> Result<bool, Refusal> {
+    fn give_back(&self, state: &mut State, caller: Caller, claim: HeldLock) -> Result<bool, Refusal> {
         let (State { sequencer, lock_recovery, .. }, past) = (state, InMemory(self));
         if let Some(old) = lock_recovery.earlier_self(caller, claim, sequencer) {
             sequencer.transfer_reservation(old, caller.into(), &past, now());
@@ -306,14 +307,14 @@ impl Owner {
             {
                 restored.insert(caller.into(), confirmed);
             }
-        } else if let Claim::Exclusive(name) = claim
+        } else if let HeldLock::Exclusive(name) = claim
             && lock_recovery.accepts(name, now())
         {
             sequencer.restore_lock(caller.into(), &past, now()).map_err(|_| moving())?;
         } else {
             return Ok(false);
         }
-        if let Claim::Exclusive(name) = claim {
+        if let HeldLock::Exclusive(name) = claim {
             lock_recovery.note_reclaim(caller, name.version);
         }
         Ok(true)

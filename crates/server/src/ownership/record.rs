@@ -26,7 +26,7 @@ use crate::owner::Owner;
 use crate::placement::Situation;
 use crate::recovery::go_on_after_watermarks;
 use crate::refusal;
-use crate::request::Terms;
+use crate::request::Profile;
 
 /// How often to look at an ownership record again after losing a race for it.
 const RACES: usize = 3;
@@ -333,7 +333,7 @@ impl Node {
             return Err(self.quarantine.refusal(grant, database));
         };
         let (ownership, group) = (&unopened.ownership, self.groups.of(database).await?);
-        allow(grant, &ownership.listing.name, Terms::of_chore(request).access)?;
+        allow(grant, &ownership.listing.name, Profile::of_chore(request).access)?;
         let drop = async {
             let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
             let state = match request {

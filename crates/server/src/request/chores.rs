@@ -1,4 +1,4 @@
-//! The terms of the requests that are no part of a transaction. Each runs as a task of its own.
+//! The profiles of the requests that are no part of a transaction. Each runs as a task of its own.
 
 use pagefold_access::Access;
 use pagefold_format::DatabaseId;
@@ -7,7 +7,7 @@ use pagefold_protocol::audit::Inquiry;
 use pagefold_protocol::{At, Name, recovery};
 
 use super::cost::{BROWSING_BYTES, VERIFY_BYTES, WAITING_BYTES};
-use super::{Terms, Wait};
+use super::{Profile, Wait};
 use crate::{actions, inquiry};
 
 /// The database that a request to any server looks for. Such requests wait in a line of their own.
@@ -17,12 +17,12 @@ pub enum Sought<'a> {
 }
 
 /// It can wait for its turn long after its connection has closed.
-const CHORE: Terms = Terms { wait: Wait::ForData, bytes: WAITING_BYTES, ..Terms::AT_ONCE };
-const BROWSE: Terms = Terms { bytes: BROWSING_BYTES, ..CHORE };
-const ADMINISTER: Terms = Terms { access: Access::Admin, ..BROWSE };
-const INQUIRE: Terms = Terms { bytes: inquiry::BYTES, ..CHORE };
+const CHORE: Profile = Profile { wait: Wait::ForData, bytes: WAITING_BYTES, ..Profile::AT_ONCE };
+const BROWSE: Profile = Profile { bytes: BROWSING_BYTES, ..CHORE };
+const ADMINISTER: Profile = Profile { access: Access::Admin, ..BROWSE };
+const INQUIRE: Profile = Profile { bytes: inquiry::BYTES, ..CHORE };
 
-impl Terms {
+impl Profile {
     /// For a request that looks after a database.
     pub fn of_chore(request: &Manage) -> Self {
         use Manage::*;

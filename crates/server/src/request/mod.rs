@@ -1,7 +1,7 @@
-//! What each request is, and on which [`Terms`] it is taken.
+//! What each request is, and its [`Profile`].
 //!
 //! A request is classified once, as it arrives, by a match that has no catch-all: [`Step::of`] for a transaction's, and
-//! [`Terms::of_chore`] and [`Terms::of_cluster`] for the others. Whatever admits, charges or queues it reads the terms,
+//! [`Profile::of_chore`] and [`Profile::of_cluster`] for the others. Whatever admits, charges or queues it reads the profile,
 //! and does not look at the request again.
 
 mod chores;
@@ -19,7 +19,7 @@ use crate::overload::{Size, Work};
 
 /// What a request needs, what it costs, and where it waits.
 #[derive(Clone, Copy)]
-pub struct Terms {
+pub struct Profile {
     /// What the token must allow in the request's database.
     pub access: Access,
     /// The oldest version whose pages or commit the owner would read. It must be in the token's sight.
@@ -63,7 +63,7 @@ pub enum Wait {
     ForWriters,
 }
 
-impl Terms {
+impl Profile {
     /// The least that a request can ask.
     pub const AT_ONCE: Self = Self {
         access: Access::Read,

@@ -6,7 +6,7 @@ use pagefold_format::{CommitId, Epoch, PageNo, Version};
 use pagefold_protocol::fallbacks::StatementCounts;
 use pagefold_protocol::rows::{Acquire, Needs, PredicateLock, Rows};
 use pagefold_protocol::transaction::{
-    AdvisoryLock, Batch, Claim, Commit, Footprint, Lookup, PREFETCH_BYTES, Position, Request, WriterHints,
+    AdvisoryLock, Batch, Commit, Footprint, HeldLock, Lookup, PREFETCH_BYTES, Position, Request, WriterHints,
 };
 use pagefold_protocol::{At, version_4};
 
@@ -14,7 +14,7 @@ use super::cost::{
     BROWSING_BYTES, NEWEST, Prices, opening, size_in_log, size_of_batch, size_of_needs, size_of_rows,
     size_of_set,
 };
-use super::{Owed, Terms, Wait};
+use super::{Owed, Profile, Wait};
 use crate::overload::{Size, Work};
 use crate::owner::Owner;
 
@@ -45,7 +45,7 @@ pub enum Turn {
     Lock { seen: Option<Version>, position: Option<Position>, is_reclaimable: bool },
     ConvertLock { seen: Option<Version> },
     Confirm,
-    Reclaim(Claim),
+    Reclaim(HeldLock),
 }
 
 /// It prepares a commit, makes it, or asks what became of it.
@@ -73,147 +73,149 @@ pub enum Notice {
     Report(StatementCounts),
 }
 
-const READ: Terms = Terms { wait: Wait::ForData, work: Some((Work::Reads, Size::Small)), ..Terms::AT_ONCE };
+const READ: Profile =
+    Profile { wait: Wait::ForData, work: Some((Work::Reads, Size::Small)), ..Profile::AT_ONCE };
 /// Whatever takes a turn counts as writing, so that a reader cannot keep writers waiting.
-const TURN: Terms =
-    Terms { access: Access::Write, wait: Wait::ForWriters, needs_the_present: true, ..Terms::AT_ONCE };
-const ABOUT_A_TURN: Terms = Terms { access: Access::Write, needs_the_present: true, ..READ };
-const ABOUT_A_COMMIT: Terms =
-    Terms { access: Access::Write, work: Some((Work::Commits, Size::Small)), ..READ };
-const NOTICE: Terms = Terms { access: Access::Write, ..Terms::AT_ONCE };
+const TURN: Profile =
+    Profile { access: Access::Write, wait: Wait::ForWriters, needs_the_present: true, ..Profile::AT_ONCE };
+const ABOUT_A_TURN: Profile = Profile { access: Access::Write, needs_the_present: true, ..READ };
+const ABOUT_A_COMMIT: Profile =
+    Profile { access: Access::Write, work: Some((Work::Commits, Size::Small)), ..READ };
+const NOTICE: Profile = Profile { access: Access::Write, ..Profile::AT_ONCE };
 
 impl Step {
-    /// What a request is, and on which terms `owner` takes it. There is no catch-all, so a new request has to be added here.
+    /// What a request is, and its profile with `owner`. There is no catch-all, so a new request has to be added here.
     ///
     /// A writer's snapshot counts as read too, since its deltas are applied to that version's pages.
-    pub fn of(request: Request, owner: &Owner) -> (Self, Terms) {
+    pub fn of(request: Request, owner: &Owner) -> (Self, Profile) {
         let prices = Prices(owner);
         match request {
             Request::Begin { at: At::Latest, seen, writer_hints, lookups } => {
                 let (bytes, answer_bytes) =
                     (size_of_val(&lookups[..]), opening(seen) + prices.found_by(&lookups, NEWEST));
-                let (step, terms) = match writer_hints {
+                let (step, profile) = match writer_hints {
                     Some(writer_hints) => (Self::Turn(Turn::Begin { seen, writer_hints, lookups }), TURN),
                     None => (Self::Read(Read::Begin { at: At::Latest, seen, lookups }), READ),
                 };
-                (step, Terms { begins: true, needs_the_present: true, bytes, answer_bytes, ..terms })
+                (step, Profile { begins: true, needs_the_present: true, bytes, answer_bytes, ..profile })
             }
             Request::Begin { at, seen, writer_hints, lookups } => {
-                let terms = Terms {
+                let profile = Profile {
                     access: if writer_hints.is_some() { Access::Write } else { Access::Read },
                     reads: at,
                     bytes: size_of_val(&lookups[..]),
                     answer_bytes: BROWSING_BYTES + prices.found_by(&lookups, Version(0)),
                     ..READ
                 };
-                (Self::Read(Read::Begin { at, seen, lookups }), terms)
+                (Self::Read(Read::Begin { at, seen, lookups }), profile)
             }
             Request::Fetch { snapshot, page } => (
                 Self::Read(Read::Fetch { snapshot, page }),
-                Terms { owed: Owed::ToAnyHolder, ..READ.at(snapshot) },
+                Profile { owed: Owed::ToAnyHolder, ..READ.at(snapshot) },
             ),
             Request::Prefetch { snapshot, chains } => {
                 let work = Some((Work::Reads, prices.size_of_scan(&chains)));
-                let terms =
-                    Terms { work, answer_bytes: PREFETCH_BYTES, is_timed: false, ..READ.at(snapshot) };
-                (Self::Read(Read::Prefetch { snapshot, chains }), terms)
+                let profile =
+                    Profile { work, answer_bytes: PREFETCH_BYTES, is_timed: false, ..READ.at(snapshot) };
+                (Self::Read(Read::Prefetch { snapshot, chains }), profile)
             }
             Request::LookUp { snapshot, lookups } => {
                 let (bytes, answer_bytes) = (size_of_val(&lookups[..]), prices.found_by(&lookups, snapshot));
                 (
                     Self::Read(Read::LookUp { snapshot, lookups }),
-                    Terms { bytes, answer_bytes, ..READ.at(snapshot) },
+                    Profile { bytes, answer_bytes, ..READ.at(snapshot) },
                 )
             }
             Request::FreePages(snapshot) => {
-                let terms =
-                    Terms { owed: Owed::ToAnyHolder, answer_bytes: BROWSING_BYTES, ..READ.at(snapshot) };
-                (Self::Read(Read::FreePages(snapshot)), terms)
+                let profile =
+                    Profile { owed: Owed::ToAnyHolder, answer_bytes: BROWSING_BYTES, ..READ.at(snapshot) };
+                (Self::Read(Read::FreePages(snapshot)), profile)
             }
 
             Request::BeginWriting { seen, writer_hints, lookups, needs } => {
                 let has_needs = !needs.keys.is_empty() || !needs.ids.is_empty();
-                let terms = Terms {
+                let profile = Profile {
                     begins: true,
                     bytes: size_of_val(&lookups[..]) + size_of_needs(&needs),
                     answer_bytes: prices.found_by(&lookups, NEWEST)
                         + if has_needs { prices.found(NEWEST) } else { 0 },
                     ..TURN
                 };
-                (Self::Turn(Turn::BeginWithRows { seen, writer_hints, lookups, needs }), terms)
+                (Self::Turn(Turn::BeginWithRows { seen, writer_hints, lookups, needs }), profile)
             }
             Request::AdvisoryLock(lock, lookups) => {
-                let terms = Terms {
+                let profile = Profile {
                     bytes: size_of_val(&lookups[..]) + size_of_set(&lock.reads),
                     answer_bytes: prices.page(lock.snapshot) + prices.found_by(&lookups, lock.snapshot),
                     ..TURN.at(lock.snapshot)
                 };
-                (Self::Turn(Turn::AdvisoryLock(lock, lookups)), terms)
+                (Self::Turn(Turn::AdvisoryLock(lock, lookups)), profile)
             }
             Request::Acquire(acquire) => {
                 let lists = size_of_val(&acquire.ranges[..]) + size_of_val(&acquire.changed[..]);
-                let terms = Terms {
+                let profile = Profile {
                     bytes: size_of_needs(&acquire.needs) + size_of_set(&acquire.reads) + lists,
                     answer_bytes: prices.found(acquire.snapshot),
                     ..TURN.at(acquire.snapshot)
                 };
-                (Self::Turn(Turn::Acquire(acquire)), terms)
+                (Self::Turn(Turn::Acquire(acquire)), profile)
             }
             Request::PredicateLock(lock) => {
                 let bytes =
                     size_of_set(&lock.reads) + size_of_rows(&lock.rows) + size_of_val(&lock.writes[..]);
-                let terms = Terms { reserves: true, may_grow_file: true, bytes, ..TURN.at(lock.snapshot) };
-                (Self::Turn(Turn::PredicateLock(lock)), terms)
+                let profile =
+                    Profile { reserves: true, may_grow_file: true, bytes, ..TURN.at(lock.snapshot) };
+                (Self::Turn(Turn::PredicateLock(lock)), profile)
             }
             Request::Lock { seen, position, is_reclaimable } => {
-                let terms = match &position {
-                    Some(it) => Terms { bytes: size_of_set(&it.reads), ..TURN.at(it.snapshot) },
-                    None => Terms { begins: true, ..TURN },
+                let profile = match &position {
+                    Some(it) => Profile { bytes: size_of_set(&it.reads), ..TURN.at(it.snapshot) },
+                    None => Profile { begins: true, ..TURN },
                 };
-                let terms = Terms { reserves: true, answer_bytes: opening(seen), ..terms };
-                (Self::Turn(Turn::Lock { seen, position, is_reclaimable }), terms)
+                let profile = Profile { reserves: true, answer_bytes: opening(seen), ..profile };
+                (Self::Turn(Turn::Lock { seen, position, is_reclaimable }), profile)
             }
             Request::ConvertLock { seen } => {
-                let terms = Terms { owed: Owed::ToPredicateHolder, answer_bytes: opening(seen), ..TURN };
-                (Self::Turn(Turn::ConvertLock { seen }), terms)
+                let profile = Profile { owed: Owed::ToPredicateHolder, answer_bytes: opening(seen), ..TURN };
+                (Self::Turn(Turn::ConvertLock { seen }), profile)
             }
             Request::ConfirmReservation => {
-                (Self::Turn(Turn::Confirm), Terms { owed: Owed::ToAnyHolder, ..ABOUT_A_TURN })
+                (Self::Turn(Turn::Confirm), Profile { owed: Owed::ToAnyHolder, ..ABOUT_A_TURN })
             }
             Request::Reclaim(claim) => (Self::Turn(Turn::Reclaim(claim)), ABOUT_A_TURN),
-            Request::ReclaimLock(name) => Self::of(Request::Reclaim(version_4::read_claim(name)), owner),
+            Request::ReclaimLock(name) => Self::of(Request::Reclaim(version_4::read_held_lock(name)), owner),
 
             Request::Stage(batch) => {
-                let terms = Terms {
+                let profile = Profile {
                     needs_the_present: true,
                     owed: Owed::ToAnyHolder,
                     bytes: size_of_batch(&batch),
                     is_timed: false,
                     ..ABOUT_A_COMMIT.at(batch.snapshot)
                 };
-                (Self::Commit(CommitStep::Stage(batch)), terms)
+                (Self::Commit(CommitStep::Stage(batch)), profile)
             }
             Request::Commit(commit) => Self::save(commit, Rows::default(), false, prices),
             Request::CommitRows(commit, rows) => Self::save(commit, rows, false, prices),
             Request::CommitLocked(commit, rows) => Self::save(commit, rows, true, prices),
             Request::Resolve { id, snapshot, epoch } => {
-                let terms = Terms { answer_bytes: BROWSING_BYTES, ..ABOUT_A_COMMIT.at(snapshot) };
-                (Self::Commit(CommitStep::Resolve { id, snapshot, epoch }), terms)
+                let profile = Profile { answer_bytes: BROWSING_BYTES, ..ABOUT_A_COMMIT.at(snapshot) };
+                (Self::Commit(CommitStep::Resolve { id, snapshot, epoch }), profile)
             }
 
-            Request::Renew => (Self::Notice(Notice::Renew), Terms { owed: Owed::ToAnyHolder, ..NOTICE }),
+            Request::Renew => (Self::Notice(Notice::Renew), Profile { owed: Owed::ToAnyHolder, ..NOTICE }),
             Request::Heartbeat => (Self::Notice(Notice::Heartbeat), NOTICE),
             Request::GiveUp => (Self::Notice(Notice::GiveUp), NOTICE),
             Request::End { blamed } => {
                 let access = if blamed.is_some() { Access::Write } else { Access::Read };
-                (Self::Notice(Notice::End { blamed }), Terms { access, owed: Owed::ToAnyHolder, ..NOTICE })
+                (Self::Notice(Notice::End { blamed }), Profile { access, owed: Owed::ToAnyHolder, ..NOTICE })
             }
             Request::Report(counts) => (Self::Notice(Notice::Report(counts)), NOTICE),
         }
     }
 
-    fn save(commit: Commit, rows: Rows, is_exclusive: bool, prices: Prices) -> (Self, Terms) {
-        let terms = Terms {
+    fn save(commit: Commit, rows: Rows, is_exclusive: bool, prices: Prices) -> (Self, Profile) {
+        let profile = Profile {
             // The application of one that insists on the exclusive lock hears if it fails.
             owed: if is_exclusive { Owed::ToPredicateHolder } else { Owed::ToAnyHolder },
             may_grow_file: true,
@@ -221,7 +223,7 @@ impl Step {
             bytes: prices.commit(&commit, &rows),
             ..TURN.at(commit.footprint.snapshot)
         };
-        (Self::Commit(CommitStep::Save { commit, rows, is_exclusive }), terms)
+        (Self::Commit(CommitStep::Save { commit, rows, is_exclusive }), profile)
     }
 
     /// That of the commit which it makes, if it makes one.
