@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::sleep;
 
-use crate::members::{Members, QUICK_BEAT, STARVED_LOAD};
+use crate::members::{Members, QUICK_BEAT};
 use crate::owner_table::OwnerTable;
 use crate::ownership::Lag;
 use crate::placement::Pressure;
@@ -71,8 +71,7 @@ impl Heartbeat {
     pub async fn report(&self) -> Result<(), Refusal> {
         let _reporting = self.reporting.lock().await;
         self.owners.accepting()?;
-        let load = if self.is_starved() { STARVED_LOAD } else { self.load() };
-        self.members.report(&self.address, load, self.owners.count() as u64).await
+        self.members.report(&self.address, self.load(), self.is_starved(), self.owners.count() as u64).await
     }
 
     /// Reports new databases without waiting for the heartbeat, which would repeat a report that fails.

@@ -5,6 +5,8 @@
 //! get its databases. So a server usually has one lease and one log writer, and a group hears from its server pool
 //! alone. A server looks at a fixed number of others, so its cost does not grow with the cluster.
 
+mod record;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +15,7 @@ use pagefold_format::Timestamp;
 use pagefold_history::{Archive, Clock};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use parking_lot::Mutex;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,34 +33,19 @@ pub const STALE: Duration = Duration::from_secs(10);
 pub const FORGOTTEN: Duration = Duration::from_secs(3600);
 const SAMPLE: usize = 16;
 const MAX_MEMBERS: usize = 10_000;
-/// What a starved server reports as its load. Servers of every release then prefer any other.
-pub const STARVED_LOAD: u64 = u64::MAX;
 
 /// What a server says of itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "record::StoredMember", into = "record::StoredMember")]
 pub struct Member {
     pub address: String,
-    /// Requests a second, or [`STARVED_LOAD`].
+    /// Requests a second. A starved server of version 4 does not say, and has 0.
     pub load: u64,
+    /// Whether it gets too little processor time, so that any other is to be preferred.
+    pub is_starved: bool,
     pub databases: u64,
     pub reported: Timestamp,
-    /// Servers of version 2 do not write this, and ignore it.
-    #[serde(skip_serializing_if = "is_version_2", deserialize_with = "version_or_2")]
     pub version: ProtocolVersion,
-}
-
-fn is_version_2(version: &ProtocolVersion) -> bool {
-    *version == ProtocolVersion::V2
-}
-
-fn version_or_2<'de, D: Deserializer<'de>>(rest: D) -> Result<ProtocolVersion, D::Error> {
-    Ok(ProtocolVersion::deserialize(rest).unwrap_or(ProtocolVersion::V2))
-}
-
-impl Member {
-    pub fn is_starved(&self) -> bool {
-        self.load == STARVED_LOAD
-    }
 }
 
 /// A changing sample of each server pool that this server has needed to know.
@@ -98,9 +85,15 @@ impl Members {
         }
     }
 
-    pub async fn report(&self, address: &str, load: u64, databases: u64) -> Result<(), Refusal> {
+    pub async fn report(
+        &self,
+        address: &str,
+        load: u64,
+        is_starved: bool,
+        databases: u64,
+    ) -> Result<(), Refusal> {
         let (reported, version) = (self.clock.wall(), ProtocolVersion::CURRENT);
-        let member = Member { address: address.into(), load, databases, reported, version };
+        let member = Member { address: address.into(), load, is_starved, databases, reported, version };
         key(&self.home, position(address)).set(Some(&member)).await
     }
 
@@ -164,8 +157,7 @@ impl Members {
     pub fn is_starved(&self, address: &str) -> bool {
         let samples = self.samples.lock();
         let mut members = samples.values().flat_map(|(_, sample)| sample);
-        members
-            .any(|member| member.address == address && member.is_starved() && !self.is_silent(member, STALE))
+        members.any(|member| member.address == address && member.is_starved && !self.is_silent(member, STALE))
     }
 
     /// Some of this server's own server pool.

@@ -77,7 +77,6 @@ impl Planner {
     }
 }
 
-fn server_of(member: Member) -> Server {
-    let is_starved = member.is_starved();
-    Server { address: member.address, load: member.load, databases: member.databases, is_starved }
+fn server_of(Member { address, load, is_starved, databases, .. }: Member) -> Server {
+    Server { address, load, databases, is_starved }
 }

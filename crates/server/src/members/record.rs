@@ -1,0 +1,113 @@
+//! A [`Member`] as it is stored. Each version has added its fields at the end, where the ones before it ignore them.
+//!
+//! A record that is read and written again keeps its bytes, since that is how it is compared.
+
+use pagefold_format::Timestamp;
+use pagefold_protocol::ProtocolVersion;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::Member;
+
+/// The load by which version 4 knows a starved server.
+const STARVED_LOAD: u64 = u64::MAX;
+
+#[derive(Serialize, Deserialize)]
+pub struct StoredMember {
+    address: String,
+    /// As version 4 reads it.
+    load: u64,
+    databases: u64,
+    reported: Timestamp,
+    #[serde(default, skip_serializing_if = "Trailing::is_absent")]
+    version: Trailing<ProtocolVersion>,
+    #[serde(default, skip_serializing_if = "Trailing::is_absent")]
+    since_version_5: Trailing<Load>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Load {
+    load: u64,
+    is_starved: bool,
+}
+
+/// A field that an earlier version's record ends before.
+#[derive(Default, Serialize)]
+#[serde(untagged)]
+enum Trailing<T> {
+    Present(T),
+    #[default]
+    Absent,
+}
+
+impl<T> Trailing<T> {
+    fn when(is_present: bool, value: T) -> Self {
+        if is_present { Self::Present(value) } else { Self::Absent }
+    }
+
+    fn is_absent(&self) -> bool {
+        matches!(self, Self::Absent)
+    }
+
+    fn or(self, otherwise: T) -> T {
+        if let Self::Present(value) = self { value } else { otherwise }
+    }
+}
+
+impl<'de, T: DeserializeOwned> Deserialize<'de> for Trailing<T> {
+    fn deserialize<D: Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
+        Ok(T::deserialize(rest).map_or(Self::Absent, Self::Present))
+    }
+}
+
+impl From<Member> for StoredMember {
+    fn from(Member { address, load, is_starved, databases, reported, version }: Member) -> Self {
+        Self {
+            address,
+            load: if is_starved { STARVED_LOAD } else { load },
+            databases,
+            reported,
+            version: Trailing::when(version >= ProtocolVersion::V3, version),
+            since_version_5: Trailing::when(version >= ProtocolVersion::V5, Load { load, is_starved }),
+        }
+    }
+}
+
+impl From<StoredMember> for Member {
+    fn from(
+        StoredMember { address, load, databases, reported, version, since_version_5 }: StoredMember,
+    ) -> Self {
+        let is_starved = load == STARVED_LOAD;
+        let Load { load, is_starved } =
+            since_version_5.or(Load { load: if is_starved { 0 } else { load }, is_starved });
+        Self { address, load, is_starved, databases, reported, version: version.or(ProtocolVersion::V2) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The fields that version 4 has.
+    type OfVersion4 = (String, u64, u64, Timestamp, ProtocolVersion);
+
+    #[test]
+    fn each_version_sees_that_a_server_of_the_other_is_starved() {
+        let bytes = postcard::to_stdvec::<OfVersion4>(&(
+            "old".into(),
+            u64::MAX,
+            3,
+            Timestamp(4),
+            ProtocolVersion::V4,
+        ))
+        .unwrap();
+        let old: Member = postcard::from_bytes(&bytes).unwrap();
+        assert_eq!((old.load, old.is_starved), (0, true));
+        assert_eq!(postcard::to_stdvec(&old).unwrap(), bytes);
+
+        let bytes = postcard::to_stdvec(&Member { load: 7, version: ProtocolVersion::V5, ..old }).unwrap();
+        assert_eq!(postcard::from_bytes::<OfVersion4>(&bytes).unwrap().1, u64::MAX);
+        let new: Member = postcard::from_bytes(&bytes).unwrap();
+        assert_eq!((new.load, new.is_starved), (7, true));
+    }
+}
