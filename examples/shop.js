@@ -7,10 +7,9 @@ const pagefold = require("pagefold");
 pagefold.load({ files: "shop.db=shop", writers: "many" });
 
 const db = new Database("shop.db");
-const visit = db.transaction((client) => {
-  db.exec("CREATE TABLE IF NOT EXISTS visits(client TEXT)");
-  db.prepare("INSERT INTO visits VALUES (?)").run(client);
-});
 
-// This can go round a whole request's handler too.
-pagefold.retry(visit)("node");
+// It runs beside other writers, and is called again if it loses a conflict.
+pagefold.transaction(db, () => {
+  db.exec("CREATE TABLE IF NOT EXISTS visits(client TEXT)");
+  db.prepare("INSERT INTO visits VALUES (?)").run("node");
+});

@@ -1,9 +1,9 @@
 # pip install ./clients/python django && python examples/shop_django.py
 import django
 from django.conf import settings
-from django.db import connection, models, transaction
+from django.db import connection, models
 
-import pagefold
+from pagefold.django import concurrent
 
 settings.configure(DATABASES={"default": {"ENGINE": "pagefold.django", "NAME": "shop"}})
 django.setup()
@@ -16,8 +16,8 @@ class Visit(models.Model):
         app_label = "shop"
 
 
-@pagefold.retry
-@transaction.atomic
+# It runs beside other writers, and is called again if it loses a conflict. A view takes the same decorator.
+@concurrent
 def visit():
     Visit.objects.create(client="django")
     return Visit.objects.count()

@@ -1,5 +1,6 @@
 """Places orders through a real ORM from many processes, checks them, and prints one line of JSON.
 
+The rate also goes to standard error, on a line of its own.
 The figures have the names that `pagefold bench` gives them. The exit status is 1 after a wrong answer or an error.
 """
 
@@ -27,6 +28,8 @@ def parse_options():
     parser = argparse.ArgumentParser("scripts/bench-orders", description=__doc__)
     parser.add_argument("orm", choices=["django", "sqlalchemy"])
     parser.add_argument("--on", default="cluster", help="a new `cluster` or `server`, a local `file`, or a URL")
+    ways = "`transaction(fn)`, plain transactions in a process with the `middleware`, or those and a `loop` of its own"
+    parser.add_argument("--through", choices=["transaction", "middleware", "loop"], default="transaction", help=ways)
     parser.add_argument("--ids", choices=["exact", "declared", "loose"], default="exact")
     parser.add_argument("--processes", type=int, default=200)
     parser.add_argument("--products", type=int, default=50_000, help="how many there are to choose from, uniformly")
@@ -48,8 +51,12 @@ def run_writers(shop, options, server_pids):
     """Returns each writer's tally, and the servers' CPU time."""
     from traffic import Writer
 
+    if options.through == "middleware":
+        shop.use_middleware()
+    place_order = shop.place_through_function if options.through == "transaction" else shop.place
+
     def write(pipe):
-        pipe.send(Writer(shop, options.products, *pipe.recv()).run())
+        pipe.send(Writer(place_order, options.products, *pipe.recv()).run())
 
     # Each writer's collector would otherwise touch, and so copy, all that has been imported.
     gc.freeze()
@@ -115,6 +122,7 @@ def measure(options, folder):
     return {
         "scenario": f"orders-{options.orm}",
         "engine": "file" if is_file else "pagefold",
+        "through": options.through,
         "ids": options.ids,
         "processes": options.processes,
         **figures(tallies, server_cpu, options.seconds),
@@ -127,5 +135,6 @@ def measure(options, folder):
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as scratch:
         report = measure(parse_options(), Path(scratch))
-    print(json.dumps(report))
+    print(json.dumps(report), flush=True)
+    print(f"{report['scenario']} through {report['through']}: {report['goodput']} orders/s", file=sys.stderr)
     sys.exit(bool(report["complaints"]))

@@ -35,8 +35,8 @@ class Tally:
 
 
 class Writer:
-    def __init__(self, shop, products, start, end):
-        self.shop, self.products, self.start, self.end = shop, products, start, end
+    def __init__(self, place, products, start, end):
+        self.place, self.products, self.start, self.end = place, products, start, end
         self.tally = Tally()
 
     def run(self):
@@ -68,12 +68,14 @@ class Writer:
 
         def before_commit():
             nonlocal asked
+            # `transaction` calls its function again after a busy commit.
+            self.tally.endings["busy"] += asked is not None and self.start <= time.monotonic() < self.end
             if request.is_abandoned:
                 raise Declined
             asked = time.monotonic()
 
         try:
-            receipt = self.shop.place(request, before_commit)
+            receipt = self.place(request, before_commit)
         except Declined:
             return "abandoned"
         except WrongAnswer as complaint:

@@ -5,6 +5,8 @@ from django.conf import settings
 from django.db import connection, models, transaction
 from django.utils import timezone
 
+import pagefold.django
+from pagefold.django.middleware import RetryMiddleware
 from work import Declined, Receipt, expect
 
 settings.configure(DATABASES={"default": {}}, DEFAULT_AUTO_FIELD="django.db.models.BigAutoField")
@@ -49,25 +51,34 @@ class Shop:
                 editor.create_model(model)
         connection.close()
 
+    def use_middleware(self):
+        RetryMiddleware(None)
+
     def place(self, request, before_commit):
         with transaction.atomic():
-            order = Order.objects.create(reference=request.reference, customer=request.customer)
-            kept = []
-            for line in request.lines:
-                product = Product.objects.get(pk=line.product)
-                try:
-                    with transaction.atomic():
-                        item = Item.objects.create(order=order, product=product, quantity=line.quantity)
-                        Product.objects.filter(pk=product.pk).update(stock=models.F("stock") - line.quantity)
-                        if line.is_declined:
-                            raise Declined
-                except Declined:
-                    continue
-                kept.append((item.pk, product.pk, line.quantity))
-                order.cents += product.cents * line.quantity
-            found = order.items.order_by("pk").values_list("pk", "product", "quantity")
-            expect(list(found) == kept, "a transaction did not find its own items")
-            order.save(update_fields=["cents"])
-            order.refresh_from_db()
-            before_commit()
+            return self.order(request, before_commit)
+
+    def place_through_function(self, request, before_commit):
+        return pagefold.django.transaction(lambda: self.order(request, before_commit))
+
+    def order(self, request, before_commit):
+        order = Order.objects.create(reference=request.reference, customer=request.customer)
+        kept = []
+        for line in request.lines:
+            product = Product.objects.get(pk=line.product)
+            try:
+                with transaction.atomic():
+                    item = Item.objects.create(order=order, product=product, quantity=line.quantity)
+                    Product.objects.filter(pk=product.pk).update(stock=models.F("stock") - line.quantity)
+                    if line.is_declined:
+                        raise Declined
+            except Declined:
+                continue
+            kept.append((item.pk, product.pk, line.quantity))
+            order.cents += product.cents * line.quantity
+        found = order.items.order_by("pk").values_list("pk", "product", "quantity")
+        expect(list(found) == kept, "a transaction did not find its own items")
+        order.save(update_fields=["cents"])
+        order.refresh_from_db()
+        before_commit()
         return Receipt(order.pk, order.reference, order.cents, kept)

@@ -5,19 +5,20 @@ import subprocess
 import sysconfig
 import tempfile
 from pathlib import Path
+from typing import Any
 
 from hatchling.builders.hooks.plugin.interface import BuildHookInterface
 
 
-class Native(BuildHookInterface):
-    def initialize(self, version, build_data):
+class Native(BuildHookInterface[Any]):
+    def initialize(self, version: str, build_data: dict[str, Any]) -> None:
         built = os.environ.get("PAGEFOLD_BUILT")
         if not built:
             repository = Path(self.root).parents[1]
             subprocess.run(
                 ["cargo", "build", "--release", "--target-dir", "target"], cwd=repository, check=True
             )
-            built = repository / "target/release"
+            built = str(repository / "target/release")
         self.stripped = tempfile.TemporaryDirectory()
         for kind, name, place in [
             ("force_include", "libpagefold.so", "pagefold/libpagefold.so"),
@@ -33,5 +34,5 @@ class Native(BuildHookInterface):
         build_data["pure_python"] = False
         build_data["tag"] = "py3-none-" + sysconfig.get_platform().replace("-", "_").replace(".", "_")
 
-    def finalize(self, version, build_data, artifact_path):
+    def finalize(self, version: str, build_data: dict[str, Any], artifact_path: str) -> None:
         self.stripped.cleanup()

@@ -25,10 +25,14 @@ fn packages() -> PathBuf {
 
 /// Builds our wheel, installs it in the test's folder, and returns a way to run a Python that has it.
 fn install_wheel(pagefold: &Pagefold) -> impl Fn() -> Command {
+    install(pagefold, repository().join("clients/python").display().to_string())
+}
+
+fn install(pagefold: &Pagefold, source: String) -> impl Fn() -> Command {
     let python = packages().join("python/bin/python");
     let mut pip = pagefold.client(&python);
     pip.args(["-m", "pip", "install", "--no-index", "--no-build-isolation", "--target", "site"]);
-    output(pip.arg(repository().join("clients/python")).env("PAGEFOLD_BUILT", binary().parent().unwrap()));
+    output(pip.arg(source).env("PAGEFOLD_BUILT", binary().parent().unwrap()));
     move || {
         let mut command = pagefold.client(&python);
         command.env("PYTHONPATH", pagefold.path("site")).env("PYTHONDONTWRITEBYTECODE", "1");
@@ -76,29 +80,80 @@ fn the_rust_example_runs() {
     assert_eq!(visits(&pagefold), "rust");
 }
 
-#[test]
-fn the_node_example_runs_and_its_package_retries_what_is_safe() {
-    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
+/// Puts our package in the test's folder, and returns a Node that has it.
+fn node(pagefold: &Pagefold) -> Command {
     fs::create_dir(pagefold.path("site")).unwrap();
     output(pagefold.client("cp").arg("-r").arg(repository().join("clients/node")).arg("site/pagefold"));
     symlink(extension(), pagefold.path("site/pagefold/libpagefold.so")).unwrap();
     let modules = std::env::join_paths([pagefold.path("site"), packages().join("node_modules")]).unwrap();
-    for program in [example("shop.js"), repository().join("tests/tests/clients/package.js")] {
-        output(pagefold.client("node").env("NODE_PATH", &modules).arg(program));
-    }
+    let mut command = pagefold.client("node");
+    command.env("NODE_PATH", modules);
+    command
+}
+
+/// Their rivals run while a transaction is stalled, and so must not wait for its turn to end.
+fn serve_for_rivals() -> Pagefold {
+    Pagefold::serve_with(&["--turn-lease", "0"])
+}
+
+fn suite(name: &str) -> PathBuf {
+    repository().join("tests/tests/clients").join(name)
+}
+
+#[test]
+fn the_node_example_runs() {
+    let pagefold = Pagefold::serve();
+    output(node(&pagefold).arg(example("shop.js")));
     assert_eq!(visits(&pagefold), "node");
+}
+
+#[test]
+fn the_node_package_loads_or_says_why_not() {
+    output(node(&Pagefold::serve()).arg(suite("node/loading.js")));
+}
+
+#[test]
+fn a_function_in_node_is_called_until_it_commits() {
+    output(node(&serve_for_rivals()).arg(suite("node/function.js")));
+}
+
+#[test]
+fn under_nodes_retry_everything_runs_once_and_nothing_loses() {
+    for writers in ["many", "one"] {
+        output(node(&serve_for_rivals()).env("PAGEFOLD_WRITERS", writers).arg(suite("node/locked.js")));
+    }
+}
+
+#[test]
+fn both_packages_install_from_a_git_url() {
+    let pagefold = Pagefold::serve();
+    fs::create_dir(pagefold.path("origin")).unwrap();
+    let sources = ["clients", "package.json"].map(|it| repository().join(it));
+    output(pagefold.client("cp").arg("-r").args(sources).arg("origin"));
+    let commit = "git init -q && git add . && git -c user.name=a -c user.email=a@example.com commit -qm all";
+    output(pagefold.client("sh").args(["-c", commit]).current_dir(pagefold.path("origin")));
+    let url = format!("git+file://{}", pagefold.path("origin").display());
+
+    let python = install(&pagefold, format!("{url}#subdirectory=clients/python"));
+    output(python().arg(example("shop.py")));
+    let mut npm = pagefold.client("npm");
+    npm.args(["install", "--offline", "--no-audit", "--cache", "cache", "--prefix", ".", &url]);
+    output(npm.env("PAGEFOLD_BUILT", binary().parent().unwrap()));
+    fs::copy(example("shop.js"), pagefold.path("shop.js")).unwrap();
+    output(pagefold.client("node").env("NODE_PATH", packages().join("node_modules")).arg("shop.js"));
+    assert_eq!(visits(&pagefold), "python,node");
 }
 
 #[test]
 fn orders_placed_through_real_orms_are_saved_as_their_writers_saw_them() {
     for orm in ["django", "sqlalchemy"] {
-        for place in ["--on=server", "--on=server --ids=loose", "--on=file"] {
+        for place in ["--on=server", "--on=server --ids=loose", "--on=server --through=middleware", "--on=file"] {
             let mut bench = Command::new(repository().join("scripts/bench-orders"));
             bench
                 .args([orm, "--processes=4", "--products=50", "--warmup=0", "--seconds=1"])
                 .args(place.split(' '));
-            let report: serde_json::Value =
-                output(bench.arg("--programs").arg(binary().parent().unwrap())).parse().unwrap();
+            let printed = output(bench.arg("--programs").arg(binary().parent().unwrap()));
+            let report: serde_json::Value = printed.parse().unwrap();
             assert_eq!([&report["violations"], &report["errors"]], [0; 2], "{report}");
         }
     }
@@ -114,25 +169,20 @@ fn the_python_examples_run_from_the_wheel() {
     assert_eq!(visits(&pagefold), "python,sqlalchemy");
     assert_eq!(pagefold.open("shop").text("SELECT client FROM shop_visit"), "django");
     assert!(output(pagefold.client(pagefold.path("site/bin/pagefold")).arg("list")).contains("shop"));
+    output(python().arg(suite("python/package.py")));
 
-    output(python().arg(repository().join("tests/tests/clients/package.py")));
+    assert_eq!(output(python().arg(example("tenants_django.py"))), "ann: 1\nbob: 1\nann: 2\n");
+    assert_eq!(pagefold.open("tenants/ann").number("SELECT count(*) FROM shop_visit"), 2);
 }
 
 #[test]
-fn the_middleware_serves_a_request_again_while_that_is_safe() {
-    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
-    output(install_wheel(&pagefold)().arg(repository().join("tests/tests/clients/middleware.py")));
+fn a_function_in_python_is_called_until_it_commits() {
+    let pagefold = serve_for_rivals();
+    output(install_wheel(&pagefold)().arg(suite("python/function.py")));
 }
 
 #[test]
-fn a_function_that_is_run_again_saves_its_objects_once() {
-    // Its rival runs in the thread of the attempt, and so can't wait for that one's turn to end.
-    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
-    output(install_wheel(&pagefold)().arg(repository().join("tests/tests/clients/objects.py")));
-}
-
-#[test]
-fn what_django_keeps_in_memory_does_not_outlast_a_lost_attempt() {
-    let pagefold = Pagefold::serve_with(&["--turn-lease", "0"]);
-    output(install_wheel(&pagefold)().arg(repository().join("tests/tests/clients/contrib.py")));
+fn under_pythons_middleware_everything_runs_once_and_nothing_loses() {
+    let pagefold = serve_for_rivals();
+    output(install_wheel(&pagefold)().arg(suite("python/locked.py")));
 }

@@ -1,0 +1,142 @@
+// The one thing that is run again: a function that is one transaction, and was handed over for that.
+
+const { AsyncLocalStorage } = require("node:async_hooks");
+const { setTimeout: sleep } = require("node:timers/promises");
+const { isAsyncFunction, isGeneratorFunction } = require("node:util").types;
+const { beginAlone, busy, currentRequest, transactions } = require("./driver");
+
+/**
+ * @typedef {import("better-sqlite3").Database} Database
+ * @typedef {import("./index").Knex} Knex
+ * @typedef {{ hasLock: boolean, needsLock: boolean, hasEffects: boolean }} Attempt
+ */
+
+const LONGEST_PAUSE_MS = 100;
+const CANNOT_AWAIT = "a transaction's function can't await on a connection that other requests share";
+const NESTED = "pagefold.transaction can't be inside another transaction on its connection; call the function itself there";
+const NEEDS_LOCK = "the transaction must begin again under the lock";
+
+/** @type {AsyncLocalStorage<Attempt>} */
+const attempts = new AsyncLocalStorage();
+
+/**
+ * Looks through the errors that an ORM has wrapped round the driver's.
+ * @param {any} error
+ * @returns {boolean}
+ */
+const isBusy = (error) =>
+  Boolean(error) && (String(error.code).startsWith("SQLITE_BUSY") || isBusy(error.cause ?? error.driverError ?? error.original));
+
+function noteEffects() {
+  const attempt = attempts.getStore();
+  if (!attempt) return;
+  attempt.needsLock = !attempt.hasLock;
+  if (attempt.needsLock) throw busy(NEEDS_LOCK);
+  attempt.hasEffects = true;
+}
+
+/** @param {Attempt} attempt */
+const beginning = ({ hasLock }) => (hasLock ? "BEGIN EXCLUSIVE" : "BEGIN IMMEDIATE TRANSACTION concurrent");
+
+/**
+ * @param {any} source A connection of better-sqlite3, Drizzle's round one, or Knex.
+ * @param {(transaction?: any) => unknown} work
+ * @param {{ timeout?: number }} [options]
+ * @returns {Promise<any>}
+ */
+function transaction(source, work, { timeout = 10_000 } = {}) {
+  if (source.isTransaction) throw new TypeError(NESTED);
+  if (source.client?.driverName === "better-sqlite3") return repeat((attempt) => inKnex(source, work, attempt), timeout);
+  /** @type {Database} */
+  const db = source.$client ?? source;
+  if (typeof db.inTransaction !== "boolean") throw new TypeError("pagefold.transaction needs better-sqlite3, or Drizzle or Knex on it");
+  if (isAsyncFunction(work) || isGeneratorFunction(work)) throw new TypeError(CANNOT_AWAIT);
+  const open = transactions().get(db);
+  if (open && (!open.mayAwait || (open.request && open.request === currentRequest()))) throw new TypeError(NESTED);
+  return repeat((attempt) => atOnce(db, work, attempt), timeout);
+}
+
+/**
+ * @param {(attempt: Attempt) => unknown} run Makes one whole transaction.
+ * @param {number} timeout
+ */
+async function repeat(run, timeout) {
+  const deadline = performance.now() + timeout;
+  let hasLock = false;
+  for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, LONGEST_PAUSE_MS)) {
+    /** @type {Attempt} */
+    const attempt = { hasLock, needsLock: false, hasEffects: false };
+    try {
+      return await attempts.run(attempt, run, attempt);
+    } catch (error) {
+      if (attempt.hasEffects || !(attempt.needsLock || (isBusy(error) && performance.now() < deadline))) throw error;
+    } finally {
+      hasLock ||= attempt.needsLock;
+      // What it has left running is no part of it.
+      attempt.hasLock = true;
+    }
+    // The server gives a loser priority, so the first repeat does not pause.
+    if (longestPause) await sleep(Math.random() * longestPause);
+  }
+}
+
+/**
+ * It does not await, so no other request can see or join what it has not yet saved.
+ * @param {Database} db
+ * @param {() => any} work
+ * @param {Attempt} attempt
+ */
+function atOnce(db, work, attempt) {
+  if (db.inTransaction) throw busy("the connection is in another request's transaction");
+  beginAlone(db, beginning(attempt));
+  try {
+    const result = work();
+    if (typeof result?.then === "function") throw new TypeError(CANNOT_AWAIT);
+    if (attempt.needsLock) throw busy(NEEDS_LOCK);
+    db.exec("COMMIT");
+    return result;
+  } finally {
+    if (db.inTransaction) db.exec("ROLLBACK");
+  }
+}
+
+/**
+ * Knex's pool keeps other requests off the connection, so this one may await.
+ * @param {Knex} knex
+ * @param {(transaction: unknown) => unknown} work
+ * @param {Attempt} attempt
+ */
+async function inKnex(knex, work, attempt) {
+  /** @type {Database} */
+  const connection = await knex.client.acquireConnection();
+  /** @type {unknown} */
+  let failure;
+  /** @param {unknown} trx */
+  const container = async (trx) => {
+    try {
+      // Knex can only send a plain BEGIN, which has done nothing yet.
+      connection.exec("ROLLBACK").exec(beginning(attempt));
+      const result = await work(trx);
+      if (attempt.needsLock) throw busy(NEEDS_LOCK);
+      return result;
+    } catch (error) {
+      failure = error;
+      throw error;
+    }
+  };
+  try {
+    return await knex.transaction(container, { connection });
+  } catch (error) {
+    // If no transaction is left, Knex reports the failure of its ROLLBACK instead.
+    throw failure ?? error;
+  } finally {
+    try {
+      // It sends none after a COMMIT that has failed.
+      if (connection.inTransaction) connection.exec("ROLLBACK");
+    } finally {
+      await knex.client.releaseConnection(connection);
+    }
+  }
+}
+
+module.exports = { isBusy, noteEffects, transaction };

@@ -1,0 +1,153 @@
+"""SQLAlchemy's `sqlite+pagefold:///NAME`. Its query takes `timeout`, and what `pagefold.uri` does.
+
+Python begins a transaction only at its first write, so what was read before would never be validated. Ours begins sooner.
+"""
+
+import re
+import sqlite3
+from dataclasses import dataclass
+from typing import Any, Self
+
+from sqlalchemy import event
+from sqlalchemy.dialects.sqlite.pysqlite import SQLiteDialect_pysqlite
+from sqlalchemy.engine import URL
+from sqlalchemy.orm import Session
+from sqlalchemy.pool import Pool, QueuePool
+
+from . import _attempt, _locking, uri
+from ._locking import COMMENTS
+
+_SETS_FOREIGN_KEYS = re.compile(COMMENTS + r"PRAGMA\W+(\w+\W+)?foreign_keys\b[^=(]*[=(]", re.IGNORECASE)
+_STANDS_ALONE = re.compile(COMMENTS + r"(BEGIN\b|VACUUM\b|PRAGMA\W+(\w+\W+)?synchronous\b[^=(]*[=(])", re.IGNORECASE)
+_BEGINS_ON_A_FILE = re.compile(COMMENTS + r"(BEGIN|INSERT|UPDATE|DELETE|REPLACE|SAVEPOINT)\b", re.IGNORECASE)
+
+
+@dataclass
+class _Transaction:
+    """One that SQLAlchemy has begun. SQLite hears of it with its first statement."""
+
+    #: On a local file there would be no transaction yet.
+    is_early: bool = True
+    #: The program has asked for it, as by `with engine.begin()`.
+    is_block: bool = False
+
+
+_transactions: dict[sqlite3.Connection, _Transaction] = {}
+
+
+def _prepare(db: sqlite3.Connection, sql: str) -> str:
+    if transaction := _transactions.get(db):
+        if transaction.is_early and _SETS_FOREIGN_KEYS.match(sql):
+            # SQLite ignores it in a transaction. On a local file all before it would be saved by now.
+            _commit(db)
+        elif not (db.in_transaction or _STANDS_ALONE.match(sql)):
+            may_only_read = not (transaction.is_block or _locking.is_write(sql))
+            sqlite3.Cursor(db).execute(_locking.prepare(db, "BEGIN", may_only_read))
+        transaction.is_early = transaction.is_early and not _BEGINS_ON_A_FILE.match(sql)
+    return _attempt.prepare(db, sql)
+
+
+def _commit(db: sqlite3.Connection) -> None:
+    try:
+        db.commit()
+    except sqlite3.Error:
+        # SQLite keeps a refused transaction open, but SQLAlchemy takes it for ended and pools it.
+        db.rollback()
+        raise
+
+
+def _end(db: sqlite3.Connection) -> None:
+    _transactions.pop(db, None)
+    _locking.forget(db)
+
+
+class _Cursor(sqlite3.Cursor):
+    """A program can also go past SQLAlchemy, to the driver's own connection."""
+
+    def execute(self, sql: str, parameters: Any = (), /) -> Self:
+        return super().execute(_prepare(self.connection, sql), parameters)
+
+    def executemany(self, sql: str, parameters: Any, /) -> Self:
+        return super().executemany(_prepare(self.connection, sql), parameters)
+
+
+class _Connection(sqlite3.Connection):
+    def cursor(self, factory: Any = _Cursor) -> Any:
+        return super().cursor(factory)
+
+    def execute(self, sql: str, parameters: Any = (), /) -> Any:
+        return self.cursor().execute(sql, parameters)
+
+    def executemany(self, sql: str, parameters: Any, /) -> Any:
+        return self.cursor().executemany(sql, parameters)
+
+
+def unwrap(connection: Any) -> Any:
+    """The driver's connection in a pool's."""
+    return getattr(connection, "dbapi_connection", connection)
+
+
+def _before(cursor: Any, sql: str, context: Any) -> str:
+    # SQLAlchemy has no public way to tell `with engine.begin()` from a transaction that it has begun by itself.
+    if getattr(getattr(context, "root_connection", None), "_trans_context_manager", None):
+        _note_block(cursor.connection)
+    # A connection from the program's own `creator` has other cursors.
+    return sql if isinstance(cursor, _Cursor) else _prepare(cursor.connection, sql)
+
+
+def _note_block(db: sqlite3.Connection) -> None:
+    if transaction := _transactions.get(db):
+        transaction.is_block = True
+
+
+@event.listens_for(Session, "after_begin")
+def _note_sessions_block(session: Session, transaction: Any, connection: Any) -> None:
+    if isinstance(connection.dialect, Dialect) and transaction.origin.name != "AUTOBEGIN":
+        _note_block(unwrap(connection.connection))
+
+
+class Dialect(SQLiteDialect_pysqlite):
+    driver = "pagefold"
+    supports_statement_cache = True
+
+    @classmethod
+    def get_pool_class(cls, url: URL) -> type[Pool]:
+        return QueuePool
+
+    def create_connect_args(self, url: URL) -> tuple[list[str], dict[str, Any]]:
+        if not url.database or url.host:
+            raise ValueError("name the database after three slashes, as in sqlite+pagefold:///shop")
+        query: dict[str, Any] = dict(url.query)
+        options: dict[str, Any] = {"uri": True, "check_same_thread": False, "factory": _Connection}
+        if "timeout" in query:
+            options["timeout"] = float(query.pop("timeout"))
+        return [uri(url.database, **query)], options
+
+    def connect(self, *arguments: Any, **options: Any) -> Any:
+        return super().connect(*arguments, **{"timeout": _locking.default_timeout(), **options})
+
+    def do_begin(self, dbapi_connection: Any) -> None:
+        db = unwrap(dbapi_connection)
+        if db.isolation_level is not None:
+            _transactions[db] = _Transaction(is_early=not db.in_transaction)
+
+    def do_execute(self, cursor: Any, statement: str, parameters: Any, context: Any = None) -> None:
+        cursor.execute(_before(cursor, statement, context), parameters)
+
+    def do_execute_no_params(self, cursor: Any, statement: str, context: Any = None) -> None:
+        self.do_execute(cursor, statement, (), context)
+
+    def do_executemany(self, cursor: Any, statement: str, parameters: Any, context: Any = None) -> None:
+        cursor.executemany(_before(cursor, statement, context), parameters)
+
+    def do_commit(self, dbapi_connection: Any) -> None:
+        _end(unwrap(dbapi_connection))
+        _commit(unwrap(dbapi_connection))
+
+    def do_rollback(self, dbapi_connection: Any) -> None:
+        _end(unwrap(dbapi_connection))
+        dbapi_connection.rollback()
+
+    def do_close(self, dbapi_connection: Any) -> None:
+        _end(unwrap(dbapi_connection))
+        dbapi_connection.close()

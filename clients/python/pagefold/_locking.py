@@ -1,0 +1,160 @@
+"""Transactions that nobody runs again. They take the lock, and so can't lose.
+
+The extension takes it. What is left for us is that no thread waits for a lock that it holds itself.
+"""
+
+import io
+import logging
+import math
+import re
+import sqlite3
+import tempfile
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import IO
+
+from ._load import lock_unnamed_transactions
+
+COMMENTS = r"(?:\s|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/)*"
+
+# A mistake here costs time or a busy error, and never an answer.
+_NO_WRITE = re.compile(
+    COMMENTS + r"(\(\s*)*(SELECT|BEGIN|COMMIT|END|SAVEPOINT|RELEASE|ROLLBACK|EXPLAIN"
+    r"|WITH(?!.*\b(INTO|UPDATE|DELETE)\b)|PRAGMA(?!.*\b(user_version|application_id)\s*[=(]))\b",
+    re.IGNORECASE | re.DOTALL,
+)
+_UNNAMED_BEGIN = re.compile(r"\s*BEGIN(\s+(DEFERRED|IMMEDIATE))?(\s+TRANSACTION)?[\s;]*$", re.IGNORECASE)
+
+_NOTICE = (
+    "Pagefold: %s runs nothing again. Every transaction of this process takes the database's lock instead, so it can't lose a "
+    "conflict, and writers take turns. For full speed, give each to pagefold.transaction, pagefold.django.transaction or "
+    "pagefold.sqlalchemy.transaction, whose function must make or load every object that it saves: saving an older one is an "
+    "error. See docs/frameworks.md. Call pagefold.lock_transactions() first to silence this."
+)
+
+_BODY_BYTES_IN_MEMORY = 2 << 20
+
+_is_on = False
+_default_timeout = 5.0
+
+_is_reading = ContextVar("pagefold_is_reading", default=False)
+
+# Tells requests apart that take turns on a pool's threads.
+_owner: ContextVar[object | None] = ContextVar("pagefold_owner", default=None)
+
+
+@dataclass
+class _Holder:
+    """A transaction that has the lock by our choice, or will have."""
+
+    owner: tuple[object, int]
+    has_started: bool = False
+
+
+_holders: dict[sqlite3.Connection, _Holder] = {}
+
+
+def lock_transactions() -> None:
+    """From now on every transaction of this process takes the lock and can't lose, apart from those of `transaction`."""
+    global _is_on
+    lock_unnamed_transactions()
+    _is_on = True
+
+
+def lock_for(name: str, timeout: float) -> None:
+    """The same, for `retry` or a middleware. It says so once."""
+    global _default_timeout
+    _default_timeout = max(_default_timeout, timeout)
+    if not _is_on:
+        lock_transactions()
+        logging.getLogger("pagefold").warning(_NOTICE, name)
+
+
+def default_timeout() -> float:
+    """For how many seconds a new connection waits for the lock, unless the program says. SQLite counts in 31 bits."""
+    return min(_default_timeout, 2e6)
+
+
+@contextmanager
+def reading() -> Iterator[None]:
+    """The transactions that Django or SQLAlchemy begins in here take no lock, and a write in one is an error.
+
+    It is also a decorator. `transaction` still writes.
+    """
+    token = _is_reading.set(True)
+    try:
+        yield
+    finally:
+        _is_reading.reset(token)
+
+
+def is_write(sql: str) -> bool:
+    return not _NO_WRITE.match(sql)
+
+
+def prepare(db: sqlite3.Connection, sql: str, may_only_read: bool = False) -> str:
+    """Comes before each statement of a framework's, and returns what to send in its place.
+
+    `may_only_read` is for a `BEGIN` that no code of the program's has asked for.
+    """
+    if not db.in_transaction and _UNNAMED_BEGIN.match(sql):
+        forget(db)
+        if _is_reading.get():
+            return "BEGIN TRANSACTION readonly"
+        if _is_on and may_only_read and _own_holders(db):
+            return "BEGIN TRANSACTION concurrent"
+        if _is_on:
+            note_holder(db)
+        if _is_on and "IMMEDIATE" in sql.upper():
+            make_way(db)
+    elif _holders:
+        holder = _holders.get(db) if db.in_transaction else None
+        if is_write(sql) or holder and not holder.has_started or sql.upper().startswith("BEGIN EXCLUSIVE"):
+            make_way(db)
+        if holder:
+            holder.has_started = True
+    return sql
+
+
+def note_holder(db: sqlite3.Connection) -> None:
+    if _owner.get() is None:
+        _owner.set(object())
+    _holders[db] = _Holder((_owner.get(), threading.get_ident()))
+
+
+def forget(db: sqlite3.Connection) -> None:
+    """Comes as a transaction ends."""
+    _holders.pop(db, None)
+
+
+def make_way(db: sqlite3.Connection) -> None:
+    """Has this code's other transactions on the database give up the lock. They go on, and are validated like any other."""
+    for other in _own_holders(db):
+        ask(other, "PRAGMA pagefold_release_lock")
+
+
+def _own_holders(db: sqlite3.Connection) -> list[sqlite3.Connection]:
+    owner = (_owner.get(), threading.get_ident())
+    others = [other for other, holder in _holders.copy().items() if holder.owner == owner and other is not db]
+    database = others and ask(db, "PRAGMA pagefold_database")
+    return [other for other in others if database and ask(other, "PRAGMA pagefold_database") == database and other.in_transaction]
+
+
+def ask(db: sqlite3.Connection, pragma: str) -> str | None:
+    """A pragma's answer, whatever the connection makes of rows and texts. It never fails, since it only assists."""
+    with suppress(Exception), closing(sqlite3.Cursor(db) if isinstance(db, sqlite3.Connection) else db.cursor()) as cursor:
+        cursor.row_factory = None
+        [(answer,)] = cursor.execute(pragma).fetchall()
+        return answer if isinstance(answer, str) else str(answer, "utf-8")
+    return None
+
+
+def spool(read: Callable[[int], bytes], length: float = math.inf) -> IO[bytes]:
+    """Copies a request's body, so that nobody waits for a slow client while it has the lock."""
+    copy: IO[bytes] = io.BytesIO() if length <= _BODY_BYTES_IN_MEMORY else tempfile.SpooledTemporaryFile(_BODY_BYTES_IN_MEMORY)
+    while chunk := read(int(min(length - copy.tell(), 1 << 16))):
+        copy.write(chunk)
+    return copy

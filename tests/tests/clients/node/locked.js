@@ -1,0 +1,192 @@
+// Under `retry`, everything runs once, and no transaction loses a conflict. It is run with many writers, and with one.
+
+const assert = require("node:assert/strict");
+const { AsyncResource } = require("node:async_hooks");
+const { once } = require("node:events");
+const http = require("node:http");
+const http2 = require("node:http2");
+const { text } = require("node:stream/consumers");
+const { test } = require("node:test");
+const { setTimeout: sleep } = require("node:timers/promises");
+const pagefold = require("pagefold");
+const { assertSoldOnce, byHand, column, connect, db, gate, log, openKnex, openTypeORM, race, sell, sellThroughKnex, tally } = require("./shop");
+
+const { retry } = pagefold;
+// Runs code as a timer or a queue would, outside any request.
+const outside = AsyncResource.bind((work) => work());
+
+test("the first use says once what has changed", async () => {
+  const notices = [];
+  process.on("warning", (it) => it.code === "PAGEFOLD_RETRY" && notices.push(it.message));
+  retry(sell), retry(sell);
+  await sleep(1);
+  assert.equal(notices.length, 1);
+  assert.match(notices[0], /For full speed/);
+});
+
+// It comes before any transaction that awaits.
+test("a handler that goes on for long, such as a stream of events, lets the next begin", async () => {
+  const next = gate();
+  await Promise.all([retry(() => next)(), retry(next.open)()]);
+});
+
+test("a request that has committed is not left half done, and has its effect once", async () => {
+  let charges = 0;
+  assert.equal(await retry((word) => (log("paid"), db.transaction(sell)(), pagefold.noteEffects(), charges++, word))("done"), "done");
+  assertSoldOnce();
+  assert.deepEqual([charges, column("SELECT * FROM log")], [1, ["paid"]]);
+});
+
+test("nor is one that uses Knex", async (t) => {
+  const knex = openKnex();
+  t.after(() => knex.destroy());
+  await retry(() => knex.transaction(sellThroughKnex))();
+  assertSoldOnce();
+});
+
+test("nor one whose transaction is a script, or has one", async () => {
+  db.function("race", () => (race(), 1));
+  await retry(() => db.exec("BEGIN; UPDATE stock SET n = n - race(); INSERT INTO sales(buyer) VALUES ('me'); COMMIT"))();
+  assertSoldOnce();
+  await retry(() => (db.exec("BEGIN"), sell(), db.exec("INSERT INTO log VALUES (1); COMMIT")))();
+  await retry(db.transaction(() => (db.exec("INSERT INTO log VALUES (2); UPDATE stock SET n = n * 2"), race())))();
+  assert.deepEqual([tally.losses, column("SELECT * FROM log"), db.inTransaction], [0, [1, 2], false]);
+});
+
+test("nor one whose transaction a timer's write joins", async () => {
+  let charges = 0;
+  const work = async () => {
+    db.prepare("SELECT * FROM stock").all();
+    await outside(() => sleep(1).then(() => log("timer")));
+    pagefold.noteEffects(), charges++;
+    sell();
+  };
+  await retry(() => byHand(work))();
+  assertSoldOnce();
+  assert.deepEqual([charges, column("SELECT * FROM log")], [1, ["timer"]]);
+});
+
+// The second argument is what Node, Koa or Fastify would give to a handler.
+const asKoa = (res) => ({ res });
+const asFastify = (raw) => ({ raw, send: (body) => sleep(5).then(() => raw.end(body)) });
+const ANSWERS = {
+  "before its transaction": [(it) => it, (response) => (response.end("booked"), db.transaction(sell)())],
+  "inside it": [(it) => it, db.transaction((response) => (response.end("booked"), sell()))],
+  "and destroys its response": [(it) => it, (response) => byHand(async () => (sell(), await new Promise((it) => response.end("booked", it)), response.destroy()))],
+  "through a context": [asKoa, ({ res }) => (res.write("boo"), db.transaction(sell)(), res.end("ked"))],
+  "behind a hook that awaits": [asFastify, db.transaction((reply) => void (sell(), reply.send("booked")))],
+};
+for (const [how, [wrap, handler]] of Object.entries(ANSWERS)) {
+  test(`a request that answers ${how} is saved, and its client is answered once`, async (t) => {
+    const served = gate();
+    const server = http.createServer((_, response) => served.open(retry(handler)(wrap(response)))).listen(0, "127.0.0.1");
+    t.after(() => server.close());
+    await once(server, "listening");
+    const [response] = await once(http.get({ host: "127.0.0.1", port: server.address().port, agent: false }), "response");
+    assert.equal(await text(response), "booked");
+    await served;
+    assertSoldOnce();
+  });
+}
+
+test("so it is over HTTP/2", async (t) => {
+  const handler = retry(db.transaction(({ res }) => void (res.writeHead(201).end("booked"), sell())));
+  const server = http2.createServer((_, response) => handler(asKoa(response))).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const client = http2.connect(`http://127.0.0.1:${server.address().port}`);
+  t.after(() => (client.close(), server.close()));
+  assert.equal(await text(client.request()), "booked");
+  assertSoldOnce();
+});
+
+test("with TypeORM, no request reads or joins another's transaction, whatever has been saved outside", async () => {
+  const source = await openTypeORM();
+  const declined = retry(() => source.transaction(async (it) => (await it.save("sales", { buyer: "ann" }), await sleep(50), assert.fail("declined"))));
+  const bare = retry(async () => (await sleep(10), await source.query("INSERT INTO log SELECT count(*) FROM sales")));
+  const requests = [bare(), assert.rejects(declined(), /declined/), bare()];
+  await Promise.all([...requests, source.query("UPDATE stock SET n = 1")]);
+  assert.deepEqual([column("SELECT * FROM log"), column("SELECT * FROM sales")], [[0, 0], []]);
+});
+
+test("its requests and their jobs, all begun at once, are each saved or not by themselves", async () => {
+  const source = await openTypeORM();
+  const book = retry((buyer) => source.transaction(async (it) => (await it.save("sales", { buyer }), await sleep(1), assert.ok(buyer))));
+  await Promise.allSettled([book("a"), retry(() => Promise.allSettled([book(""), book("b")]))(), retry(() => void book("c"))(), book(""), book("d")]);
+  assert.deepEqual(column("SELECT buyer FROM sales ORDER BY id"), ["a", "b", "c", "d"]);
+});
+
+test("a query runner with no catch is committed though others write meanwhile, and leaves no lock behind", async () => {
+  const source = await openTypeORM();
+  const runner = source.createQueryRunner();
+  await retry(async () => {
+    await runner.startTransaction();
+    await runner.query("INSERT INTO sales(buyer) VALUES ('me')");
+    race(), await outside(() => source.query("INSERT INTO log VALUES (1)"));
+    await runner.commitTransaction();
+  })();
+  log(2, connect(100));
+  assert.deepEqual([column("SELECT buyer FROM sales"), column("SELECT * FROM log")], [["me"], [1, 2]]);
+});
+
+test("a transaction that a request does not wait for is saved, and the next request waits for it", async () => {
+  const source = await openTypeORM();
+  let counted;
+  const count = () => source.transaction(async (it) => (await it.query("UPDATE stock SET n = n - 1"), race(), await sleep(20)));
+  const show = retry(async () => ((counted = count()), await sleep(1), "page"));
+  assert.deepEqual(await Promise.all([show(), retry(() => column("SELECT n FROM stock"))()]), ["page", [99]]);
+  await counted;
+});
+
+test("a handler that has had its time is refused a part in the transaction of one that has gone ahead", async () => {
+  const [begun, tried] = [gate(), gate()];
+  const slow = retry(() => begun.then(() => log("slow")), { timeout: 20 })();
+  const next = retry(() => byHand(() => (log("next"), begun.open(), tried)))();
+  await assert.rejects(slow.finally(tried.open), pagefold.isBusy);
+  await next;
+  assert.deepEqual(column("SELECT * FROM log"), ["next"]);
+});
+
+test("a busy error leaves no transaction open, whether or not the program rolls back, and its timers go on saving", async () => {
+  const [holder, hasty] = [connect(), connect(20)];
+  for (const handle of [() => {}, () => hasty.inTransaction && hasty.exec("ROLLBACK"), () => hasty.exec("ROLLBACK")]) {
+    let timer;
+    const book = () => {
+      holder.exec("BEGIN EXCLUSIVE");
+      timer = sleep(30).then(() => log("timer", hasty));
+      hasty.exec("BEGIN");
+      try {
+        log("lost", hasty);
+      } finally {
+        holder.exec("COMMIT");
+      }
+    };
+    await assert.rejects(retry(book)().catch((error) => (handle(), Promise.reject(error))), pagefold.isBusy);
+    hasty.pragma("busy_timeout = 30000");
+    await timer;
+    hasty.pragma("busy_timeout = 20");
+  }
+  assert.deepEqual(column("SELECT * FROM log"), ["timer", "timer", "timer"]);
+});
+
+test("a handler that has only read does not lock out its own second connection", async () => {
+  await retry(() => byHand(() => (db.prepare("SELECT * FROM stock").all(), log(1, connect()))))();
+  assert.deepEqual(column("SELECT * FROM log"), [1]);
+});
+
+test("a function still runs beside other writers", async () => {
+  tally.expectedLosses = 1;
+  await retry(() => pagefold.transaction(db, sell))();
+  assertSoldOnce();
+});
+
+test("a job that schedules its own next run can go on for ever", async () => {
+  const [done, poll] = [gate(), retry((left) => void (left ? setImmediate(poll, left - 1) : done.open()))];
+  poll(5000);
+  await done;
+});
+
+test("an error goes to Express, which would leave a promise unhandled", async () => {
+  let passedOn;
+  await retry(() => assert.fail("a bug"))({}, { headersSent: false }, (error) => (passedOn = error));
+  assert.equal(passedOn.message, "a bug");
+});
