@@ -43,8 +43,6 @@ def choose_tenant(get_response: Callable[[HttpRequest], HttpResponse]) -> Callab
 
 
 class Visit(models.Model):
-    objects: "models.Manager[Visit]" = models.Manager()
-
     class Meta:
         app_label = "shop"
 

@@ -88,7 +88,7 @@ class Bare(Case):
     def test_an_effect_happens_once_and_under_the_lock_even_if_errors_are_swallowed(self):
         self.expected_losses = 0
 
-        def mail():
+        def mail(swallowed):
             with suppress(*swallowed):
                 pagefold.note_effects()
                 sent.append(1)
@@ -96,7 +96,7 @@ class Bare(Case):
         for swallowed in [], [Exception], [BaseException]:
             self.setUp()
             sent = []
-            pagefold.transaction(self.db, lambda: (mail(), self.sell(self.db.execute, 9 if sent else 0)))  # noqa: B023
+            pagefold.transaction(self.db, lambda: (mail(swallowed), self.sell(self.db.execute, 9 if sent else 0)))  # noqa: B023
             self.assertEqual((sent, self.losses, column("SELECT n FROM stock")), ([1], 0, [99]))
 
     def test_it_is_not_called_again_once_it_or_its_thread_or_job_has_saved_something_elsewhere(self):

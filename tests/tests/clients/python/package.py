@@ -9,12 +9,11 @@ import unittest
 from datetime import datetime
 
 import django
+import pagefold
 import sqlalchemy
 from django.conf import settings
 from django.db import connection
 from sqlalchemy.orm import Session
-
-import pagefold
 
 settings.configure(DATABASES={"default": {"ENGINE": "pagefold.django", "NAME": "counter"}})
 django.setup()
