@@ -147,7 +147,9 @@ fn both_packages_install_from_a_git_url() {
 #[test]
 fn orders_placed_through_real_orms_are_saved_as_their_writers_saw_them() {
     for orm in ["django", "sqlalchemy"] {
-        for place in ["--on=server", "--on=server --ids=loose", "--on=server --through=middleware", "--on=file"] {
+        for place in
+            ["--on=server", "--on=server --ids=loose", "--on=server --through=middleware", "--on=file"]
+        {
             let mut bench = Command::new(repository().join("scripts/bench-orders"));
             bench
                 .args([orm, "--processes=4", "--products=50", "--warmup=0", "--seconds=1"])
