@@ -9,6 +9,7 @@ use futures::future::join_all;
 use pagefold_cluster::Local;
 use pagefold_store::{Objects, PackError, PackStore};
 use rustix::process::Signal;
+use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::time::timeout;
 
@@ -101,7 +102,22 @@ async fn an_empty_osd_waits_for_the_one_that_knows() {
     the_hard_case_waits_and_loses_nothing(false).await;
 }
 
+/// Whether some monitor has a session in which this key may still change things.
+async fn has_writing_session(rig: &Rig, key: &str) -> bool {
+    let is_writing = |session: &Value| session["entity_name"] == key && session["caps"]["text"] == "allow rw";
+    let has_one = async |monitor| {
+        let words =
+            format!("--admin-daemon {} sessions", rig.path(&format!("logs/{monitor}.asok")).display());
+        let sessions = until(async || ceph(rig, &words).await).await;
+        serde_json::from_str::<Vec<Value>>(&sessions).unwrap().iter().any(is_writing)
+    };
+    join_all(["mon0", "mon1", "mon2"].map(has_one)).await.contains(&true)
+}
+
 /// The test stands in for a supervisor that took out its permit, saw an outage end, and was paused.
+///
+/// No OSD may be let in while that session lasts. Ceph itself ends it if the monitors stall for some seconds, and
+/// the guard then has nothing to wait for. So an OSD that does not wait must find the session gone.
 #[tokio::test]
 async fn a_supervisor_that_wakes_in_the_next_outage_cannot_take_the_guard_down() {
     let rig = Rig::start(false).await;
@@ -119,11 +135,21 @@ async fn a_supervisor_that_wakes_in_the_next_outage_cannot_take_the_guard_down()
     session.stdin.as_mut().unwrap().write_all(b"fsid\n").await.unwrap();
     let mut said = BufReader::new(session.stdout.take().unwrap()).lines();
     said.next_line().await.unwrap().unwrap();
+    let is_open = async || has_writing_session(&rig, "client.unguard-late").await;
+    until(async || is_open().await.then_some(()).ok_or("the test can't see its session")).await;
 
     hard_case(&rig, "late", true).await;
     rig.crash(&["osd1", "osd2"]).await;
     for osd in ["osd1", "osd2"] {
-        rig.until_told(osd, "still ending the last outage").await;
+        until(async || match rig.trouble(osd).await.unwrap_or_default() {
+            trouble if trouble.contains("still ending the last outage") => Ok(()),
+            trouble if trouble.contains("all copies must be compared") => {
+                assert!(!is_open().await, "{osd} relies on a guard that can still be taken down");
+                Ok(())
+            }
+            trouble => Err(trouble),
+        })
+        .await;
     }
     session.kill().await.unwrap();
     for osd in ["osd1", "osd2"] {

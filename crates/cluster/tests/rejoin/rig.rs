@@ -90,10 +90,14 @@ impl Rig {
         }
     }
 
+    pub async fn trouble(&self, name: &str) -> Option<String> {
+        self.survey().await.into_iter().find(|node| node.name == name).unwrap().trouble
+    }
+
     /// Waits until a node is in trouble that has these words.
     pub async fn until_told(&self, name: &str, words: &str) {
         until(async || {
-            let trouble = self.survey().await.into_iter().find(|node| node.name == name).unwrap().trouble;
+            let trouble = self.trouble(name).await;
             if trouble.as_ref().is_some_and(|it| it.contains(words)) { Ok(()) } else { Err(trouble) }
         })
         .await;
