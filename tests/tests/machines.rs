@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::TcpStream;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 use std::thread::sleep;
@@ -99,6 +99,8 @@ impl Machines {
         let mut node = Command::new("setpriv");
         node.args(["--pdeathsig", "KILL"]).arg(&release.binary);
         node.args(["node", "--name", NAMES[machine], "--config"]).arg(self.path("cluster.toml"));
+        // A test may put stand-ins there.
+        node.env("PATH", format!("{}:{}", self.path("programs").display(), std::env::var("PATH").unwrap()));
         let log = File::options().create(true).append(true).open(self.path("log")).unwrap();
         self.running[machine] = Some(node.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
     }
@@ -278,6 +280,44 @@ fn a_dead_machine_is_replaced_at_a_new_address_while_commits_go_on() {
         machines.until_it_commits();
         machines.start(machine);
     }
+}
+
+#[test]
+fn a_machine_that_moves_to_a_new_address_keeps_its_etcd_members_folder() {
+    let mut machines = Machines::without_ceph();
+    machines.start_all();
+    machines.stop(2);
+    let mark = machines.path("c/c-etcd0/mark");
+    fs::write(&mark, "").unwrap();
+    let [old, new] = [3, 33].map(|host| format!("{}.{host}", machines.network));
+    machines.configure(|config| config.replace(&old, &new));
+    machines.start(2);
+    machines.until_it_succeeds(&["status", "--supervisor", &format!("{new}:{}", PORT + 1)]);
+    assert!(mark.exists());
+}
+
+#[test]
+fn an_etcd_that_refuses_its_flags_or_is_of_an_unknown_release_costs_no_folder() {
+    let mut machines = Machines::without_ceph();
+    machines.start_all();
+    machines.stop(0);
+    let mark = machines.path("a/a-etcd0/mark");
+    fs::write(&mark, "").unwrap();
+    let [script, starts] = ["programs/etcd", "starts"].map(|name| machines.path(name));
+    let install = |version: &str| {
+        let text = format!("#!/bin/sh\n[ $1 = --version ] && exec {version}\necho >>{starts:?}\nexit 2\n");
+        fs::write(&script, text).unwrap();
+        fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
+    };
+    fs::create_dir(machines.path("programs")).unwrap();
+    install(&format!("env PATH={:?} etcd --version", std::env::var("PATH").unwrap()));
+    machines.start(0);
+    until(|| Some(fs::read(&starts).unwrap_or_default().len()).filter(|starts| *starts < 7));
+    install("echo etcd Version: 3.99.0");
+    machines.until_a_is_told("a-etcd0", "knows the files of etcd 3.4 to");
+    fs::remove_file(&script).unwrap();
+    machines.until_it_succeeds(&["status"]);
+    assert!(mark.exists());
 }
 
 #[test]

@@ -1,18 +1,24 @@
 //! Whether a stopped node's folder may be erased, so that the node starts afresh.
 //!
+//! A folder with data is erased only on proof that it is of no use, and only if the others have all that it had.
+//! A failed start is no proof: a taken port, a new release or a wrong setting fails a sound folder just as well.
+//!
 //! The roles gather the facts and act on the answer, but only [`judge`] decides: nothing can be erased without the
 //! [`Erasure`] that it gives. This module does no I/O and imports nothing, which `scripts/check-core` holds it to.
+//! journal/erasure.md has the reasons.
 
 /// What is known of a folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Evidence {
     /// It has no data.
     Empty,
-    /// Nothing speaks against it.
-    Sound,
-    /// Its node has failed to start, and nobody knows why.
-    Suspected,
-    /// Its node can't run with it.
+    /// Nothing proves it damaged, whether or not its node runs with it.
+    Unproven,
+    /// It belongs to another node or another cluster.
+    Foreign,
+    /// Its group has given up the identity that it has, so it can never run again.
+    Disowned,
+    /// Its files fail a check, or it fails a [`Trial`].
     Damaged,
 }
 
@@ -29,9 +35,58 @@ pub enum Cover {
 #[derive(Debug)]
 pub struct Erasure(());
 
+/// How a node's latest starts have ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Failures {
+    /// How many in a row came to nothing.
+    pub count: u32,
+    pub last: Option<Failure>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// Its process gave up by itself.
+    Crashed,
+    /// It did not catch up in time.
+    Slow,
+    /// Its data was shown to be wrong while it ran.
+    Wrong,
+}
+
+/// Blames a folder for a crash only if nothing else can be to blame.
+///
+/// After each crash comes a *control*: the same program, with the same settings, on a new folder on the same disk.
+/// A crash between two controls that pass is the folder's fault. One control would not do, since whatever caused the
+/// crash may have gone just before it.
+#[derive(Debug, Default)]
+pub struct Trial {
+    /// After which failure the control last passed.
+    passed_after: Option<u32>,
+}
+
 impl Cover {
     pub fn spare_if(is_spare: bool) -> Self {
         if is_spare { Self::Spare } else { Self::Needed }
+    }
+}
+
+impl Failures {
+    /// After one more start, which may have gone well.
+    pub fn then(self, last: Option<Failure>) -> Self {
+        Self { count: last.map_or(0, |_| self.count + 1), last }
+    }
+}
+
+impl Trial {
+    /// Is told of every start, and may be told of one several times.
+    pub fn evidence(&mut self, failures: Failures, has_control_passed: bool) -> Evidence {
+        let is_cleared = failures.last == Some(Failure::Crashed) && has_control_passed;
+        let was_cleared = self.passed_after.is_some_and(|count| count + 1 == failures.count);
+        if failures.last == Some(Failure::Wrong) || is_cleared && was_cleared {
+            return Evidence::Damaged;
+        }
+        self.passed_after = is_cleared.then_some(failures.count);
+        Evidence::Unproven
     }
 }
 
@@ -39,27 +94,59 @@ impl Cover {
 pub fn judge(evidence: Evidence, cover: Cover) -> Option<Erasure> {
     let may_erase = match evidence {
         Evidence::Empty => true,
-        Evidence::Sound => false,
-        Evidence::Suspected | Evidence::Damaged => cover == Cover::Spare,
+        Evidence::Unproven | Evidence::Foreign => false,
+        Evidence::Disowned | Evidence::Damaged => cover == Cover::Spare,
     };
     may_erase.then_some(Erasure(()))
 }
 
 #[cfg(test)]
 mod tests {
+    use super::Failure::{Crashed, Slow, Wrong};
     use super::*;
 
     #[test]
-    fn a_folder_with_data_is_erased_only_if_it_fails_and_the_others_can_spare_it() {
+    fn a_folder_with_data_is_erased_only_on_proof_and_if_the_others_can_spare_it() {
         let table = [
             (Evidence::Empty, [true, true]),
-            (Evidence::Sound, [false, false]),
-            (Evidence::Suspected, [true, false]),
+            (Evidence::Unproven, [false, false]),
+            (Evidence::Foreign, [false, false]),
+            (Evidence::Disowned, [true, false]),
             (Evidence::Damaged, [true, false]),
         ];
         for (evidence, expected) in table {
             let erased = [Cover::Spare, Cover::Needed].map(|cover| judge(evidence, cover).is_some());
             assert_eq!(erased, expected, "{evidence:?}");
+        }
+    }
+
+    /// How a start ended, and whether the control after it passed.
+    type Start = (Option<Failure>, bool);
+
+    #[test]
+    fn only_a_crash_between_two_controls_that_pass_proves_damage() {
+        let (cleared, excused, well) = ((Some(Crashed), true), (Some(Crashed), false), (None, false));
+        let table: [(&[Start], bool); 9] = [
+            (&[cleared], false),
+            (&[cleared, cleared], true),
+            (&[excused; 9], false),
+            (&[excused, excused, cleared], false),
+            (&[cleared, excused, cleared], false),
+            (&[excused, cleared, cleared], true),
+            (&[cleared, well, excused, cleared], false),
+            (&[(Some(Slow), true); 9], false),
+            (&[(Some(Wrong), false)], true),
+        ];
+        for (starts, is_damaged) in table {
+            let (mut trial, mut failures, mut found) = (Trial::default(), Failures::default(), Vec::new());
+            for (ending, has_control_passed) in starts {
+                failures = failures.then(*ending);
+                found.push(
+                    [(); 2].map(|()| trial.evidence(failures, *has_control_passed) == Evidence::Damaged),
+                );
+            }
+            assert_eq!(found.pop(), Some([is_damaged; 2]), "{starts:?}");
+            assert!(!found.concat().contains(&true), "{starts:?}");
         }
     }
 }

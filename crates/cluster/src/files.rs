@@ -42,13 +42,17 @@ pub fn scratch_in(folder: &Path) -> io::Result<TempDir> {
     tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir_in(folder)
 }
 
+/// Whether something in a node's folder goes with its data. `lost+found` is the file system's, and only root may touch it.
+pub fn is_nodes_own(path: &Path) -> bool {
+    !path.ends_with("lost+found")
+}
+
 /// Removes all that is in a folder, but not the folder itself, on which a disk may be mounted.
 pub fn clear_folder(folder: &Path, _: &Erasure) -> Result<()> {
     create_folder(folder)?;
     for entry in fs::read_dir(folder)? {
         let (entry, path) = entry.map(|entry| (entry.file_type(), entry.path()))?;
-        // That one is the file system's own, and only root may touch it.
-        if !path.ends_with("lost+found") {
+        if is_nodes_own(&path) {
             if entry?.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) }
                 .with_context(|| format!("cannot remove {}", path.display()))?;
         }

@@ -10,6 +10,7 @@
 mod cell;
 mod ceph;
 mod config;
+mod control;
 mod erasure;
 mod etcd;
 mod exchange;

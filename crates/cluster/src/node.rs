@@ -13,12 +13,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cell::Cell;
+use crate::erasure::{Failure, Failures};
 use crate::home::Home;
 use crate::links::Links;
 use crate::plan::{Machine, NodePlan, Plan, Role};
 use crate::process::Daemon;
 use crate::rejoin::{self, Admission, Disk, Position, ReplicaPosition};
-use crate::{ceph, etcd, files, parting, process, report, server};
+use crate::{ceph, control, etcd, files, parting, process, report, server};
 
 const PROOF_LIMIT: Duration = Duration::from_secs(3);
 /// Within this, `pagefold status` can still say which node it was that gave no answer.
@@ -34,8 +35,7 @@ const PROBATION: Duration = Duration::from_secs(60);
 #[async_trait]
 pub trait Service: Send + Sync {
     /// Readies the node's folder and gives its command, or says what it must wait for.
-    /// `failures` counts the starts in a row that came to nothing.
-    async fn prepare(&self, node: &Node, failures: u32) -> Result<Command>;
+    async fn prepare(&self, node: &Node, failures: Failures) -> Result<Command>;
 
     /// Fails if its folder can't be written, so that `status` says so, and the node is not taken for damaged.
     fn check_writable(&self, _node: &Node) -> Result<()> {
@@ -91,6 +91,8 @@ pub trait Service: Send + Sync {
 pub struct State {
     /// Its latest process.
     pub pid: Option<u32>,
+    /// The release of that process's program, if the node keeps data.
+    pub release: Option<String>,
     /// Whether that process exists.
     pub alive: bool,
     /// Whether it has leave to start, or has started.
@@ -124,8 +126,8 @@ impl Node {
     pub fn new(plan: Arc<Plan>, me: NodePlan, links: Arc<Links>, home: Arc<Home>, pagefold: PathBuf) -> Self {
         let service: Box<dyn Service> = match me.role {
             Role::Server => Box::new(server::Server::new(pagefold)),
-            Role::Etcd { .. } => Box::new(etcd::Member),
-            Role::Mon => Box::new(ceph::Monitor),
+            Role::Etcd { .. } => Box::new(etcd::Member::default()),
+            Role::Mon => Box::new(ceph::Monitor::default()),
             Role::Mgr => Box::new(ceph::Manager),
             Role::Osd => Box::new(ceph::Osd::default()),
             Role::Gateway => Box::new(ceph::Gateway::default()),
@@ -285,38 +287,39 @@ impl Node {
     }
 
     async fn keep_running(&self, slot: &mut Option<Daemon>) {
-        let mut failures = 0;
+        let mut failures = Failures::default();
         loop {
             let child = &mut slot.insert(self.start(failures).await).child;
             let began = Instant::now();
             let is_on_probation = || !self.state.borrow().settled || began.elapsed() < PROBATION;
             let mut grace = Duration::ZERO;
-            let (ending, has_failed) = tokio::select! {
-                status = child.wait() => match status {
-                    Ok(status) => (status.to_string(), process::gave_up(status) && is_on_probation()),
-                    Err(error) => (error.to_string(), is_on_probation()),
-                },
-                () = self.fails_to_settle() => ("it did not catch up in time".into(), true),
+            let (ending, failure) = tokio::select! {
+                status = child.wait() => {
+                    let has_crashed = status.as_ref().map_or(true, |it| process::gave_up(*it)) && is_on_probation();
+                    let ending = status.map_or_else(|error| error.to_string(), |status| status.to_string());
+                    (ending, has_crashed.then_some(Failure::Crashed))
+                }
+                () = self.fails_to_settle() => ("it did not catch up in time".into(), Some(Failure::Slow)),
                 never = self.service.maintain(self) => match never {},
-                damage = self.service.find_damage(self) => (damage.into(), true),
-                reason = self.needs_restart() => (reason.into(), false),
-                reason = self.must_stop_for_group() => (reason.into(), false),
+                damage = self.service.find_damage(self) => (damage.into(), Some(Failure::Wrong)),
+                reason = self.needs_restart() => (reason.into(), None),
+                reason = self.must_stop_for_group() => (reason.into(), None),
                 () = self.links.until_withdrawn(), if self.withdraws() => {
                     grace = self.grace();
-                    ("its machine is poorly connected".into(), false)
+                    ("its machine is poorly connected".into(), None)
                 }
             };
             process::stop(child, grace).await;
-            failures = if has_failed { failures + 1 } else { 0 };
-            self.state.send_modify(|state| state.failing = has_failed);
+            failures = failures.then(failure);
+            self.state.send_modify(|state| state.failing = failure.is_some());
             self.went_down();
             tracing::warn!("{} stopped ({ending}); its log is {}", self.me.name, self.log().display());
             self.wait_for(format!("it stopped ({ending}); see {}", self.log().display()));
-            sleep((RESTART_DELAY * (failures + 1)).min(LONGEST_DELAY)).await;
+            sleep((RESTART_DELAY * (failures.count + 1)).min(LONGEST_DELAY)).await;
         }
     }
 
-    async fn start(&self, failures: u32) -> Daemon {
+    async fn start(&self, failures: Failures) -> Daemon {
         let began = Instant::now();
         loop {
             match self.try_start(failures).await {
@@ -338,7 +341,7 @@ impl Node {
         }
     }
 
-    async fn try_start(&self, failures: u32) -> Result<Daemon> {
+    async fn try_start(&self, failures: Failures) -> Result<Daemon> {
         if let Some(fault) = self.links.reason_to_wait().filter(|_| self.withdraws()) {
             bail!("machine {} {fault}", self.machine().name);
         }
@@ -353,6 +356,8 @@ impl Node {
         written?;
         process::trim_log(&self.log());
         let mut command = self.service.prepare(self, failures).await?;
+        let release = process::release(self.me.role).await?;
+        self.state.send_modify(|state| state.release = release);
         files::remove(&self.override_mark())?;
         command.stderr(process::log_to(&self.log()));
         Daemon::spawn(&mut command).context("it cannot be started")
@@ -368,6 +373,9 @@ impl Node {
             }
         };
         if timeout(self.service.time_limit(), settle).await.is_ok() {
+            if let Err(why) = control::note_release(self) {
+                tracing::warn!("{} may not be replaced if it is damaged: {why:#}", self.me.name);
+            }
             self.state
                 .send_modify(|state| (state.settled, state.failing, state.waiting) = (true, false, None));
             tracing::info!("{} is up", self.me.name);

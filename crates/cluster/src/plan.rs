@@ -223,7 +223,7 @@ impl Plan {
         self.etcd_url(member, member.port + 1)
     }
 
-    fn etcd_url(&self, member: &NodePlan, port: u16) -> String {
+    pub(crate) fn etcd_url(&self, member: &NodePlan, port: u16) -> String {
         format!("{}://{}:{port}", if self.has_etcd_tls() { "https" } else { "http" }, self.host(member))
     }
 

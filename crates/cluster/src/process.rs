@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use crate::plan::{Plan, Role};
 
 const LOG_BYTES: u64 = 32 << 20;
+const VERSION_LIMIT: Duration = Duration::from_secs(30);
 
 /// Checks that the programs for one machine's nodes are installed.
 pub fn find_programs(plan: &Plan, machine: usize) -> Result<()> {
@@ -39,6 +40,16 @@ fn program(role: Role) -> Option<(&'static str, &'static str)> {
         Role::Osd => Some(("ceph-osd", CEPH)),
         Role::Gateway => Some(("radosgw", CEPH)),
     }
+}
+
+/// For a role that keeps data, the line with which the installed program names its release.
+pub async fn release(role: Role) -> Result<Option<String>> {
+    let Some((program, _)) = program(role).filter(|_| role.votes() || role == Role::Osd) else {
+        return Ok(None);
+    };
+    let said = output(command(program).arg("--version"), VERSION_LIMIT).await;
+    let said = said.with_context(|| format!("`{program} --version` failed"))?;
+    Ok(Some(String::from_utf8_lossy(&said).lines().next().unwrap_or_default().into()))
 }
 
 /// Whether this machine could run all of Ceph.

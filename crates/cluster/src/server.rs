@@ -17,6 +17,7 @@ use tokio::process::Command;
 use tokio::time::timeout;
 use uuid::Uuid;
 
+use crate::erasure::Failures;
 use crate::node::{Node, Service};
 use crate::plan::{Plan, Role};
 use crate::process;
@@ -94,7 +95,7 @@ pub fn check_metrics_port(plan: &Plan, machine: usize) -> Result<()> {
 
 #[async_trait]
 impl Service for Server {
-    async fn prepare(&self, node: &Node, _failures: u32) -> Result<Command> {
+    async fn prepare(&self, node: &Node, _: Failures) -> Result<Command> {
         let plan = &node.plan;
         let groups = plan.etcd_groups();
         let credentials = plan.credentials(node.machine());

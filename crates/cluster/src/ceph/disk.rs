@@ -1,15 +1,18 @@
 //! An OSD's disk while the OSD is stopped: whose it is, whether it is damaged, and making a new one.
 
+use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use uuid::Uuid;
 
 use super::map::{OsdId, OsdMap};
 use super::{SETUP_LIMIT, program};
+use crate::erasure::Evidence;
 use crate::node::Node;
 use crate::process::ToolFailure;
-use crate::{files, process};
+use crate::{control, files, process};
 
 /// BlueStore needs this much for itself and a little data.
 pub const SMALLEST_BYTES: u64 = 5 << 30;
@@ -41,16 +44,28 @@ pub fn check_not_foreign(node: &Node, map: &OsdMap) -> Result<()> {
     Ok(())
 }
 
-/// Reads the whole disk. Gives nothing if that takes too long.
-pub async fn is_damaged(node: &Node) -> Option<bool> {
-    let mut check = program(node, "ceph-bluestore-tool");
-    check.args(["fsck", "--deep", "1", "--no-mon-config", "--path"]).arg(node.folder());
-    match process::output(&mut check, SETUP_LIMIT).await {
-        Ok(_) => Some(false),
-        // A machine that is short of something fails with any disk, and so with a new one too.
-        Err(why) if why.is::<ToolFailure>() => Some(try_formatting(node).await.is_ok()),
-        Err(_) => None,
+/// Reads the whole disk, however long that takes. Gives nothing if the check itself can't be trusted just now: a
+/// machine that is short of something fails with any disk.
+pub async fn examine(node: &Node) -> Option<Evidence> {
+    let is_trusted = async || control::passes(node, try_formatting(node)).await;
+    if !is_trusted().await {
+        return None;
     }
+    match check(node, true).await {
+        Ok(()) => Some(Evidence::Unproven),
+        Err(why) => (why.is::<ToolFailure>() && is_trusted().await).then_some(Evidence::Damaged),
+    }
+}
+
+async fn check(node: &Node, reads_packs: bool) -> Result<()> {
+    let mut check = program(node, "ceph-bluestore-tool");
+    check.args(["fsck", "--deep", &u8::from(reads_packs).to_string(), "--no-mon-config", "--path"]);
+    process::output(check.arg(node.folder()), Duration::MAX).await.map(drop)
+}
+
+/// The UUID that the disk gives for itself.
+pub fn uuid(node: &Node) -> Option<Uuid> {
+    fs::read_to_string(node.folder().join("fsid")).ok()?.trim().parse().ok()
 }
 
 async fn try_formatting(node: &Node) -> Result<()> {

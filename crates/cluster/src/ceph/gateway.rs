@@ -16,6 +16,7 @@ use url::form_urlencoded;
 use super::map::OsdMap;
 use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, program, tell};
 use crate::cell::Cell;
+use crate::erasure::Failures;
 use crate::node::{Node, Service};
 use crate::plan::{NodePlan, Plan, Role};
 use crate::{files, process};
@@ -99,7 +100,7 @@ fn secret_key(plan: &Plan) -> String {
 
 #[async_trait]
 impl Service for Gateway {
-    async fn prepare(&self, node: &Node, _failures: u32) -> Result<Command> {
+    async fn prepare(&self, node: &Node, _: Failures) -> Result<Command> {
         let map = OsdMap::fetch(node).await?;
         ensure!(map.count_up() >= 2, "it needs two OSDs");
         if !map.has_pool(INDEX_POOL) {

@@ -7,13 +7,14 @@ use tokio::process::Command;
 
 use super::keys::daemon_keyring;
 use super::{ask, daemon};
+use crate::erasure::Failures;
 use crate::node::{Node, Service};
 
 pub struct Manager;
 
 #[async_trait]
 impl Service for Manager {
-    async fn prepare(&self, node: &Node, _failures: u32) -> Result<Command> {
+    async fn prepare(&self, node: &Node, _: Failures) -> Result<Command> {
         let mut command = daemon(node, "ceph-mgr");
         command.args(["--id", &node.me.name, "--mgr-data"]).arg(node.folder());
         command.arg("--keyring").arg(daemon_keyring(node, "mgr", &node.me.name).await?);

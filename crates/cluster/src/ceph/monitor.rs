@@ -11,40 +11,44 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use serde_json::{Value, json};
+use tempfile::NamedTempFile;
 use tokio::process::Command;
 use uuid::Uuid;
 
 use super::keys::restore_monitor_keyring;
 use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, election, outages, program, racks, tell};
-use crate::erasure::{Cover, Erasure, Evidence, judge};
+use crate::erasure::{Cover, Erasure, Evidence, Failures, Trial, judge};
 use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
-use crate::plan::Role;
+use crate::plan::{NodePlan, Role};
 use crate::process::ToolFailure;
 use crate::rejoin::{Admission, Disk, Position, Remains};
 use crate::report;
-use crate::{files, process};
+use crate::{control, files, process};
 
-pub struct Monitor;
+#[derive(Default)]
+pub struct Monitor {
+    trial: Mutex<Trial>,
+}
 
 #[async_trait]
 impl Service for Monitor {
-    async fn prepare(&self, node: &Node, failures: u32) -> Result<Command> {
+    async fn prepare(&self, node: &Node, failures: Failures) -> Result<Command> {
         // A change is committed only once every monitor in the quorum has accepted it.
         let change = format!("config-key set pagefold/proof {}", Uuid::new_v4());
         let admission = node.admission(|| async { tell(node, &change).await.map(drop) }).await?;
         if admission == Admission::Covered {
             announce_address(node).await?;
         }
-        let evidence = match (is_empty(node), failures) {
-            (true, _) => Evidence::Empty,
-            (false, 0) => Evidence::Sound,
-            (false, _) => Evidence::Suspected,
+        let evidence = match is_empty(node) {
+            true => Evidence::Empty,
+            // A power loss may have left it half made.
+            false if admission == Admission::Founding && failures.count > 0 => Evidence::Empty,
+            false => control::weigh(node, &self.trial, failures, run_control(node)).await,
         };
-        if let Some(erasure) =
-            judge(evidence, Cover::spare_if(!matches!(admission, Admission::Needed { .. })))
-        {
+        if let Some(erasure) = judge(evidence, Cover::spare_if(admission == Admission::Covered)) {
             format_store(node, &erasure).await?;
         }
         restore_monitor_keyring(node)?;
@@ -152,30 +156,80 @@ fn is_empty(node: &Node) -> bool {
     !["kv_backend", "store.db/CURRENT"].iter().all(|file| node.folder().join(file).exists())
 }
 
-/// Its machine, or the one that this replaces, may have had another address. A store that has that one fails to start, and is made again.
+/// Its machine, or the one that this replaces, may have had another address.
 async fn announce_address(node: &Node) -> Result<()> {
     let (name, address) = (&node.me.name, node.plan.address(&node.me));
     let map: Value = ask(node, "mon dump").await?;
     let known = map["mons"].as_array().into_iter().flatten().find(|monitor| monitor["name"] == *name);
     if known.is_some_and(|monitor| monitor["public_addrs"]["addrvec"][0]["addr"] != address) {
         tell(node, &format!("mon set-addrs {name} [v2:{address}]")).await?;
+        if !is_empty(node) {
+            copy_map(node).await.context("its store cannot be given its new address")?;
+        }
     }
     Ok(())
 }
 
+/// A monitor listens at the address that its own store has for it.
+async fn copy_map(node: &Node) -> Result<()> {
+    let map = NamedTempFile::new()?;
+    process::output(program(node, "ceph").args(["mon", "getmap", "-o"]).arg(map.path()), ASK_LIMIT).await?;
+    let mut inject = program(node, "ceph-mon");
+    inject
+        .args(["--id", &node.me.name, "--inject-monmap"])
+        .arg(map.path())
+        .arg("--mon-data")
+        .arg(node.folder());
+    process::output(&mut inject, SETUP_LIMIT).await.map(drop)
+}
+
+/// Runs a monitor of a cluster of its own, on a new folder and another port.
+async fn run_control(node: &Node) -> Result<()> {
+    let (scratch, [port]) = (files::scratch_in(&node.folder())?, control::free_ports(node)?);
+    let (id, me) =
+        (Uuid::new_v4(), NodePlan { name: format!("{}.control", node.me.name), port, ..node.me.clone() });
+    let map = write_map(node, id, [&me]).await?;
+    make_store(node, id, &me, map.path(), scratch.path()).await?;
+    let socket = format!("logs/{}.asok", me.name);
+    let mut command = daemon(node, "ceph-mon");
+    command.args(["--id", &me.name, "--fsid", &id.to_string(), "--mon-data"]).arg(scratch.path());
+    command.args([format!("--mon-host=[v2:{}]", node.plan.address(&me)), format!("--admin-socket={socket}")]);
+    control::run(command, || async {
+        let mut ask = program(node, "ceph");
+        ask.current_dir(&node.machine().data).args(["--admin-daemon", &socket, "mon_status"]);
+        let status: Value = serde_json::from_slice(&process::output(&mut ask, ASK_LIMIT).await?)?;
+        ensure!(status["state"] == "leader", "it does not lead");
+        Ok(())
+    })
+    .await
+}
+
 async fn format_store(node: &Node, erasure: &Erasure) -> Result<()> {
-    let scratch = tempfile::tempdir()?;
-    let map = scratch.path().join("monmap");
+    let id = node.cell().id();
+    let map = write_map(node, id, node.cell().with_role(Role::Mon).collect::<Vec<_>>()).await?;
+    control::erase(node, erasure).await?;
+    make_store(node, id, &node.me, map.path(), &node.folder()).await
+}
+
+async fn write_map(
+    node: &Node,
+    id: Uuid,
+    monitors: impl IntoIterator<Item = &NodePlan>,
+) -> Result<NamedTempFile> {
+    let map = NamedTempFile::new()?;
     let mut list = program(node, "monmaptool");
-    list.args(["--create", "--fsid", &node.cell().id().to_string()]);
-    for monitor in node.cell().with_role(Role::Mon) {
+    list.args(["--create", "--clobber", "--fsid", &id.to_string()]);
+    for monitor in monitors {
         list.args(["--addv", &monitor.name, &format!("[v2:{}]", node.plan.address(monitor))]);
     }
-    process::output(list.arg(&map), SETUP_LIMIT).await?;
+    process::output(list.arg(map.path()), SETUP_LIMIT).await?;
+    Ok(map)
+}
 
-    files::clear_folder(&node.folder(), erasure)?;
+async fn make_store(node: &Node, id: Uuid, me: &NodePlan, map: &Path, folder: &Path) -> Result<()> {
     let mut format = program(node, "ceph-mon");
-    format.args(["--mkfs", "--id", &node.me.name, "--monmap"]).arg(&map).arg("--mon-data").arg(node.folder());
+    format.args(["--mkfs", "--id", &me.name, "--fsid", &id.to_string(), "--monmap"]).arg(map);
+    format.arg("--mon-data").arg(folder);
     process::output(&mut format, SETUP_LIMIT).await.context("its store cannot be created").map(drop)
 }
 

@@ -10,11 +10,12 @@
 //! - A disk that cannot start is given up if it is damaged, and two others have agreed on every placement group that it had.
 //! - A disk that cannot be written is kept, and the guard waits for it if it may have the only current copy.
 //! - A disk that the monitors do not know is never touched. It is they that have lost their data.
+//! - Nor is a sound disk of another node's.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -32,10 +33,10 @@ use super::keys::daemon_keyring;
 use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement, family};
 use super::query::CephQuery;
 use super::{SETUP_LIMIT, ask, daemon, program, racks, tell};
-use crate::erasure::{Cover, Erasure, Evidence, judge};
+use crate::erasure::{Cover, Erasure, Evidence, Failures, judge};
 use crate::node::{Node, Service};
 use crate::plan::Role;
-use crate::{files, process};
+use crate::{control, files, process};
 
 /// After this many failed starts in a row, its disk is given up if the others can spare it.
 const TRIES: u32 = 3;
@@ -51,9 +52,23 @@ pub struct Osd {
     seen_down_at: AtomicU64,
     /// Since when it has been waiting for leave to start.
     waiting_since: Mutex<Option<Instant>>,
+    /// Whether its disk has passed a check since it began to fail. A check can take hours, so one is enough.
+    is_examined: AtomicBool,
 }
 
 impl Osd {
+    /// The check of a disk takes long, so it comes last.
+    async fn judge_named_disk(&self, node: &Node, me: &OsdEntry, failures: Failures) -> Option<Erasure> {
+        let is_failing = failures.count >= TRIES;
+        let was_examined = self.is_examined.fetch_and(is_failing, Ordering::Relaxed);
+        if !is_failing || was_examined || !is_spare(node, me).await {
+            return None;
+        }
+        let evidence = disk::examine(node).await?;
+        self.is_examined.store(evidence == Evidence::Unproven, Ordering::Relaxed);
+        judge(evidence, Cover::spare_if(is_spare(node, me).await))
+    }
+
     /// Ceph's timers wait on the wall clock. After that is set back, an OSD can run on for as long
     /// without rejoining when it is marked down, and without reporting.
     async fn has_dropped_out(&self, node: &Node) -> Result<bool> {
@@ -81,14 +96,14 @@ impl Osd {
 
 #[async_trait]
 impl Service for Osd {
-    async fn prepare(&self, node: &Node, failures: u32) -> Result<Command> {
+    async fn prepare(&self, node: &Node, failures: Failures) -> Result<Command> {
         let map = mark_down(node, false).await?;
         disk::check_not_foreign(node, &map)?;
-        if failures > 0 || identity(node, &map).is_none() {
+        if failures.count > 0 || identity(node, &map).is_none() {
             restore_small_files(node).await;
         }
         let id = match identity(node, &map) {
-            Some(me) => match judge_named_disk(node, me, failures).await {
+            Some(me) => match self.judge_named_disk(node, me, failures).await {
                 Some(erasure) => format_disk(node, &map, &erasure).await?,
                 None => {
                     let waited = self.waiting_since.lock().get_or_insert_with(Instant::now).elapsed();
@@ -186,9 +201,8 @@ fn identities<'a>(node: &Node, map: &'a OsdMap) -> impl Iterator<Item = &'a OsdE
 
 /// Who the disk says it is. `None` if it is empty, or was replaced and forgotten long ago.
 fn identity<'a>(node: &Node, map: &'a OsdMap) -> Option<&'a OsdEntry> {
-    let folder = node.folder();
-    let uuid: Uuid = fs::read_to_string(folder.join("fsid")).ok()?.trim().parse().ok()?;
-    identities(node, map).find(|osd| osd.uuid == uuid && folder.join("ready").exists())
+    let uuid = disk::uuid(node)?;
+    identities(node, map).find(|osd| osd.uuid == uuid && node.folder().join("ready").exists())
 }
 
 fn joined<'a>(node: &Node, map: &'a OsdMap) -> Result<&'a OsdEntry> {
@@ -296,31 +310,28 @@ async fn is_spare(node: &Node, me: &OsdEntry) -> bool {
     all_groups_without(node, me, |group| group.is_whole() && group.acting.len() >= USUAL_COPIES.into()).await
 }
 
-/// The check of a disk takes long, so it comes last.
-async fn judge_named_disk(node: &Node, me: &OsdEntry, failures: u32) -> Option<Erasure> {
-    if failures < TRIES || !is_spare(node, me).await {
-        return None;
-    }
-    match disk::is_damaged(node).await {
-        Some(true) => judge(Evidence::Damaged, Cover::Spare),
-        Some(false) => judge(Evidence::Sound, Cover::Spare),
-        // One that takes too long to check must be of no more use to anyone.
-        None => {
-            judge(Evidence::Suspected, Cover::spare_if(all_groups_without(node, me, Group::is_active).await))
-        }
-    }
-}
-
-/// A disk with data but no identity is too damaged to say who it is, or is one that these monitors never knew.
+/// A disk with data but no identity is too damaged to say who it is, has been replaced, or is not this node's.
 async fn judge_nameless_disk(node: &Node, map: &OsdMap) -> Result<Erasure> {
-    let is_half_made = identities(node, map).any(|osd| osd.up_from == 0) && !disk::has_been_used(node);
-    let erasure = if node.folder().join("block").try_exists()? && !is_half_made {
-        let last = identities(node, map).max_by_key(|osd| osd.up_from).context(disk::FOREIGN)?;
-        judge(Evidence::Damaged, Cover::spare_if(is_spare(node, last).await))
-    } else {
-        judge(Evidence::Empty, Cover::Needed)
+    const NEEDED: &str = "its disk is damaged, and is kept until two others have all that it had";
+    const UNPROVEN: &str = "its disk does not say that it is this node's, and nothing proves it damaged, so it is kept \
+        as it is; mount the right disk there, or empty the folder";
+    let (uuid, own) = (disk::uuid(node), family(&node.plan, &node.me));
+    let is_own = uuid.map(|uuid| uuid.as_u64_pair().0 == own);
+    let is_listed = map.osds.iter().any(|osd| Some(osd.uuid) == uuid);
+    let is_half_made = identities(node, map).any(|osd| osd.up_from == 0)
+        && !disk::has_been_used(node)
+        && is_own != Some(false);
+    if is_half_made || !node.folder().join("block").try_exists()? {
+        return judge(Evidence::Empty, Cover::Needed).context(NEEDED);
+    }
+    let last = identities(node, map).max_by_key(|osd| osd.up_from).context(disk::FOREIGN)?;
+    ensure!(is_spare(node, last).await, NEEDED);
+    let evidence = match (is_own, is_listed) {
+        (Some(true), false) => Evidence::Disowned,
+        (Some(false), true) => Evidence::Foreign,
+        _ => disk::examine(node).await.context(UNPROVEN)?,
     };
-    erasure.context("its disk is damaged, and is kept until two others have all that it had")
+    judge(evidence, Cover::spare_if(is_spare(node, last).await)).context(UNPROVEN)
 }
 
 /// Whether every placement group has passed a test on other OSDs, since this one went down.
@@ -345,14 +356,14 @@ async fn format_disk(node: &Node, map: &OsdMap, erasure: &Erasure) -> Result<Osd
         tracing::warn!("{} has an empty or unusable disk, and is refilled under a new id", node.me.name);
     }
     let size = share_of_disk(node)?;
-    files::clear_folder(&node.folder(), erasure)?;
+    control::erase(node, erasure).await?;
     // The same until the disk has come up, so that a command which timed out and is repeated makes no second id.
     let generation = identities(node, map).map(|osd| osd.up_from).max().unwrap_or(0);
     let uuid = Uuid::from_u64_pair(family(&node.plan, &node.me), generation);
     let Created { osdid } = ask(node, &format!("osd new {uuid}")).await?;
     if let Err(why) = disk::format(node, &node.folder(), osdid, uuid, size).await {
         // Without its id, what is left would look like a disk from other monitors.
-        files::clear_folder(&node.folder(), erasure)?;
+        control::erase(node, erasure).await?;
         tell(node, &format!("osd purge {osdid} --yes-i-really-mean-it")).await?;
         return Err(why.context("its disk cannot be formatted"));
     }

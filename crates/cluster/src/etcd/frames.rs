@@ -13,7 +13,7 @@ use prost::bytes::Bytes;
 
 use crate::files;
 
-const METADATA: i64 = 1;
+pub const METADATA: i64 = 1;
 pub const ENTRY: i64 = 2;
 pub const HARD_STATE: i64 = 3;
 /// Begins each file, and repeats the checksum with which the one before ended.
@@ -65,6 +65,15 @@ pub struct Snapshot {
     pub index: u64,
     #[prost(uint64, tag = 2)]
     pub term: u64,
+}
+
+/// Whose log it is. Each file repeats that.
+#[derive(Clone, Copy, Message)]
+pub struct Metadata {
+    #[prost(uint64, tag = 1)]
+    pub member: u64,
+    #[prost(uint64, tag = 2)]
+    pub group: u64,
 }
 
 /// Sound records with nothing between them.

@@ -6,8 +6,10 @@
 mod comparison;
 mod frames;
 pub mod generation;
+mod identity;
 mod origin;
 pub mod refill;
+mod release;
 mod salvage;
 mod snapshots;
 mod store;
@@ -22,24 +24,26 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
-use futures::future::{select_ok, try_join_all};
+use futures::future::select_ok;
 use pagefold_store::etcd::MemberClient;
 use pagefold_store::{CommitStore, Etcd, MAX_WRITE_BYTES, MAX_WRITE_OPS, Write};
+use parking_lot::Mutex;
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
 
 pub use self::origin::unchecked_copy;
+use self::release::Release;
 use self::salvage::Receiver;
 pub use self::salvage::{Excerpt, excerpt};
 pub use self::store::snapshot_index;
 use self::wal::Tail;
 pub use self::wal::has_deleted;
-use crate::erasure::{Cover, Erasure, Evidence, judge};
+use crate::erasure::{Cover, Erasure, Evidence, Failures, Trial, judge};
 use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
 use crate::plan::{NodePlan, VOTERS};
 use crate::rejoin::{Admission, Disk, Position};
-use crate::{files, process, report};
+use crate::{control, files, process, report};
 
 /// journal/engines.md has the measurements behind these.
 const SETTINGS: &[&str] = &[
@@ -54,7 +58,6 @@ const SETTINGS: &[&str] = &[
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5s",
     "--quota-backend-bytes=8589934592",
-    "--experimental-backend-bbolt-freelist-type=map",
     // Raft's log stays in memory and on disk between snapshots.
     "--max-wals=2",
     // etcd's own check wants five quiet seconds. Ours is a write that the other two have just made.
@@ -67,28 +70,34 @@ const GO_SETTINGS: [(&str, &str); 3] = [("GOGC", "400"), ("GOMEMLIMIT", "1GiB"),
 
 const BROKEN_STORE: &str = "the pages of its store are damaged, so it needs the other two to work";
 
-pub struct Member;
+#[derive(Default)]
+pub struct Member {
+    trial: Mutex<Trial>,
+}
 
 #[async_trait]
 impl Service for Member {
-    async fn prepare(&self, node: &Node, failures: u32) -> Result<Command> {
+    async fn prepare(&self, node: &Node, failures: Failures) -> Result<Command> {
+        let release = Release::parse(&process::release(node.me.role).await?.unwrap_or_default())?;
+        check_format(node)?;
         let others = node.plan.client_urls(node.plan.peers(&node.me));
         let others = Etcd::with_credentials(&others, &node.plan.credentials(node.machine()))?;
         // A write that changes nothing still goes through the log, after every earlier one.
         let admission =
             node.admission(|| async { Ok(others.write(vec![Write::default()]).await.map(drop)?) }).await?;
-        let mut command = command(node);
+        let mut command = command(node, &node.me, &node.plan.peer_url(&node.me), &node.folder(), release);
         let mut group: Vec<&NodePlan> = node.plan.with_role(node.me.role).collect();
         let mut way = WayBack::AsItIs;
         match admission {
             Admission::Covered => {
+                let starts = control::weigh(node, &self.trial, failures, run_control(node, release)).await;
                 // To wait for the others is no failure of its own.
-                way = way_back(node, failures).await.inspect_err(|_| node.went_down())?;
+                way = way_back(node, starts).await.inspect_err(|_| node.went_down())?;
                 if let WayBack::NewIdentity(erasure) = &way {
-                    group = replace_identity(node, erasure).await?
+                    group = identity::replace(node, erasure).await?
                 }
             }
-            Admission::Founding => clear_blank_folder(node)?,
+            Admission::Founding => clear_blank_folder(node).await?,
             Admission::Needed { .. } if is_sole_survivor(node) => {
                 read_tail(node).await?.commit_all()?;
                 command.arg("--force-new-cluster");
@@ -158,22 +167,12 @@ impl Service for Member {
     }
 
     async fn disk(&self, node: &Node) -> Result<Disk> {
-        if joining_mark(node).exists() || generation::is_superseded(node)? {
-            return Ok(Disk::default());
-        }
-        // A leader sends an entry before it stores it, so its disk may lack one that it will yet commit.
-        // One that has never had a majority does not answer at all.
-        let state = node.state.borrow().clone();
-        if state.settled || (state.alive && state.pid.is_some_and(process::is_paused)) {
-            ensure!(!client(node, &node.me)?.leads().await?, "it still takes itself for the leader");
-        }
-        let folder = node.folder();
-        Ok(spawn_blocking(move || read_disk(&folder)).await??)
+        disk(node).await
     }
 
     async fn salvage(&self, node: &Node, source: &NodePlan) -> Result<()> {
         if generation::is_superseded(node)? {
-            clear_blank_folder(node)?;
+            clear_blank_folder(node).await?;
             generation::stamp(node)?;
         }
         let folder = node.folder();
@@ -209,6 +208,27 @@ async fn hand_over(node: &Node, leader: &MemberClient, successor: &NodePlan) -> 
     Ok(leader.move_leader(member.with_context(|| format!("{} is not a member", successor.name))?.id).await?)
 }
 
+async fn disk(node: &Node) -> Result<Disk> {
+    check_format(node)?;
+    if joining_mark(node).exists() || generation::is_superseded(node)? {
+        return Ok(Disk::default());
+    }
+    // A leader sends an entry before it stores it, so its disk may lack one that it will yet commit.
+    // One that has never had a majority does not answer at all.
+    let state = node.state.borrow().clone();
+    if state.settled || (state.alive && state.pid.is_some_and(process::is_paused)) {
+        ensure!(!client(node, &node.me)?.leads().await?, "it still takes itself for the leader");
+    }
+    let folder = node.folder();
+    Ok(spawn_blocking(move || read_disk(&folder)).await??)
+}
+
+/// Fails if a member has files from a release that we don't know, as a later Pagefold may have run.
+fn check_format(node: &Node) -> Result<()> {
+    let written_by = control::last_release(node).filter(|_| node.folder().join("member").exists());
+    written_by.map_or(Ok(()), |release| Release::parse(&release).map(drop))
+}
+
 /// What a member's log says, and its store, which outlives a log that was cut short.
 fn read_disk(folder: &Path) -> io::Result<Disk> {
     // First, since the member may be running, and its log must not seem to lag behind.
@@ -237,19 +257,20 @@ enum WayBack {
     NewIdentity(Erasure),
 }
 
-/// For a member whose group works without it. Fails while it can neither catch up nor be filled.
-async fn way_back(node: &Node, failures: u32) -> Result<WayBack> {
-    // Or its group knows it by an address that it no longer has.
-    let url = node.plan.peer_url(&node.me);
-    let is_listed = group(node).await?.1.iter().any(|member| member.peer_urls.contains(&url));
-    let is_useless = !is_listed || is_unusable(node).await?;
-    let needs_copy = is_useless || !refill::can_follow_log(node).await?;
-    let evidence = match (is_useless, failures) {
-        (true, _) => Evidence::Damaged,
-        (false, 0) => Evidence::Sound,
-        (false, _) => Evidence::Suspected,
+/// For a member whose group works without it, given what its `starts` prove. Fails while it can neither catch up nor
+/// be filled.
+async fn way_back(node: &Node, starts: Evidence) -> Result<WayBack> {
+    let found = match identity::examine(node).await? {
+        Evidence::Foreign => bail!(identity::FOREIGN),
+        Evidence::Unproven if is_unusable(node).await? => Evidence::Damaged,
+        found => found,
     };
-    let is_sound = evidence == Evidence::Sound;
+    let needs_copy = found != Evidence::Unproven || !refill::can_follow_log(node).await?;
+    let evidence = if found == Evidence::Unproven { starts } else { found };
+    let is_sound = evidence == Evidence::Unproven;
+    if is_sound {
+        identity::announce_address(node).await?;
+    }
     if is_sound && !needs_copy {
         return Ok(WayBack::AsItIs);
     }
@@ -266,8 +287,8 @@ async fn way_back(node: &Node, failures: u32) -> Result<WayBack> {
 }
 
 /// For a member that has nothing of its group's: that has never worked, or has been founded anew.
-fn clear_blank_folder(node: &Node) -> Result<()> {
-    judge(Evidence::Empty, Cover::Spare).map_or(Ok(()), |it| files::clear_folder(&node.folder(), &it))
+async fn clear_blank_folder(node: &Node) -> Result<()> {
+    control::erase(node, &judge(Evidence::Empty, Cover::Spare).context("its folder is needed")?).await
 }
 
 /// The member may have stopped on a failed `fsync`. A file that can't be read is left for it to fail on.
@@ -299,7 +320,7 @@ async fn read_tail(node: &Node) -> Result<Tail> {
 
 /// Whether there is no use in trying to start with this disk.
 async fn is_unusable(node: &Node) -> Result<bool> {
-    let disk = Member.disk(node).await?;
+    let disk = disk(node).await?;
     Ok(disk.position == Position::Empty || disk.has_gap() || has_broken_store(node).await?)
 }
 
@@ -313,41 +334,9 @@ fn is_sole_survivor(node: &Node) -> bool {
     std::fs::read_to_string(node.override_mark()).is_ok_and(|word| word.trim() == "alone")
 }
 
-/// Returns the members that the group then has.
-async fn replace_identity<'a>(node: &'a Node, erasure: &Erasure) -> Result<Vec<&'a NodePlan>> {
-    let plan = &node.plan;
-    let planned = |url: &String| plan.with_role(node.me.role).find(|it| plan.peer_url(it) == *url);
-    let url = plan.peer_url(&node.me);
-    let (peer, members) = group(node).await?;
-    // A machine with a new address takes the place of the member that the plan no longer has.
-    let old = (members.iter().find(|member| member.peer_urls.contains(&url)))
-        .or_else(|| members.iter().find(|member| !member.peer_urls.iter().any(|url| planned(url).is_some())));
-    if let Some(old) = old {
-        tracing::warn!("{} has an empty or unusable disk, and joins its group as a new member", node.me.name);
-        peer.remove(old.id).await?;
-    }
-    files::clear_folder(&node.folder(), erasure)?;
-    files::replace(&joining_mark(node), b"")?;
-    peer.add_learner(&url).await?;
-
-    let members: Vec<_> =
-        peer.members().await?.iter().flat_map(|member| &member.peer_urls).filter_map(planned).collect();
-    // The newcomer takes its identity from the first of the others that gives it a list of members. One that is out
-    // of its reach now may not be by then, so none may still list the old identity.
-    let others = members.iter().filter(|it| it.name != node.me.name);
-    try_join_all(others.map(|other| confirm_peer_is_current(node, other))).await?;
-    Ok(members)
-}
-
 /// Succeeds if a node's member has applied all that its group has committed by now.
 pub async fn confirm_current(node: &Node) -> Result<()> {
     Ok(client(node, &node.me)?.confirm_current().await?)
-}
-
-/// The member itself may be behind a broken link, and its supervisor of a release that does not know the question.
-async fn confirm_peer_is_current(node: &Node, peer: &NodePlan) -> Result<()> {
-    let Err(why) = client(node, peer)?.confirm_current().await else { return Ok(()) };
-    report::confirm_current(&node.links, peer).await.context(why)
 }
 
 async fn ask_for_vote(node: &Node) -> Result<()> {
@@ -377,20 +366,29 @@ async fn group(node: &Node) -> Result<(MemberClient, Vec<pagefold_store::etcd::M
     Ok(select_ok(attempts).await?.0)
 }
 
-fn command(node: &Node) -> Command {
-    let (plan, me) = (&node.plan, &node.me);
+/// Runs a group of one on a new folder. It has other ports, so that nobody takes it for the member.
+async fn run_control(node: &Node, release: Release) -> Result<()> {
+    let (scratch, [port, peer_port]) = (files::scratch_in(&node.folder())?, control::free_ports(node)?);
+    let me = NodePlan { port, ..node.me.clone() };
+    let url = node.plan.etcd_url(&me, peer_port);
+    let mut command = command(node, &me, &url, scratch.path(), release);
+    command.args(["--initial-cluster", &format!("{}={url}", me.name)]);
+    control::run(command, || async { Ok(client(node, &me)?.confirm_current().await?) }).await
+}
+
+fn command(node: &Node, me: &NodePlan, peer_url: &str, folder: &Path, release: Release) -> Command {
+    let plan = &node.plan;
     let mut command = process::command("etcd");
     command
         .envs(GO_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()))
         .args(SETTINGS)
+        .args(release.free_pages_flag())
         .args(["--name", &me.name, "--data-dir"])
-        .arg(node.folder());
+        .arg(folder);
     for flag in ["--listen-client-urls", "--advertise-client-urls"] {
         command.args([flag, &plan.client_urls([me])]);
     }
-    for flag in ["--listen-peer-urls", "--initial-advertise-peer-urls"] {
-        command.args([flag, &plan.peer_url(me)]);
-    }
+    command.args(["--listen-peer-urls", peer_url, "--initial-advertise-peer-urls", peer_url]);
     if plan.has_etcd_tls() {
         let [authority, certificate, key] = node.machine().tls_files();
         for side in ["--", "--peer-"] {
@@ -405,7 +403,7 @@ fn command(node: &Node) -> Command {
                 .arg(&key);
         }
         // A machine with several addresses may call from any. Its certificate is proof enough.
-        command.arg("--experimental-peer-skip-client-san-verification");
+        command.arg(release.any_address_flag());
     }
     // With room for the encoding.
     command.arg(format!("--max-request-bytes={}", MAX_WRITE_BYTES + (1 << 20)));

@@ -10,7 +10,8 @@ use prost::Message;
 use prost::bytes::Bytes;
 
 use super::frames::{
-    CHECKSUM, ENTRY, EntryId, HARD_STATE, HardState, NOBODY, Record, SNAPSHOT, Segment, Snapshot,
+    CHECKSUM, ENTRY, EntryId, HARD_STATE, HardState, METADATA, Metadata, NOBODY, Record, SNAPSHOT, Segment,
+    Snapshot,
 };
 use crate::files;
 use crate::plan::VOTERS;
@@ -55,6 +56,7 @@ struct Progress {
     last: (u64, u64),
     state: HardState,
     snapshot: Snapshot,
+    owner: Option<Metadata>,
 }
 
 impl Progress {
@@ -64,6 +66,7 @@ impl Progress {
             ENTRY => self.last = EntryId::decode(data).map_or(self.last, |entry| (entry.term, entry.index)),
             SNAPSHOT => self.snapshot = Snapshot::decode(data).unwrap_or(self.snapshot),
             HARD_STATE => self.state = HardState::decode(data).unwrap_or(self.state),
+            METADATA => self.owner = Metadata::decode(data).ok().or(self.owner),
             _ => {}
         }
         // A leader's snapshot replaces the log, but counts only once it is marked as committed.
@@ -121,6 +124,11 @@ impl Tail {
         let committed = (if state.commit >= index { term } else { 0 }, state.commit);
         let remains = Remains { reach: reach.unwrap_or_default(), committed: reach.map(|_| committed) };
         Disk { position, term: self.sound.state.term, remains }
+    }
+
+    /// The member and the group that wrote it.
+    pub fn owner(&self) -> Option<Metadata> {
+        self.sound.owner
     }
 
     /// The index up to which the member knows its log to be committed.

@@ -16,13 +16,13 @@ use crate::damage::Damage::{self, FlipEvery, FlipIn, Misroute, Remove, Truncate,
 use crate::rig::{Rig, until};
 
 const MEMBERS: [&str; 3] = ["etcd0", "etcd1", "etcd2"];
-const KEYS: usize = 20;
+pub const KEYS: usize = 20;
 
 fn store(rig: &Rig) -> Etcd {
     Etcd::new(&rig.plan.etcd_groups()[0]).unwrap()
 }
 
-async fn save(rig: &Rig, batch: &str) {
+pub async fn save(rig: &Rig, batch: &str) {
     let store = store(rig);
     for n in 0..KEYS {
         let ops = vec![Op::Put(format!("{batch}/{n}").into(), Bytes::new())];
@@ -30,7 +30,7 @@ async fn save(rig: &Rig, batch: &str) {
     }
 }
 
-async fn count(rig: &Rig, batch: &str) -> usize {
+pub async fn count(rig: &Rig, batch: &str) -> usize {
     let range = Bytes::from(format!("{batch}/"))..Bytes::from(format!("{batch}0"));
     until(async || store(rig).scan(range.clone(), usize::MAX).await).await.len()
 }

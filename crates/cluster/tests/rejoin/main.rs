@@ -6,5 +6,6 @@
 
 mod ceph;
 mod damage;
+mod erasure;
 mod etcd;
 mod rig;

@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use pagefold_cluster::{Health, Local, Plan, Supervisor, survey};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -74,6 +75,20 @@ impl Rig {
     pub fn swap_disk(&self, name: &str) {
         fs::remove_dir_all(self.path(name)).unwrap();
         let _ = fs::rename(self.path(&format!("{name}.backup")), self.path(name));
+    }
+
+    /// Mixes up the disks of two nodes that are down.
+    pub fn exchange_disks(&self, first: &str, second: &str) {
+        renameat_with(CWD, self.path(first), CWD, self.path(second), RenameFlags::EXCHANGE).unwrap();
+    }
+
+    /// Waits until so many more processes of a node have been started.
+    pub async fn until_started_again(&self, name: &str, times: usize) {
+        for _ in 0..times {
+            let last = self.node(name)["pid"].clone();
+            until(async || if self.node(name)["pid"] == last { Err("it is not started") } else { Ok(()) })
+                .await;
+        }
     }
 
     /// Lets a node start as its engine would if left alone.

@@ -9,7 +9,8 @@ use super::channel::Channel;
 use super::tls::Credentials;
 use super::wire::{
     Entry, HashRequest, KeyValue, Member, MemberAddRequest, MemberListRequest, MemberPromoteRequest,
-    MemberRemoveRequest, MoveLeaderRequest, RangeRequest, Request, StatusRequest, StoreHash, TxnRequest,
+    MemberRemoveRequest, MemberUpdateRequest, MoveLeaderRequest, RangeRequest, Request, StatusRequest,
+    StoreHash, TxnRequest,
 };
 use crate::{StoreError, checksummed};
 
@@ -34,6 +35,14 @@ impl MemberClient {
     /// Asks what the member itself finds wrong, such as having no leader or no space.
     pub async fn complaints(&self) -> Result<Vec<String>, StoreError> {
         Ok(self.call(StatusRequest {}).await?.errors)
+    }
+
+    /// Asks for the number that tells the member's group from all others.
+    pub async fn group_id(&self) -> Result<u64, StoreError> {
+        let header = self.call(StatusRequest {}).await?.header;
+        header
+            .map(|header| header.cluster_id)
+            .ok_or_else(|| StoreError::Unknown("etcd named no group".into()))
     }
 
     /// Asks whether the member believes that it leads.
@@ -123,6 +132,11 @@ impl MemberClient {
     /// Gives a learner its vote. etcd refuses while the learner is far behind.
     pub async fn promote(&self, id: u64) -> Result<(), StoreError> {
         self.call(MemberPromoteRequest { id }).await
+    }
+
+    /// Tells the group of a member's new address.
+    pub async fn set_address(&self, id: u64, peer_url: &str) -> Result<(), StoreError> {
+        self.call(MemberUpdateRequest { id, peer_urls: vec![peer_url.into()] }).await
     }
 
     /// Removes a member for good.

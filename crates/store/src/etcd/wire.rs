@@ -30,6 +30,7 @@ methods! {
     "Cluster/MemberList": MemberListRequest => MemberListResponse,
     "Cluster/MemberAdd": MemberAddRequest => MemberAddResponse,
     "Cluster/MemberRemove": MemberRemoveRequest => (),
+    "Cluster/MemberUpdate": MemberUpdateRequest => (),
     "Cluster/MemberPromote": MemberPromoteRequest => (),
 }
 
@@ -195,6 +196,9 @@ pub struct Member {
     /// Where the other members reach it.
     #[prost(string, repeated, tag = 3)]
     pub peer_urls: Vec<String>,
+    /// Where clients reach it, once it has run.
+    #[prost(string, repeated, tag = 4)]
+    pub client_urls: Vec<String>,
     /// A learner gets the log, but has no vote.
     #[prost(bool, tag = 5)]
     pub is_learner: bool,
@@ -227,6 +231,14 @@ pub struct MemberAddResponse {
 pub struct MemberRemoveRequest {
     #[prost(uint64, tag = 1)]
     pub id: u64,
+}
+
+#[derive(Message)]
+pub struct MemberUpdateRequest {
+    #[prost(uint64, tag = 1)]
+    pub id: u64,
+    #[prost(string, repeated, tag = 2)]
+    pub peer_urls: Vec<String>,
 }
 
 #[derive(Message)]

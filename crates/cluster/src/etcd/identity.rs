@@ -1,0 +1,92 @@
+//! Who a stopped member is to its group, which works without it, and making it somebody new.
+
+use anyhow::{Context, Result, bail};
+use futures::future::try_join_all;
+use pagefold_store::etcd::{Member, MemberClient};
+
+use super::{client, disk, group, joining_mark, read_tail};
+use crate::erasure::{Erasure, Evidence};
+use crate::node::Node;
+use crate::plan::NodePlan;
+use crate::rejoin::Position;
+use crate::{control, files, report};
+
+pub const FOREIGN: &str = "its folder has the data of another member, or of another group, and is kept as it is; \
+    mount the right disk there, or empty it";
+
+/// What the identity in a member's log shows.
+pub async fn examine(node: &Node) -> Result<Evidence> {
+    let position = disk(node).await?.position;
+    let Some(owner) = read_tail(node).await?.owner().filter(|_| position != Position::Empty) else {
+        return Ok(Evidence::Unproven);
+    };
+    let (peer, members) = group(node).await?;
+    if position > Position::Founding && owner.group != peer.group_id().await? {
+        return Ok(Evidence::Foreign);
+    }
+    let is_anothers = |member| planned(node, member).is_some_and(|it| it.name != node.me.name);
+    Ok(match members.iter().find(|member| member.id == owner.member) {
+        None => Evidence::Disowned,
+        Some(member) if is_anothers(member) => Evidence::Foreign,
+        Some(_) => Evidence::Unproven,
+    })
+}
+
+/// Its machine may have kept its disks and changed its address.
+pub async fn announce_address(node: &Node) -> Result<()> {
+    let owner = read_tail(node).await?.owner().context("its log has no owner")?;
+    let (peer, members) = group(node).await?;
+    if let Some(moved) = members.iter().find(|it| it.id == owner.member && planned(node, it).is_none()) {
+        check_stopped(node, moved).await?;
+        peer.set_address(moved.id, &node.plan.peer_url(&node.me)).await?;
+    }
+    Ok(())
+}
+
+/// Erases a member's folder, and adds it to its group as a learner. Returns the members that the group then has.
+pub async fn replace<'a>(node: &'a Node, erasure: &Erasure) -> Result<Vec<&'a NodePlan>> {
+    let url = node.plan.peer_url(&node.me);
+    let (peer, members) = group(node).await?;
+    // A machine with a new address or name takes the place of the member that the plan no longer has.
+    let own = members.iter().find(|member| member.peer_urls.contains(&url));
+    if let Some(old) = own.or_else(|| members.iter().find(|member| planned(node, member).is_none())) {
+        if own.is_none() {
+            check_stopped(node, old).await?;
+        }
+        tracing::warn!("{} has an empty or unusable disk, and joins its group as a new member", node.me.name);
+        peer.remove(old.id).await?;
+    }
+    control::erase(node, erasure).await?;
+    files::replace(&joining_mark(node), b"")?;
+    peer.add_learner(&url).await?;
+
+    let members: Vec<_> = peer.members().await?.iter().filter_map(|member| planned(node, member)).collect();
+    // The newcomer takes its identity from the first of the others that gives it a list of members. One that is out
+    // of its reach now may not be by then, so none may still list the old identity.
+    let others = members.iter().filter(|it| it.name != node.me.name);
+    try_join_all(others.map(|other| confirm_peer_is_current(node, other))).await?;
+    Ok(members)
+}
+
+/// The node that the plan has at a member's address.
+pub fn planned<'a>(node: &'a Node, member: &Member) -> Option<&'a NodePlan> {
+    node.plan.with_role(node.me.role).find(|it| member.peer_urls.contains(&node.plan.peer_url(it)))
+}
+
+/// Or a retired machine that is switched on again, with its old configuration, would oust its successor.
+async fn check_stopped(node: &Node, member: &Member) -> Result<()> {
+    for url in &member.client_urls {
+        if MemberClient::new(url, &node.plan.credentials(node.machine()))?.complaints().await.is_ok() {
+            bail!(
+                "the member at {url} has its place in the group, and still runs; stop one of the two machines"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The member itself may be behind a broken link.
+async fn confirm_peer_is_current(node: &Node, peer: &NodePlan) -> Result<()> {
+    let Err(why) = client(node, peer)?.confirm_current().await else { return Ok(()) };
+    report::confirm_current(&node.links, peer).await.context(why)
+}

@@ -1,0 +1,57 @@
+//! The releases of etcd whose files we know, and what their flags are called.
+//!
+//! The rule for rejoining reads a stopped member's files, and adds to its log. Under any other release it could take
+//! a sound file for a damaged one, or write what that release misreads. So no member is started, or touched, there.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result};
+
+/// The second numbers of 3.x. From 3.8 on there are no `.snap` files, by which we tell how far a log reaches back.
+const KNOWN: RangeInclusive<u32> = 4..=7;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Release(u32);
+
+impl Release {
+    /// Takes the first line that `etcd --version` prints.
+    pub fn parse(line: &str) -> Result<Self> {
+        let minor =
+            line.strip_prefix("etcd Version: 3.").and_then(|rest| rest.split('.').next()?.parse().ok());
+        minor.filter(|minor| KNOWN.contains(minor)).map(Self).with_context(|| {
+            let (first, last) = KNOWN.into_inner();
+            format!(
+                "Pagefold knows the files of etcd 3.{first} to 3.{last}, and leaves those of \"{line}\" alone"
+            )
+        })
+    }
+
+    /// Makes it list its store's free pages in a map, as later releases do unasked.
+    pub fn free_pages_flag(self) -> Option<&'static str> {
+        (self.0 < 5).then_some("--experimental-backend-bbolt-freelist-type=map")
+    }
+
+    /// Makes it accept a peer that calls from an address which is not in its certificate.
+    pub fn any_address_flag(self) -> &'static str {
+        match self.0 {
+            ..6 => "--experimental-peer-skip-client-san-verification",
+            _ => "--peer-skip-client-san-verification",
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_known_releases_are_run_and_each_with_flags_that_it_has() {
+        let experimental = |version: &str| {
+            let release = Release::parse(&format!("etcd Version: {version}")).ok()?;
+            let flags = release.free_pages_flag().into_iter().chain([release.any_address_flag()]);
+            Some(flags.filter(|flag| flag.starts_with("--experimental")).count())
+        };
+        assert_eq!(["3.4.23", "3.5.16", "3.6.0-rc.1", "3.7.5"].map(experimental), [2, 1, 0, 0].map(Some));
+        assert_eq!(["3.3.25", "3.8.0", "3.40.1", "4.4.0", ""].map(experimental), [None; 5]);
+    }
+}
