@@ -4,8 +4,14 @@
 //! A failed start is no proof: a taken port, a new release or a wrong setting fails a sound folder just as well.
 //!
 //! The roles gather the facts and act on the answer, but only [`judge`] decides: nothing can be erased without the
-//! [`Erasure`] that it gives. This module does no I/O and imports nothing, which `scripts/check-core` holds it to.
+//! [`Erasure`] that it gives. This module does no I/O and imports no other, which `scripts/check-core` holds it to.
 //! journal/erasure.md has the reasons.
+
+use std::time::Duration;
+
+/// How many of an etcd member's earlier stores are kept, and for how long after they have been searched.
+const MOST_KEPT_STORES: usize = 2;
+const KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// What is known of a folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,6 +70,14 @@ pub struct Trial {
     passed_after: Option<u32>,
 }
 
+/// A store that an etcd member has had before.
+#[derive(Clone, Copy, Debug)]
+pub struct KeptStore {
+    /// Whether every commit that its group lacked has been put back from it.
+    pub is_searched: bool,
+    pub age: Duration,
+}
+
 impl Cover {
     pub fn spare_if(is_spare: bool) -> Self {
         if is_spare { Self::Spare } else { Self::Needed }
@@ -100,6 +114,17 @@ pub fn judge(evidence: Evidence, cover: Cover) -> Option<Erasure> {
     may_erase.then_some(Erasure(()))
 }
 
+/// Which of a member's kept stores goes next, if any. The oldest comes first.
+///
+/// One that has not been searched goes only to keep their number down. That is never the oldest, which is the likeliest
+/// to be no copy of another's, nor the newest.
+pub fn surplus_store(stores: &[KeptStore], is_short_of_room: bool) -> Option<usize> {
+    let are_too_many = stores.len() > MOST_KEPT_STORES;
+    let may_go =
+        |store: &KeptStore| store.is_searched && (are_too_many || is_short_of_room || store.age > KEPT_FOR);
+    stores.iter().position(may_go).or(are_too_many.then_some(1))
+}
+
 #[cfg(test)]
 mod tests {
     use super::Failure::{Crashed, Slow, Wrong};
@@ -117,6 +142,24 @@ mod tests {
         for (evidence, expected) in table {
             let erased = [Cover::Spare, Cover::Needed].map(|cover| judge(evidence, cover).is_some());
             assert_eq!(erased, expected, "{evidence:?}");
+        }
+    }
+
+    #[test]
+    fn two_stores_are_kept_at_most_and_one_that_is_not_searched_goes_last() {
+        let store =
+            |is_searched, days: u64| KeptStore { is_searched, age: Duration::from_secs(days * 24 * 3600) };
+        let (new, searched) = (store(false, 30), store(true, 6));
+        let table: [(&[KeptStore], [Option<usize>; 2]); 6] = [
+            (&[], [None, None]),
+            (&[new, new], [None, None]),
+            (&[new, searched], [None, Some(1)]),
+            (&[store(true, 8), searched], [Some(0), Some(0)]),
+            (&[new, new, searched], [Some(2), Some(2)]),
+            (&[new, new, new], [Some(1), Some(1)]),
+        ];
+        for (stores, expected) in table {
+            assert_eq!([false, true].map(|is_short| surplus_store(stores, is_short)), expected, "{stores:?}");
         }
     }
 

@@ -13,6 +13,9 @@ use tempfile::TempDir;
 
 use crate::erasure::Erasure;
 
+/// The folder, within an etcd member's, for its earlier stores.
+pub const KEPT: &str = "kept";
+
 /// Whether an error in reading says that the data is gone, and not that we are short of something for now.
 pub fn is_damage(error: &io::Error) -> bool {
     let signs = [Errno::NOENT, Errno::NOTDIR, Errno::ISDIR, Errno::IO, Errno::BADMSG, Errno::UCLEAN];
@@ -44,10 +47,10 @@ pub fn scratch_in(folder: &Path) -> io::Result<TempDir> {
 
 /// Whether something in a node's folder goes with its data. `lost+found` is the file system's, and only root may touch it.
 pub fn is_nodes_own(path: &Path) -> bool {
-    !path.ends_with("lost+found")
+    !path.ends_with("lost+found") && !path.ends_with(KEPT)
 }
 
-/// Removes all that is in a folder, but not the folder itself, on which a disk may be mounted.
+/// Removes a node's data from its folder, but not the folder itself, on which a disk may be mounted.
 pub fn clear_folder(folder: &Path, _: &Erasure) -> Result<()> {
     create_folder(folder)?;
     for entry in fs::read_dir(folder)? {

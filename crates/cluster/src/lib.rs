@@ -33,5 +33,5 @@ mod supervisor;
 pub use layout::Layout;
 pub use local::Local;
 pub use plan::Plan;
-pub use report::{Health, refound, survey};
+pub use report::{Health, Mended, mend, refound, survey};
 pub use supervisor::Supervisor;

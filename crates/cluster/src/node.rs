@@ -70,6 +70,11 @@ pub trait Service: Send + Sync {
         std::future::pending().await
     }
 
+    /// Looks after its folder, whether the node runs or not.
+    async fn tend(&self, _node: &Node) -> Infallible {
+        std::future::pending().await
+    }
+
     /// Watches a running node for damage that it does not notice itself. Ends only on finding some.
     async fn find_damage(&self, _node: &Node) -> &'static str {
         std::future::pending().await
@@ -157,6 +162,7 @@ impl Node {
         let mut daemon = None;
         tokio::select! {
             () = self.keep_running(&mut daemon) => {}
+            never = self.service.tend(self) => match never {},
             () = stop => {}
         }
         let sole_peer = parting::sole_peer(self).await;

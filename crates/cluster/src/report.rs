@@ -49,6 +49,8 @@ const MACHINE_LIMIT: Duration = Duration::from_secs(10);
 const CLUSTER_LIMIT: Duration = Duration::from_secs(25);
 /// A change of the guard is several of Ceph's commands in a row, and may have to wait for another.
 const SLOW_QUESTION_LIMIT: Duration = Duration::from_secs(60);
+/// Within the limit above, so that whoever asks is told which member took too long.
+const SEARCH_LIMIT: Duration = Duration::from_secs(50);
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Question {
@@ -72,6 +74,10 @@ enum Question {
     Refound,
     /// One member's part in that: its name, the new generation, and whether it may start.
     RefoundMember(String, String, bool),
+    /// Has every etcd member's kept stores searched for lost commits. Anyone on the supervisor's machine may ask.
+    Mend,
+    /// One member's part in that.
+    MendFrom(String),
     /// The supervisor's [`View`] of its neighbours, once it has one.
     View,
     /// The index of an etcd member's latest snapshot.
@@ -124,6 +130,20 @@ pub async fn survey(supervisor: &str) -> Result<Vec<Health>> {
 /// Has a supervisor on this machine found each etcd group anew whose three disks are empty. Returns their numbers.
 pub async fn refound(supervisor: &str) -> Result<Vec<usize>> {
     exchange::ask(supervisor, None, &Question::Refound, SLOW_QUESTION_LIMIT).await
+}
+
+/// What came of searching the etcd members' earlier stores for commits that their groups have lost.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Mended {
+    /// What has been put back, in words.
+    pub put_back: Vec<String>,
+    /// Why some members' stores could not be searched.
+    pub problems: Vec<String>,
+}
+
+/// Has a supervisor on this machine get every member's earlier stores searched.
+pub async fn mend(supervisor: &str) -> Result<Mended> {
+    exchange::ask(supervisor, None, &Question::Mend, SLOW_QUESTION_LIMIT).await
 }
 
 /// Tells a member's supervisor of its group's new generation. It is not passed on, since it must not arrive twice.
@@ -308,6 +328,7 @@ impl Reporter {
         match call.question()? {
             Question::Cluster => call.answer(self.cluster_health().await).await,
             Question::Refound => call.answer(self.refound(is_local).await).await,
+            Question::Mend => call.answer(self.mend(is_local).await).await,
             _ if !call.is_authentic() => {
                 call.answer(Err::<(), _>(anyhow!("only a supervisor may ask that"))).await
             }
@@ -326,6 +347,9 @@ impl Reporter {
                 call.answer(refound.await).await
             }
             Question::CephQuery(ceph_query) => call.answer(self.ceph_query(ceph_query).await).await,
+            Question::MendFrom(name) => {
+                call.answer(async { etcd::kept::search_again(self.node(&name)?).await }.await).await
+            }
             Question::Machine => call.answer(Ok(self.own_health().await)).await,
             Question::View => call.answer(Ok(self.links.view())).await,
             Question::Snapshot(name) => {
@@ -359,6 +383,32 @@ impl Reporter {
         );
         let _turns = self.surveys.acquire_many(MAX_SURVEYS as u32).await?;
         generation::refound_lost_groups(&self.links).await
+    }
+
+    async fn mend(&self, is_local: bool) -> Result<Mended> {
+        ensure!(
+            is_local,
+            "earlier stores are searched only from one of the cluster's machines, with its --supervisor"
+        );
+        let _turn = self.surveys.acquire().await?;
+        let members = self.plan.nodes.iter().filter(|node| matches!(node.role, Role::Etcd { .. }));
+        let asked = members.map(async |member| {
+            let answer = ask_any_way(
+                &self.links,
+                member.machine,
+                Question::MendFrom(member.name.clone()),
+                SEARCH_LIMIT,
+            );
+            answer.await.with_context(|| format!("the earlier stores of {} were not searched", member.name))
+        });
+        let mut mended = Mended::default();
+        for answer in join_all(asked).await {
+            match answer {
+                Ok::<Vec<_>, _>(put_back) => mended.put_back.extend(put_back),
+                Err(why) => mended.problems.push(format!("{why:#}")),
+            }
+        }
+        Ok(mended)
     }
 
     async fn excerpt(&self, member: &str, index: u64) -> Result<Encrypted> {

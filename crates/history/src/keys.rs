@@ -52,6 +52,11 @@ impl Keys {
         format!("db/{}/log/{:016x}", self.id, last.0).into()
     }
 
+    /// Whose log a key belongs to, if to any.
+    pub fn database_of_record(key: &[u8]) -> Option<DatabaseId> {
+        str::from_utf8(key).ok()?.strip_prefix("db/")?.split_once("/log/")?.0.parse().ok()
+    }
+
     pub fn log_through(&self, last: Version) -> Range<Bytes> {
         self.log(Version(0))..self.log(last.next())
     }

@@ -95,6 +95,14 @@ pub(crate) async fn check_end(store: &dyn CommitStore, keys: &Keys) -> Result<()
     }
 }
 
+/// The first and the last version that a value of the log has.
+pub(crate) fn versions(value: &[u8]) -> Result<RangeInclusive<Version>, Error> {
+    let (records, _) = keys::decode_extended::<Vec<Logged>, Vec<Author>>(value)?;
+    let ends = records.first().zip(records.last());
+    ends.map(|(first, last)| first.commit.version..=last.commit.version)
+        .ok_or_else(|| Error::Damaged("a write to the log has no record".into()))
+}
+
 /// Whether a log may change while it is read.
 #[derive(Clone, Copy)]
 pub(crate) enum Log {

@@ -37,6 +37,11 @@ impl Checksummed {
         Self { inner, may_add: Box::new(may_add) }
     }
 
+    /// The value that was written, given a key and what a store's file has for it.
+    pub fn value_of(key: &[u8], stored: Bytes) -> Result<Bytes, StoreError> {
+        unwrap(key, stored)
+    }
+
     fn stored_form(&self, write: &Write) -> Write {
         if !(self.may_add)() {
             return write.clone();

@@ -9,6 +9,7 @@ mod drill;
 mod drops;
 mod groups;
 mod histories;
+mod kept_stores;
 mod mixed;
 mod mounts;
 mod neighbours;

@@ -49,7 +49,8 @@ pub struct Args {
     /// The old cluster is gone for good: let its packs be deleted once nothing here needs them
     #[arg(long)]
     release: bool,
-    /// This machine's supervisor, if no server is up to name it
+    /// This machine's supervisor, if no server is up to name it. Commits that an etcd group has lost are then also put
+    /// back from the stores that its members have had before
     #[arg(long, value_name = "HOST:PORT")]
     supervisor: Option<String>,
     #[command(flatten)]
@@ -61,7 +62,10 @@ pub async fn run(args: Args) -> Result<()> {
     crate::daemon::allow_many_files();
     let from = args.from.as_deref().map(open).transpose()?;
     if !args.dry_run {
-        replace_lost_groups(args.supervisor).await?;
+        replace_lost_groups(args.supervisor.clone()).await?;
+    }
+    if let Some(supervisor) = &args.supervisor {
+        mend_logs(supervisor).await;
     }
     let (cluster, progress) = (Cluster::new(admin()?), Progress::default());
     let options = Options {
@@ -106,6 +110,17 @@ fn confirm(question: &str) -> bool {
 fn open(location: &str) -> Result<Arc<dyn PackStore>> {
     ensure!(location.contains("://") || Path::new(location).is_dir(), "there is no folder {location}");
     Ok(Arc::new(Objects::open(location)?))
+}
+
+/// A store that can't be searched is no reason to leave other databases unrecovered.
+async fn mend_logs(supervisor: &str) {
+    match pagefold_cluster::mend(supervisor).await {
+        Ok(mended) => {
+            mended.put_back.iter().for_each(|line| eprintln!("Mended a log: {line}."));
+            output::warn(&mended.problems);
+        }
+        Err(why) => output::warn(&[format!("no earlier etcd store was searched: {why:#}")]),
+    }
 }
 
 /// Has the supervisors start each group afresh whose disks are all empty, and waits until the servers can use it.

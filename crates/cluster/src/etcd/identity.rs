@@ -4,12 +4,12 @@ use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use pagefold_store::etcd::{Member, MemberClient};
 
-use super::{client, disk, group, joining_mark, read_tail};
+use super::{client, disk, erase, group, joining_mark, read_tail};
 use crate::erasure::{Erasure, Evidence};
 use crate::node::Node;
 use crate::plan::NodePlan;
 use crate::rejoin::Position;
-use crate::{control, files, report};
+use crate::{files, report};
 
 pub const FOREIGN: &str = "its folder has the data of another member, or of another group, and is kept as it is; \
     mount the right disk there, or empty it";
@@ -56,7 +56,7 @@ pub async fn replace<'a>(node: &'a Node, erasure: &Erasure) -> Result<Vec<&'a No
         tracing::warn!("{} has an empty or unusable disk, and joins its group as a new member", node.me.name);
         peer.remove(old.id).await?;
     }
-    control::erase(node, erasure).await?;
+    erase(node, erasure).await?;
     files::replace(&joining_mark(node), b"")?;
     peer.add_learner(&url).await?;
 

@@ -7,6 +7,7 @@ mod comparison;
 mod frames;
 pub mod generation;
 mod identity;
+pub mod kept;
 mod origin;
 pub mod refill;
 mod release;
@@ -108,7 +109,10 @@ impl Service for Member {
                 read_tail(node).await?.forgo_vote(term)?
             }
         }
+        kept::let_go(&node.folder())?;
         write_files_again(node).await?;
+        // Before it can be sent another. If this fails it is tried again, and logged, once the member runs.
+        let _ = kept::hold(&node.folder());
         match way {
             WayBack::CopiedLog => refill::prepare_to_follow(node).await.inspect_err(|_| node.went_down())?,
             WayBack::CheckedStore => origin::accept_next(&node.folder())?,
@@ -159,6 +163,10 @@ impl Service for Member {
 
     async fn maintain(&self, node: &Node) -> Infallible {
         tokio::join!(leadership::keep_group_whole(node, self), snapshots::keep_log_short(node)).0
+    }
+
+    async fn tend(&self, node: &Node) -> Infallible {
+        kept::keep_tending(node).await
     }
 
     async fn find_damage(&self, node: &Node) -> &'static str {
@@ -288,7 +296,15 @@ async fn way_back(node: &Node, starts: Evidence) -> Result<WayBack> {
 
 /// For a member that has nothing of its group's: that has never worked, or has been founded anew.
 async fn clear_blank_folder(node: &Node) -> Result<()> {
-    control::erase(node, &judge(Evidence::Empty, Cover::Spare).context("its folder is needed")?).await
+    erase(node, &judge(Evidence::Empty, Cover::Spare).context("its folder is needed")?).await
+}
+
+async fn erase(node: &Node, erasure: &Erasure) -> Result<()> {
+    // A disk too damaged for that has nothing to give, and must still be replaced.
+    if let Err(why) = kept::keep_before_erasing(&node.folder()) {
+        tracing::warn!("the store of {} cannot be kept: {why:#}", node.me.name);
+    }
+    control::erase(node, erasure).await
 }
 
 /// The member may have stopped on a failed `fsync`. A file that can't be read is left for it to fail on.

@@ -1,4 +1,4 @@
-//! Whether the pages of a stopped member's store still form a tree.
+//! Whether the pages of a stopped member's store still form a tree, and where its values are.
 //!
 //! A wrong page number, or a wrong key in a branch, leaves every record as it was, so no comparison shows it. etcd
 //! crashes on it only when it next changes that page. By then it may have sent the file to another member, which crashes too.
@@ -19,6 +19,8 @@ const BRANCH: u64 = 1;
 const LEAF: u64 = 2;
 /// Marks an entry of a leaf whose value begins with the number of another tree's root, or 0.
 const BUCKET: u64 = 1;
+/// A page is as large as those of the kernel that made the store.
+const PAGE_SIZES: [u64; 3] = [4 << 10, 16 << 10, 64 << 10];
 const MAX_KEY_BYTES: u64 = 32 << 10;
 /// In each of the first two pages.
 const CHECKED: Range<usize> = 16..72;
@@ -30,20 +32,36 @@ const CHECKSUM: Range<usize> = 72..80;
 /// A store that is missing or names no root is left for etcd to judge.
 pub fn is_broken(folder: &Path) -> io::Result<bool> {
     let Ok(file) = File::open(folder.join("member/snap/db")) else { return Ok(false) };
-    let metas = (0..2).filter_map(|number| page(&file, number)).filter(is_sound_meta);
-    let Some(meta) = metas.max_by_key(|meta| number(&meta[VERSION])) else { return Ok(false) };
-    // A right checksum does not make the count true, and every offset is bounded by it.
-    let pages = number(&meta[PAGE_COUNT]).min(file.metadata()?.len().div_ceil(PAGE_BYTES as u64));
-    let pending = vec![Subtree::root(number(&meta[ROOT_OFFSET..][..8]))];
-    match (Walk { file, pages, seen: HashSet::new(), pending }).run() {
-        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) => Ok(true),
-        Err(error) if files::is_damage(&error) => Ok(true),
-        walked => walked.map(|()| false),
+    let Some(mut walk) = Walk::start(&file, |_| false)? else { return Ok(false) };
+    while let Some(subtree) = walk.pending.pop() {
+        match walk.visit(subtree) {
+            Err(error) if shows_damage(&error) => return Ok(true),
+            visited => visited?,
+        }
     }
+    Ok(false)
 }
 
-fn is_sound_meta(meta: &[u8; PAGE_BYTES]) -> bool {
-    checksum(meta) == number(&meta[CHECKSUM]) && number(&meta[PAGE_SIZE]) == PAGE_BYTES as u64
+/// Where the values with the wanted names are, in all parts of a store that can be read.
+pub fn values(file: &File, is_wanted: fn(&[u8]) -> bool) -> io::Result<Vec<Range<u64>>> {
+    let Some(mut walk) = Walk::start(file, is_wanted)? else { return Ok(Vec::new()) };
+    while let Some(subtree) = walk.pending.pop() {
+        walk.visit(subtree).or_else(|error| if shows_damage(&error) { Ok(()) } else { Err(error) })?;
+    }
+    Ok(walk.values)
+}
+
+/// Whether an error in reading a store is the store's fault.
+pub fn shows_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof) || files::is_damage(error)
+}
+
+/// The newer of a store's first two pages, as far as they are sound.
+fn newest_meta(file: &File) -> Option<[u8; PAGE_BYTES]> {
+    let places = PAGE_SIZES.into_iter().flat_map(|size| [(0, size), (size / PAGE_BYTES as u64, size)]);
+    let metas =
+        places.filter_map(|(at, size)| page(file, at).filter(|meta| number(&meta[PAGE_SIZE]) == size));
+    metas.filter(|meta| checksum(meta) == number(&meta[CHECKSUM])).max_by_key(|meta| number(&meta[VERSION]))
 }
 
 /// It is FNV-1a.
@@ -66,29 +84,42 @@ impl Subtree {
     }
 }
 
-struct Walk {
-    file: File,
+struct Walk<'a> {
+    file: &'a File,
+    page_bytes: u64,
     pages: u64,
     seen: HashSet<u64>,
     pending: Vec<Subtree>,
+    is_wanted: fn(&[u8]) -> bool,
+    values: Vec<Range<u64>>,
 }
 
-impl Walk {
-    fn run(mut self) -> io::Result<()> {
-        while let Some(subtree) = self.pending.pop() {
-            self.visit(subtree)?;
-        }
-        Ok(())
+impl<'a> Walk<'a> {
+    fn start(file: &'a File, is_wanted: fn(&[u8]) -> bool) -> io::Result<Option<Self>> {
+        let Some(meta) = newest_meta(file) else { return Ok(None) };
+        let page_bytes = number(&meta[PAGE_SIZE]);
+        // A right checksum does not make the count true, and every offset is bounded by it.
+        let pages = number(&meta[PAGE_COUNT]).min(file.metadata()?.len().div_ceil(page_bytes));
+        let pending = vec![Subtree::root(number(&meta[ROOT_OFFSET..][..8]))];
+        Ok(Some(Self {
+            file,
+            page_bytes,
+            pages,
+            seen: HashSet::new(),
+            pending,
+            is_wanted,
+            values: Vec::new(),
+        }))
     }
 
     fn visit(&mut self, Subtree { page, first, mut limit }: Subtree) -> io::Result<()> {
         require((2..self.pages).contains(&page))?;
-        let start = page * PAGE_BYTES as u64;
+        let start = page * self.page_bytes;
         let header = self.read(start, HEADER_BYTES)?;
         let [own, kind, count, overflow] = [0..8, 8..10, 10..12, 12..16].map(|field| number(&header[field]));
         require(own == page && matches!(kind, BRANCH | LEAF) && page + overflow < self.pages)?;
         require((page..=page + overflow).all(|it| self.seen.insert(it)))?;
-        let end = start + (overflow + 1) * PAGE_BYTES as u64;
+        let end = start + (overflow + 1) * self.page_bytes;
         // From the last, so that each key is the limit of those before it.
         for at in (1..=count).rev().map(|n| start + n * HEADER_BYTES) {
             let key = self.visit_entry(kind, at..end, &limit)?;
@@ -113,6 +144,8 @@ impl Walk {
         } else if field(0) & BUCKET != 0 {
             let root = number(&self.read(value, 8)?);
             self.pending.extend((root != 0).then(|| Subtree::root(root)));
+        } else if (self.is_wanted)(&key) {
+            self.values.push(value..value + value_bytes);
         }
         Ok(key)
     }

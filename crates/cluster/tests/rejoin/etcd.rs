@@ -637,3 +637,26 @@ async fn a_store_with_sound_records_and_a_damaged_page_is_replaced_before_it_run
     assert_eq!(after.iter().filter(|new| before.iter().all(|old| old.id != new.id)).count(), 1);
     assert_eq!((count(&rig, "cold").await, count(&rig, "late").await), (500, KEYS));
 }
+
+#[tokio::test]
+async fn a_member_that_is_replaced_again_and_again_keeps_its_last_two_stores() {
+    let rig = Rig::start(true).await;
+    let kept = || {
+        let files = fs::read_dir(rig.path("etcd1/kept")).unwrap().flatten().map(|file| file.path());
+        files.filter(|file| !file.ends_with("current")).collect::<Vec<_>>()
+    };
+    for (round, key) in ["first/key", "second/key", "third/key"].into_iter().enumerate() {
+        put(&store(&rig), key).await;
+        rig.until_a_file_has("etcd1/member/snap/db", key).await;
+        rig.signal("etcd1", Signal::STOP);
+        damage(&rig, "etcd1", &[(LOG, Remove)]);
+        rig.crash(&["etcd1"]).await;
+        rig.until_well().await;
+        let has_key = |file: &Vec<u8>| file.windows(key.len()).any(|window| window == key.as_bytes());
+        until(async || {
+            let stores: Vec<_> = kept().into_iter().flat_map(fs::read).collect();
+            (stores.len() == 2.min(round + 1) && stores.iter().any(has_key)).then_some(()).ok_or_else(kept)
+        })
+        .await;
+    }
+}
