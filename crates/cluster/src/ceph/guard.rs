@@ -14,9 +14,10 @@ use uuid::Uuid;
 
 use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement, family};
 use super::query::CephQuery;
+use super::voters::Quorum;
 use super::{ASK_LIMIT, ask, program, tell};
 use crate::node::Node;
-use crate::plan::{Machine, Role, VOTERS};
+use crate::plan::{Machine, Role};
 use crate::process;
 
 pub const USUAL_COPIES: u8 = 2;
@@ -28,23 +29,13 @@ const PERMIT: &str = "client.unguard-";
 /// By now a monitor that is left out has dropped its sessions, and any command that was sent to it has been killed.
 const SESSIONS_END_AFTER: Duration = ASK_LIMIT.saturating_add(Duration::from_secs(2));
 
-/// The monitors that agree with each other.
-#[derive(Deserialize)]
-struct Quorum {
-    quorum_names: Vec<String>,
-    /// Seconds since their election.
-    quorum_age: u64,
-}
-
-impl Quorum {
-    /// Fails while a monitor that can't be asked may still have some.
-    fn monitors_with_sessions(&self) -> Result<&[String]> {
-        ensure!(
-            self.quorum_names.len() == VOTERS || self.quorum_age >= SESSIONS_END_AFTER.as_secs(),
-            "a monitor has only just left, and may still be ending the last outage"
-        );
-        Ok(&self.quorum_names)
-    }
+/// Fails while a monitor that can't be asked may still have some.
+fn monitors_with_sessions(quorum: &Quorum) -> Result<&[String]> {
+    ensure!(
+        quorum.absent().next().is_none() || quorum.quorum_age >= SESSIONS_END_AFTER.as_secs(),
+        "a monitor has only just left, and may still be ending the last outage"
+    );
+    Ok(&quorum.quorum_names)
 }
 
 /// Whether any part of the guard is up.
@@ -259,9 +250,9 @@ async fn revoke(node: &Node, permits: &[String]) -> Result<()> {
         let mut strip = program(node, "ceph");
         process::output(strip.args(["auth", "caps", permit, "mon", "allow r"]), ASK_LIMIT).await?;
     }
-    let quorum: Quorum = ask(node, "quorum_status").await?;
+    let quorum = Quorum::look(node).await?;
     let sessions = try_join_all(
-        (quorum.monitors_with_sessions()?.iter())
+        (monitors_with_sessions(&quorum)?.iter())
             .map(async |monitor| ask::<Vec<Session>>(node, &format!("tell mon.{monitor} sessions")).await),
     );
     ensure!(
@@ -278,6 +269,7 @@ async fn revoke(node: &Node, permits: &[String]) -> Result<()> {
 mod tests {
     use serde_json::{Value, from_value, json};
 
+    use super::super::voters::tests::quorum;
     use super::*;
 
     /// OSD 0 has started under the guard at epoch 20, 1 is down for good, and the rest came up at `others_up_from`.
@@ -303,9 +295,8 @@ mod tests {
 
     #[test]
     fn a_monitor_that_is_gone_holds_up_the_guard_only_until_its_sessions_have_ended() {
-        let quorum = |quorum_age| Quorum { quorum_names: vec!["a".into(), "b".into()], quorum_age };
-        assert!(quorum(1).monitors_with_sessions().is_err());
-        assert_eq!(quorum(60).monitors_with_sessions().unwrap(), ["a", "b"]);
+        assert!(monitors_with_sessions(&quorum("abc", "ab", 1)).is_err());
+        assert_eq!(monitors_with_sessions(&quorum("abc", "ab", 60)).unwrap(), ["a", "b"]);
     }
 
     #[test]

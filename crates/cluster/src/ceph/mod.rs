@@ -12,6 +12,7 @@ mod osd;
 mod outages;
 mod query;
 mod racks;
+mod voters;
 
 use std::path::PathBuf;
 use std::time::Duration;

@@ -12,12 +12,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use serde_json::{Value, json};
+use serde_json::Value;
 use tempfile::NamedTempFile;
 use tokio::process::Command;
+use tokio::time::sleep;
 use uuid::Uuid;
 
 use super::keys::restore_monitor_keyring;
+use super::voters::{self, Quorum};
 use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, election, outages, program, racks, tell};
 use crate::erasure::{Cover, Erasure, Evidence, Failures, Trial, judge};
 use crate::leadership::{self, BrokenLink, Voter};
@@ -27,6 +29,8 @@ use crate::process::ToolFailure;
 use crate::rejoin::{Admission, Disk, Position, Remains};
 use crate::report;
 use crate::{control, files, process};
+
+const TIDY_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Monitor {
@@ -60,15 +64,11 @@ impl Service for Monitor {
     }
 
     async fn check(&self, node: &Node) -> Result<()> {
-        let status: Value = ask(node, "quorum_status").await?;
-        let voting =
-            status["quorum_names"].as_array().is_some_and(|names| names.contains(&json!(node.me.name)));
-        ensure!(voting, "it is not part of the monitors' majority");
-        Ok(())
+        joined(node).await?.check_count()
     }
 
     async fn settle(&self, node: &Node) -> Result<()> {
-        self.check(node).await?;
+        voters::remove_retired(node, &joined(node).await?).await?;
         node.mark_founded()?;
         if node.cell().spans_racks() { racks::spread(node).await } else { Ok(()) }
     }
@@ -79,7 +79,13 @@ impl Service for Monitor {
 
     async fn maintain(&self, node: &Node) -> Infallible {
         let lead = leadership::keep_group_whole(node, self);
-        tokio::join!(lead, election::drop_stale_reports(node), outages::keep_watching(node)).0
+        tokio::join!(
+            lead,
+            election::drop_stale_reports(node),
+            outages::keep_watching(node),
+            keep_tidying(node)
+        )
+        .0
     }
 
     /// A forgotten election does no harm here: a leader commits nothing without all of its quorum.
@@ -116,6 +122,21 @@ impl Voter for Monitor {
     async fn step_down(&self, node: &Node, _: BrokenLink<'_>) -> Result<()> {
         election::step_down(node).await;
         Ok(())
+    }
+}
+
+async fn joined(node: &Node) -> Result<Quorum> {
+    let quorum = Quorum::look(node).await?;
+    ensure!(quorum.has(&node.me.name), "it is not part of the monitors' majority");
+    Ok(quorum)
+}
+
+async fn keep_tidying(node: &Node) -> Infallible {
+    loop {
+        sleep(TIDY_INTERVAL).await;
+        if let Err(why) = async { voters::remove_retired(node, &Quorum::look(node).await?).await }.await {
+            tracing::debug!("a retired monitor may keep its vote for now: {why:#}");
+        }
     }
 }
 

@@ -1,13 +1,13 @@
 //! Who a stopped member is to its group, which works without it, and making it somebody new.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use pagefold_store::etcd::{Member, MemberClient};
 
 use super::{client, disk, erase, group, joining_mark, read_tail};
 use crate::erasure::{Erasure, Evidence};
 use crate::node::Node;
-use crate::plan::NodePlan;
+use crate::plan::{NodePlan, VOTERS};
 use crate::rejoin::Position;
 use crate::{files, report};
 
@@ -68,8 +68,22 @@ pub async fn replace<'a>(node: &'a Node, erasure: &Erasure) -> Result<Vec<&'a No
     Ok(members)
 }
 
+/// Four voters need three for a majority. This goes by their number, since our configuration may be out of date.
+pub fn check_count(node: &Node, members: &[Member]) -> Result<()> {
+    let voters = || members.iter().filter(|member| !member.is_learner);
+    let unplanned = voters().filter(|member| planned(node, member).is_none());
+    let unplanned: Vec<_> =
+        unplanned.map(|it| format!("{:x} at {}", it.id, it.peer_urls.join(","))).collect();
+    ensure!(
+        voters().count() <= VOTERS,
+        "a retired member still has a vote in its group ({}); remove it with `etcdctl member remove ID`",
+        unplanned.join(", ")
+    );
+    Ok(())
+}
+
 /// The node that the plan has at a member's address.
-pub fn planned<'a>(node: &'a Node, member: &Member) -> Option<&'a NodePlan> {
+fn planned<'a>(node: &'a Node, member: &Member) -> Option<&'a NodePlan> {
     node.plan.with_role(node.me.role).find(|it| member.peer_urls.contains(&node.plan.peer_url(it)))
 }
 

@@ -142,7 +142,10 @@ impl Service for Member {
         if let Some(dispute) = node.state.borrow().dispute.clone() {
             bail!(dispute);
         }
-        member.confirm_current().await.context("it is behind, or its group has no majority")
+        identity::check_count(
+            node,
+            &member.members().await.context("it is behind, or its group has no majority")?,
+        )
     }
 
     async fn settle(&self, node: &Node) -> Result<()> {

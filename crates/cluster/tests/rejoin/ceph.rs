@@ -288,6 +288,25 @@ async fn monitors_wait_if_a_damaged_store_proves_changes_that_the_others_lack() 
     }
 }
 
+#[tokio::test]
+async fn a_retired_monitor_is_reported_and_loses_its_vote() {
+    let rig = Rig::start(false).await;
+    let address = format!("127.0.0.2:{}", rig.port("mon0"));
+    // The tidying comes too seldom for a test to wait for, but may come at any time.
+    until(async || {
+        let _ = ceph(&rig, &format!("mon add retired {address}")).await;
+        rig.trouble("mon1")
+            .await
+            .filter(|it| it.contains("a retired monitor still counts"))
+            .ok_or("it is well")
+    })
+    .await;
+    rig.crash(&["mon0"]).await;
+    rig.until_well().await;
+    rig.signal("mon2", Signal::STOP);
+    until(async || ceph(&rig, "config-key set two suffice").await).await;
+}
+
 /// Open files keep their links for as long as nobody erases them.
 fn hold_disks(rig: &Rig) -> [File; 3] {
     ["osd0", "osd1", "osd2"].map(|osd| File::open(rig.path(osd).join("block")).unwrap())

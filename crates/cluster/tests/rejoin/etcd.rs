@@ -639,6 +639,49 @@ async fn a_store_with_sound_records_and_a_damaged_page_is_replaced_before_it_run
 }
 
 #[tokio::test]
+async fn a_group_is_not_well_while_a_fourth_member_has_a_vote() {
+    let rig = Rig::start(true).await;
+    let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+    let peer_url = format!("http://127.0.0.1:{port}");
+    let id = member(&rig, 0).add_learner(&peer_url).await.unwrap();
+    let members = until(async || member(&rig, 0).members().await).await;
+    let named =
+        members.iter().map(|it| format!("{}={}", it.id, it.peer_urls[0])).collect::<Vec<_>>().join(",");
+    for number in 0..MEMBERS.len() {
+        until(async || member(&rig, number).confirm_current().await).await;
+    }
+    let mut etcd = tokio::process::Command::new("etcd");
+    etcd.args([
+        "--name",
+        &id.to_string(),
+        "--initial-cluster",
+        &named,
+        "--initial-cluster-state",
+        "existing",
+    ]);
+    etcd.args(["--listen-peer-urls", &peer_url, "--initial-advertise-peer-urls", &peer_url]);
+    etcd.args([
+        "--listen-client-urls",
+        "http://127.0.0.1:0",
+        "--advertise-client-urls",
+        "http://127.0.0.1:0",
+    ]);
+    let mut retired = etcd.arg("--data-dir").arg(rig.path("retired")).kill_on_drop(true).spawn().unwrap();
+    until(async || {
+        let _ = member(&rig, 0).promote(id).await;
+        rig.trouble("etcd0").await.filter(|it| it.contains("retired member")).ok_or("it has no vote")
+    })
+    .await;
+    retired.kill().await.unwrap();
+    rig.until_told("etcd1", &format!("a retired member still has a vote in its group ({id:x} at")).await;
+    until(async || {
+        let _ = member(&rig, 0).remove(id).await;
+        rig.trouble("etcd0").await.map_or(Ok(()), Err)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_member_that_is_replaced_again_and_again_keeps_its_last_two_stores() {
     let rig = Rig::start(true).await;
     let kept = || {
