@@ -57,6 +57,11 @@ pub async fn examine(node: &Node) -> Option<Evidence> {
     }
 }
 
+/// Whether an OSD could not start with it.
+pub async fn fails_to_mount(node: &Node) -> bool {
+    check(node, false).await.is_err_and(|why| why.is::<ToolFailure>())
+}
+
 async fn check(node: &Node, reads_packs: bool) -> Result<()> {
     let mut check = program(node, "ceph-bluestore-tool");
     check.args(["fsck", "--deep", &u8::from(reads_packs).to_string(), "--no-mon-config", "--path"]);

@@ -3,11 +3,12 @@
 //!
 //! Taking it down is a command that Ceph cannot make conditional, and that may arrive long after the
 //! look which justified it. So that command is sent under a *permit*: a key of its own, made before
-//! the look. Whoever needs the guard revokes every permit, and only then relies on it.
+//! the look. Whoever needs the guard revokes every permit, and only then relies on it. A permit's name says which
+//! monitor was away as it was made, since any other that is away now may be holding a command under it.
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use serde::Deserialize;
 use uuid::Uuid;
@@ -29,8 +30,23 @@ const PERMIT: &str = "client.unguard-";
 /// By now a monitor that is left out has dropped its sessions, and any command that was sent to it has been killed.
 const SESSIONS_END_AFTER: Duration = ASK_LIMIT.saturating_add(Duration::from_secs(2));
 
+/// The end of the name of a permit that was made while a monitor was away.
+fn without(monitor: &str) -> String {
+    format!("-without-{monitor}")
+}
+
 /// Fails while a monitor that can't be asked may still have some.
-fn monitors_with_sessions(quorum: &Quorum) -> Result<&[String]> {
+///
+/// One that has left since a permit was made may be frozen with a command in hand, for any length of time.
+fn monitors_with_sessions<'a>(quorum: &'a Quorum, permits: &[String]) -> Result<&'a [String]> {
+    for monitor in quorum.absent() {
+        if let Some(permit) = permits.iter().find(|permit| !permit.ends_with(&without(monitor))) {
+            bail!(
+                "{monitor} left as the last outage was being ended, and must come back first; \
+                 if its machine is off and stays so, run `ceph auth rm {permit}`"
+            );
+        }
+    }
     ensure!(
         quorum.absent().next().is_none() || quorum.quorum_age >= SESSIONS_END_AFTER.as_secs(),
         "a monitor has only just left, and may still be ending the last outage"
@@ -182,7 +198,8 @@ pub async fn lower(node: &Node) -> Result<()> {
     struct Created {
         key: String,
     }
-    let permit = format!("{PERMIT}{}", Uuid::new_v4());
+    let away: String = Quorum::look(node).await?.absent().map(without).collect();
+    let permit = format!("{PERMIT}{}{away}", Uuid::new_v4());
     let mut create = program(node, "ceph");
     create.args(["--format", "json", "auth", "get-or-create", &permit, "mon", "allow rw"]);
     let [Created { key }] = serde_json::from_slice(&process::output(&mut create, ASK_LIMIT).await?)?;
@@ -220,6 +237,14 @@ fn changes(map: &OsdMap, copies: u8) -> Vec<String> {
     pools.map(|pool| format!("osd pool set {} min_size {copies}", pool.pool_name)).collect()
 }
 
+/// Revokes the permits that were `seen` at an earlier call too. Their makers have failed, and they would hold up the
+/// guard if a monitor left.
+pub async fn revoke_abandoned(node: &Node, seen: &mut Vec<String>) -> Result<()> {
+    let mut earlier = std::mem::replace(seen, permits(node).await?);
+    earlier.retain(|permit| seen.contains(permit));
+    revoke(node, &earlier).await
+}
+
 async fn permits(node: &Node) -> Result<Vec<String>> {
     #[derive(Deserialize)]
     struct Keys {
@@ -252,7 +277,7 @@ async fn revoke(node: &Node, permits: &[String]) -> Result<()> {
     }
     let quorum = Quorum::look(node).await?;
     let sessions = try_join_all(
-        (monitors_with_sessions(&quorum)?.iter())
+        (monitors_with_sessions(&quorum, permits)?.iter())
             .map(async |monitor| ask::<Vec<Session>>(node, &format!("tell mon.{monitor} sessions")).await),
     );
     ensure!(
@@ -295,8 +320,18 @@ mod tests {
 
     #[test]
     fn a_monitor_that_is_gone_holds_up_the_guard_only_until_its_sessions_have_ended() {
-        assert!(monitors_with_sessions(&quorum("abc", "ab", 1)).is_err());
-        assert_eq!(monitors_with_sessions(&quorum("abc", "ab", 60)).unwrap(), ["a", "b"]);
+        let permits = [format!("{PERMIT}1{}", without("c"))];
+        assert!(monitors_with_sessions(&quorum("abc", "ab", 1), &permits).is_err());
+        assert_eq!(monitors_with_sessions(&quorum("abc", "ab", 60), &permits).unwrap(), ["a", "b"]);
+    }
+
+    #[test]
+    fn a_monitor_that_has_left_since_a_permit_was_made_is_waited_for() {
+        for permit in [format!("{PERMIT}1"), format!("{PERMIT}1{}", without("a"))] {
+            let permits = [permit];
+            assert!(monitors_with_sessions(&quorum("abc", "ab", 86_400), &permits).is_err());
+            assert!(monitors_with_sessions(&quorum("abc", "abc", 0), &permits).is_ok());
+        }
     }
 
     #[test]

@@ -20,7 +20,7 @@ use uuid::Uuid;
 
 use super::keys::restore_monitor_keyring;
 use super::voters::{self, Quorum};
-use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, election, outages, program, racks, tell};
+use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, election, guard, outages, program, racks, tell};
 use crate::erasure::{Cover, Erasure, Evidence, Failures, Trial, judge};
 use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
@@ -132,10 +132,15 @@ async fn joined(node: &Node) -> Result<Quorum> {
 }
 
 async fn keep_tidying(node: &Node) -> Infallible {
+    let mut permits = Vec::new();
     loop {
         sleep(TIDY_INTERVAL).await;
-        if let Err(why) = async { voters::remove_retired(node, &Quorum::look(node).await?).await }.await {
-            tracing::debug!("a retired monitor may keep its vote for now: {why:#}");
+        let tidied = async {
+            voters::remove_retired(node, &Quorum::look(node).await?).await?;
+            guard::revoke_abandoned(node, &mut permits).await
+        };
+        if let Err(why) = tidied.await {
+            tracing::debug!("a retired monitor or a permit may be left for now: {why:#}");
         }
     }
 }

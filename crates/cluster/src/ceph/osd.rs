@@ -284,10 +284,14 @@ async fn is_known_to_be_old(node: &Node, me: &OsdEntry) -> Result<bool> {
     }
     let mut read = program(node, "ceph-objectstore-tool");
     read.args(["--no-mon-config", "--op", "dump-super", "--data-path"]).arg(node.folder());
-    // Its exit status is not 0 even if it succeeds. A disk that it cannot read will not start either.
+    // Its exit status is not 0 even if it succeeds.
     let superblock =
         serde_json::from_slice::<Superblock>(&process::run(&mut read, SETUP_LIMIT).await?.stdout);
-    Ok(superblock.is_ok_and(|superblock| superblock.current_epoch < me.up_thru))
+    match superblock {
+        Ok(superblock) => Ok(superblock.current_epoch < me.up_thru),
+        Err(_) if disk::fails_to_mount(node).await => Ok(false),
+        Err(why) => Err(why).context("`ceph-objectstore-tool` does not tell whether its disk is old"),
+    }
 }
 
 /// The files beside an OSD's data only repeat the label at its start, so losing them loses nothing.

@@ -271,6 +271,33 @@ async fn a_damaged_osd_is_kept_while_it_has_the_only_copy_of_packs() {
     assert_eq!(count(&rig, "late").await, PACKS);
 }
 
+/// Others are filled from a lone OSD only once it has peered by itself. That leaves a mark with the monitors, which
+/// gives away any older copy of its disk, even one that was made after its last change of peers.
+#[tokio::test]
+async fn an_osd_that_was_left_with_the_only_copy_is_not_believed_if_it_comes_back_old() {
+    let rig = Rig::start(false).await;
+    rig.signal("osd2", Signal::STOP);
+    save(&rig, "early").await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    rig.back_up("osd1");
+    save(&rig, "late").await;
+    rig.signal("osd0", Signal::STOP);
+    let id = fs::read_to_string(rig.path("osd0/whoami")).unwrap();
+    until(async || ceph(&rig, &format!("osd down {}", id.trim())).await).await;
+    until(async || {
+        let groups: Value =
+            serde_json::from_str(&ceph(&rig, "--format json pg dump pgs_brief").await?).unwrap();
+        let is_alone = |group: &Value| group["state"].as_str().unwrap().ends_with("peered");
+        let are_alone = groups["pg_stats"].as_array().is_some_and(|groups| groups.iter().all(is_alone));
+        are_alone.then_some(()).ok_or(groups.to_string())
+    })
+    .await;
+    rig.signal("osd1", Signal::STOP);
+    rig.swap_disk("osd1");
+    rig.crash(&["osd1"]).await;
+    rig.until_told("osd1", "its disk is old").await;
+}
+
 #[tokio::test]
 async fn monitors_wait_if_a_damaged_store_proves_changes_that_the_others_lack() {
     let mut rig = Rig::start(false).await;
