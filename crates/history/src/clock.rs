@@ -30,7 +30,11 @@ impl Clock for SystemClock {
     }
 }
 
-/// A wall clock that is further than this from most machines' is overruled. Their word is up to half as old.
+/// Clocks that are in step differ by less than this.
+pub(crate) const SKEW: Duration = Duration::from_secs(1);
+/// How old another machine's word of the time can be.
+const OLDEST_WORD: Duration = Duration::from_secs(30);
+/// A wall clock that is further than this from most machines' is overruled.
 const MOST_DISAGREEMENT: Duration = Duration::from_secs(60);
 /// The start of 2026. An earlier date is that of a clock which has been reset, as by a flat battery.
 const EARLIEST_DATE: Timestamp = Timestamp(1_767_225_600_000_000);
@@ -62,6 +66,8 @@ impl Count {
 /// by the time that it is [`now`](Self::now) for certain.
 pub struct TrustedClock {
     clock: Arc<dyn Clock>,
+    /// The wall clock at the server's start. Counted on, it is what that would show if it had not jumped since.
+    started: Count,
     evidence: Mutex<Evidence>,
     /// Whether another machine has given evidence.
     is_seconded: AtomicBool,
@@ -80,7 +86,8 @@ struct Evidence {
 
 impl TrustedClock {
     pub(crate) fn new(clock: Arc<dyn Clock>) -> Self {
-        Self { clock, evidence: Mutex::default(), is_seconded: false.into() }
+        let started = Count::new(clock.wall(), &*clock);
+        Self { clock, started, evidence: Mutex::default(), is_seconded: false.into() }
     }
 
     /// Takes a time that another machine's clock has shown.
@@ -98,8 +105,12 @@ impl TrustedClock {
         if let Some(middle) = others.get(others.len() / 2).map(|time| Count::new(*time, &*self.clock)) {
             // One look may miss a machine.
             if is_majority || self.majority().is_none() {
+                // Word that is ahead of the wall clock, old as it is, shows that to be behind by even more.
+                let age =
+                    if middle.time > after(self.clock.wall(), SKEW) { OLDEST_WORD } else { Duration::ZERO };
+                let possible = Count { time: after(middle.time, age), ..middle };
                 let mut evidence = self.evidence.lock();
-                (evidence.possible, evidence.majority) = (Some(middle), is_majority.then_some(middle));
+                (evidence.possible, evidence.majority) = (Some(possible), is_majority.then_some(middle));
             }
         }
     }
@@ -138,13 +149,26 @@ impl TrustedClock {
         agreed.filter(|time| are_far_apart(*time, wall)).unwrap_or(wall)
     }
 
+    /// The date, unless it cannot be true.
+    pub(crate) fn possible_date(&self) -> Option<Timestamp> {
+        Some(self.date()).filter(|date| *date >= EARLIEST_DATE)
+    }
+
+    /// The date, less any jump ahead that it has made since the server started.
+    pub(crate) fn date_before_jumps(&self) -> Timestamp {
+        self.date().min(self.started.now(&*self.clock))
+    }
+
     /// The latest that it may be, even if the wall clock is behind.
     pub fn latest(&self) -> Timestamp {
         let Evidence { certain, possible, .. } = *self.evidence.lock();
         // Only machines that are known to be alive rule the wall clock out.
         let wall = self.majority().is_none().then(|| self.clock.wall());
         let counted = certain.into_iter().chain(possible).map(|it| it.now(&*self.clock));
-        counted.chain(wall).fold(self.date(), Ord::max)
+        // A small jump back shows in no other evidence. It may have put the clock right, so it counts only so far.
+        let date = self.date();
+        let unjumped = self.started.now(&*self.clock).min(after(date, MOST_DISAGREEMENT));
+        counted.chain(wall).fold(date.max(unjumped), Ord::max)
     }
 
     /// The wall clock, but no later than the other machines' clocks, if there are any.

@@ -7,6 +7,7 @@ use pagefold_format::{DatabaseId, Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::after;
+use crate::misdating::Misdated;
 use crate::{Error, History, Origin};
 
 /// A database's settings, by name. The history keeps them, and does not look into them.
@@ -41,6 +42,9 @@ pub(crate) struct Extras {
     pub lock_generation: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub backdated: Option<Backdated>,
+    /// Oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub misdated: Vec<Misdated>,
 }
 
 /// Says that some commits may be younger than collection would take them to be, so that they are kept for longer.
@@ -153,8 +157,17 @@ impl Extras {
         let gaps = self.gaps.iter().copied().filter(|gap| gap.resumes <= version).collect();
         let forked_from_recovered = self.last_recovered().map(|last| last.min(version));
         let (settings, damaged) = (self.settings.clone(), self.damaged.clone());
-        let (origins, backdated) = (self.origins.clone(), self.backdated);
-        Self { settings, gaps, forked_from_recovered, origins, damaged, backdated, ..Self::default() }
+        let (origins, backdated, misdated) = (self.origins.clone(), self.backdated, self.misdated.clone());
+        Self {
+            settings,
+            gaps,
+            forked_from_recovered,
+            origins,
+            damaged,
+            backdated,
+            misdated,
+            ..Self::default()
+        }
     }
 
     /// Whatever a checkpoint says, the server that adopts it adds a gap after its last version.

@@ -39,6 +39,7 @@ mod manifest;
 mod memtable;
 mod mend;
 mod merge;
+mod misdating;
 mod offload;
 mod origins;
 mod pins;

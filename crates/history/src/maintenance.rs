@@ -271,6 +271,7 @@ async fn tidy_loop(mut pacer: Pacer) {
                 }
                 listed = Some(Instant::now());
             }
+            history.note_misdating().await?;
             history.sweep().await?;
             history.rewrite().await?;
             Ok((history.retention() / 32).clamp(TICK, IDLE_TICK))

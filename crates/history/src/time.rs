@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagefold_format::{Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::{Count, after, micros};
+use crate::clock::{Count, SKEW, after, micros};
 use crate::extras::Backdated;
 use crate::manifest::Manifest;
 use crate::state::State;
@@ -13,11 +13,9 @@ use crate::{Archive, Commit, Error, History};
 
 /// The shortest window. A reader needs a moment between learning the head and pinning it.
 const MIN_RETENTION: Duration = Duration::from_secs(1);
-/// How far the wall clock is taken at its word when a time is refused. That can be undone, unlike
+/// How far the date at a server's start is taken at its word when a time is refused. That can be undone, unlike
 /// collection, and an ordinary restart should not reopen times that had expired.
 pub(crate) const SMALL_STEP: Duration = Duration::from_secs(300);
-/// Clocks that are in step differ by less than this.
-pub(crate) const SKEW: Duration = Duration::from_secs(1);
 /// How long a question about the present waits for commits that are on their way to the log.
 const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 
@@ -95,6 +93,8 @@ pub(crate) struct Timeline {
     dated: Count,
     /// The time up to which a backup answers, if that was not closed and no commit has followed.
     lent: Option<Timestamp>,
+    /// The earliest that this owner may have made the first commit which it dated well after that.
+    first_dated_ahead: Option<Timestamp>,
 }
 
 impl Timeline {
@@ -125,6 +125,7 @@ impl Timeline {
             backdated,
             dated,
             lent: None,
+            first_dated_ahead: None,
         }
     }
 }
@@ -145,7 +146,15 @@ impl History {
             timeline.backdated = Some(Backdated::new(timeline.backdated, timeline.spent, latest));
             timeline.backdated_at = clock.steady();
         }
+        let earliest = trusted_clock.date_before_jumps();
+        if timeline.spent > after(earliest, SMALL_STEP) {
+            timeline.first_dated_ahead.get_or_insert(earliest);
+        }
         timeline.spent
+    }
+
+    pub(crate) fn first_dated_ahead(&self) -> Option<Timestamp> {
+        self.timeline.lock().first_dated_ahead
     }
 
     /// What this owner knows of commits that may be dated too early, unless the manifest says the same.
@@ -222,6 +231,7 @@ impl History {
             return Err(gap.refuse(&format!("what happened at {}", words::time(time))));
         }
         self.close_time(time).await?;
+        self.unless_misdated(time).await?;
         let commit = self.versions.last_commit(|_, at| at <= time).await?;
         commit.ok_or_else(|| Error::OutOfRange(format!("{} has just expired", words::time(time))))
     }
@@ -260,9 +270,9 @@ impl History {
 
     /// The first and last times that can be opened.
     async fn window(&self) -> Result<(Timestamp, Timestamp), Error> {
-        let date = self.archive.trusted_clock().date();
-        let now = date.0.min(self.believed().time.0 + micros(SMALL_STEP));
-        let start = self.start_of_window(Timestamp(now));
+        let (trusted_clock, believed) = (self.archive.trusted_clock(), self.believed().time);
+        let (date, now) = (trusted_clock.date(), trusted_clock.date_before_jumps());
+        let start = self.start_of_window(now.clamp(believed, after(believed, SMALL_STEP)).min(date));
         let gc_horizon = self.versions.pins.gc_horizon();
         let gc_horizon = self
             .versions

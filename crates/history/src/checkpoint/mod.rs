@@ -34,9 +34,9 @@ pub use self::lineage::Has;
 pub(crate) use self::owner::Checkpointer;
 pub use self::transfer::{Damage, Filled, LayerFolder, Supply};
 pub use self::watermark::Watermark;
+use crate::clock::SKEW;
 use crate::clock::after;
 use crate::manifest::Manifest;
-use crate::time::SKEW;
 use crate::{Commit, Dropped, Error, keys};
 
 /// A checkpoint's first bytes. The last is the format's version.

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use pagefold_format::{Timestamp, Version};
-use pagefold_history::{Clock, Error};
+use pagefold_history::{Clock, Commit, Error};
 
 use crate::world::{DAY, Database, HOUR, World};
 
 const HOUR_IN_MICROS: i64 = HOUR.as_micros() as i64;
+const SECOND: Duration = Duration::from_secs(1);
 
 #[tokio::test]
 async fn an_answered_time_stays_answered_under_an_owner_whose_clock_is_behind() {
@@ -129,7 +130,6 @@ async fn jump_forward(pages: u32, is_vouched_for: bool) {
 
 #[tokio::test]
 async fn a_clock_that_is_wrong_for_longer_than_the_window_does_not_eat_the_present() {
-    const SECOND: Duration = Duration::from_secs(1);
     for pause in [SECOND, HOUR, 100 * DAY] {
         let world = World::new();
         let (mut db, server) = (world.create(1).await, world.server());
@@ -434,4 +434,137 @@ async fn a_clock_that_was_once_ahead_does_not_stop_collection() {
     world.clock.pass(31 * DAY);
     db.history.collect_now().await.unwrap();
     assert!(db.history.versions().pin(Version(1)).is_err());
+}
+
+fn is_unknown(answer: Result<Commit, Error>) -> bool {
+    matches!(answer, Err(Error::OutOfRange(why)) if why.contains("a server's clock was wrong"))
+}
+
+#[tokio::test]
+async fn the_times_of_commits_that_a_wrong_date_has_dragged_ahead_are_refused_for_good() {
+    for is_read in [false, true] {
+        let world = World::new();
+        let mut db = world.create(1).await;
+        db.load(10).await;
+        let sound = db.head();
+        world.clock.pass(HOUR);
+        let before = world.clock.wall();
+
+        world.clock.jump(48 * HOUR_IN_MICROS);
+        match is_read {
+            true => _ = db.history.version_at(world.clock.wall()).await.unwrap(),
+            false => _ = db.edit([1]).await,
+        }
+        world.clock.jump(-48 * HOUR_IN_MICROS);
+        let dragged = db.edit([1]).await;
+        world.clock.pass(HOUR);
+        let after = world.clock.wall();
+        assert!(is_unknown(db.history.version_at(after).await));
+
+        // The wrong date has come, and the owner and its fork's are new.
+        world.clock.pass(3 * DAY);
+        db.move_to(world.server()).await;
+        let later = db.edit([1]).await;
+        let fork = db.fork(later.version, 2, world.server()).await;
+        for history in [&db.history, &fork.history] {
+            assert!(is_unknown(history.version_at(after).await));
+            assert_eq!(history.version_at(before).await.unwrap(), sound);
+            assert_eq!(history.version_at(dragged.time).await.unwrap(), dragged);
+            assert_eq!(history.version_at(Timestamp(later.time.0 - 1)).await.unwrap(), dragged);
+        }
+        db.check(dragged.version).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn they_are_though_nobody_asks_until_that_date_has_come_and_another_owner_dated_them() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    world.clock.jump(48 * HOUR_IN_MICROS);
+    db.edit([1]).await;
+    world.clock.jump(-48 * HOUR_IN_MICROS);
+    db.move_to(world.server()).await;
+    world.clock.pass(HOUR);
+    let after = world.clock.wall();
+    tokio::time::sleep(Duration::from_secs(120)).await;
+    world.clock.pass(3 * DAY);
+    assert!(is_unknown(db.history.version_at(after).await));
+}
+
+#[tokio::test]
+async fn a_date_that_is_only_behind_puts_no_time_in_doubt() {
+    for hours in [48, 400_000] {
+        let world = World::new();
+        let mut db = world.create(1).await;
+        db.load(10).await;
+        let (first, time) = (db.head(), Timestamp(world.clock.wall().0 + HOUR_IN_MICROS as u64));
+        world.clock.pass(DAY);
+        db.edit([1]).await;
+        db.history.fold().await.unwrap();
+        world.clock.jump(-hours * HOUR_IN_MICROS);
+        db.move_to(world.server()).await;
+        db.edit([1]).await;
+        assert_eq!(db.history.version_at(time).await.unwrap(), first);
+    }
+}
+
+#[tokio::test]
+async fn a_date_that_jumps_ahead_refuses_nothing_as_expired() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.history.set_retention(200 * SECOND).await.unwrap();
+    db.load(10).await;
+    let first = db.head();
+    db.edit([1]).await;
+    world.clock.jump(250_000_000);
+    for (seconds, is_open) in [(199, true), (2, false)] {
+        world.clock.pass(seconds * SECOND);
+        assert_eq!(db.history.version_at(first.time).await.is_ok(), is_open);
+    }
+}
+
+#[tokio::test]
+async fn nor_does_one_that_is_put_right_after_a_restart() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.history.set_retention(25 * SECOND).await.unwrap();
+    db.load(10).await;
+    world.clock.jump(-50_000_000);
+    world.clock.pass(30 * SECOND);
+    db.move_to(world.server()).await;
+    let replaced = db.edit([1]).await;
+    db.edit([1]).await;
+    world.clock.jump(50_000_000);
+    assert!(db.history.oldest().await.unwrap().version <= replaced.version);
+}
+
+#[tokio::test]
+async fn what_a_slow_clock_dates_has_its_whole_window_though_the_others_word_is_old() {
+    // The second server has never had the right date, and the first is too little behind for the others to show it.
+    for (behind, has_started_behind) in [(4_000_000, false), (50_000_000, true)] {
+        let world = World::new();
+        let (mut db, mut server) = (world.create(1).await, world.server());
+        db.history.set_retention(40 * SECOND).await.unwrap();
+        db.load(10).await;
+        world.clock.pass(HOUR);
+        let word = Timestamp(world.clock.wall().0 - 5_000_000);
+        world.clock.jump(-behind);
+        if has_started_behind {
+            server = world.server();
+        }
+        server.trusted_clock().compare_with(vec![word, word]);
+        db.move_to(server).await;
+        let replaced = db.edit([1]).await;
+        db.edit([1]).await;
+        world.clock.jump(behind);
+
+        for (seconds, is_open) in [(39, true), (61, false)] {
+            world.clock.pass(seconds * SECOND);
+            let next = world.server();
+            next.trusted_clock().second(world.clock.wall());
+            db.move_to(next).await;
+            assert_eq!(db.history.oldest().await.unwrap().version <= replaced.version, is_open);
+        }
+    }
 }
