@@ -1,0 +1,44 @@
+# A doubtful time is refused
+
+## The problem
+
+Four known issues came from taking one machine's date at its word. In the worst, `read_in_glitch_drags_commits`, a lone server's date was a year ahead
+for one commit or one read. Every later commit was then dated a year ahead, and `at=` the true time gave 5 rows of 10, with no error. The other three refused
+versions as expired that were inside the window.
+
+## The wrong answer
+
+Commit times must rise, and a time that was answered must never get another answer. So the later commits can't have their true dates
+([the earlier entry](bugs/clock-glitch-misdates-idle-databases.md) has the argument). What is left is to refuse.
+
+A commit that exists was made before now. So if the newest is dated over five minutes after the present, the owner knows that its dates don't say what
+was newest when. It notes the interval in the manifest, since nothing would show it once the wrong date has come, and refuses `at=` inside it for good.
+
+| choice | why |
+| --- | --- |
+| The present is the date, or the time that collection has counted if that is later. | With the date alone, a clock that was a week behind for a moment would cost a week of `at=` for good. |
+| A date before 2026 notes nothing. | A lone server's count lacks its downtime, and a flat battery would put all of that in doubt. |
+| The interval starts where this owner saw the date jump, or else at the last sound commit. | A database that had been idle for weeks would otherwise lose those too. |
+| A commit's own date still opens it. | `at=` the result of `PRAGMA pagefold_time` is how programs name a commit. |
+| The limit is five minutes. | It is the step that the other rules already take at its word. Below it, a commit's time is as true as the clock. |
+
+A rule with no stored note was the first idea: refuse while a commit is dated in the future. It gives the wrong answer again as soon as that date has come.
+
+**Not cured:** `copy_answers_by_wrong_date`. A backup of a lone server that restarted with its date a year ahead, made by a machine with that date too, has the very bytes of
+a backup after a year's downtime. A copy that refused the times in one would refuse them in the other, which is every backup of an idle database after a night's shutdown.
+
+## The false refusals
+
+The plan was to refuse a time as expired only by collection's clock. That was not built. On one machine that clock loses every downtime, and up to 10 s at each restart of a
+server, so expired times would open after ordinary restarts, where promise 4 says that they are refused.
+
+Instead a server keeps one more fact: its date at its start, counted on by the steady clock.
+
+- The window goes by the earlier of that and the date. So a jump ahead refuses nothing, and neither does a slow date that is put right.
+- The latest that it may be includes that count, up to a minute past the date. So what is committed after a small jump back is kept for longer, though no other machine shows the jump.
+- Other machines' word is up to 30 s old. If it is ahead of the date all the same, those 30 s are added.
+
+`slow_clock_refuses_window` refused a version after 35.2 to 38.5 s of a window of 40, and now does after 40.0. A server that *starts* with a date that is ahead still refuses up to
+five minutes of the oldest part until two other machines overrule it or it is put right, since that looks just like downtime. Nothing is deleted.
+
+The tests are the last six in `crates/history/tests/promises/time.rs`.
