@@ -13,9 +13,10 @@ use pagefold_protocol::transaction::{Changes, Fetched, Patch, Snapshot};
 use quick_cache::Weighter;
 
 use crate::lock;
+use crate::net::{Lineage, LineageId};
 
-/// A database, the generation of its entries, and a page.
-type Key = (DatabaseId, u32, PageNo);
+/// A history of a database, the generation of its entries, and a page.
+type Key = (LineageId, u32, PageNo);
 
 /// A page and the version that wrote it.
 type Entry = (Version, Page);
@@ -36,7 +37,7 @@ pub struct Cache(Mutex<State>);
 
 struct State {
     pages: Pages,
-    databases: HashMap<DatabaseId, Known>,
+    databases: HashMap<LineageId, Known>,
 }
 
 #[derive(Default)]
@@ -45,6 +46,8 @@ struct Known {
     /// Raising it disowns all of the database's entries.
     generation: u32,
     head: Option<Head>,
+    /// [`Lineage::kept_from`] when this generation began.
+    kept_from: Version,
 }
 
 /// A snapshot that was the newest at some time after it was asked for.
@@ -87,22 +90,22 @@ impl Cache {
     }
 
     /// The highest version of a database that this process has seen.
-    pub fn seen(&self, database: DatabaseId) -> Option<Version> {
-        lock(&self.0).databases.get(&database).map(|known| known.version)
+    pub fn seen(&self, lineage: &Lineage) -> Option<Version> {
+        lock(&self.0).databases.get(&lineage.id).map(|known| known.version)
     }
 
     /// A snapshot that has all of this process's commits, and all others that are older than `staleness`.
-    pub fn head(&self, database: DatabaseId, staleness: Duration) -> Option<(Snapshot, Epoch)> {
+    pub fn head(&self, lineage: &Lineage, staleness: Duration) -> Option<(Snapshot, Epoch)> {
         let state = lock(&self.0);
-        let known = state.databases.get(&database)?;
+        let known = state.databases.get(&lineage.id)?;
         let Head { snapshot, epoch, asked } = known.head?;
-        let now = Moment::now(database);
+        let now = Moment::now(lineage.database);
         (now.commits == asked.commits && now.time - asked.time <= staleness).then_some((snapshot, epoch))
     }
 
     /// Notes the newest snapshot, unless another thread has learned of a newer one.
-    pub fn confirm(&self, database: DatabaseId, head: Head) {
-        if let Some(known) = lock(&self.0).databases.get_mut(&database)
+    pub fn confirm(&self, lineage: &Lineage, head: Head) {
+        if let Some(known) = lock(&self.0).databases.get_mut(&lineage.id)
             && known.head.is_none_or(|known| known.snapshot.version <= head.snapshot.version)
         {
             known.head = Some(head);
@@ -110,14 +113,17 @@ impl Cache {
     }
 
     /// Notes that a version has been seen, by a process that has no pages of the database yet.
-    pub fn start_at(&self, database: DatabaseId, version: Version) {
-        self.advance(database, &Changes { to: version, ..Changes::default() });
+    pub fn start_at(&self, lineage: &Lineage, version: Version) {
+        self.advance(lineage, &Changes { to: version, ..Changes::default() });
     }
 
     /// Moves on to a newer version, unless another thread already has.
-    pub fn advance(&self, database: DatabaseId, changes: &Changes) {
+    pub fn advance(&self, lineage: &Lineage, changes: &Changes) {
         let State { pages, databases } = &mut *lock(&self.0);
-        let known = databases.entry(database).or_insert(Known { version: changes.to, ..Known::default() });
+        let known = databases.entry(lineage.id).or_insert(Known { version: changes.to, ..Known::default() });
+        if known.kept_from < lineage.kept_from() {
+            (known.kept_from, known.generation) = (lineage.kept_from(), known.generation + 1);
+        }
         if changes.to <= known.version {
             return;
         }
@@ -126,7 +132,7 @@ impl Cache {
             known.generation += 1;
             return;
         }
-        let key = |page| (database, known.generation, page);
+        let key = |page| (lineage.id, known.generation, page);
         for page in &changes.pages {
             pages.remove(&key(*page));
         }
@@ -140,36 +146,39 @@ impl Cache {
     }
 
     /// A page as of a snapshot, and the version that wrote it.
-    pub fn get(&self, database: DatabaseId, page: PageNo, snapshot: Version) -> Option<Entry> {
-        self.find(database, page, snapshot, Pages::get)
+    pub fn get(&self, lineage: &Lineage, page: PageNo, snapshot: Version) -> Option<Entry> {
+        self.find(lineage, page, snapshot, Pages::get)
     }
 
     /// The same, for a look that is no reason to keep the page.
-    pub fn peek(&self, database: DatabaseId, page: PageNo, snapshot: Version) -> Option<Entry> {
-        self.find(database, page, snapshot, Pages::peek)
+    pub fn peek(&self, lineage: &Lineage, page: PageNo, snapshot: Version) -> Option<Entry> {
+        self.find(lineage, page, snapshot, Pages::peek)
     }
 
     fn find(
         &self,
-        database: DatabaseId,
+        lineage: &Lineage,
         page: PageNo,
         snapshot: Version,
         look: impl for<'a> FnOnce(&'a Pages, &Key) -> Option<&'a Entry>,
     ) -> Option<Entry> {
         let state = lock(&self.0);
-        let known = state.databases.get(&database).filter(|known| snapshot <= known.version)?;
-        look(&state.pages, &(database, known.generation, page))
+        let known = state
+            .databases
+            .get(&lineage.id)
+            .filter(|known| (known.kept_from..=known.version).contains(&snapshot))?;
+        look(&state.pages, &(lineage.id, known.generation, page))
             .filter(|(written, _)| *written <= snapshot)
             .cloned()
     }
 
     /// Keeps a page, if it is right for the version that the cache is at.
-    pub fn insert(&self, database: DatabaseId, page: PageNo, Fetched { written, until, content }: Fetched) {
+    pub fn insert(&self, lineage: &Lineage, page: PageNo, Fetched { written, until, content }: Fetched) {
         let State { pages, databases } = &mut *lock(&self.0);
         if let Some(known) =
-            databases.get(&database).filter(|known| (written..=until).contains(&known.version))
+            databases.get(&lineage.id).filter(|known| (written..=until).contains(&known.version))
         {
-            pages.insert((database, known.generation, page), (written, content));
+            pages.insert((lineage.id, known.generation, page), (written, content));
         }
     }
 }

@@ -154,18 +154,18 @@ impl ClientSession {
 
     /// The version up to which the process's cache is right.
     pub fn seen(&self) -> Option<Version> {
-        self.process.cache.seen(self.remote.database())
+        self.process.cache.seen(self.remote.lineage())
     }
 
     /// Brings that cache up to a later version.
     pub fn advance(&self, changes: &Changes) {
-        self.process.cache.advance(self.remote.database(), changes);
+        self.process.cache.advance(self.remote.lineage(), changes);
     }
 
     /// Takes the news of the newest version, which was asked for at `asked`.
     pub fn confirm(&mut self, snapshot: Snapshot, epoch: Epoch, changes: &Changes, asked: Moment) {
         self.advance(changes);
-        self.process.cache.confirm(self.remote.database(), Head { snapshot, epoch, asked });
+        self.process.cache.confirm(self.remote.lineage(), Head { snapshot, epoch, asked });
         self.epoch = epoch;
     }
 
@@ -180,7 +180,7 @@ impl ClientSession {
             return Err(Error::unexpected_answer());
         }
         self.stats.cache_misses += 1;
-        self.process.cache.insert(self.remote.database(), number, fetched.clone());
+        self.process.cache.insert(self.remote.lineage(), number, fetched.clone());
         Ok(fetched.content)
     }
 
@@ -206,7 +206,7 @@ impl ClientSession {
         read_set: &ReadSet,
         escalated: &[PageNo],
     ) -> Vec<Lookup> {
-        let cached = |page| Some(self.process.cache.peek(self.remote.database(), page, version)?.1);
+        let cached = |page| Some(self.process.cache.peek(self.remote.lineage(), page, version)?.1);
         self.statement_prefetcher.lookups(occasion, &self.process.key_models, read_set, escalated, &cached)
     }
 

@@ -16,6 +16,8 @@ const MIN_RETENTION: Duration = Duration::from_secs(1);
 /// How far the date at a server's start is taken at its word when a time is refused. That can be undone, unlike
 /// collection, and an ordinary restart should not reopen times that had expired.
 pub(crate) const SMALL_STEP: Duration = Duration::from_secs(300);
+/// An owner whose clock is behind dates its first commit up to this many microseconds later than it has to.
+const MOST_SCATTER: u64 = 100_000;
 /// How long a question about the present waits for commits that are on their way to the log.
 const SETTLE_LIMIT: Duration = Duration::from_secs(10);
 
@@ -138,6 +140,10 @@ impl History {
         let (latest, date) = (trusted_clock.latest().max(timeline.believed.time), trusted_clock.date());
         let lent = timeline.lent.take().filter(|lent| *lent <= after(date, SMALL_STEP));
         timeline.spent = date.max(Timestamp(timeline.spent.max(lent.unwrap_or_default()).0 + 1));
+        // Clients tell two histories apart by their commits' times, which a clock that is behind would make the same.
+        if timeline.stamped == self.inherited && timeline.spent > after(date, SKEW) {
+            timeline.spent.0 += fastrand::u64(1..MOST_SCATTER);
+        }
         (timeline.stamped, timeline.dated) = (version, Count::new(date, clock));
         let (dated, elapsed) = (timeline.spent, clock.steady().saturating_sub(timeline.believed_at));
         timeline.believed.limit_step(dated, elapsed);

@@ -4,8 +4,9 @@
 //! of the greeting once the client has named its version. Frames follow: the body's length and a request id, each four
 //! bytes in little-endian order, and then the body in postcard's encoding.
 //!
-//! Neither side sends a message that is newer than the other's version. What [`ProtocolVersion::OLDEST`] has may be sent
-//! before the other's is known, so agreeing on a version takes no round trip. A peer that names an older one is refused.
+//! Neither side sends a message that is newer than the other's version. A peer that names an older one than
+//! [`ProtocolVersion::OLDEST`] is refused. A client's greeting may be followed by an [`Introduction`], so one round trip
+//! tells it both the server's version and who that is.
 //!
 //! A script may leave its version out, and send ordinary frames after [`MAGIC`]. It is answered as one of the oldest
 //! version, and is sent no frame that it has not asked for.
@@ -14,6 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::ProtocolVersion;
+use crate::identity::Introduction;
 
 /// How a stream starts. The number is that of the framing, which peers must agree on.
 pub const MAGIC: [u8; 9] = *b"pagefold\x02";
@@ -29,6 +31,10 @@ pub const GREETING: [u8; MAGIC.len() + HELLO.len() + 1] = {
     rest.split_at_mut(HELLO.len()).0.copy_from_slice(&HELLO);
     greeting
 };
+
+/// How the body of an introduction starts. It is sent before the server's version is known. To a server of version 4 this
+/// is a pin on no database, which it ignores along with the rest.
+const INTRODUCING: [u8; 8] = *b"\x01\0\0\0meet";
 
 /// What a server that takes only TLS says to a client that has started without it.
 pub const WANTS_TLS: [u8; 9] = *b"pagefold\0";
@@ -82,6 +88,12 @@ pub fn encode(id: u32, message: &impl Serialize) -> Result<Vec<u8>, FrameError> 
     Ok(frame)
 }
 
+/// A client's greeting, and its introduction.
+pub fn greeting_with(introduction: &Introduction) -> Vec<u8> {
+    let frame = encode(ONE_WAY, &(INTRODUCING, introduction)).expect("an introduction fits in a frame");
+    [&GREETING[..], &frame].concat()
+}
+
 /// One message that was received.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Frame<T> {
@@ -104,6 +116,9 @@ pub struct Decoder {
     greeted: bool,
     version: Option<ProtocolVersion>,
     has_named_version: bool,
+    /// Whether nothing has come since the greeting.
+    may_be_introduced: bool,
+    introduction: Option<Introduction>,
 }
 
 impl Decoder {
@@ -181,6 +196,11 @@ impl Decoder {
         self.has_named_version
     }
 
+    /// The client's introduction, once [`Decoder::frame`] has passed over it.
+    pub fn take_introduction(&mut self) -> Option<Introduction> {
+        self.introduction.take()
+    }
+
     /// The next frame, if all of it has arrived.
     pub fn frame<T: DeserializeOwned>(&mut self) -> Result<Option<Frame<T>>, FrameError> {
         if !self.is_greeted()? {
@@ -196,11 +216,18 @@ impl Decoder {
         if self.version.is_none() {
             if let Some(&[theirs, ..]) = self.buffer[self.start..self.end].strip_prefix(&HELLO) {
                 self.version = Some(ProtocolVersion(theirs).min(ProtocolVersion::CURRENT));
-                self.has_named_version = true;
+                (self.has_named_version, self.may_be_introduced) = (true, true);
                 self.start += HEADER + length;
                 return self.frame();
             }
             self.version = Some(ProtocolVersion::OLDEST);
+        }
+        if std::mem::take(&mut self.may_be_introduced)
+            && let Some(introduction) = body.strip_prefix(&INTRODUCING)
+        {
+            self.introduction = Some(postcard::from_bytes(introduction)?);
+            self.start += HEADER + length;
+            return self.frame();
         }
         let message = postcard::from_bytes(body)?;
         self.start += HEADER + length;
@@ -294,6 +321,18 @@ mod tests {
             assert_eq!(decoder.frame::<String>().unwrap().unwrap().message, "first");
             assert_eq!((decoder.version(), decoder.has_named_version()), (Some(version), greeting != MAGIC));
         }
+    }
+
+    #[test]
+    fn an_introduction_is_no_request_and_to_version_4_it_is_one_that_does_nothing() {
+        let introduction = Introduction { known: vec![crate::identity::ServerId { position: 1, run: 2 }] };
+        let (stream, mut decoder) = (greeting_with(&introduction), Decoder::default());
+        decoder.extend(&stream);
+        assert!(decoder.frame::<Request>().unwrap().is_none());
+        assert_eq!(decoder.take_introduction(), Some(introduction));
+        let (_, id, body) = split_header(&stream[GREETING.len()..]).unwrap();
+        assert_eq!(body, b"\x01\0\0\0meet\x01\x01\x02");
+        assert!(matches!((id, postcard::from_bytes::<Request>(body)), (ONE_WAY, Ok(Request::Pin(..)))));
     }
 
     #[test]

@@ -9,6 +9,7 @@ pub mod audit;
 mod bounded;
 pub mod fallbacks;
 pub mod frame;
+pub mod identity;
 mod message;
 mod name;
 pub mod obstacle;

@@ -3,6 +3,7 @@
 use pagefold_format::{DatabaseId, Label, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::identity::{Comparison, Identity};
 use crate::{admin, transaction};
 
 /// Tells apart the SQLite connections that share a socket. The client chooses it.
@@ -33,6 +34,8 @@ pub enum Request<T = transaction::Request> {
     Authenticate(Token),
     /// As `Transaction`, from a connection that has a note. Whatever commit the step makes keeps it.
     Noted(DatabaseId, Handle, Label, T),
+    /// To a database's owner, before a link's first step there: does its history have these commits?
+    Compare(DatabaseId, #[serde(deserialize_with = "crate::bounded::list")] Vec<transaction::Snapshot>),
 }
 
 /// A client's proof of what it may do.
@@ -57,6 +60,10 @@ pub enum Answer {
     Transaction(transaction::Answer),
     /// For [`Request::Manage`] and [`Request::Cluster`].
     Admin(admin::Answer),
+    /// For an [`Introduction`](crate::identity::Introduction). It comes under the id of no request.
+    Identity(Identity),
+    /// For [`Request::Compare`].
+    Compared(Comparison),
 }
 
 impl From<transaction::Answer> for Answer {

@@ -580,6 +580,27 @@ pub enum Answer {
     Reserved(bool),
 }
 
+impl Answer {
+    /// The newest commit that it tells of, if it can bring a cache forward.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        match self {
+            Self::Begun { snapshot, .. }
+            | Self::BegunWriting { snapshot, .. }
+            | Self::Locked { snapshot, .. }
+            | Self::Saved { snapshot, .. } => Some(*snapshot),
+            Self::Granted { moved, .. } | Self::Acquired { moved, .. } => moved.as_ref().map(|it| it.0),
+            Self::Page(_)
+            | Self::Pages(_)
+            | Self::FreePages(_)
+            | Self::Staged
+            | Self::Lost(_)
+            | Self::NotSaved(_)
+            | Self::PredicateLocked
+            | Self::Reserved(_) => None,
+        }
+    }
+}
+
 /// What one table or index has cost its writers.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TreeReport {

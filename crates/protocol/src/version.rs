@@ -44,7 +44,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
         match self {
             Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
-            Self::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) => V5,
+            Self::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) | Self::Compare(..) => V5,
             _ => V4,
         }
     }
@@ -74,7 +74,10 @@ impl Setting {
 impl Answer {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
-        V4
+        match self {
+            Self::Identity(_) | Self::Compared(_) => V5,
+            _ => V4,
+        }
     }
 }
 

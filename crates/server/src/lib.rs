@@ -13,6 +13,7 @@ mod creation;
 mod dropped;
 mod groups;
 mod heartbeat;
+mod identity;
 mod inquiry;
 mod keys;
 mod limits;

@@ -16,7 +16,7 @@ use pagefold_history::{Archive, Clock};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::groups::Group;
@@ -27,6 +27,8 @@ use crate::single_flight::SingleFlight;
 pub const HEARTBEAT: Duration = Duration::from_secs(3);
 /// The same, while databases are being placed. On older figures, all would go to the same few servers.
 pub const QUICK_BEAT: Duration = Duration::from_millis(200);
+/// The most that a live server takes between two reports.
+const LONGEST_BEAT: Duration = Duration::from_secs(5);
 /// A server that has not reported for this long is given no databases.
 pub const STALE: Duration = Duration::from_secs(10);
 /// After this long `status` stops asking for it.
@@ -99,6 +101,28 @@ impl Members {
 
     pub async fn leave(&self, address: &str) -> Result<(), Refusal> {
         key(&self.home, position(address)).set(None).await
+    }
+
+    /// For a server that can have no peers. The others are its own earlier addresses, or the original that it is a copy of.
+    pub async fn forget_all_but(&self, address: &str) -> Result<(), Refusal> {
+        for other in all(&self.home).await?.iter().filter(|member| member.address != address) {
+            self.leave(&other.address).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a server is alive under this address. If it has reported lately, this waits for its next heartbeat.
+    pub async fn goes_on_reporting(&self, address: &str) -> Result<bool, Refusal> {
+        let (key, began) = (key(&self.home, position(address)), Instant::now());
+        let Some(first) = key.get().await?.filter(|it| !self.is_silent(it, STALE)) else { return Ok(false) };
+        while began.elapsed() < LONGEST_BEAT {
+            sleep(QUICK_BEAT).await;
+            match key.get().await? {
+                Some(last) if last.reported == first.reported => {}
+                last => return Ok(last.is_some()),
+            }
+        }
+        Ok(false)
     }
 
     /// Every member of a server pool that has neither left nor been silent for longer than `time`.

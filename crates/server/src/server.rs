@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use pagefold_history::Options;
 use pagefold_protocol::Refusal;
 use pagefold_store::PackStore;
@@ -63,6 +64,9 @@ pub enum StartError {
     /// The address is taken, or is not this machine's.
     #[error("cannot listen on {0}: {1}; choose another address or port")]
     Listen(SocketAddr, io::Error),
+    /// Another server advertises the same address.
+    #[error("{0}")]
+    Address(String),
     /// The commit store is misnamed or down.
     #[error("cannot use the commit store: {0}")]
     Store(String),
@@ -96,10 +100,16 @@ impl Server {
 
         node.clocks.compare().await;
         let began = Instant::now();
-        while let Err(refusal) = node.announce().await {
+        let place = format!("{} ({})", host_name(), listener.local_addr().map_err(cannot_listen)?);
+        let claim_address = || node.run.claim_address(&place, &node.members);
+        while let Err(refusal) = claim_address().and_then(|()| node.announce()).await {
+            if let Refusal::Invalid(why) = refusal {
+                return Err(StartError::Address(why));
+            }
             if matches!(refusal, Refusal::Later(_))
                 && began.elapsed() > START_WITHOUT_AFTER
                 && node.groups.learn_stage_near(&node.members.home).await.is_ok()
+                && node.run.note_anywhere(&place).await.is_ok()
             {
                 tracing::warn!(%refusal, "started without one of the commit store's groups");
                 break;
@@ -115,6 +125,8 @@ impl Server {
             tasks.spawn(node.marked.get_or_init(|| marked).clone().keep_checking());
         }
         tasks.spawn(node.clone().keep_house());
+        let noted = node.clone();
+        tasks.spawn(async move { noted.run.keep_noted(&place).await });
         let reactors = net::Reactors::default();
         let threads = reactors.threads();
         let (conditions, sampled) = (node.groups.conditions().clone(), threads.clone());
@@ -165,7 +177,11 @@ fn own_address(listener: &TcpListener) -> io::Result<String> {
     if !address.ip().is_unspecified() {
         return Ok(address.to_string());
     }
-    Ok(format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), address.port()))
+    Ok(format!("{}:{}", host_name(), address.port()))
+}
+
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into()
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ import socket
 import struct
 import threading
 
-#: The client under test has this in its token, which is the first thing that it sends.
+#: The client under test has this in its token, which it sends after its greeting and its introduction.
 VICTIM = "victim"
 
 # The little of the protocol that is needed here. postcard numbers the variants in crates/protocol in order.
@@ -120,7 +120,7 @@ class Link:
     def pass_requests(self):
         is_victim = False
         for number, (request, body) in enumerate(frames(self.client, self.server)):
-            is_victim |= number < 2 and VICTIM.encode() in body
+            is_victim |= number < 3 and VICTIM.encode() in body
             is_step = is_victim and request != ONE_WAY and body[0] == TRANSACTION
             is_passed, answer = self.proxy.decide(body) if is_step else (True, None)
             if is_passed:

@@ -164,7 +164,7 @@ fn a_token_is_not_sent_in_the_clear_to_a_server_that_wants_tls() {
     let mut sent = Vec::new();
     let _ = socket.read_to_end(&mut sent);
     assert!(!list.wait().unwrap().success());
-    assert_eq!(sent, frame::GREETING);
+    assert_eq!(sent, frame::greeting_with(&Default::default()));
 }
 
 #[test]

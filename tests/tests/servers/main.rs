@@ -1,7 +1,9 @@
 //! Many page servers: what clients see while they fail, leave and join.
 
+mod addresses;
 mod bad_input;
 mod clocks;
+mod copies;
 mod cut_off;
 mod failover;
 mod growth;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use pagefold_format::Timestamp;
 use pagefold_history::{Clock, SystemClock};
-use pagefold_server::{CommitStores, Config, Options, Server};
+use pagefold_server::{CommitStores, Config, Options, Server, StartError};
 use pagefold_store::{CommitStore, Entries, Guard, Memory, Objects, Op, PackStore, StoreError, Write};
 use tokio::runtime::{Builder, Runtime};
 
@@ -150,8 +150,14 @@ impl Rack {
 
     /// Adds a server whose cable is as given from its start.
     pub fn add_on(&mut self, cable: Cable, options: Options) {
+        let options = Options { clock: self.clock.clone(), ..options };
+        self.try_to_add(cable, |config| config.options = options).unwrap();
+    }
+
+    /// The same, with any other changes to its configuration.
+    pub fn try_to_add(&mut self, cable: Cable, change: impl FnOnce(&mut Config)) -> Result<(), StartError> {
         let cable = Arc::new(Cable { store: self.store.clone(), ..cable });
-        let config = Config {
+        let mut config = Config {
             security: Default::default(),
             supervisor: None,
             turn_lease: Duration::from_millis(50),
@@ -162,9 +168,11 @@ impl Rack {
             commits: CommitStores::Given(vec![cable.clone()]),
             home: 0,
             packs: self.packs.clone(),
-            options: Options { clock: self.clock.clone(), ..options },
+            options: Options { clock: self.clock.clone(), ..Options::default() },
         };
-        self.servers.push((self.runtime.block_on(Server::start(config)).unwrap(), cable));
+        change(&mut config);
+        self.servers.push((self.runtime.block_on(Server::start(config))?, cable));
+        Ok(())
     }
 
     pub fn address(&self, server: usize) -> &str {

@@ -53,7 +53,7 @@ impl Connection {
             && !self.staleness.is_zero()
             && !self.is_unproven
             && let Some((snapshot, epoch)) =
-                self.session.process.cache.head(self.session.remote.database(), self.staleness)
+                self.session.process.cache.head(self.session.remote.lineage(), self.staleness)
         {
             self.session.epoch = epoch;
             self.start(snapshot, purpose, None, None, None);
@@ -130,7 +130,7 @@ impl Connection {
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<(), Error> {
         let database = self.session.remote.database();
-        let seen = self.session.process.cache.seen(database);
+        let seen = self.session.seen();
         // A writer may have to wait for its pages, and they may change meanwhile.
         let lookups = match seen.filter(|_| writer_hints.is_none_or(|writer_hints| writer_hints.tentative)) {
             Some(seen) => self.first_lookups(seen),

@@ -414,9 +414,10 @@ impl Connection {
         if !self.session.process.is_current() {
             self.session.process = self.client.process()?;
             let remote = self.session.remote.reopen(&self.session.process.network);
+            remote.lineage().inherit(self.latest());
             // As with the rest of the parent's state, dropping it is not safe.
             std::mem::forget(std::mem::replace(&mut self.session.remote, remote));
-            self.session.process.cache.start_at(self.session.remote.database(), self.latest().version);
+            self.session.process.cache.start_at(self.session.remote.lineage(), self.latest().version);
             let pinned = self.file().map(FileState::snapshot).or(self.fixed.then(|| self.latest()));
             self.session.remote.pin_snapshot(pinned.map(|snapshot| snapshot.version));
         }

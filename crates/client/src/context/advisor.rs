@@ -23,9 +23,9 @@ impl Advisor for TransactionContext<'_> {
             return Ok(());
         }
         let (most, ahead) = (Self::pages_in_a_batch(file.snapshot()), &self.advice.ahead);
-        let (database, snapshot) = (remote.database(), file.snapshot().version);
+        let (lineage, snapshot) = (remote.lineage(), file.snapshot().version);
         let at_hand = |page| {
-            let found = ahead.get(page, snapshot).or_else(|| process.cache.peek(database, page, snapshot));
+            let found = ahead.get(page, snapshot).or_else(|| process.cache.peek(lineage, page, snapshot));
             found.map(|(_, content)| content)
         };
         if at_hand(number).is_some() || file.read_set().page(number).is_some() {

@@ -286,14 +286,14 @@ impl TransactionContext<'_> {
         changes: &Changes,
         altered: Option<&PageSet>,
     ) {
-        let (cache, database, version) =
-            (&self.session.process.cache, self.session.remote.database(), changes.to);
-        cache.advance(database, changes);
+        let (cache, lineage, version) =
+            (&self.session.process.cache, self.session.remote.lineage(), changes.to);
+        cache.advance(lineage, changes);
         for (number, _) in &parcel.inline {
             if altered.is_some_and(|altered| !altered.contains(number.0))
                 && let Ok(content) = plan.page(file, *number)
             {
-                cache.insert(database, *number, Fetched { written: version, until: version, content });
+                cache.insert(lineage, *number, Fetched { written: version, until: version, content });
             }
         }
     }

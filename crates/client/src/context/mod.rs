@@ -166,7 +166,7 @@ impl PageSource for TransactionContext<'_> {
         self.advice
             .ahead
             .get(number, version)
-            .or_else(|| process.cache.get(remote.database(), number, version))
+            .or_else(|| process.cache.get(remote.lineage(), number, version))
     }
 
     fn fetch(&mut self, snapshot: Snapshot, number: PageNo) -> Result<Option<(Version, Page)>, Error> {
@@ -175,7 +175,7 @@ impl PageSource for TransactionContext<'_> {
     }
 
     fn last_written(&mut self, version: Version, number: PageNo) -> Result<Option<Version>, Error> {
-        match self.session.process.cache.get(self.session.remote.database(), number, version) {
+        match self.session.process.cache.get(self.session.remote.lineage(), number, version) {
             Some((written, _)) => Ok(Some(written)),
             None => Ok(self.ask_for_page(version, number)?.map(|fetched| fetched.written)),
         }

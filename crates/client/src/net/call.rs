@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::frame::Frame;
-use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response};
+use pagefold_protocol::{Refusal, Request, Response};
 
 use super::link::{Link, Step};
 use crate::Error;
@@ -65,22 +65,6 @@ impl Call {
             .send_unless(id, request, is_replaced)
             .map_err(|error| Error::Invalid(error.to_string()))?;
         Ok(call)
-    }
-
-    /// What a server understands. If it has not answered anything yet, this probes it.
-    pub fn version_of(link: &Arc<Link>) -> Result<ProtocolVersion, String> {
-        if let Some(version) = link.version() {
-            return Ok(version);
-        }
-        let mut probe = Self::send(link.clone(), None, &<Request>::Probe(None), &|| false)
-            .expect("a probe fits in a frame");
-        loop {
-            match (probe.wait(PROBE_EVERY), link.version()) {
-                (_, Some(version)) => return Ok(version),
-                (Progress::Suspect(reason) | Progress::Broken(reason), None) => return Err(reason),
-                (Progress::Responded(_) | Progress::Waiting, None) => {}
-            }
-        }
     }
 
     /// Waits for at most about `slice`.

@@ -252,10 +252,18 @@ mod tests {
         let address = listener.local_addr().unwrap().to_string();
         let credentials = Credentials::new(&Settings::new(&address)).unwrap();
         let network = Network::new(vec![address.clone()], credentials, Duration::from_secs(120));
-        let route = Route::new("shop".parse().unwrap(), DatabaseId(1), true, Destination::Owner(address));
+        let route = Route::new(
+            "shop".parse().unwrap(),
+            network.lineage(DatabaseId(1)),
+            true,
+            Destination::Owner(address),
+        );
+        let server = thread::spawn(move || {
+            let (mut socket, _) = listener.accept().unwrap();
+            socket.write_all(&crate::net::meeting::welcome()).map(|()| socket)
+        });
         route.link(&network, &mut network.deadline()).unwrap();
-        let (mut socket, _) = listener.accept().unwrap();
-        socket.write_all(&frame::GREETING).unwrap();
+        let socket = server.join().unwrap().unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         (route.into(), socket)
     }

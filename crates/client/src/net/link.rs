@@ -6,15 +6,17 @@
 use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
+use pagefold_protocol::identity::{Identity, ServerId};
 use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response, transaction, version_4};
 use serde::Serialize;
 
-use super::wire::{Credentials, Handshake, Wire};
+use super::meeting::Meeting;
+use super::wire::Wire;
 use crate::lock;
 
 const MOST_PENDING_READS: usize = 64;
@@ -28,11 +30,14 @@ impl<T: Borrow<transaction::Request> + Serialize> Step for T {}
 
 /// A connection to a server. Once broken it stays broken.
 pub struct Link {
+    /// The one that was dialled.
     pub address: String,
+    /// What the server understands.
+    pub version: ProtocolVersion,
+    identity: Option<Identity>,
     wire: Wire,
     state: Mutex<State>,
     broken: AtomicBool,
-    version: OnceLock<ProtocolVersion>,
 }
 
 struct State {
@@ -58,13 +63,8 @@ struct Slot {
 }
 
 impl Link {
-    pub fn connect(
-        address: &str,
-        credentials: &Credentials,
-        unfinished: &mut Option<Handshake>,
-    ) -> Result<Self, String> {
-        let (wire, decoder) = Wire::open(address, credentials, unfinished)
-            .map_err(|error| format!("cannot connect to {address}: {error}"))?;
+    pub fn new(address: &str, Meeting { wire, decoder, identity, .. }: Meeting) -> Self {
+        let version = decoder.version().expect("the server has answered");
         let decoder = Some(decoder);
         let state = State {
             decoder,
@@ -76,22 +76,22 @@ impl Link {
             is_denied: false,
             failure: None,
         };
-        Ok(Self {
-            address: address.into(),
-            wire,
-            state: Mutex::new(state),
-            broken: AtomicBool::new(false),
-            version: OnceLock::new(),
-        })
+        let (state, broken) = (Mutex::new(state), AtomicBool::new(false));
+        Self { address: address.into(), version, identity, wire, state, broken }
     }
 
     pub fn is_broken(&self) -> bool {
         self.broken.load(Ordering::Relaxed)
     }
 
-    /// What the server understands, if it has answered anything yet.
-    pub fn version(&self) -> Option<ProtocolVersion> {
-        self.version.get().copied()
+    /// Who answers, unless it is too old to say.
+    pub fn server(&self) -> Option<ServerId> {
+        self.identity.as_ref().map(|identity| identity.server)
+    }
+
+    /// Whether it leads to the server with this address, be that the one that was dialled or the one that it advertises.
+    pub fn leads_to(&self, address: &str) -> bool {
+        self.address == address || self.identity.as_ref().is_some_and(|identity| identity.address == address)
     }
 
     /// What stands for the response to a request that the server would not understand, and so is not sent.
@@ -129,7 +129,7 @@ impl Link {
     ) -> Result<usize, FrameError> {
         // A server whose version is not known yet may have the oldest.
         let frame = match version_4::write_request(request) {
-            Some(older) if self.version() < Some(ProtocolVersion::V5) => frame::encode(id, &older),
+            Some(older) if self.version < ProtocolVersion::V5 => frame::encode(id, &older),
             _ => frame::encode(id, request),
         }?;
         if let Err(error) = self.wire.write(&frame, is_replaced) {
@@ -256,12 +256,7 @@ impl Link {
 
     fn deliver(&self, decoder: &mut Decoder) -> Result<(), FrameError> {
         while let Some(mut frame) = decoder.frame::<Response>()? {
-            let version = decoder.version().expect("a frame has come");
-            if version < ProtocolVersion::OLDEST || !decoder.has_named_version() {
-                return Err(FrameError::OldServer);
-            }
-            self.version.get_or_init(|| version);
-            if version == ProtocolVersion::V4 {
+            if self.version == ProtocolVersion::V4 {
                 frame.message = frame.message.map_err(version_4::read_refusal);
             }
             let sleeper = lock(&self.state).put(frame);

@@ -3,6 +3,7 @@
 //! A [`Remote`] is one connection's line to its database. It follows a `Route`, which the process shares,
 //! to a `Link`, the process's one socket to that server.
 
+mod acquaintance;
 mod background;
 mod call;
 mod confidence;
@@ -10,7 +11,9 @@ mod contact;
 mod deadline;
 mod dial;
 mod heartbeat;
+mod lineage;
 mod link;
+mod meeting;
 mod network;
 mod pins;
 mod remote;
@@ -20,6 +23,7 @@ mod stack;
 mod wire;
 
 pub use deadline::{Deadline, LONGEST_WORK};
+pub use lineage::{Lineage, LineageId};
 pub use network::Network;
 pub use remote::{Outcome, Remote, Retry};
 pub use socket::take_inherited_sockets;

@@ -7,17 +7,21 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use foldhash::quality::FixedState;
+use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{self, Cluster};
-use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, Response, recovery};
+use pagefold_protocol::identity::Introduction;
+use pagefold_protocol::{Answer, Handle, Name, Refusal, Request, Response, recovery};
 
+use super::acquaintance::{Acquaintance, Admission};
 use super::call::{Call, Progress};
 use super::contact::Contact;
 use super::dial::Dial;
 use super::heartbeat::Heartbeat;
 use super::link::Link;
+use super::meeting::Meeting;
 use super::pins::OpenSnapshots;
 use super::route::Route;
-use super::{Credentials, Deadline, LONGEST_WORK};
+use super::{Credentials, Deadline, LONGEST_WORK, Lineage};
 use crate::{Error, lock};
 
 /// How many servers to remember, beyond those of the URL.
@@ -28,16 +32,20 @@ const SUSPECT_FOR: Duration = Duration::from_secs(5);
 const SHUN_FOR: Duration = Duration::from_secs(600);
 /// A cluster that has never been reached is more likely misnamed than restarting.
 const FIRST_CONTACT: Duration = Duration::from_secs(2);
+/// How long an advertised address that has failed is left alone, while its server answers at an address of the URL.
+const GO_ROUND_FOR: Duration = Duration::from_secs(30);
 
 /// One process's view of the cluster.
 pub struct Network {
     pub timeout: Duration,
     pub(super) open_snapshots: OpenSnapshots,
     pub(super) heartbeat: Heartbeat,
-    credentials: Credentials,
+    pub(super) credentials: Credentials,
+    acquaintance: Mutex<Acquaintance>,
     dials: Mutex<HashMap<String, Arc<Dial>>>,
     servers: Mutex<Servers>,
     routes: Mutex<HashMap<Name, Arc<Route>>>,
+    lineages: Mutex<HashMap<DatabaseId, Arc<Lineage>>>,
     handles: AtomicU32,
     contact: Contact,
 }
@@ -65,9 +73,11 @@ impl Network {
             open_snapshots: OpenSnapshots::new(network.clone()),
             heartbeat: Heartbeat::default(),
             credentials,
+            acquaintance: Mutex::new(Acquaintance::new(seeds.clone())),
             dials: Mutex::default(),
             servers: Mutex::new(Servers { seeds, queue, suspects: HashMap::new() }),
             routes: Mutex::default(),
+            lineages: Mutex::default(),
             handles: AtomicU32::new(first_handle()),
             contact,
         })
@@ -122,9 +132,8 @@ impl Network {
                 self.hurry_if_unreached(deadline);
             }
         })?;
-        if request.oldest_server() > ProtocolVersion::OLDEST
-            && request.oldest_server() > Call::version_of(&link).inspect_err(|_| self.suspect(address))?
-        {
+        self.note_contact(deadline);
+        if request.oldest_server() > link.version {
             return Ok(Err(link.too_old()));
         }
         let mut call = Call::send(link, None, request, &|| false).map_err(|error| error.to_string())?;
@@ -132,7 +141,6 @@ impl Network {
         let reason = loop {
             match call.wait(self.timeout) {
                 Progress::Responded(frame) => {
-                    self.note_contact(deadline);
                     match frame.message {
                         Err(Refusal::Later(reason) | Refusal::Ailing(reason)) => break reason,
                         // A server that loses the race to take a database over says that it is not the owner.
@@ -145,16 +153,8 @@ impl Network {
                         }
                     }
                 }
-                Progress::Suspect(reason) => break reason,
-                Progress::Broken(reason) => {
-                    self.hurry_if_unreached(deadline);
-                    break reason;
-                }
+                Progress::Suspect(reason) | Progress::Broken(reason) => break reason,
                 Progress::Waiting => {
-                    // Any frame tells the version, even the answer to a probe.
-                    if call.link.version().is_some() {
-                        self.note_contact(deadline);
-                    }
                     if deadline.passed() && work.passed() {
                         break call.overdue();
                     }
@@ -168,7 +168,14 @@ impl Network {
 
     /// The route that this process has for a name. It may be to a database that was dropped since.
     pub(super) fn known_route(&self, name: &Name) -> Option<Arc<Route>> {
-        lock(&self.routes).get(name).cloned()
+        lock(&self.routes).get(name).filter(|route| route.lineage.check().is_ok()).cloned()
+    }
+
+    /// What this process has seen of a database. It starts afresh once that has turned out to be of another history.
+    pub(super) fn lineage(&self, database: DatabaseId) -> Arc<Lineage> {
+        let mut lineages = lock(&self.lineages);
+        let known = lineages.get(&database).filter(|lineage| lineage.check().is_ok()).cloned();
+        known.unwrap_or_else(|| lineages.entry(database).insert_entry(Lineage::new(database)).get().clone())
     }
 
     /// Asks for the route to a database. Says whether the server only recalled it, so that it may be as stale.
@@ -185,7 +192,8 @@ impl Network {
             return Err(Error::unexpected_answer());
         };
         self.learn(directions.others);
-        let route = Arc::new(Route::new(name.clone(), database, writable, directions.destination));
+        let route =
+            Arc::new(Route::new(name.clone(), self.lineage(database), writable, directions.destination));
         lock(&self.routes).insert(name.clone(), route.clone());
         Ok((route, is_recalled))
     }
@@ -211,7 +219,39 @@ impl Network {
 
     /// The link to a server, connected afresh if need be.
     pub(super) fn link(&self, address: &str) -> Result<Arc<Link>, String> {
-        self.dial(address).link(address, &self.credentials).inspect_err(|_| self.suspect(address))
+        let dial = |address: &str, rest| self.dial(address).link(address, self, rest);
+        let way = lock(&self.acquaintance).way_to(address).map(|(seed, it)| (seed.to_owned(), it.is_alone));
+        let Some((seed, is_alone)) = way else {
+            return dial(address, Duration::ZERO).inspect_err(|_| self.suspect(address));
+        };
+        // Behind a tunnel, the address that a server advertises leads nowhere, or to another. The URL's still leads to it.
+        // But that may be a load balancer's, and so is second best unless there is nothing to balance.
+        if !is_alone && let Ok(link) = dial(address, GO_ROUND_FOR) {
+            return Ok(link);
+        }
+        match dial(&seed, Duration::ZERO).inspect_err(|_| self.suspect(&seed)) {
+            Ok(link) if link.leads_to(address) => Ok(link),
+            Err(reason) if is_alone => Err(reason),
+            _ => dial(address, Duration::ZERO).inspect_err(|_| self.suspect(address)),
+        }
+    }
+
+    pub(super) fn introduction(&self) -> Introduction {
+        lock(&self.acquaintance).introduction()
+    }
+
+    /// Fails unless the server that has answered at an address is of the cluster. False if it has to be asked again.
+    pub(super) fn admit(&self, address: &str, meeting: &Meeting) -> Result<bool, String> {
+        let admission = lock(&self.acquaintance).admit(address, &meeting.shown, meeting.identity.as_ref())?;
+        if admission == Some(Admission::NewCluster) {
+            // Open connections keep their links while those last. Whatever they reach after that has to have their history.
+            lock(&self.routes).clear();
+            lock(&self.dials).retain(|dialled, _| dialled == address);
+            let Servers { seeds, queue, suspects } = &mut *lock(&self.servers);
+            queue.retain(|known| seeds.contains(known));
+            suspects.clear();
+        }
+        Ok(admission.is_some())
     }
 
     fn dial(&self, address: &str) -> Arc<Dial> {
@@ -228,9 +268,10 @@ impl Network {
     }
 
     pub(super) fn learn(&self, addresses: Vec<String>) {
+        let acquaintance = lock(&self.acquaintance);
         let Servers { seeds, queue, .. } = &mut *lock(&self.servers);
         for address in addresses.into_iter().take(MAX_LEARNED) {
-            if queue.contains(&address) {
+            if queue.contains(&address) || acquaintance.way_to(&address).is_some_and(|(_, it)| it.is_alone) {
                 continue;
             }
             if queue.len() >= seeds.len() + MAX_LEARNED
@@ -248,12 +289,13 @@ impl Network {
         servers.queue.make_contiguous().sort_by_key(|known| known == address);
     }
 
-    /// The servers that have failed lately.
+    /// The servers that have failed lately, as the cluster knows them.
     pub(super) fn suspects(&self) -> Vec<String> {
+        let acquaintance = lock(&self.acquaintance);
         let mut servers = lock(&self.servers);
         servers.suspects.retain(|_, since| since.elapsed() < SHUN_FOR);
         let recent = servers.suspects.iter().filter(|(_, since)| since.elapsed() < SUSPECT_FOR);
-        recent.map(|(address, _)| address.clone()).collect()
+        recent.map(|(address, _)| acquaintance.advertised(address).into()).collect()
     }
 
     fn hurry_if_unreached(&self, deadline: &mut Deadline) {
@@ -299,7 +341,7 @@ mod tests {
         let address = listener.local_addr().unwrap().to_string();
         std::thread::spawn(move || {
             let ((mut socket, _), mut decoder) = (listener.accept().unwrap(), frame::Decoder::default());
-            socket.write_all(&frame::GREETING).unwrap();
+            socket.write_all(&crate::net::meeting::welcome()).unwrap();
             let mut waiting = Vec::new();
             while let Ok(count @ 1..) = socket.read(decoder.space()) {
                 decoder.filled(count);

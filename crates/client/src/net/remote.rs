@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{DatabaseId, Label, Version};
 use pagefold_protocol::admin::Manage;
+use pagefold_protocol::identity::Comparison;
 use pagefold_protocol::transaction::{HeldLock, SURELY_HELD};
 use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction};
 
@@ -15,7 +16,7 @@ use super::call::{Call, Progress};
 use super::heartbeat::{Beat, KeptLock};
 use super::link::Link;
 use super::route::Route;
-use super::{Deadline, Network};
+use super::{Deadline, Lineage, Network};
 use crate::Error;
 
 /// What a line has carried.
@@ -155,7 +156,8 @@ impl Remote {
 
     /// A line to the same database for a forked child.
     pub fn reopen(&self, network: &Arc<Network>) -> Self {
-        let route = Arc::new(self.route.afresh());
+        let lineage = self.lineage().if_lost().unwrap_or_else(|| network.lineage(self.route.id));
+        let route = Arc::new(self.route.afresh(lineage));
         Self {
             traffic: self.traffic,
             note: self.note.clone(),
@@ -171,9 +173,13 @@ impl Remote {
         self.route.id
     }
 
-    /// What the owner understands. Until it is found and has answered something, this assumes the least.
+    pub fn lineage(&self) -> &Lineage {
+        &self.route.lineage
+    }
+
+    /// What the owner understands. Until it is found, this assumes the least.
     pub fn version(&self) -> ProtocolVersion {
-        self.route.current().and_then(|link| link.version()).unwrap_or(ProtocolVersion::OLDEST)
+        self.route.current().map_or(ProtocolVersion::OLDEST, |link| link.version)
     }
 
     /// Sends a request that is safe to repeat until it is answered.
@@ -244,7 +250,7 @@ impl Remote {
     fn tell_as(&mut self, handle: Handle, request: &transaction::Request) {
         let request = Request::Transaction(self.route.id, handle, request);
         if let Some(link) = self.route.current()
-            && request.oldest_server() <= link.version().unwrap_or(ProtocolVersion::OLDEST)
+            && request.oldest_server() <= link.version
         {
             self.traffic.bytes_sent += link.send(frame::ONE_WAY, &request).unwrap_or(0) as u64;
         }
@@ -410,7 +416,22 @@ impl Remote {
         request: &Request<&transaction::Request>,
         deadline: &mut Deadline,
     ) -> Result<Call, Error> {
-        let link = self.link_with_claim(request.oldest_server(), deadline)?;
+        let link = match request {
+            // It rests on nothing that has been seen, and may be for a database that can't be opened.
+            Request::Manage(..) => self.route.link(&self.network, deadline)?,
+            _ => self.link_with_claim(deadline)?,
+        };
+        if request.oldest_server() > link.version {
+            return Err(Error::refused(link.too_old(), &self.route.name));
+        }
+        self.send_over(link, request)
+    }
+
+    fn send_over(
+        &mut self,
+        link: Arc<Link>,
+        request: &Request<&transaction::Request>,
+    ) -> Result<Call, Error> {
         // On another thread, since this one has the link's lock, and asking takes that of another link.
         let inquiry = Cell::new(None::<JoinHandle<bool>>);
         let is_replaced = || match inquiry.take() {
@@ -428,13 +449,9 @@ impl Remote {
         Ok(call)
     }
 
-    /// As [`Remote::link_for`]. Over a new link the reservation is reclaimed first, or the request would wait for it.
-    fn link_with_claim(
-        &mut self,
-        version: ProtocolVersion,
-        deadline: &mut Deadline,
-    ) -> Result<Arc<Link>, Error> {
-        let link = self.link_for(version, deadline)?;
+    /// As [`Remote::proven_link`]. Over a new link the reservation is reclaimed first, or the request would wait for it.
+    fn link_with_claim(&mut self, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
+        let link = self.proven_link(deadline)?;
         if let Some((claim, last)) = &mut self.claim
             && !std::mem::replace(last, Arc::downgrade(&link)).ptr_eq(last)
         {
@@ -444,22 +461,43 @@ impl Remote {
         Ok(link)
     }
 
-    /// The link to the owner, if that speaks `version`.
-    fn link_for(&self, version: ProtocolVersion, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
+    /// The link to the owner, once that has shown that it has what this process has seen of the database.
+    fn proven_link(&mut self, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
         loop {
+            self.lineage().check()?;
             let link = self.route.link(&self.network, deadline)?;
-            if version <= ProtocolVersion::OLDEST {
-                return Ok(link);
-            }
-            match Call::version_of(&link) {
-                Ok(theirs) if theirs >= version => return Ok(link),
-                Ok(_) => return Err(Error::refused(link.too_old(), &self.route.name)),
-                Err(reason) => {
-                    self.route.replace(&self.network, &link);
-                    deadline.retry(&reason)?;
+            let Some(seen) = self.lineage().unproven(&link) else { return Ok(link) };
+            match self.compare(&link, &seen, deadline) {
+                Outcome::Answered(Answer::Compared(comparison)) => {
+                    if self.lineage().settle(&link, &seen, comparison) {
+                        return Ok(link);
+                    }
                 }
+                Outcome::Answered(_) => return Err(Error::unexpected_answer()),
+                Outcome::Again(retry) => retry.wait(deadline)?,
+                Outcome::Lost(reason) => deadline.retry(&reason)?,
+                Outcome::Failed(error) => return Err(error),
             }
         }
+    }
+
+    fn compare(
+        &mut self,
+        link: &Arc<Link>,
+        seen: &[transaction::Snapshot],
+        deadline: &mut Deadline,
+    ) -> Outcome<Answer> {
+        let request = Request::Compare(self.route.id, seen.into());
+        if request.oldest_server() <= link.version {
+            if !seen.is_empty() {
+                let call = self.send_over(link.clone(), &request);
+                return self.finish(call, deadline);
+            }
+            // Every history has that much, so there is no answer to wait for.
+            self.traffic.bytes_sent += link.send(frame::ONE_WAY, &request).unwrap_or(0) as u64;
+        }
+        // An owner of version 4 can't be asked. It still refuses a client that is ahead of it.
+        Outcome::Answered(Answer::Compared(Comparison::Continues))
     }
 
     fn wait_any(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome<Answer>> {
@@ -475,6 +513,9 @@ impl Remote {
         };
         self.traffic.bytes_received += frame.length as u64;
         Some(match frame.message {
+            Ok(Answer::Transaction(answer)) if !self.lineage().accept(&call.link, answer.snapshot()) => {
+                Outcome::Lost(Refusal::NotOwner.to_string())
+            }
             Ok(answer) => Outcome::Answered(answer),
             Err(Refusal::NoRoom) => Outcome::Again(Retry::NoRoom),
             Err(Refusal::Overloaded) => Outcome::Again(Retry::Overloaded),
@@ -484,6 +525,7 @@ impl Remote {
                 Outcome::Again(Retry::Outage(reason))
             }
             Err(refusal @ Refusal::NotOwner) => {
+                self.lineage().doubt(&call.link);
                 self.route.disown(&call.link);
                 Outcome::Again(Retry::Outage(refusal.to_string()))
             }
@@ -521,6 +563,7 @@ mod tests {
     use super::*;
     use crate::Settings;
     use crate::net::Credentials;
+    use crate::net::meeting::welcome;
 
     /// The address of a server that sends `greeting`, and has one response to everything, or none.
     fn serve(greeting: Vec<u8>, response: Option<Response>) -> String {
@@ -546,7 +589,12 @@ mod tests {
         let owner = servers[0].clone();
         let credentials = Credentials::new(&Settings::new(&owner)).unwrap();
         let network = Network::new(servers, credentials, Duration::from_secs(120));
-        let route = Route::new("shop".parse().unwrap(), DatabaseId(1), true, Destination::Owner(owner));
+        let route = Route::new(
+            "shop".parse().unwrap(),
+            network.lineage(DatabaseId(1)),
+            true,
+            Destination::Owner(owner),
+        );
         Remote::new(network.clone(), Arc::new(route), network.handle())
     }
 
@@ -558,9 +606,9 @@ mod tests {
     #[test]
     fn a_slow_owner_is_waited_for_while_its_link_lasts_if_the_token_has_ended() {
         let denial: Response = Err(Refusal::Denied("the token has expired".into()));
-        let warning = [&frame::GREETING[..], &frame::encode(frame::ONE_WAY, &denial).unwrap()].concat();
+        let warning = [&welcome()[..], &frame::encode(frame::ONE_WAY, &denial).unwrap()].concat();
         let wait = |greeting: &[u8]| {
-            let other = serve(frame::GREETING.into(), Some(denial.clone()));
+            let other = serve(welcome(), Some(denial.clone()));
             let mut remote = line_among(vec![serve(greeting.into(), None), other]);
             let mut deadline = remote.network.deadline();
             let mut call = remote.send(&transaction::Request::Renew, &mut deadline).unwrap();
@@ -573,28 +621,32 @@ mod tests {
             }
         };
         thread::scope(|scope| {
-            scope.spawn(|| wait(&frame::GREETING));
+            scope.spawn(|| wait(&welcome()));
             wait(&warning);
         });
     }
 
     #[test]
-    fn a_new_request_gets_a_link_only_to_an_owner_that_understands_it() {
-        let link =
-            |remote: &Remote, version| remote.link_for(version, &mut remote.network.deadline()).map(drop);
-        let (old, new) = (line_to(&greeting_of(ProtocolVersion::V4)), line_to(&frame::GREETING));
-        assert!(link(&old, ProtocolVersion::V5).unwrap_err().to_string().contains("older release"));
-        assert_eq!(link(&old, ProtocolVersion::V4), Ok(()));
-        assert_eq!(link(&new, ProtocolVersion::V5), Ok(()));
+    fn a_new_request_is_sent_only_to_an_owner_that_understands_it() {
+        let send = |remote: &mut Remote, request: Request<&transaction::Request>| {
+            remote.send_any(&request, &mut remote.network.deadline()).map(drop)
+        };
+        let (mut old, mut new) = (line_to(&greeting_of(ProtocolVersion::V4)), line_to(&welcome()));
+        let compare = || Request::Compare(DatabaseId(1), Vec::new());
+        assert!(send(&mut old, compare()).unwrap_err().to_string().contains("older release"));
+        assert_eq!(send(&mut old, Request::Probe(None)), Ok(()));
+        assert_eq!(send(&mut new, compare()), Ok(()));
         assert_eq!([old.version(), new.version()], [ProtocolVersion::V4, ProtocolVersion::CURRENT]);
     }
 
     #[test]
-    fn no_answer_is_taken_from_a_server_before_version_4() {
-        for greeting in [frame::MAGIC.to_vec(), greeting_of(ProtocolVersion::V3)] {
-            let mut remote = line_to(&greeting);
-            let outcome = remote.ask_once(&transaction::Request::Renew, &mut remote.network.deadline());
-            assert!(matches!(outcome, Outcome::Lost(why) if why.ends_with("version 4; upgrade it")));
+    fn no_link_is_made_to_a_server_before_version_4() {
+        let unnamed = [&frame::MAGIC[..], &frame::encode(1, &Response::Ok(Answer::Done)).unwrap()].concat();
+        for greeting in [unnamed, greeting_of(ProtocolVersion::V3)] {
+            let network = line_to(&greeting).network;
+            assert!(
+                network.link(&network.any_server()).is_err_and(|why| why.ends_with("version 4; upgrade it"))
+            );
         }
     }
 

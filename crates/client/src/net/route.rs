@@ -7,13 +7,14 @@ use pagefold_protocol::admin::{self, Cluster, Destination};
 use pagefold_protocol::{Answer, Name, Request, frame};
 
 use super::link::Link;
-use super::{Deadline, Network};
+use super::{Deadline, Lineage, Network};
 use crate::{Error, lock};
 
 /// Where one database is, as far as this process knows.
 pub struct Route {
     pub name: Name,
     pub id: DatabaseId,
+    pub lineage: Arc<Lineage>,
     /// Whether the token allows writing.
     pub writable: bool,
     step: Mutex<Step>,
@@ -29,13 +30,13 @@ enum Step {
 }
 
 impl Route {
-    pub fn new(name: Name, id: DatabaseId, writable: bool, destination: Destination) -> Self {
-        Self { name, id, writable, step: Mutex::new(Step::Follow(destination)) }
+    pub fn new(name: Name, lineage: Arc<Lineage>, writable: bool, destination: Destination) -> Self {
+        Self { name, id: lineage.database, lineage, writable, step: Mutex::new(Step::Follow(destination)) }
     }
 
-    /// A route to the same database that has yet to be found.
-    pub fn afresh(&self) -> Self {
-        Self { name: self.name.clone(), step: Mutex::new(Step::Ask(None)), ..*self }
+    /// A route to the same database that has yet to be found, for a forked child.
+    pub fn afresh(&self, lineage: Arc<Lineage>) -> Self {
+        Self { name: self.name.clone(), lineage, step: Mutex::new(Step::Ask(None)), ..*self }
     }
 
     /// The link to the owner, if there is one already.
@@ -55,11 +56,6 @@ impl Route {
             let step = lock(&self.step).clone();
             let mut ask = |server: &str, chosen| self.ask(network, server, chosen, deadline, || ());
             let next = match step {
-                // A proxy accepts connections for a server that has died, and then closes them.
-                Step::Use(broken) if broken.version().is_none() => {
-                    network.suspect(&broken.address);
-                    Err(format!("{} closes connections without an answer", broken.address))
-                }
                 Step::Use(broken) => network.link(&broken.address).map(Step::Use),
                 Step::Follow(Destination::Owner(owner)) => network.link(&owner).map(Step::Use),
                 Step::Follow(Destination::Candidate(server)) => ask(&server, true)?.map(Step::Follow),
@@ -101,11 +97,11 @@ impl Route {
             return true;
         }
         let server = network.any_server();
-        if server == link.address {
+        if link.leads_to(&server) {
             return false;
         }
         match self.ask(network, &server, false, &mut network.deadline(), meanwhile) {
-            Ok(Ok(Destination::Owner(owner))) if owner == link.address => return false,
+            Ok(Ok(Destination::Owner(owner))) if link.leads_to(&owner) => return false,
             Ok(Ok(destination)) => self.leave(link, Step::Follow(destination)),
             // With a token that has ended, only this link can still tell what became of a commit.
             Ok(Err(_)) | Err(Error::Denied(_)) => return false,

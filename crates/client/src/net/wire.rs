@@ -1,4 +1,4 @@
-//! A socket to a server, with or without TLS, on which a token has been shown.
+//! A socket to a server, with or without TLS.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream, ToSocketAddrs};
@@ -79,18 +79,17 @@ pub struct Wire {
 }
 
 impl Wire {
-    /// Connects, and returns the decoder to read with. A handshake that is slow is left in `unfinished`, and the next
+    /// Connects. A handshake that is slow is left in `unfinished`, and the next
     /// call goes on with it. To start again would cost the server as much again, and lose the place in its line.
     pub fn open(
         address: &str,
         credentials: &Credentials,
         unfinished: &mut Option<Handshake>,
-    ) -> io::Result<(Self, Decoder)> {
+    ) -> io::Result<Self> {
         let handshake = match unfinished.take().filter(|it| it.began.elapsed() < LONGEST_HANDSHAKE) {
             Some(handshake) => handshake,
             None => Handshake::start(address)?,
         };
-        let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
         let (handshake, is_done) = match (credentials.trust.clone(), address.to_owned()) {
             (Some(trust), address) => stack::with_room(move || handshake.go_on(&trust, &address))?,
             (None, _) => (handshake, true),
@@ -100,19 +99,14 @@ impl Wire {
             return Err(io::Error::other("the server is slow to shake hands"));
         }
         let (socket, session) = (handshake.socket, handshake.session.map(Mutex::new));
-        let (wire, mut decoder) = (Self { socket, session, writing: Mutex::new(()) }, Decoder::default());
-        wire.write(&frame::GREETING, &|| false)?;
-        if let Some(token) = &credentials.token {
-            // If the URL says no TLS by mistake, the server's greeting says so before the token is exposed.
-            while wire.session.is_none() && !decoder.is_greeted().map_err(io::Error::other)? {
-                if !wire.read(&mut decoder)? && Instant::now() > deadline {
-                    return Err(ErrorKind::TimedOut.into());
-                }
-            }
-            let request = <Request>::Authenticate(token.clone());
-            wire.write(&frame::encode(frame::ONE_WAY, &request).map_err(io::Error::other)?, &|| false)?;
-        }
-        Ok((wire, decoder))
+        Ok(Self { socket, session, writing: Mutex::new(()) })
+    }
+
+    /// Call it only once the server has answered. If the URL says no TLS by mistake, that keeps the token from being exposed.
+    pub fn show_token(&self, credentials: &Credentials) -> io::Result<()> {
+        let Some(token) = &credentials.token else { return Ok(()) };
+        let request = <Request>::Authenticate(token.clone());
+        self.write(&frame::encode(frame::ONE_WAY, &request).map_err(io::Error::other)?, &|| false)
     }
 
     /// Whenever the server takes no bytes for a while, this asks `is_replaced`, which must not wait for anything.

@@ -6,6 +6,7 @@
 //! | `tally/<scope>` | the first group | how many databases a token's scope has |
 //! | `sign/<name>` | the group, after the first, that the name picks | the database's id, again |
 //! | `member/<hash>` | the server's home group | a server's address and load |
+//! | `run/<hash>` | every group | the last starts of the server with an address; see `identity` |
 //! | `group/<number>` | the first group | where a group is |
 //! | `clock` | the first group | a time that has certainly come |
 //! | `action/<time>-<nonce>` | the first group | an entry of the log of admins' actions, until it is archived |

@@ -29,6 +29,7 @@ use self::unauthenticated::{UnauthenticatedPeer, UnauthenticatedPeers};
 use crate::authorization::Security;
 use crate::budget::Charge;
 use crate::groups::WATCHING;
+use crate::identity::Run;
 use crate::node::{ClientSession, Node};
 use crate::overload::AdmissionQueue;
 use crate::reply::Peer;
@@ -136,6 +137,7 @@ async fn serve(
         charge,
         large_frame: None,
         client_session,
+        run: &node.run,
         outbox: &outbox,
         reactor,
         tenant,
@@ -196,6 +198,7 @@ struct Inbox<'a> {
     /// For the part of the decoder's buffer that an idle one lacks.
     large_frame: Option<Charge>,
     client_session: ClientSession,
+    run: &'a Run,
     outbox: &'a Outbox,
     reactor: usize,
     /// Whose time it uses. It follows the session's authorization.
@@ -370,6 +373,10 @@ impl Inbox<'_> {
             handled = self.handle_one();
         }
         slice.end().await;
+        if let Some(introduction) = self.decoder.take_introduction() {
+            // Its client sends nothing until it has the answer.
+            send_unasked(self.outbox, true, &Ok(Answer::Identity(self.run.answer(introduction).await)));
+        }
         handled.map(|_| was_any).map_err(io::Error::other)
     }
 

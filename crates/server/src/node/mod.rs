@@ -1,5 +1,6 @@
 //! A page server without its sockets: its parts, put together, and its chores.
 
+mod continuity;
 mod gaps;
 mod recent_changes;
 mod session;
@@ -25,6 +26,7 @@ use crate::actions::Actions;
 use crate::catalog::Catalog;
 use crate::groups::{Group, Groups};
 use crate::heartbeat::Heartbeat;
+use crate::identity::Run;
 use crate::keys::{Marker, Upgrade};
 use crate::marks::Marked;
 use crate::members::{HEARTBEAT, Members};
@@ -48,6 +50,7 @@ pub struct Node {
     pub address: String,
     /// The address of the supervisor that started this server, if one did.
     pub supervisor: Option<String>,
+    pub run: Run,
     pub groups: Arc<Groups>,
     /// Says whether this release's new records and features may be used.
     pub upgrade: Upgrade,
@@ -119,6 +122,7 @@ impl Node {
             handovers: Handovers::new(planner.clone(), owners.clone(), archive.clone()),
             standbys: Standbys::new(planner.clone(), owners.clone(), archive.clone()).into(),
             backups: Backups::new(groups.clone(), clock.clone()),
+            run: Run::new(address.clone(), groups.clone(), members.home.clone()),
             actions: Actions::new(groups.clone(), packs, clock.clone()),
             address,
             supervisor,
@@ -155,6 +159,7 @@ impl Node {
     /// What this server is doing, in words, or what is wrong with it.
     pub fn describe(&self) -> Result<String, Refusal> {
         self.owners.accepting()?;
+        self.run.health()?;
         self.groups
             .all()
             .iter()

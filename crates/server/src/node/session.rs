@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
 use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::frame::Frame;
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Node;
+use super::continuity::Compared;
 use crate::authorization::{Authorization, Requester, Security, allow};
 use crate::chores::{Kind, LineId};
 use crate::overload::{AdmissionQueue, Arrival};
@@ -47,6 +49,7 @@ pub struct ClientSession {
     admission_queue: Arc<AdmissionQueue>,
     /// The owners that it has used. Looking here first keeps the node's table off a transaction's path.
     owner_entries: Arc<Mutex<OwnerEntries>>,
+    compared: Arc<Compared>,
     /// Whether the client has closed the connection in good order, as its kernel does when it dies.
     pub has_closed: bool,
     /// When the owners are next to hear that a long request is still coming.
@@ -69,6 +72,7 @@ impl ClientSession {
             peer,
             admission_queue,
             owner_entries: Arc::default(),
+            compared: Arc::default(),
             has_closed: false,
             next_progress: Instant::now(),
         }
@@ -105,6 +109,7 @@ impl ClientSession {
                 let fitness = self.probe(database, length, &mut reply);
                 reply.send(fitness.map(|()| Answer::Done));
             }
+            Request::Compare(database, seen) => self.compare(database, seen, length, reply),
             Request::Manage(database, request) => self.manage(database, request, length, reply),
             Request::Cluster(request) => self.answer(request, length, reply),
         }
@@ -118,7 +123,7 @@ impl ClientSession {
         length: usize,
         mut reply: Reply,
     ) {
-        let Some(entry) = self.owner_entry(database) else {
+        let Some(entry) = self.compared_entry(database, reply.version) else {
             let refusal = self.not_owned(database, &mut reply);
             return reply.refuse(refusal);
         };
@@ -157,7 +162,9 @@ impl ClientSession {
         length: usize,
         reply: &mut Reply,
     ) -> Result<(), Refusal> {
-        let Some(entry) = self.owner_entry(database) else { return Err(self.not_owned(database, reply)) };
+        let Some(entry) = self.compared_entry(database, reply.version) else {
+            return Err(self.not_owned(database, reply));
+        };
         self.admit(Some(&entry.owner), None, Profile::AT_ONCE.at(snapshot), length, reply)?;
         entry
             .owner
@@ -165,6 +172,37 @@ impl ClientSession {
             .pin_snapshot(Caller { peer: self.id, handle }, snapshot, &self.authorization.budget)
             // An owner whose clients only read old snapshots must still find out if it is deposed.
             .and(entry.owner.lease().check())
+    }
+
+    fn compare(
+        &mut self,
+        database: DatabaseId,
+        seen: Vec<transaction::Snapshot>,
+        length: usize,
+        mut reply: Reply,
+    ) {
+        let Some(entry) = self.owner_entry(database) else {
+            let refusal = self.not_owned(database, &mut reply);
+            return reply.refuse(refusal);
+        };
+        let profile =
+            seen.iter().map(|it| it.version).min().map_or(Profile::AT_ONCE, |it| Profile::AT_ONCE.at(it));
+        let (compared, owner) = (self.compared.clone(), entry.owner.clone());
+        if let Err(refusal) = self.admit(Some(&owner), None, profile, length, &mut reply) {
+            return reply.refuse(refusal);
+        }
+        // As a rule it takes no I/O, and a holder that is reclaiming its lock must not wait for room or behind chores.
+        if let Some(comparison) = compared.compare(&owner, &seen).now_or_never() {
+            return reply.send(comparison.map(Answer::Compared));
+        }
+        let profile =
+            Profile { bytes: WAITING_BYTES + size_of_val(&seen[..]), wait: Wait::ForData, ..profile };
+        match self.admit(Some(&owner), None, profile, length, &mut reply) {
+            Ok(()) => self.start_chore((Kind::Other, self.group_of(database)), reply, async move |_, _| {
+                compared.compare(&owner, &seen).await.map(Answer::Compared)
+            }),
+            Err(refusal) => reply.refuse(refusal),
+        }
     }
 
     fn probe(
@@ -378,6 +416,12 @@ impl ClientSession {
             reply.charge = Some(budget.charge_for(bytes, is_holder).ok_or(Refusal::NoRoom)?);
         }
         Ok(())
+    }
+
+    /// The same as [`Self::owner_entry`], unless the client has yet to compare what it has seen with that owner.
+    fn compared_entry(&mut self, database: DatabaseId, version: ProtocolVersion) -> Option<Arc<OwnerEntry>> {
+        let entry = self.owner_entry(database)?;
+        (version < ProtocolVersion::V5 || self.compared.allows(database, &entry.owner)).then_some(entry)
     }
 
     fn owner_entry(&mut self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {

@@ -214,8 +214,9 @@ impl Node {
         suspects: &[String],
     ) -> Result<Verdict, Refusal> {
         let is_refusing = || (self.groups.host().is_refusing)(holder.clone());
-        let is_over = if *holder == self.address {
-            // Under our own address and another lease, it was ours before a restart.
+        let is_over = if *holder == self.address || group.records.is_exclusive() {
+            // Under our own address and another lease, it was ours before a restart. So it was in a store that nobody
+            // else can open, or else its holder has the original of which this is a copy.
             group.leases.outlive_own(lease).await?
         } else if !suspects.contains(holder) {
             group.leases.is_over(lease).await?

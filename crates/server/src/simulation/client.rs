@@ -16,6 +16,7 @@ use pagefold_format::{
     CommitId, DatabaseId, Delta, Epoch, Page, PageNo, PageSize, Timestamp, Version, record,
 };
 use pagefold_protocol::admin::{self, Cluster, Destination, Manage};
+use pagefold_protocol::identity::Comparison;
 use pagefold_protocol::rows::{RangeRead, Rows};
 use pagefold_protocol::transaction::{self, Commit, Footprint, WriterHints};
 use pagefold_protocol::{Answer, At, Handle, Refusal, Request, Response, frame};
@@ -55,6 +56,8 @@ struct Client {
     server: usize,
     link: Option<Link>,
     suspects: Vec<String>,
+    /// The last commit that it was told of.
+    seen: Option<transaction::Snapshot>,
 }
 
 /// A connection. A client waits for one answer at a time, and hangs up if it does not come.
@@ -72,7 +75,15 @@ impl Peer for UnboundedSender<Vec<u8>> {
 
 impl Client {
     fn new(number: usize, world: Arc<World>) -> Self {
-        Self { number, world, database: DatabaseId(0), server: 0, link: None, suspects: Vec::new() }
+        Self {
+            number,
+            world,
+            database: DatabaseId(0),
+            server: 0,
+            link: None,
+            suspects: Vec::new(),
+            seen: None,
+        }
     }
 
     fn note<T>(&self, note: impl FnOnce(&mut Database) -> T) -> T {
@@ -283,9 +294,17 @@ impl Client {
             let (Destination::Owner(server) | Destination::Candidate(server)) = &directions.destination;
             (self.server, chosen) = (server.parse().unwrap(), true);
             if let Destination::Owner(_) = directions.destination {
-                return self.suspects.clear();
+                self.suspects.clear();
+                return self.compare().await;
             }
         }
+    }
+
+    /// If this fails, the next step is refused or goes unchecked, and so the promises do not rest on it.
+    async fn compare(&mut self) {
+        let answer = self.send(Request::Compare(self.database, self.seen.into_iter().collect())).await;
+        let has_diverged = matches!(answer, Some(Ok(Answer::Compared(Comparison::Diverged(_)))));
+        assert!(!has_diverged, "no forks: an owner lacks what a client has seen");
     }
 
     fn suspect(&mut self) {
@@ -323,7 +342,11 @@ impl Client {
         let mut decoder = frame::Decoder::default();
         decoder.space()[..frame.len()].copy_from_slice(&frame);
         decoder.filled(frame.len());
-        decoder.frame().unwrap().map(|frame| frame.message)
+        let response: Response = decoder.frame().unwrap()?.message;
+        if let Ok(Answer::Transaction(answer)) = &response {
+            self.seen = answer.snapshot().or(self.seen);
+        }
+        Some(response)
     }
 }
 

@@ -1,0 +1,87 @@
+//! The first exchange on a new socket, in which the server says who it is.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use pagefold_protocol::frame::{self, Decoder, FrameError};
+use pagefold_protocol::identity::{Identity, Introduction};
+use pagefold_protocol::{Answer, ProtocolVersion, Response};
+
+use super::wire::Wire;
+
+/// How long a caller waits for the answer at a time, before it may turn to another server.
+const WAIT: Duration = Duration::from_millis(400);
+/// TCP retransmits ever more rarely, so after a partition a new connection is quicker than an older one than this.
+const LONGEST: Duration = Duration::from_secs(5);
+
+/// A socket on which the client has introduced itself, and has said nothing else.
+pub struct Meeting {
+    pub wire: Wire,
+    pub decoder: Decoder,
+    pub shown: Introduction,
+    /// The answer. A server before version 5 gives none.
+    pub identity: Option<Identity>,
+    began: Instant,
+}
+
+impl Meeting {
+    pub fn start(wire: Wire, shown: Introduction) -> io::Result<Self> {
+        wire.write(&frame::greeting_with(&shown), &|| false)?;
+        Ok(Self { wire, decoder: Decoder::default(), shown, identity: None, began: Instant::now() })
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.began.elapsed() > LONGEST
+    }
+
+    /// Goes on for a while, and says whether the server has said all that it will.
+    pub fn go_on(&mut self) -> io::Result<bool> {
+        let until = Instant::now() + WAIT;
+        loop {
+            let has_heard = self.wire.read(&mut self.decoder)?;
+            if self.take_answer().map_err(io::Error::other)? {
+                return Ok(true);
+            }
+            if Instant::now() > until && (!has_heard || self.is_overdue()) {
+                return Ok(false);
+            }
+        }
+    }
+
+    fn take_answer(&mut self) -> Result<bool, FrameError> {
+        loop {
+            let frame = self.decoder.frame::<Response>()?;
+            match (self.decoder.version(), frame.map(|frame| frame.message)) {
+                (None, _) => return Ok(false),
+                (Some(version), _)
+                    if version < ProtocolVersion::OLDEST || !self.decoder.has_named_version() =>
+                {
+                    return Err(FrameError::OldServer);
+                }
+                (Some(version), _) if version < ProtocolVersion::V5 => return Ok(true),
+                (_, None) => return Ok(false),
+                (_, Some(Ok(Answer::Identity(identity)))) => {
+                    self.identity = Some(identity);
+                    return Ok(true);
+                }
+                // A sign of life.
+                (_, Some(_)) => {}
+            }
+        }
+    }
+}
+
+/// All that a server of the cluster says in a meeting.
+#[cfg(test)]
+pub fn welcome() -> Vec<u8> {
+    let server = pagefold_protocol::identity::ServerId { position: 0, run: 0 };
+    let identity = Identity {
+        server,
+        address: "elsewhere".into(),
+        is_alone: false,
+        admits_nameless: false,
+        knows_any: Ok(true),
+    };
+    [&frame::GREETING[..], &frame::encode(frame::ONE_WAY, &Response::Ok(Answer::Identity(identity))).unwrap()]
+        .concat()
+}

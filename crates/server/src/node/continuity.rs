@@ -1,0 +1,61 @@
+//! Holding what a client has seen of a database against its history. See [`pagefold_protocol::identity`].
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use pagefold_format::DatabaseId;
+use pagefold_history::{Error, History};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::identity::Comparison;
+use pagefold_protocol::transaction::Snapshot;
+use parking_lot::Mutex;
+
+use crate::owner::Owner;
+use crate::refusal;
+
+/// A process names one commit, and one more for each inherited connection that is just starting to use it.
+const MOST_SEEN: usize = 256;
+
+/// The owner with which one connection has compared each database, or else first used it. A database can leave this server
+/// and come back with another history, while the connection stays.
+#[derive(Default)]
+pub struct Compared(Mutex<BTreeMap<DatabaseId, Weak<Owner>>>);
+
+impl Compared {
+    /// False if the client has yet to compare what it has seen with this owner.
+    pub fn allows(&self, database: DatabaseId, owner: &Arc<Owner>) -> bool {
+        self.0.lock().entry(database).or_insert_with(|| Arc::downgrade(owner)).as_ptr() == Arc::as_ptr(owner)
+    }
+
+    /// Lets the client use this owner, unless it has seen another history.
+    pub async fn compare(&self, owner: &Arc<Owner>, seen: &[Snapshot]) -> Result<Comparison, Refusal> {
+        if seen.len() > MOST_SEEN {
+            return Err(Refusal::Invalid(format!(
+                "no more than {MOST_SEEN} commits can be compared at once"
+            )));
+        }
+        let mut worst = Comparison::Continues;
+        for snapshot in seen {
+            worst = worst.max(compare(owner.history(), snapshot).await.map_err(refusal::of)?);
+        }
+        if !matches!(worst, Comparison::Diverged(_)) {
+            self.0.lock().insert(owner.ownership().listing.id, Arc::downgrade(owner));
+        }
+        Ok(worst)
+    }
+}
+
+/// Two histories never give one version the same time, down to the microsecond.
+async fn compare(history: &History, seen: &Snapshot) -> Result<Comparison, Error> {
+    if seen.version > history.head().version {
+        // An owner that has been deposed is behind too, and this fails for it.
+        history.logged().await?;
+        return Ok(Comparison::Diverged(seen.version));
+    }
+    match history.versions().commit(seen.version).await {
+        Ok(commit) if (commit.time, commit.shape) == (seen.time, seen.shape) => Ok(Comparison::Continues),
+        Ok(_) => Ok(Comparison::Diverged(seen.version)),
+        Err(Error::OutOfRange(_) | Error::Damaged(_)) => Ok(Comparison::Forgotten(seen.version)),
+        Err(error) => Err(error),
+    }
+}
