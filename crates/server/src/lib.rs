@@ -41,6 +41,7 @@ mod sight;
 #[cfg(test)]
 mod simulation;
 mod single_flight;
+mod sizes;
 mod tenant;
 mod throttle;
 mod trusted_clock;

@@ -32,7 +32,9 @@ impl Gaps {
     /// many such pages, no file may grow into a wide gap.
     pub fn restrict(&self, limits: Limits, owner: &Owner, footprint: Option<&Footprint>) -> Limits {
         if self.0.load(Relaxed) < MOST_IN_WIDE_GAPS {
-            if let Some(growth) = footprint.map(|it| owner.growth(it).into()).filter(|it| *it > SMALL_GAP) {
+            if let Some(growth) =
+                footprint.map(|it| owner.sizes().growth(it).into()).filter(|it| *it > SMALL_GAP)
+            {
                 self.0.fetch_add(growth, Relaxed);
             }
             return limits;

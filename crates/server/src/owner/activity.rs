@@ -1,9 +1,8 @@
 //! What an owner tells an operator about its database.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
-use pagefold_format::{PageNo, Version, schema};
+use pagefold_format::{PageNo, schema};
 use pagefold_protocol::admin::Activity;
 use pagefold_protocol::fallbacks::{StatementCounts, ValidationReport};
 use pagefold_protocol::rows::{MaxRowid, Rows};
@@ -12,8 +11,6 @@ use super::Owner;
 
 /// How many trees are reported one by one. The totals count all.
 const MOST_TREES: usize = 16;
-/// After this many of a schema's pages, other requests get a turn.
-const PAGES_AT_ONCE: usize = 16;
 
 /// The most tables with AUTOINCREMENT that are remembered.
 const MOST_AUTOINCREMENT_TABLES: usize = 256;
@@ -94,31 +91,12 @@ impl Owner {
         let mut trees = self.state.lock().sequencer.report();
         trees.sort_by_key(|tree| Reverse((tree.waited, tree.conflicts)));
         trees.truncate(MOST_TREES);
-        let mut names = self.name_trees(trees.iter().map(|tree| tree.root).collect(), activity.version).await;
+        let mut names =
+            self.reader.name_trees(trees.iter().map(|tree| tree.root).collect(), activity.version).await;
         for tree in trees {
             let name = names.remove(&tree.root).or_else(|| schema::describe(tree.root, |_| None));
             activity.trees.push((name.unwrap_or_else(|| format!("the tree at page {}", tree.root.0)), tree));
         }
         activity
-    }
-
-    /// Those of the trees that the schema has, in words. A client wrote the schema, and it may be any bytes.
-    async fn name_trees(&self, mut roots: Vec<PageNo>, version: Version) -> BTreeMap<PageNo, String> {
-        let (mut walk, mut names) = (schema::Walk::default(), BTreeMap::new());
-        while !roots.is_empty() {
-            let numbers: Vec<_> = std::iter::from_fn(|| walk.next_page()).take(PAGES_AT_ONCE).collect();
-            if numbers.is_empty() {
-                break;
-            }
-            for (number, page) in self.reader.read_some(numbers, version).await.into_iter().flatten() {
-                for entry in walk.visit(number, &page.content) {
-                    if let Some(at) = roots.iter().position(|root| *root == entry.root) {
-                        names.insert(roots.swap_remove(at), entry.to_string());
-                    }
-                }
-            }
-            tokio::task::yield_now().await;
-        }
-        names
     }
 }

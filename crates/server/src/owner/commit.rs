@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagefold_format::{CommitId, Epoch, Page, PageNo, PageSet, Version};
-use pagefold_history::{Change, Commit, Record};
+use pagefold_history::{Change, Commit, History, Record};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, Changes, Snapshot};
 use pagefold_sequencer::{Effects, Request, Rewrite};
 use pagefold_store::{MAX_WRITE_BYTES, Write};
 
-use super::turns::{Cargo, Waiter, now};
+use super::turns::now;
+use super::waiter::{Cargo, Waiter};
 use super::{Owner, State};
 use crate::log::{Fate, Urgency};
 use crate::monitor;
@@ -93,18 +94,18 @@ impl PendingCommits {
     }
 }
 
-impl Owner {
+impl State {
     /// Puts a commit that has just been ordered in line for the log.
     pub(super) fn enqueue(
-        &self,
-        state: &mut State,
+        &mut self,
+        history: &History,
         effects: Effects,
         Cargo { id, staged, form }: Cargo,
         waiter: Waiter,
     ) {
         let Effects { version, shape, checksum, writes, freed, repairs } = effects;
         monitor::count(&repairs);
-        form.count_in(&mut state.validation);
+        form.count_in(&mut self.validation);
         let (mut changes, mut images) = (Vec::with_capacity(writes.len()), Vec::with_capacity(writes.len()));
         for Rewrite { number, before, after, delta } in writes {
             changes
@@ -112,10 +113,10 @@ impl Owner {
             images.push((number, after));
         }
         match &staged {
-            Some(staged) => state.unsaved_uploads.note_saved(staged, shape.page_size),
+            Some(staged) => self.unsaved_uploads.note_saved(staged, shape.page_size),
             None => changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free))),
         }
-        let commit = Commit { version, time: self.history.stamp(version), id, shape, checksum };
+        let commit = Commit { version, time: history.stamp(version), id, shape, checksum };
         let author = waiter.reply.author.clone();
         let receipt = Receipt {
             id,
@@ -124,10 +125,12 @@ impl Owner {
             altered: repairs.altered,
             askers: vec![(waiter.reply, waiter.seen)],
         };
-        state.unsaved.records.push_back((Record { commit, changes, staged, author }, images));
-        state.unsaved.receipts.push_back(receipt);
+        self.unsaved.records.push_back((Record { commit, changes, staged, author }, images));
+        self.unsaved.receipts.push_back(receipt);
     }
+}
 
+impl Owner {
     /// All that has been ordered since the last batch, within reason.
     pub fn next_batch(self: Arc<Self>) -> Option<Batch> {
         let mut state = self.state.lock();

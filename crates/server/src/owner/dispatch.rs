@@ -5,7 +5,8 @@ use std::sync::Arc;
 use pagefold_protocol::At;
 
 use super::Owner;
-use super::turns::{Waiter, WaitingStatement, now};
+use super::turns::now;
+use super::waiter::{Waiter, WaitingStatement};
 use crate::limits::Limits;
 use crate::reply::{Caller, Reply};
 use crate::request::{CommitStep, Notice, Read, Step, Turn};

@@ -24,8 +24,9 @@ use pagefold_protocol::transaction::{AbortReason, Answer, HeldLock, LockName, SU
 use pagefold_protocol::{Handle, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
+use super::delivery::MOST_LOADS;
 use super::past_rows::finds_use;
-use super::turns::{InMemory, MOST_LOADS, moving, now};
+use super::turns::{InMemory, moving, now};
 use super::{Owner, Phase, State};
 use crate::reply::Caller;
 use crate::throttle::Throttle;
@@ -320,107 +321,6 @@ impl Owner {
         Ok(true)
     }
 
-    /// Gives a caller the predicate lock that it had from the last owner, if its statement is still valid.
-    pub(super) async fn restore_predicate_lock(
-        &self,
-        caller: Caller,
-        mut wanted: Box<PredicateLock>,
-        claim: EarlierLock,
-        throttle: Option<Arc<Throttle>>,
-    ) -> Result<Answer, Refusal> {
-        if self.may_reuse_ids(caller, &wanted, claim).await {
-            return Ok(Answer::Lost(AbortReason::NoTurn));
-        }
-        // Nobody commits during the grace period.
-        let head = self.history.head().version;
-        let load = async |page| {
-            // A claim that is refused comes again with each heartbeat, and then finds its pages in memory.
-            if self.history.versions().cached(page, head).is_none() {
-                self.state.lock().lock_recovery.extend_grace_for_claim(now());
-            }
-            self.history.versions().read(page, head).await.map_err(|error| self.failed(error))
-        };
-        // It has read no other page as a page, and this owner may not know what has changed since its snapshot.
-        if load(PageNo::FIRST).await?.is_some_and(|first| first.written <= wanted.snapshot) {
-            wanted.snapshot = head;
-        }
-        for _ in 0..MOST_LOADS {
-            match self.try_to_restore(caller, &wanted, claim, throttle.clone())? {
-                Ok(()) => return Ok(Answer::PredicateLocked),
-                Err(Rejection::Missing(page)) => drop(load(page).await?),
-                Err(_) => break,
-            }
-        }
-        Ok(Answer::Lost(AbortReason::NoTurn))
-    }
-
-    /// Whether a claim's loose `AUTOINCREMENT` ids may have been another row's. All else is checked anew, but one that has
-    /// been deleted leaves no trace in the newest version. The last owner's clock may have been wrong, and the history may
-    /// not show every such row, so both are asked.
-    async fn may_reuse_ids(&self, caller: Caller, wanted: &PredicateLock, claim: EarlierLock) -> bool {
-        let must_be_unused = |it: &MaxRowid| match it {
-            MaxRowid::Loose(counter, ids) => Some((counter.sequence.clone()?, *ids)),
-            _ => None,
-        };
-        let allocations: Vec<_> = wanted.rows.max_rowids.iter().filter_map(must_be_unused).collect();
-        if allocations.is_empty() || self.history.head().version <= wanted.snapshot {
-            return false;
-        }
-        claim.may_be_overtaken || self.search_history(caller, &allocations, wanted.snapshot).await
-    }
-
-    /// Whether a use of one of those ids is found after `snapshot`. The search is made once for each caller.
-    async fn search_history(
-        &self,
-        caller: Caller,
-        allocations: &[(Sequence, RowidAllocation)],
-        snapshot: Version,
-    ) -> bool {
-        let known =
-            self.state.lock().lock_recovery.grace.as_ref().and_then(|it| it.searched.get(&caller).copied());
-        if let Some(was_found) = known {
-            return was_found;
-        }
-        let leave_time = || self.state.lock().lock_recovery.extend_grace_for_claim(now());
-        let is_found = finds_use(&self.history, allocations, snapshot, leave_time).await;
-        if let Some(Grace { searched, .. }) = &mut self.state.lock().lock_recovery.grace
-            && searched.len() < MOST_INVITED
-        {
-            searched.insert(caller, is_found);
-        }
-        is_found
-    }
-
-    fn try_to_restore(
-        &self,
-        caller: Caller,
-        wanted: &PredicateLock,
-        claim: EarlierLock,
-        throttle: Option<Arc<Throttle>>,
-    ) -> Result<Result<(), Rejection>, Refusal> {
-        let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *self.serving()?;
-        let is_in_grace = lock_recovery.is_in_grace(now());
-        let Some(Grace { restored, .. }) = lock_recovery.grace.as_mut().filter(|_| is_in_grace) else {
-            return Ok(Err(Rejection::Unreservable));
-        };
-        restored.retain(|holder, _| sequencer.has_reservation(*holder));
-        loop {
-            match sequencer.restore_predicate_lock(caller.into(), wanted, &InMemory(self), now()) {
-                Ok(()) => break,
-                Err(Rejection::Reserved(other))
-                    if restored.get(&other).is_some_and(|theirs| *theirs + SURELY_HELD < claim.confirmed) =>
-                {
-                    restored.remove(&other);
-                    sequencer.end(other, None, now());
-                }
-                Err(rejection) => return Ok(Err(rejection)),
-            }
-        }
-        restored.insert(caller.into(), claim.confirmed);
-        holder_throttles.note(caller, throttle);
-        Ok(Ok(()))
-    }
-
     /// Lets the grace period run out, and starts to remove the generation if no reservation has been out for a while.
     pub(super) fn tick_lock_recovery(self: &Arc<Self>, state: &mut State) {
         // Its holders have been told to look for another owner, and may not come back before it is well again.
@@ -451,6 +351,108 @@ impl Owner {
             state.lock_recovery.generation = None;
         }
         let _ = self.history.set_lock_generation(None).await;
+    }
+}
+
+/// One caller's claim to a predicate lock from the last owner.
+pub struct Restoration<'a> {
+    pub owner: &'a Owner,
+    pub caller: Caller,
+    pub claim: EarlierLock,
+    pub throttle: Option<Arc<Throttle>>,
+}
+
+impl Restoration<'_> {
+    /// Gives the lock back, if its statement is still valid.
+    pub async fn run(&self, mut wanted: Box<PredicateLock>) -> Result<Answer, Refusal> {
+        if self.may_reuse_ids(&wanted).await {
+            return Ok(Answer::Lost(AbortReason::NoTurn));
+        }
+        // Nobody commits during the grace period.
+        let head = self.owner.history.head().version;
+        let load = async |page| {
+            // A claim that is refused comes again with each heartbeat, and then finds its pages in memory.
+            if self.owner.history.versions().cached(page, head).is_none() {
+                self.owner.state.lock().lock_recovery.extend_grace_for_claim(now());
+            }
+            self.owner.history.versions().read(page, head).await.map_err(|error| self.owner.failed(error))
+        };
+        // It has read no other page as a page, and this owner may not know what has changed since its snapshot.
+        if load(PageNo::FIRST).await?.is_some_and(|first| first.written <= wanted.snapshot) {
+            wanted.snapshot = head;
+        }
+        for _ in 0..MOST_LOADS {
+            match self.try_to_restore(&wanted)? {
+                Ok(()) => return Ok(Answer::PredicateLocked),
+                Err(Rejection::Missing(page)) => drop(load(page).await?),
+                Err(_) => break,
+            }
+        }
+        Ok(Answer::Lost(AbortReason::NoTurn))
+    }
+
+    /// Whether a claim's loose `AUTOINCREMENT` ids may have been another row's. All else is checked anew, but one that has
+    /// been deleted leaves no trace in the newest version. The last owner's clock may have been wrong, and the history may
+    /// not show every such row, so both are asked.
+    async fn may_reuse_ids(&self, wanted: &PredicateLock) -> bool {
+        let must_be_unused = |it: &MaxRowid| match it {
+            MaxRowid::Loose(counter, ids) => Some((counter.sequence.clone()?, *ids)),
+            _ => None,
+        };
+        let allocations: Vec<_> = wanted.rows.max_rowids.iter().filter_map(must_be_unused).collect();
+        if allocations.is_empty() || self.owner.history.head().version <= wanted.snapshot {
+            return false;
+        }
+        self.claim.may_be_overtaken || self.search_history(&allocations, wanted.snapshot).await
+    }
+
+    /// Whether a use of one of those ids is found after `snapshot`. The search is made once for each caller.
+    async fn search_history(&self, allocations: &[(Sequence, RowidAllocation)], snapshot: Version) -> bool {
+        let known = self
+            .owner
+            .state
+            .lock()
+            .lock_recovery
+            .grace
+            .as_ref()
+            .and_then(|it| it.searched.get(&self.caller).copied());
+        if let Some(was_found) = known {
+            return was_found;
+        }
+        let leave_time = || self.owner.state.lock().lock_recovery.extend_grace_for_claim(now());
+        let is_found = finds_use(&self.owner.history, allocations, snapshot, leave_time).await;
+        if let Some(Grace { searched, .. }) = &mut self.owner.state.lock().lock_recovery.grace
+            && searched.len() < MOST_INVITED
+        {
+            searched.insert(self.caller, is_found);
+        }
+        is_found
+    }
+
+    fn try_to_restore(&self, wanted: &PredicateLock) -> Result<Result<(), Rejection>, Refusal> {
+        let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *self.owner.serving()?;
+        let is_in_grace = lock_recovery.is_in_grace(now());
+        let Some(Grace { restored, .. }) = lock_recovery.grace.as_mut().filter(|_| is_in_grace) else {
+            return Ok(Err(Rejection::Unreservable));
+        };
+        restored.retain(|holder, _| sequencer.has_reservation(*holder));
+        loop {
+            match sequencer.restore_predicate_lock(self.caller.into(), wanted, &InMemory(self.owner), now()) {
+                Ok(()) => break,
+                Err(Rejection::Reserved(other))
+                    if restored
+                        .get(&other)
+                        .is_some_and(|theirs| *theirs + SURELY_HELD < self.claim.confirmed) =>
+                {
+                    restored.remove(&other);
+                    sequencer.end(other, None, now());
+                }
+                Err(rejection) => return Ok(Err(rejection)),
+            }
+        }
+        restored.insert(self.caller.into(), self.claim.confirmed);
+        holder_throttles.note(self.caller, self.throttle.clone());
+        Ok(Ok(()))
     }
 }
 

@@ -4,8 +4,10 @@
 //! `commit`. An owner lives for one epoch. When anything goes wrong it stops, and a new one starts from the log.
 
 mod activity;
+mod admission;
 mod commit;
-mod cost;
+mod decisions;
+mod delivery;
 mod dispatch;
 mod kept;
 mod lock_recovery;
@@ -21,6 +23,7 @@ mod tenure;
 #[cfg(test)]
 mod tests;
 mod turns;
+mod waiter;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -48,11 +51,13 @@ use self::settings::{LOOSE_IN_EVERY_TABLE, SettingsCache};
 use self::submissions::Submissions;
 use self::tenure::Tenure;
 pub use self::tenure::locate;
-use self::turns::{Cargo, Waiter, now};
+use self::turns::now;
+use self::waiter::{Cargo, Waiter};
 use crate::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
 use crate::reader::{Reader, snapshot_of};
 use crate::reply::{Caller, PeerId, Reply};
+use crate::sizes::Sizes;
 use crate::throttle::{Throttle, measure_task};
 
 /// How long an owner that is leaving waits for the writers under way.
@@ -206,6 +211,10 @@ impl Owner {
 
     pub fn reader(&self) -> &Reader {
         &self.reader
+    }
+
+    pub fn sizes(&self) -> Sizes<'_> {
+        Sizes(self.history.versions())
     }
 
     pub fn lease(&self) -> &Lease {

@@ -2,10 +2,9 @@
 //! is about the commit's own snapshot.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use pagefold_format::{Checksum, PageNo, PageSet, Shape};
-use pagefold_history::{Pressure, Staged, Stored, offload};
+use pagefold_history::{Staged, Stored, offload};
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, MaxRowid, RowidAllocation, Rows};
 use pagefold_protocol::transaction::{AbortReason, Answer, BATCH_BYTES, BATCH_PAGES, Commit};
 use pagefold_protocol::{Ids, Refusal};
@@ -13,8 +12,10 @@ use pagefold_sequencer::{Precheck, Proposal, Request, Rewrite};
 
 use super::Owner;
 use super::activity::Form;
+use super::admission::admit_commit;
 use super::lock_recovery::in_grace;
-use super::turns::{Cargo, InMemory, Waiter, log_is_full, now};
+use super::turns::{InMemory, log_is_full, now};
+use super::waiter::{Cargo, Waiter};
 use crate::limits::Limits;
 use crate::reader::behind;
 use crate::reply::{Caller, Reply};
@@ -55,7 +56,8 @@ impl Owner {
         if commit.epoch < epoch {
             return reply.answer(Answer::NotSaved(epoch));
         }
-        if let Err(complaint) = check_size(&commit, &rows).and(self.check_page_size(&commit)) {
+        if let Err(complaint) = check_size(&commit, &rows).and(check_page_size(self.history.head(), &commit))
+        {
             return reply.refuse(Refusal::Invalid(complaint.into()));
         }
         // A reservation outlasts a change of the settings, since its holder could not report a loss.
@@ -68,12 +70,12 @@ impl Owner {
             }
             return reply.answer(Answer::Lost(AbortReason::ModeLapsed(root)));
         }
-        let pause = match self.admit_commit(self.limits_for(caller, limits)) {
+        let pause = match admit_commit(&self.history, self.limits_for(caller, limits)) {
             Ok(pause) => pause,
             Err(refusal) => return reply.refuse(refusal),
         };
-        let bytes = self.unpacked_size(&commit) + self.edited_size(&rows);
-        let growth = self.growth(&commit.footprint).saturating_add(self.edited_pages(&rows));
+        let bytes = self.sizes().unpacked_size(&commit) + self.sizes().edited_size(&rows);
+        let growth = self.sizes().growth(&commit.footprint).saturating_add(self.sizes().edited_pages(&rows));
         // The room is taken when the commit is ordered. This only spares the work for one that would find none.
         let Some(room) = self.history.reserve(bytes as u64, growth, commit.batches > 0).map(|it| it.bytes())
         else {
@@ -103,47 +105,6 @@ impl Owner {
                 Err(refusal) => reply.refuse(refusal),
             }
         });
-    }
-
-    /// A new page size drops every page, and only staging takes those out of the checksum. A commit whose snapshot is not
-    /// the newest can't change the page size at all.
-    fn check_page_size(&self, Commit { footprint, batches, .. }: &Commit) -> Result<(), &'static str> {
-        let head = self.history.head();
-        let Shape { page_size, page_count, free_count, .. } = head.shape;
-        let has_pages = page_count - free_count > u32::from(page_count >= page_size.lock_page().0);
-        if *batches == 0
-            && footprint.snapshot == head.version
-            && footprint.reshapes
-            && footprint.page_size != page_size
-            && has_pages
-        {
-            return Err("the commit changes the page size, and is not staged");
-        }
-        Ok(())
-    }
-
-    /// Fails if the server's own disk holds the stores, and has only its reserve left.
-    pub(super) fn check_disk(&self) -> Result<(), Refusal> {
-        self.history.check_disk().map_err(|why| Refusal::Unavailable(format!("nothing was saved: {why}")))
-    }
-
-    /// Fails if the history is over its limit. A little garbage then no longer keeps it so.
-    pub(super) fn check_history(&self, limits: Limits) -> Result<(), Refusal> {
-        let checked = limits.check_history(self.history.usage().pack_bytes);
-        checked.inspect_err(|_| self.history.note_over_limit(limits.history_size))
-    }
-
-    /// Whether the history takes commits, and for how long each must pause first.
-    pub(super) fn admit_commit(&self, limits: Limits) -> Result<Option<Duration>, Refusal> {
-        self.check_history(limits)?;
-        self.check_disk()?;
-        match self.history.pressure() {
-            Pressure::None => Ok(None),
-            Pressure::Slow(pause) => Ok(Some(pause)),
-            Pressure::Refuse => Err(Refusal::Unavailable(
-                "commits are refused until the pack store takes the log; see `pagefold status`".into(),
-            )),
-        }
     }
 
     /// A tree in which a commit counts on a validation mode that no longer holds: on rows being validated at all, on its ids
@@ -219,6 +180,25 @@ impl Owner {
             Err(complaint) => reply.refuse(Refusal::Invalid(format!("the commit is malformed: {complaint}"))),
         }
     }
+}
+
+/// A new page size drops every page, and only staging takes those out of the checksum. A commit whose snapshot is not
+/// the newest can't change the page size at all.
+fn check_page_size(
+    head: pagefold_history::Commit,
+    Commit { footprint, batches, .. }: &Commit,
+) -> Result<(), &'static str> {
+    let Shape { page_size, page_count, free_count, .. } = head.shape;
+    let has_pages = page_count - free_count > u32::from(page_count >= page_size.lock_page().0);
+    if *batches == 0
+        && footprint.snapshot == head.version
+        && footprint.reshapes
+        && footprint.page_size != page_size
+        && has_pages
+    {
+        return Err("the commit changes the page size, and is not staged");
+    }
+    Ok(())
 }
 
 fn check_size(Commit { footprint, writes, batches, .. }: &Commit, rows: &Rows) -> Result<(), &'static str> {

@@ -13,8 +13,10 @@ use pagefold_protocol::transaction::{AbortReason, Answer, Position, RESERVED_MAR
 use pagefold_sequencer::{Request, Sequencer, WriterId};
 
 use super::Owner;
-use super::lock_recovery::in_grace;
-use super::turns::{Waiter, now};
+use super::admission::admit_commit;
+use super::lock_recovery::{Restoration, in_grace};
+use super::turns::now;
+use super::waiter::Waiter;
 use crate::limits::Limits;
 use crate::monitor;
 use crate::reader::snapshot_of;
@@ -88,7 +90,7 @@ impl Owner {
 
     /// Has a writer wait for the exclusive lock, unless its commit is already sure to be refused.
     pub(super) fn lock(self: &Arc<Self>, position: Option<Position>, waiter: Waiter) {
-        if let Err(refusal) = self.admit_commit(waiter.limits) {
+        if let Err(refusal) = admit_commit(&self.history, waiter.limits) {
             return waiter.reply.refuse(refusal);
         }
         let known = waiter.seen.max(position.as_ref().map(|position| position.snapshot)).unwrap_or_default();
@@ -107,10 +109,10 @@ impl Owner {
         if let Some(claim) = invitation {
             let throttle = reply.throttle.clone();
             return self.later(reply, async move |owner| {
-                owner.restore_predicate_lock(caller, wanted, claim, throttle).await
+                Restoration { owner: &owner, caller, claim, throttle }.run(wanted).await
             });
         }
-        if let Err(refusal) = self.admit_commit(limits) {
+        if let Err(refusal) = admit_commit(&self.history, limits) {
             return reply.refuse(refusal);
         }
         if self.validation_mode().is_none() || self.first_lapsed(&wanted.rows).is_some() {

@@ -6,6 +6,7 @@ use pagefold_protocol::Refusal;
 use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Footprint, RESERVED_MARGIN_BYTES};
 
 use super::Owner;
+use super::admission::{check_disk, check_history};
 use super::turns::now;
 use crate::budget::Charge;
 use crate::limits::{Limits, too_large};
@@ -92,8 +93,8 @@ impl Owner {
         if pages.len() * page_size.bytes() > BATCH_BYTES {
             return Err(Refusal::Invalid("a batch has too many pages".into()));
         }
-        self.check_history(self.limits_for(caller, limits))?;
-        self.check_disk()?;
+        check_history(&self.history, self.limits_for(caller, limits))?;
+        check_disk(&self.history)?;
         // The commit would be refused, but only after any amount had been sent to the pack store.
         let length = pages.last().map_or(0, |(page, _)| u64::from(page.0.saturating_sub(MOST_PADDING)));
         let longest = limits.database_size.max(self.history.head().shape.file_size());

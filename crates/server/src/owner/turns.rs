@@ -1,162 +1,33 @@
-//! The sequencer's side of the owner: what goes into it, and what is done about its answers.
+//! Handing requests to the sequencer, and keeping it going.
 //!
-//! Decisions are made under the owner's lock. Answers are put together and sent after it is released.
+//! Its `decisions` are taken under the owner's lock. Their `delivery` comes after that is released.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagefold_format::btree::{Kind, Node};
-use pagefold_format::{CommitId, Page, PageNo, PageSet, Version};
-use pagefold_history::{History, Staged};
-use pagefold_protocol::rows::{self, Acquire, Needs, ValidationMode};
-use pagefold_protocol::transaction::{
-    AbortReason, AdvisoryLock, Answer, LockHints, Lookup, Snapshot, Want, WriterHints,
-};
+use pagefold_format::{Page, PageNo, PageSet, Version};
+use pagefold_protocol::rows::{Acquire, ValidationMode};
+use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, Answer, Lookup, Want, WriterHints};
 use pagefold_protocol::{At, DatabaseSettings, Refusal, Validation};
-use pagefold_sequencer::{Acquisition, Answer as Decision, Past, Position, Request, WriterId};
+use pagefold_sequencer::{Acquisition, Past, Position, Request, WriterId};
 use parking_lot::MutexGuard;
 
-use super::activity::Form;
+use super::decisions::Decided;
+use super::delivery::deliver_all;
 use super::lock_recovery::in_grace;
+use super::waiter::{Cargo, Waiter, WaitingStatement};
 use super::{Owner, Phase, State, start_here};
-use crate::authorization::allow_reservation;
-use crate::budget::Charge;
-use crate::limits::{Limits, too_large};
 use crate::log::Urgency;
-use crate::overload::WorkPermit;
-use crate::reader::{GrantedTurn, behind, snapshot_of};
+use crate::reader::{behind, snapshot_of};
 use crate::reply::{Caller, Reply};
 use crate::throttle::{Throttle, give_way, measure};
 
 /// How often leases on turns are looked at, while anyone is waiting.
 const TICK: Duration = Duration::from_millis(10);
 
-/// After this long at judging requests, a thread lets go of the lock and turns to other work.
-const SLICE: Duration = Duration::from_millis(10);
-
 /// Once a leader has judged this many requests, it answers them and leaves the next to another thread.
 const MOST_FOR_A_LEADER: usize = 8;
-
-/// A request that needs more pages than this from packs loses. They will be in memory for its next attempt.
-pub const MOST_LOADS: u16 = 512;
-
-thread_local! {
-    static IS_DELIVERING: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Marks a thread that is putting answers together, until it is dropped.
-struct Delivery;
-
-impl Delivery {
-    /// `None` if the thread is inside a delivery already.
-    fn start() -> Option<Self> {
-        if IS_DELIVERING.replace(true) { None } else { Some(Self) }
-    }
-}
-
-impl Drop for Delivery {
-    fn drop(&mut self) {
-        IS_DELIVERING.set(false);
-    }
-}
-
-/// A request that is with the sequencer.
-pub struct Waiter {
-    pub caller: Caller,
-    pub reply: Reply,
-    /// How far the client's cache is right.
-    pub seen: Option<Version>,
-    /// What to look up once it may read.
-    pub lookups: Vec<Lookup>,
-    pub statement: Option<WaitingStatement>,
-    /// How many pages have had to be read from packs to judge it.
-    pub loads: u16,
-    /// The room in the log that its commit will need.
-    pub room: u64,
-    /// Its memory's place among that of its tenant's waiters, once it has had to wait.
-    pub parked: Option<Charge>,
-    /// What its token allows, if it asks for a reservation.
-    pub limits: Limits,
-    /// Whether it asks for an exclusive lock that outlasts this owner.
-    pub is_reclaimable: bool,
-}
-
-/// The statement for which a writer that is validated by rows is waiting.
-pub enum WaitingStatement {
-    /// It begins a transaction. The lock hints and the validation mode are known once it has passed the entry queue.
-    First {
-        needs: Box<Needs>,
-        writer_hints: WriterHints,
-        lock_hints: Option<LockHints>,
-        validation_mode: Option<ValidationMode>,
-    },
-    Later(Box<Acquire>),
-}
-
-impl Waiter {
-    pub fn new(caller: Caller, reply: Reply, seen: Option<Version>) -> Self {
-        let (lookups, statement, loads, room, parked, limits, is_reclaimable) = Default::default();
-        Self { caller, reply, seen, lookups, statement, loads, room, parked, limits, is_reclaimable }
-    }
-
-    /// Readies it to wait, whatever for, and says whether it may. It must hold nothing meanwhile that others need. So it
-    /// leaves the backlog, and has neither room in the log nor memory for its answer until its turn has come.
-    fn park(&mut self) -> bool {
-        self.reply.permit.iter_mut().for_each(WorkPermit::defer);
-        let Some(charge) = &self.reply.charge else { return true };
-        self.parked = self.parked.take().or_else(|| charge.count_as_waiting());
-        self.parked.is_some()
-    }
-
-    /// Takes what a commit needs in order to be saved, and says whether there was room in the log.
-    fn take_room(&mut self, history: &History) -> bool {
-        self.reply.permit.iter_mut().for_each(WorkPermit::resume);
-        self.reply.reservation = history.reserve(self.room, 0, false);
-        self.reply.reservation.is_some()
-    }
-}
-
-/// What the log needs of a commit and the sequencer does not.
-pub struct Cargo {
-    pub id: CommitId,
-    pub staged: Option<Staged>,
-    pub form: Form,
-}
-
-/// An answer that is decided, and not yet sent.
-enum Due {
-    Begin(Option<LockHints>),
-    GrantedTurn(GrantedTurn),
-    /// With whether there are other writers.
-    Locked(bool),
-    /// With the version in which its statement was found valid.
-    PredicateLocked(Version),
-    /// With the snapshot that it may move to, if that is newer.
-    Acquired(Option<Snapshot>, rows::GrantedLocks),
-    Missing(PageNo, Version, Request<Cargo>),
-    Verdict(Result<Answer, Refusal>),
-}
-
-/// What a thread has decided under the lock, and has yet to act on.
-struct Decided {
-    began: Instant,
-    due: Vec<(Waiter, Due)>,
-    /// That of the commits that it has ordered.
-    urgency: Urgency,
-    throttle: Option<Arc<Throttle>>,
-}
-
-impl Decided {
-    fn new() -> Self {
-        Self { began: now(), due: Vec::new(), urgency: Urgency::Low, throttle: None }
-    }
-
-    /// Whether the thread may go on with this database.
-    fn has_time(&self) -> bool {
-        now() < self.began + SLICE && self.throttle.as_ref().is_none_or(|it| it.delay().is_none())
-    }
-}
 
 /// The history, as far as it is in memory.
 pub struct InMemory<'a>(pub &'a Owner);
@@ -326,7 +197,7 @@ impl Owner {
             drop(leader);
             self.unlock(state, &mut decided);
         }
-        self.deliver_all(decided);
+        deliver_all(self, decided);
     }
 
     /// Sees to it that no submission stays behind, as one would if its leader panicked.
@@ -355,7 +226,7 @@ impl Owner {
         let mut decided = Decided::new();
         self.judge(&mut state, submission, &mut decided);
         self.unlock(state, &mut decided);
-        self.deliver_all(decided);
+        deliver_all(self, decided);
         self.state.lock()
     }
 
@@ -363,9 +234,9 @@ impl Owner {
     fn judge(&self, state: &mut State, (request, waiter): (Request<Cargo>, Waiter), decided: &mut Decided) {
         let (throttle, writer) = (waiter.reply.throttle.clone(), waiter.caller.into());
         measure(throttle.as_deref(), || self.accept(state, request, waiter));
-        self.decide(state, decided);
+        decided.take_from(self, state);
         if !state.sequencer.let_wait_if(writer, Waiter::park, now()) {
-            self.decide(state, decided);
+            decided.take_from(self, state);
         }
     }
 
@@ -424,127 +295,9 @@ impl Owner {
     /// Acts on all that the sequencer has decided. Every change to the sequencer is followed by this.
     pub(super) fn proceed(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let mut decided = Decided::new();
-        self.decide(&mut state, &mut decided);
+        decided.take_from(self, &mut state);
         self.unlock(state, &mut decided);
-        self.deliver_all(decided);
-    }
-
-    /// Takes the sequencer's answers.
-    fn decide(&self, state: &mut State, decided: &mut Decided) {
-        let now = now();
-        decided.throttle.clone_from(&state.throttle);
-        while let Some((mut waiter, decision)) = measure(decided.throttle.as_deref(), || {
-            let (past, has_time) = (InMemory(self), || decided.has_time());
-            state.sequencer.poll_while(&past, now, has_time, |it| it.take_room(&self.history))
-        }) {
-            if matches!(decision, Decision::Locked | Decision::PredicateLocked) {
-                state.holder_throttles.note(waiter.caller, waiter.reply.throttle.clone());
-            }
-            let answer = match decision {
-                Decision::Save { effects, is_awaited, cargo } => {
-                    if is_awaited {
-                        decided.urgency = Urgency::High;
-                    } else if state.unsaved.is_back_to_back(waiter.caller.peer, now) {
-                        decided.urgency = decided.urgency.max(Urgency::Usual);
-                    }
-                    self.enqueue(state, effects, cargo, waiter);
-                    continue;
-                }
-                Decision::Begin(given) => match &mut waiter.statement {
-                    Some(WaitingStatement::First { needs, writer_hints, lock_hints, validation_mode }) => {
-                        // One who is alone can't use the validation mode, but learns from it how to begin next time.
-                        let has_other_writers =
-                            given.is_some() || writer_hints.alone && state.sequencer.is_contended(now);
-                        (*lock_hints, *validation_mode) =
-                            (given, self.validation_mode().filter(|_| has_other_writers));
-                        if lock_hints.is_none()
-                            || validation_mode.is_none()
-                            || state.lock_recovery.is_in_grace(now)
-                        {
-                            **needs = Needs::default();
-                        }
-                        self.settings.restrict(&mut needs.ids);
-                        if needs.ids.is_empty() && needs.keys.iter().all(|need| need.lock.is_none()) {
-                            Due::Acquired(None, rows::GrantedLocks::default())
-                        } else {
-                            // It has read nothing yet, so it can wait for as long as it takes, and then start afresh.
-                            let (snapshot, losses) = (state.saved.version, writer_hints.losses);
-                            let position = Position { snapshot, reads: PageSet::new(), ceiling: 0, losses };
-                            let request = Request::Acquire(
-                                Acquisition::new(needs, position, self.history.epoch()).into(),
-                            );
-                            state.sequencer.submit(
-                                waiter.caller.into(),
-                                request,
-                                waiter,
-                                &InMemory(self),
-                                now,
-                            );
-                            continue;
-                        }
-                    }
-                    _ => Due::Begin(given),
-                },
-                Decision::Acquired { newest, grant } => {
-                    Due::Acquired(Some(state.saved).filter(|saved| saved.version == newest), grant)
-                }
-                Decision::Locked | Decision::PredicateLocked
-                    if let Some(Err(denial)) = waiter.reply.grant.as_deref().map(allow_reservation) =>
-                {
-                    state.sequencer.end(waiter.caller.into(), None, now);
-                    Due::Verdict(Err(denial))
-                }
-                // Its margin is added to the file's length, free pages and all.
-                Decision::PredicateLocked
-                    if state.sequencer.validator().shape().file_size() > waiter.limits.database_size =>
-                {
-                    state.sequencer.end(waiter.caller.into(), None, now);
-                    Due::Verdict(Ok(Answer::Lost(AbortReason::NoTurn)))
-                }
-                Decision::PredicateLocked => {
-                    decided.urgency = decided.urgency.max(Urgency::Usual);
-                    Due::PredicateLocked(state.sequencer.validator().head())
-                }
-                Decision::PassedOver => {
-                    Due::Verdict(Err(Refusal::Later("this process was silent when its turn came".into())))
-                }
-                Decision::Locked => Due::Locked(state.sequencer.is_contended(now)),
-                Decision::Suspended => Due::Verdict(Err(moving())),
-                Decision::BehindConverter => {
-                    Due::Verdict(Err(Refusal::Later("another writer has converted its lock".into())))
-                }
-                Decision::CannotWait => Due::Verdict(Err(Refusal::NoRoom)),
-                Decision::NoRoom => Due::Verdict(Err(log_is_full())),
-                Decision::Missing(page, request) => Due::Missing(page, state.saved.version, request),
-                Decision::Proceed { want, from, to } => {
-                    let to = (to > from).then_some(state.saved);
-                    let piggybacked_pages = match want {
-                        Want::Page { route, .. } if to.is_some() => {
-                            state.sequencer.piggybacked_pages(route.page)
-                        }
-                        _ => Vec::new(),
-                    };
-                    Due::GrantedTurn(GrantedTurn {
-                        want,
-                        from,
-                        to,
-                        piggybacked_pages,
-                        escalated_locks: state.sequencer.escalated_locks(),
-                    })
-                }
-                Decision::Lost(loss) => Due::Verdict(Ok(Answer::Lost(loss))),
-                Decision::TooLarge(limit) => Due::Verdict(Err(too_large(limit))),
-                Decision::Malformed(why) => {
-                    Due::Verdict(Err(Refusal::Invalid(format!("the commit is malformed: {why}"))))
-                }
-            };
-            let seen = self.cache_progress.since(waiter.caller, waiter.seen);
-            decided.due.push((Waiter { seen, ..waiter }, answer));
-        }
-        // The simulation comes here at each of its steps.
-        if cfg!(test) && !state.sequencer.is_behind() {
-            state.sequencer.check_invariants();
-        }
+        deliver_all(self, decided);
     }
 
     /// Lets go of the lock, and wakes the tasks and the log writer if they have been left work.
@@ -568,98 +321,6 @@ impl Owner {
         }
         if needs_hurrying {
             self.log.hurry(urgency);
-        }
-    }
-
-    /// One answer can make the next due: a writer that turns out to have lost passes its locks on. That next one is left to
-    /// a task, or the stack would grow with the length of the line.
-    fn deliver_all(self: &Arc<Self>, mut decided: Decided) {
-        let (mut due, delivery) = (std::mem::take(&mut decided.due).into_iter(), Delivery::start());
-        while delivery.is_some() && (due.len() == 1 || decided.has_time()) {
-            let Some((waiter, answer)) = due.next() else { return };
-            self.deliver(waiter, answer);
-        }
-        if due.len() > 0 {
-            tokio::spawn(self.clone().deliver_in_turns(due));
-        }
-    }
-
-    /// An answer can take long to put together, and one release can make thousands due.
-    async fn deliver_in_turns(self: Arc<Self>, due: impl Iterator<Item = (Waiter, Due)>) {
-        for (waiter, answer) in due {
-            give_way(waiter.reply.throttle.as_deref()).await;
-            self.deliver(waiter, answer);
-        }
-    }
-
-    fn deliver(self: &Arc<Self>, mut waiter: Waiter, answer: Due) {
-        let Waiter { caller, seen, .. } = waiter;
-        // All that have such an answer are safe to repeat.
-        if !matches!(answer, Due::Verdict(_) | Due::Missing(..)) && !waiter.reply.charge_for_answer() {
-            return waiter.reply.refuse(Refusal::NoRoom);
-        }
-        match answer {
-            Due::Begin(lock_hints) => self.promptly(waiter.reply, async move |owner| {
-                owner.reader.begin(seen, lock_hints, waiter.lookups).await
-            }),
-            Due::GrantedTurn(grant) => self.promptly(waiter.reply, async move |owner| {
-                let take_leaves = |leaves: &[_], version| {
-                    owner.state.lock().sequencer.take_if_free(caller.into(), leaves, version)
-                };
-                owner.reader.grant(grant, seen, waiter.lookups, take_leaves).await
-            }),
-            Due::Acquired(newest, grant) => {
-                self.promptly(waiter.reply, async move |owner| match waiter.statement {
-                    Some(WaitingStatement::First { needs, lock_hints, validation_mode, .. }) => {
-                        owner
-                            .reader
-                            .begun_writing(seen, lock_hints, validation_mode, waiter.lookups, &needs, grant)
-                            .await
-                    }
-                    Some(WaitingStatement::Later(acquire)) => {
-                        let acquired = owner.reader.acquired(&acquire, seen, newest, grant).await;
-                        Ok(acquired.unwrap_or_else(|reason| {
-                            let mut state = owner.state.lock();
-                            state.sequencer.lose(caller.into(), reason, now());
-                            owner.proceed(state);
-                            Answer::Lost(reason)
-                        }))
-                    }
-                    None => unreachable!("only a statement acquires"),
-                })
-            }
-            Due::Missing(page, version, request) => {
-                drop(tokio::spawn(self.clone().load_and_submit(page, version, request, waiter)))
-            }
-            Due::Locked(has_other_writers) => {
-                let validation_mode = self.validation_mode().filter(|_| has_other_writers);
-                self.promptly(waiter.reply, async move |owner| {
-                    owner.locked(caller, waiter.limits, seen, validation_mode, waiter.is_reclaimable).await
-                })
-            }
-            Due::PredicateLocked(version) => {
-                self.promptly(waiter.reply, async move |owner| owner.predicate_locked(caller, version).await)
-            }
-            Due::Verdict(verdict) => waiter.reply.send(verdict),
-        }
-    }
-
-    /// The sequencer does no I/O, so a page that it lacks is brought into memory before it is asked again.
-    async fn load_and_submit(
-        self: Arc<Self>,
-        page: PageNo,
-        version: Version,
-        request: Request<Cargo>,
-        waiter: Waiter,
-    ) {
-        match self.history.versions().read(page, version).await {
-            Ok(_) if waiter.loads < MOST_LOADS => {
-                let _turn = self.resubmitting.lock().await;
-                self.submit(request, Waiter { loads: waiter.loads + 1, ..waiter });
-                tokio::task::yield_now().await;
-            }
-            Ok(_) => waiter.reply.answer(Answer::Lost(AbortReason::Unchecked(page))),
-            Err(error) => waiter.reply.refuse(self.failed(error)),
         }
     }
 

@@ -10,6 +10,7 @@ mod prefetch;
 mod snapshots;
 #[cfg(test)]
 mod tests;
+mod trees;
 mod walk;
 mod writers;
 

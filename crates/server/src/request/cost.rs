@@ -39,7 +39,7 @@ pub struct Prices<'a>(pub &'a Owner);
 
 impl Prices<'_> {
     pub fn page(self, snapshot: Version) -> usize {
-        self.0.page_bytes(snapshot)
+        self.0.sizes().page_bytes(snapshot)
     }
 
     /// The most that a search of trees brings.
@@ -53,12 +53,12 @@ impl Prices<'_> {
 
     pub fn commit(self, commit: &Commit, rows: &Rows) -> usize {
         let (Self(owner), Footprint { reads, allocated, freed, .. }) = (self, &commit.footprint);
-        let edited = owner.edited_size(rows) + size_of_rows(rows);
-        let empty =
-            owner.history().head().shape.free_count as usize + owner.growth(&commit.footprint) as usize;
+        let edited = owner.sizes().edited_size(rows) + size_of_rows(rows);
+        let empty = owner.history().head().shape.free_count as usize
+            + owner.sizes().growth(&commit.footprint) as usize;
         let listed = (allocated.len() + freed.len()).min(MOST_LISTED) * BYTES_TO_LIST_A_PAGE;
         let sets: usize = [reads, allocated, freed].map(size_of_set).iter().sum();
-        owner.unpacked_size(commit) + edited + listed as usize + sets + empty / EMPTY_PAGES_IN_A_BYTE
+        owner.sizes().unpacked_size(commit) + edited + listed as usize + sets + empty / EMPTY_PAGES_IN_A_BYTE
     }
 
     pub fn size_of_scan(self, chains: &[Chain]) -> Size {

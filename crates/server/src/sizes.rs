@@ -1,13 +1,15 @@
 //! How large a commit is once it is unpacked, and by how much it grows the file.
 
 use pagefold_format::Version;
+use pagefold_history::Versions;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{BATCH_PAGES, Commit, Footprint};
 use pagefold_sequencer::MOST_EDITED_BYTES;
 
-use super::Owner;
+/// It goes by a database's page size and length, and takes no lock.
+pub struct Sizes<'a>(pub &'a Versions);
 
-impl Owner {
+impl Sizes<'_> {
     /// The size of the pages that a commit writes and frees, apart from those that it has staged.
     pub fn unpacked_size(&self, Commit { footprint, writes, batches, .. }: &Commit) -> usize {
         let freed = if *batches == 0 { footprint.freed.len().min(BATCH_PAGES) as usize } else { 0 };
@@ -16,7 +18,7 @@ impl Owner {
 
     /// The most pages that a commit adds to the file. A new page size replaces them all.
     pub fn growth(&self, Footprint { allocated, page_size, page_count, .. }: &Footprint) -> u32 {
-        let shape = self.history.head().shape;
+        let shape = self.0.head().shape;
         let kept = if *page_size == shape.page_size { shape.page_count } else { 0 };
         allocated.max().unwrap_or(0).max(*page_count).saturating_sub(kept)
     }
@@ -27,11 +29,11 @@ impl Owner {
     }
 
     /// How many pages that is.
-    pub(super) fn edited_pages(&self, rows: &Rows) -> u32 {
+    pub fn edited_pages(&self, rows: &Rows) -> u32 {
         (self.edited_size(rows) / self.page_bytes(Version(u64::MAX))) as u32
     }
 
     pub fn page_bytes(&self, snapshot: Version) -> usize {
-        self.history.versions().page_size_at_most(snapshot).bytes()
+        self.0.page_size_at_most(snapshot).bytes()
     }
 }

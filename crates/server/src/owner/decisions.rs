@@ -1,0 +1,181 @@
+//! What the sequencer's decisions mean for their requests. All of this is done under the owner's lock.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use pagefold_format::{PageSet, Version};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::rows::{GrantedLocks, Needs};
+use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Want};
+use pagefold_sequencer::{Acquisition, Answer as Decision, Position, Request};
+
+use super::delivery::Due;
+use super::turns::{InMemory, log_is_full, moving, now};
+use super::waiter::{Cargo, Waiter, WaitingStatement};
+use super::{Owner, State};
+use crate::authorization::allow_reservation;
+use crate::limits::too_large;
+use crate::log::Urgency;
+use crate::reader::GrantedTurn;
+use crate::throttle::{Throttle, measure};
+
+/// After this long at judging requests, a thread lets go of the lock and turns to other work.
+const SLICE: Duration = Duration::from_millis(10);
+
+/// What a thread has decided under the lock, and has yet to act on.
+pub struct Decided {
+    began: Instant,
+    pub due: Vec<(Waiter, Due)>,
+    /// That of the commits that it has ordered.
+    pub urgency: Urgency,
+    pub throttle: Option<Arc<Throttle>>,
+}
+
+impl Decided {
+    pub fn new() -> Self {
+        Self { began: now(), due: Vec::new(), urgency: Urgency::Low, throttle: None }
+    }
+
+    /// Whether the thread may go on with this database.
+    pub fn has_time(&self) -> bool {
+        now() < self.began + SLICE && self.throttle.as_ref().is_none_or(|it| it.delay().is_none())
+    }
+
+    /// Takes the sequencer's decisions, for as long as there is time.
+    pub fn take_from(&mut self, owner: &Owner, state: &mut State) {
+        let now = now();
+        self.throttle.clone_from(&state.throttle);
+        while let Some((waiter, decision)) = measure(self.throttle.as_deref(), || {
+            let (past, has_time) = (InMemory(owner), || self.has_time());
+            state.sequencer.poll_while(&past, now, has_time, |it| it.take_room(&owner.history))
+        }) {
+            let mut decider = Decider { owner, state, urgency: &mut self.urgency, now };
+            if let Some((waiter, due)) = decider.act_on(decision, waiter) {
+                let seen = owner.cache_progress.since(waiter.caller, waiter.seen);
+                self.due.push((Waiter { seen, ..waiter }, due));
+            }
+        }
+        // The simulation comes here at each of its steps.
+        if cfg!(test) && !state.sequencer.is_behind() {
+            state.sequencer.check_invariants();
+        }
+    }
+}
+
+/// What it takes to act on one decision.
+struct Decider<'a> {
+    owner: &'a Owner,
+    state: &'a mut State,
+    urgency: &'a mut Urgency,
+    now: Instant,
+}
+
+impl Decider<'_> {
+    /// The answer that is now due, unless the request goes on to the log or back to the sequencer.
+    fn act_on(&mut self, decision: Decision<Cargo>, waiter: Waiter) -> Option<(Waiter, Due)> {
+        let (saved, refuse) = (self.state.saved, |refusal| Due::Verdict(Err(refusal)));
+        let due = match decision {
+            Decision::Save { effects, is_awaited, cargo } => {
+                if is_awaited {
+                    self.hurry(Urgency::High);
+                } else if self.state.unsaved.is_back_to_back(waiter.caller.peer, self.now) {
+                    self.hurry(Urgency::Usual);
+                }
+                self.state.enqueue(&self.owner.history, effects, cargo, waiter);
+                return None;
+            }
+            Decision::Begin(lock_hints) => return self.begin(lock_hints, waiter),
+            Decision::Acquired { newest, grant } => {
+                Due::Acquired(Some(saved).filter(|saved| saved.version == newest), grant)
+            }
+            Decision::Proceed { want, from, to } => Due::GrantedTurn(self.turn(want, from, to)),
+            Decision::Locked => self.lock(&waiter),
+            Decision::PredicateLocked => self.predicate_lock(&waiter),
+            Decision::Missing(page, request) => Due::Missing(page, saved.version, request),
+            Decision::Lost(loss) => Due::Verdict(Ok(Answer::Lost(loss))),
+            Decision::PassedOver => {
+                refuse(Refusal::Later("this process was silent when its turn came".into()))
+            }
+            Decision::Suspended => refuse(moving()),
+            Decision::BehindConverter => {
+                refuse(Refusal::Later("another writer has converted its lock".into()))
+            }
+            Decision::CannotWait => refuse(Refusal::NoRoom),
+            Decision::NoRoom => refuse(log_is_full()),
+            Decision::TooLarge(limit) => refuse(too_large(limit)),
+            Decision::Malformed(why) => refuse(Refusal::Invalid(format!("the commit is malformed: {why}"))),
+        };
+        Some((waiter, due))
+    }
+
+    fn hurry(&mut self, urgency: Urgency) {
+        *self.urgency = urgency.max(*self.urgency);
+    }
+
+    /// For a writer that has passed the entry queue. If its first statement needs locks or ids, it now waits for those.
+    fn begin(&mut self, given: Option<LockHints>, mut waiter: Waiter) -> Option<(Waiter, Due)> {
+        let (owner, state, now) = (self.owner, &mut *self.state, self.now);
+        let Some(WaitingStatement::First { needs, writer_hints, lock_hints, validation_mode }) =
+            &mut waiter.statement
+        else {
+            return Some((waiter, Due::Begin(given)));
+        };
+        // One who is alone can't use the validation mode, but learns from it how to begin next time.
+        let has_other_writers = given.is_some() || writer_hints.alone && state.sequencer.is_contended(now);
+        (*lock_hints, *validation_mode) = (given, owner.validation_mode().filter(|_| has_other_writers));
+        if lock_hints.is_none() || validation_mode.is_none() || state.lock_recovery.is_in_grace(now) {
+            **needs = Needs::default();
+        }
+        owner.settings.restrict(&mut needs.ids);
+        if needs.ids.is_empty() && needs.keys.iter().all(|need| need.lock.is_none()) {
+            return Some((waiter, Due::Acquired(None, GrantedLocks::default())));
+        }
+        // It has read nothing yet, so it can wait for as long as it takes, and then start afresh.
+        let (snapshot, losses) = (state.saved.version, writer_hints.losses);
+        let position = Position { snapshot, reads: PageSet::new(), ceiling: 0, losses };
+        let request = Request::Acquire(Acquisition::new(needs, position, owner.history.epoch()).into());
+        state.sequencer.submit(waiter.caller.into(), request, waiter, &InMemory(owner), now);
+        None
+    }
+
+    /// For a writer that is validated by pages, whose snapshot may have moved.
+    fn turn(&self, want: Want, from: Version, to: Version) -> GrantedTurn {
+        let (sequencer, to) = (&self.state.sequencer, (to > from).then_some(self.state.saved));
+        let piggybacked_pages = match want {
+            Want::Page { route, .. } if to.is_some() => sequencer.piggybacked_pages(route.page),
+            _ => Vec::new(),
+        };
+        GrantedTurn { want, from, to, piggybacked_pages, escalated_locks: sequencer.escalated_locks() }
+    }
+
+    fn lock(&mut self, holder: &Waiter) -> Due {
+        match self.admit_holder(holder) {
+            Ok(()) => Due::Locked(self.state.sequencer.is_contended(self.now)),
+            Err(denial) => self.take_back(holder, Err(denial)),
+        }
+    }
+
+    fn predicate_lock(&mut self, holder: &Waiter) -> Due {
+        if let Err(denial) = self.admit_holder(holder) {
+            return self.take_back(holder, Err(denial));
+        }
+        // Its margin is added to the file's length, free pages and all.
+        if self.state.sequencer.validator().shape().file_size() > holder.limits.database_size {
+            return self.take_back(holder, Ok(Answer::Lost(AbortReason::NoTurn)));
+        }
+        self.hurry(Urgency::Usual);
+        Due::PredicateLocked(self.state.sequencer.validator().head())
+    }
+
+    /// Notes who has been granted a reservation. Fails if its token would not last for that.
+    fn admit_holder(&mut self, holder: &Waiter) -> Result<(), Refusal> {
+        self.state.holder_throttles.note(holder.caller, holder.reply.throttle.clone());
+        holder.reply.grant.as_deref().map_or(Ok(()), allow_reservation)
+    }
+
+    /// Ends a reservation that has only just been granted.
+    fn take_back(&mut self, holder: &Waiter, verdict: Result<Answer, Refusal>) -> Due {
+        self.state.sequencer.end(holder.caller.into(), None, self.now);
+        Due::Verdict(verdict)
+    }
+}

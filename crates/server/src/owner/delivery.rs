@@ -1,0 +1,146 @@
+//! Putting together and sending the answers that have been decided, once the owner's lock has been released.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use pagefold_format::{PageNo, Version};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::rows;
+use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Snapshot};
+use pagefold_sequencer::Request;
+
+use super::Owner;
+use super::decisions::Decided;
+use super::turns::now;
+use super::waiter::{Cargo, Waiter, WaitingStatement};
+use crate::reader::GrantedTurn;
+use crate::throttle::give_way;
+
+/// A request that needs more pages than this from packs loses. They will be in memory for its next attempt.
+pub const MOST_LOADS: u16 = 512;
+
+thread_local! {
+    static IS_DELIVERING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Marks a thread that is putting answers together, until it is dropped.
+struct Delivery;
+
+impl Delivery {
+    /// `None` if the thread is inside a delivery already.
+    fn start() -> Option<Self> {
+        if IS_DELIVERING.replace(true) { None } else { Some(Self) }
+    }
+}
+
+impl Drop for Delivery {
+    fn drop(&mut self) {
+        IS_DELIVERING.set(false);
+    }
+}
+
+/// An answer that is decided, and not yet sent.
+pub enum Due {
+    Begin(Option<LockHints>),
+    GrantedTurn(GrantedTurn),
+    /// With whether there are other writers.
+    Locked(bool),
+    /// With the version in which its statement was found valid.
+    PredicateLocked(Version),
+    /// With the snapshot that it may move to, if that is newer.
+    Acquired(Option<Snapshot>, rows::GrantedLocks),
+    Missing(PageNo, Version, Request<Cargo>),
+    Verdict(Result<Answer, Refusal>),
+}
+
+/// One answer can make the next due: a writer that turns out to have lost passes its locks on. That next one is left to
+/// a task, or the stack would grow with the length of the line.
+pub fn deliver_all(owner: &Arc<Owner>, mut decided: Decided) {
+    let (mut due, delivery) = (std::mem::take(&mut decided.due).into_iter(), Delivery::start());
+    while delivery.is_some() && (due.len() == 1 || decided.has_time()) {
+        let Some((waiter, answer)) = due.next() else { return };
+        deliver(owner, waiter, answer);
+    }
+    if due.len() > 0 {
+        tokio::spawn(deliver_in_turns(owner.clone(), due));
+    }
+}
+
+/// An answer can take long to put together, and one release can make thousands due.
+async fn deliver_in_turns(owner: Arc<Owner>, due: impl Iterator<Item = (Waiter, Due)>) {
+    for (waiter, answer) in due {
+        give_way(waiter.reply.throttle.as_deref()).await;
+        deliver(&owner, waiter, answer);
+    }
+}
+
+fn deliver(owner: &Arc<Owner>, mut waiter: Waiter, answer: Due) {
+    let Waiter { caller, seen, .. } = waiter;
+    // All that have such an answer are safe to repeat.
+    if !matches!(answer, Due::Verdict(_) | Due::Missing(..)) && !waiter.reply.charge_for_answer() {
+        return waiter.reply.refuse(Refusal::NoRoom);
+    }
+    match answer {
+        Due::Begin(lock_hints) => owner.promptly(waiter.reply, async move |owner| {
+            owner.reader.begin(seen, lock_hints, waiter.lookups).await
+        }),
+        Due::GrantedTurn(grant) => owner.promptly(waiter.reply, async move |owner| {
+            let take_leaves = |leaves: &[_], version| {
+                owner.state.lock().sequencer.take_if_free(caller.into(), leaves, version)
+            };
+            owner.reader.grant(grant, seen, waiter.lookups, take_leaves).await
+        }),
+        Due::Acquired(newest, grant) => {
+            owner.promptly(waiter.reply, async move |owner| match waiter.statement {
+                Some(WaitingStatement::First { needs, lock_hints, validation_mode, .. }) => {
+                    owner
+                        .reader
+                        .begun_writing(seen, lock_hints, validation_mode, waiter.lookups, &needs, grant)
+                        .await
+                }
+                Some(WaitingStatement::Later(acquire)) => {
+                    let acquired = owner.reader.acquired(&acquire, seen, newest, grant).await;
+                    Ok(acquired.unwrap_or_else(|reason| {
+                        let mut state = owner.state.lock();
+                        state.sequencer.lose(caller.into(), reason, now());
+                        owner.proceed(state);
+                        Answer::Lost(reason)
+                    }))
+                }
+                None => unreachable!("only a statement acquires"),
+            })
+        }
+        Due::Missing(page, version, request) => {
+            drop(tokio::spawn(load_and_submit(owner.clone(), page, version, request, waiter)))
+        }
+        Due::Locked(has_other_writers) => {
+            let validation_mode = owner.validation_mode().filter(|_| has_other_writers);
+            owner.promptly(waiter.reply, async move |owner| {
+                owner.locked(caller, waiter.limits, seen, validation_mode, waiter.is_reclaimable).await
+            })
+        }
+        Due::PredicateLocked(version) => {
+            owner.promptly(waiter.reply, async move |owner| owner.predicate_locked(caller, version).await)
+        }
+        Due::Verdict(verdict) => waiter.reply.send(verdict),
+    }
+}
+
+/// The sequencer does no I/O, so a page that it lacks is brought into memory before it is asked again.
+async fn load_and_submit(
+    owner: Arc<Owner>,
+    page: PageNo,
+    version: Version,
+    request: Request<Cargo>,
+    waiter: Waiter,
+) {
+    match owner.history.versions().read(page, version).await {
+        Ok(_) if waiter.loads < MOST_LOADS => {
+            let _turn = owner.resubmitting.lock().await;
+            owner.submit(request, Waiter { loads: waiter.loads + 1, ..waiter });
+            tokio::task::yield_now().await;
+        }
+        Ok(_) => waiter.reply.answer(Answer::Lost(AbortReason::Unchecked(page))),
+        Err(error) => waiter.reply.refuse(owner.failed(error)),
+    }
+}
