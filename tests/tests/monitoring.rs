@@ -46,9 +46,15 @@ fn metrics_count_commits_and_conflicts_and_a_working_server_is_ready() {
         r#"pagefold_commits_total{database="shop"} 2.0"#,
         r#"pagefold_conflicts_total{database="shop"} 1.0"#,
         "pagefold_log_write_seconds_count 2",
+        r#"pagefold_stage_seconds_count{request="commit",stage="order"} 3"#,
+        r#"pagefold_stage_seconds_count{request="commit",stage="batch"} 2"#,
+        r#"pagefold_stage_seconds_count{request="commit",stage="write"} 2"#,
+        r#"pagefold_stage_seconds_count{request="commit",stage="apply"} 2"#,
     ] {
         assert!(metrics.lines().any(|found| found == line), "{line} is not in {metrics}");
     }
+    let counts = Vec::from_iter(metrics.lines().filter(|it| it.starts_with("pagefold_stage_seconds_count")));
+    assert!(counts.len() == 17 && counts.iter().all(|it| !it.ends_with(" 0")), "{counts:?}");
     for path in ["/healthz", "/readyz"] {
         assert!(pagefold.monitor(path).starts_with("HTTP/1.0 200"));
     }

@@ -42,6 +42,7 @@ mod sight;
 mod simulation;
 mod single_flight;
 mod sizes;
+mod stages;
 mod tenant;
 mod throttle;
 mod trusted_clock;

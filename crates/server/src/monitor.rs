@@ -28,6 +28,7 @@ use crate::node::Node;
 use crate::overload::Work;
 use crate::owner::Owner;
 use crate::refusal;
+use crate::stages::StageMetrics;
 
 /// How long each write to the commit store took, in seconds.
 pub static LOG_WRITES: LazyLock<Histogram> =
@@ -203,6 +204,7 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     registry.register_collector(Box::new(Databases::of(&databases, &VALIDATION, Owner::validation)));
     registry.register_collector(Box::new(Databases::of(&databases, &SCHEDULER, Owner::gauges)));
     registry.register_collector(Box::new(Obstacles::of(&databases)));
+    registry.register_collector(Box::new(StageMetrics));
     let mut body = String::new();
     text::encode(&mut body, &registry).expect("a String takes any text");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)

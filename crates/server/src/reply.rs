@@ -9,6 +9,7 @@ use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, fram
 
 use crate::budget::Charge;
 use crate::overload::WorkPermit;
+use crate::stages::{Stage, StageTimer};
 use crate::throttle::Throttle;
 
 /// The way back to one client process.
@@ -53,6 +54,7 @@ pub struct Reply {
     pub author: Author,
     /// And, for a commit, its room in the log.
     pub reservation: Option<Reservation>,
+    pub timer: StageTimer,
 }
 
 impl Reply {
@@ -68,6 +70,7 @@ impl Reply {
             throttle: None,
             grant: None,
             reservation: None,
+            timer: StageTimer::start(),
             author: Author::default(),
         }
     }
@@ -125,6 +128,7 @@ impl Reply {
         if self.id == frame::ONE_WAY {
             return;
         }
+        self.timer.enter(Stage::Answer);
         match frame::encode(self.id, response) {
             Ok(frame) => {
                 // What the socket does not take at once is charged anew, and must find this room free.

@@ -18,6 +18,7 @@ use crate::log::{Fate, Urgency};
 use crate::monitor;
 use crate::reader::{behind, snapshot_of};
 use crate::reply::{PeerId, Reply};
+use crate::stages::Stage;
 
 /// Rather than remember more barred ids than this, an owner stops. The next epoch bars them all.
 const MAX_BARRED: usize = 10_000;
@@ -51,6 +52,13 @@ struct Receipt {
     read_no_stale_page: bool,
     /// Whom to tell, and how far their caches are right. The first sent the commit.
     askers: Vec<(Reply, Option<Version>)>,
+}
+
+impl Receipt {
+    /// Says how far the commit had come at some moment.
+    fn enter(&mut self, stage: Stage, at: Instant) {
+        self.askers[0].0.timer.enter_at(stage, at);
+    }
 }
 
 /// Consecutive commits of one database, in the log writer's hands. It settles batches in order.
@@ -101,8 +109,9 @@ impl State {
         history: &History,
         effects: Effects,
         Cargo { id, staged, form }: Cargo,
-        waiter: Waiter,
+        mut waiter: Waiter,
     ) {
+        waiter.reply.timer.enter(Stage::Batch);
         let Effects { version, shape, checksum, writes, freed, repairs } = effects;
         monitor::count(&repairs);
         form.count_in(&mut self.validation);
@@ -142,6 +151,9 @@ impl Owner {
             records.push(record);
             images.push(its_images);
         }
+        let (left, taken_at) = (state.unsaved.records.len(), Instant::now());
+        let taken = state.unsaved.receipts.iter_mut().rev().skip(left).take(records.len());
+        taken.for_each(|receipt| receipt.enter(Stage::Write, taken_at));
         (state.unsaved.is_submitted, state.unsaved.urgency) = (false, Urgency::Low);
         self.proceed(state);
         (!records.is_empty()).then(|| Batch {
@@ -200,6 +212,7 @@ impl Batch {
             owner.stop_locked(&mut state);
             return Vec::new();
         }
+        let durable_at = Instant::now();
         // First, since whoever is given a new head is told what has changed up to it.
         owner.reader.invalidations.extend(records.iter().zip(&images));
         // The receipts stay until this is done, so that each commit can be found in one place or the other.
@@ -208,7 +221,11 @@ impl Batch {
 
         let mut state = owner.state.lock();
         let receipts = std::iter::from_fn(|| state.unsaved.receipts.pop_front()).take(count);
-        let acknowledgements = receipts.map(|receipt| Acknowledgement(owner.clone(), receipt)).collect();
+        let acknowledge = |mut receipt: Receipt| {
+            receipt.enter(Stage::Apply, durable_at);
+            Acknowledgement(owner.clone(), receipt)
+        };
+        let acknowledgements = receipts.map(acknowledge).collect();
         owner.follow_history(&mut state);
         // Those who wait for these commits' pages come first: everyone behind them waits too.
         owner.proceed(state);

@@ -17,6 +17,7 @@ use crate::authorization::allow_reservation;
 use crate::limits::too_large;
 use crate::log::Urgency;
 use crate::reader::GrantedTurn;
+use crate::stages::Stage;
 use crate::throttle::{Throttle, measure};
 
 /// After this long at judging requests, a thread lets go of the lock and turns to other work.
@@ -50,7 +51,12 @@ impl Decided {
             state.sequencer.poll_while(&past, now, has_time, |it| it.take_room(&owner.history))
         }) {
             let mut decider = Decider { owner, state, urgency: &mut self.urgency, now };
-            if let Some((waiter, due)) = decider.act_on(decision, waiter) {
+            if let Some((mut waiter, due)) = decider.act_on(decision, waiter) {
+                match due {
+                    Due::Verdict(_) => {}
+                    Due::Missing(..) => waiter.reply.timer.enter(Stage::Prepare),
+                    _ => waiter.reply.timer.enter(Stage::Pages),
+                }
                 let seen = owner.cache_progress.since(waiter.caller, waiter.seen);
                 self.due.push((Waiter { seen, ..waiter }, due));
             }

@@ -10,6 +10,7 @@ use super::waiter::{Waiter, WaitingStatement};
 use crate::limits::Limits;
 use crate::reply::{Caller, Reply};
 use crate::request::{CommitStep, Notice, Read, Step, Turn};
+use crate::stages::Path;
 
 impl Owner {
     /// Carries out a step, or starts to. It does not wait.
@@ -22,7 +23,8 @@ impl Owner {
         }
     }
 
-    fn handle_read(self: &Arc<Self>, caller: Caller, read: Read, reply: Reply) {
+    fn handle_read(self: &Arc<Self>, caller: Caller, read: Read, mut reply: Reply) {
+        reply.timer.set_out(Path::Read);
         match read {
             Read::Begin { at, seen, lookups } => self.begin(caller, at, seen, None, lookups, reply),
             Read::LookUp { snapshot, lookups } => {
@@ -40,7 +42,8 @@ impl Owner {
         }
     }
 
-    fn handle_turn(self: &Arc<Self>, caller: Caller, limits: Limits, turn: Turn, reply: Reply) {
+    fn handle_turn(self: &Arc<Self>, caller: Caller, limits: Limits, turn: Turn, mut reply: Reply) {
+        reply.timer.set_out(Path::Turn);
         match turn {
             Turn::Begin { seen, writer_hints, lookups } => {
                 self.begin(caller, At::Latest, seen, Some(writer_hints), lookups, reply)
@@ -79,6 +82,7 @@ impl Owner {
                 self.later(reply, async move |owner| owner.stage(caller, limits, batch, charge).await)
             }
             CommitStep::Save { commit, rows, is_exclusive } => {
+                reply.timer.set_out(Path::Commit);
                 self.commit(caller, limits, commit, rows, is_exclusive, reply)
             }
             CommitStep::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),

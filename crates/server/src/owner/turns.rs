@@ -21,6 +21,7 @@ use super::{Owner, Phase, State, start_here};
 use crate::log::Urgency;
 use crate::reader::{behind, snapshot_of};
 use crate::reply::{Caller, Reply};
+use crate::stages::Stage;
 use crate::throttle::{Throttle, give_way, measure};
 
 /// How often leases on turns are looked at, while anyone is waiting.
@@ -144,7 +145,8 @@ impl Owner {
     }
 
     /// Hands a request to the sequencer, on this thread or on the one that is at it already.
-    pub(super) fn submit(self: &Arc<Self>, request: Request<Cargo>, waiter: Waiter) {
+    pub(super) fn submit(self: &Arc<Self>, request: Request<Cargo>, mut waiter: Waiter) {
+        waiter.reply.timer.enter(Stage::Queue);
         let snapshot = request.running_snapshot().filter(|it| self.unknown_since(*it).is_some());
         let Some(snapshot) = snapshot else {
             self.submissions.push((request, waiter));
@@ -231,7 +233,13 @@ impl Owner {
     }
 
     /// The time counts for the request's own tenant, whoever's thread this is.
-    fn judge(&self, state: &mut State, (request, waiter): (Request<Cargo>, Waiter), decided: &mut Decided) {
+    fn judge(
+        &self,
+        state: &mut State,
+        (request, mut waiter): (Request<Cargo>, Waiter),
+        decided: &mut Decided,
+    ) {
+        waiter.reply.timer.enter(Stage::Order);
         let (throttle, writer) = (waiter.reply.throttle.clone(), waiter.caller.into());
         measure(throttle.as_deref(), || self.accept(state, request, waiter));
         decided.take_from(self, state);
