@@ -7,8 +7,10 @@
 mod actions;
 mod authorization;
 mod budget;
+mod caller;
 mod catalog;
 mod chores;
+mod counters;
 mod creation;
 mod dropped;
 mod groups;

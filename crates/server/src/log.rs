@@ -18,7 +18,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::monitor::LOG_WRITES;
+use crate::counters::LOG_WRITES;
 use crate::owner::{Acknowledgement, Batch, Owner};
 
 /// How long a write is tried again: enough for the store to replace its leader a few times.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pagefold_access::Grant;
 use pagefold_format::Author;
 use pagefold_history::Reservation;
-use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Response, frame};
+use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame};
 
 use crate::budget::Charge;
 use crate::overload::WorkPermit;
@@ -16,17 +16,6 @@ use crate::throttle::Throttle;
 pub trait Peer: Send + Sync {
     /// Sends whole frames without blocking. If the client is gone, or too far behind, it is dropped.
     fn send(&self, frame: Vec<u8>);
-}
-
-/// Names one client process's connection, for as long as this server runs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PeerId(pub u64);
-
-/// One SQLite connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Caller {
-    pub peer: PeerId,
-    pub handle: Handle,
 }
 
 /// Answers a request, now or later, from any thread.

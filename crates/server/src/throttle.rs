@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::monitor::LONG_REQUESTS;
+use crate::counters::LONG_REQUESTS;
 
 /// A request that takes more processor time than this is long.
 const LONG: Duration = Duration::from_millis(2);

@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep};
 
 use super::lines::Lines;
 use super::{Arrival, refuse};
-use crate::monitor::HELD_IN_QUEUE;
-use crate::reply::Caller;
+use crate::caller::Caller;
+use crate::counters::HELD_IN_QUEUE;
 use crate::throttle::measure;
 
 const BEGINS_IN_A_ROUND: usize = 16;

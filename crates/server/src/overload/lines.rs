@@ -8,7 +8,7 @@ use pagefold_format::DatabaseId;
 use tokio::time::Instant;
 
 use super::DOMINANT;
-use crate::reply::PeerId;
+use crate::caller::PeerId;
 
 /// Once anyone has waited this long, not all will get in, and the newest go first. Otherwise all who did get in
 /// would have waited the longest time, and less patient callers would never reach the front.

@@ -16,10 +16,11 @@ use pagefold_protocol::Refusal;
 
 pub use self::admission_queue::AdmissionQueue;
 pub use self::quota::{Backlog, DatabaseQuota, Size, Work, WorkPermit};
+use crate::caller::Caller;
+use crate::counters::REFUSED;
 use crate::limits::Limits;
-use crate::monitor::REFUSED;
 use crate::owner::Owner;
-use crate::reply::{Caller, Reply};
+use crate::reply::Reply;
 use crate::request::Step;
 
 /// A database or a process that has one part in this many of a queue is taken to be its cause, and others may pass it.

@@ -14,10 +14,11 @@ use pagefold_store::{MAX_WRITE_BYTES, Write};
 use super::turns::now;
 use super::waiter::{Cargo, Waiter};
 use super::{Owner, State};
+use crate::caller::PeerId;
+use crate::counters;
 use crate::log::{Fate, Urgency};
-use crate::monitor;
 use crate::reader::{behind, snapshot_of};
-use crate::reply::{PeerId, Reply};
+use crate::reply::Reply;
 use crate::stages::Stage;
 
 /// Rather than remember more barred ids than this, an owner stops. The next epoch bars them all.
@@ -113,7 +114,7 @@ impl State {
     ) {
         waiter.reply.timer.enter(Stage::Batch);
         let Effects { version, shape, checksum, writes, freed, repairs } = effects;
-        monitor::count(&repairs);
+        counters::count(&repairs);
         form.count_in(&mut self.validation);
         let (mut changes, mut images) = (Vec::with_capacity(writes.len()), Vec::with_capacity(writes.len()));
         for Rewrite { number, before, after, delta } in writes {

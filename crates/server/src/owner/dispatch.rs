@@ -7,8 +7,9 @@ use pagefold_protocol::At;
 use super::Owner;
 use super::turns::now;
 use super::waiter::{Waiter, WaitingStatement};
+use crate::caller::Caller;
 use crate::limits::Limits;
-use crate::reply::{Caller, Reply};
+use crate::reply::Reply;
 use crate::request::{CommitStep, Notice, Read, Step, Turn};
 use crate::stages::Path;
 

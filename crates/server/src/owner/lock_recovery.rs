@@ -28,7 +28,7 @@ use super::delivery::MOST_LOADS;
 use super::past_rows::finds_use;
 use super::turns::{InMemory, moving, now};
 use super::{Owner, Phase, State};
-use crate::reply::Caller;
+use crate::caller::Caller;
 use crate::throttle::Throttle;
 
 /// A holder may be silent for as long across a failover as under one owner.
@@ -463,7 +463,7 @@ pub fn in_grace() -> Refusal {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::reply::PeerId;
+    use crate::caller::PeerId;
 
     const HEAD: Version = Version(5);
     const NAME: LockName = LockName { generation: 7, version: HEAD };

@@ -53,10 +53,11 @@ use self::tenure::Tenure;
 pub use self::tenure::locate;
 use self::turns::now;
 use self::waiter::{Cargo, Waiter};
+use crate::caller::{Caller, PeerId};
 use crate::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
 use crate::reader::{Reader, snapshot_of};
-use crate::reply::{Caller, PeerId, Reply};
+use crate::reply::Reply;
 use crate::sizes::Sizes;
 use crate::throttle::{Throttle, measure_task};
 

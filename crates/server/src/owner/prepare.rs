@@ -16,9 +16,10 @@ use super::admission::admit_commit;
 use super::lock_recovery::in_grace;
 use super::turns::{InMemory, log_is_full, now};
 use super::waiter::{Cargo, Waiter};
+use crate::caller::Caller;
 use crate::limits::Limits;
 use crate::reader::behind;
-use crate::reply::{Caller, Reply};
+use crate::reply::Reply;
 
 /// A commit with more stale pages than this isn't worth the reading. It will lose.
 const MOST_TO_RECONCILE: usize = 64;

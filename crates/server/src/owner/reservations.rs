@@ -17,10 +17,11 @@ use super::admission::admit_commit;
 use super::lock_recovery::{Restoration, in_grace};
 use super::turns::now;
 use super::waiter::Waiter;
+use crate::caller::{Caller, PeerId};
+use crate::counters;
 use crate::limits::Limits;
-use crate::monitor;
 use crate::reader::snapshot_of;
-use crate::reply::{Caller, PeerId, Reply};
+use crate::reply::Reply;
 use crate::throttle::Throttle;
 
 const POLL: Duration = Duration::from_millis(2);
@@ -137,7 +138,7 @@ impl Owner {
 
     /// Tells a caller whose commit can't go through whether there is a point in trying further.
     pub(super) fn confirm_reservation(self: &Arc<Self>, caller: Caller) -> Result<Answer, Refusal> {
-        monitor::OVERDUE_COMMIT_TRIES.inc();
+        counters::OVERDUE_COMMIT_TRIES.inc();
         let mut state = self.serving()?;
         let is_reserved = state.sequencer.has_reservation(caller.into());
         if is_reserved {

@@ -9,9 +9,9 @@ use super::Owner;
 use super::admission::{check_disk, check_history};
 use super::turns::now;
 use crate::budget::Charge;
+use crate::caller::Caller;
 use crate::limits::{Limits, too_large};
 use crate::reader::behind;
-use crate::reply::Caller;
 use crate::uploads::Place;
 
 /// How many large commits one database takes in at a time.

@@ -18,9 +18,10 @@ use super::delivery::deliver_all;
 use super::lock_recovery::in_grace;
 use super::waiter::{Cargo, Waiter, WaitingStatement};
 use super::{Owner, Phase, State, start_here};
+use crate::caller::Caller;
 use crate::log::Urgency;
 use crate::reader::{behind, snapshot_of};
-use crate::reply::{Caller, Reply};
+use crate::reply::Reply;
 use crate::stages::Stage;
 use crate::throttle::{Throttle, give_way, measure};
 

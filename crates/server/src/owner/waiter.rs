@@ -7,9 +7,10 @@ use pagefold_protocol::transaction::{LockHints, Lookup, WriterHints};
 
 use super::activity::Form;
 use crate::budget::Charge;
+use crate::caller::Caller;
 use crate::limits::Limits;
 use crate::overload::WorkPermit;
-use crate::reply::{Caller, Reply};
+use crate::reply::Reply;
 
 /// A request that is with the sequencer.
 pub struct Waiter {

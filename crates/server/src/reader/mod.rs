@@ -31,8 +31,8 @@ use self::pins::Pins;
 pub use self::prefetch::OPENING_BYTES;
 pub use self::writers::GrantedTurn;
 use crate::budget::Budget;
+use crate::caller::Caller;
 use crate::refusal;
-use crate::reply::Caller;
 
 /// What a reader can't learn from the versions themselves.
 pub trait Authority: Send + Sync {

@@ -8,7 +8,7 @@ use pagefold_history::Pin;
 use pagefold_protocol::Refusal;
 
 use crate::budget::{Budget, Charge};
-use crate::reply::Caller;
+use crate::caller::Caller;
 
 /// How many seconds a caller's pin lasts without being renewed.
 const LIFETIME: u8 = 30;

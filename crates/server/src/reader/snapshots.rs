@@ -10,8 +10,8 @@ use pagefold_protocol::{At, Refusal};
 use super::invalidations::MOST_TO_LIST;
 use super::{Reader, snapshot_of};
 use crate::budget::Budget;
+use crate::caller::Caller;
 use crate::refusal;
-use crate::reply::Caller;
 
 impl Reader {
     /// Begins a transaction at the newest version. A writer comes here with its `lock_hints`, once its turn has come.

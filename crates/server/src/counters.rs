@@ -1,0 +1,43 @@
+//! What a server counts only for its metrics. `monitor` shows them.
+
+use std::sync::LazyLock;
+
+use pagefold_sequencer::Repairs;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+
+/// How long each write to the commit store took, in seconds.
+pub static LOG_WRITES: LazyLock<Histogram> =
+    LazyLock::new(|| Histogram::new(exponential_buckets(0.00025, 2.0, 16)));
+
+/// Transactions that had to wait before they could begin, and requests that were refused as too much.
+pub static HELD_IN_QUEUE: LazyLock<Counter> = LazyLock::new(Counter::default);
+pub static REFUSED: LazyLock<Counter> = LazyLock::new(Counter::default);
+
+/// Requests that counted against their tenant's throttle.
+pub static LONG_REQUESTS: LazyLock<Counter> = LazyLock::new(Counter::default);
+
+/// Times that the holder of a reservation has asked whether it still has that, because its commit could not go through.
+pub static OVERDUE_COMMIT_TRIES: LazyLock<Counter> = LazyLock::new(Counter::default);
+
+/// The ways in which validation spares a commit a conflict, and how often each has applied.
+pub static REPAIRS: LazyLock<[(&str, &str, Counter); 5]> = LazyLock::new(|| {
+    [
+        ("passed_pages", "Interior pages that had changed under a commit, in slots that it did not use"),
+        ("displaced_pages", "Passed pages whose index entries were found again in their children"),
+        ("merged_pages", "Passed pages that the commit had rewritten too"),
+        ("renumbered_pages", "New pages that were given another number"),
+        ("applied_row_commits", "Commits that came as rows, and whose pages the owner made"),
+    ]
+    .map(|(name, help)| (name, help, Counter::default()))
+});
+
+/// Adds one commit to [`REPAIRS`].
+pub fn count(Repairs { passed, displaced, merged, renumbered, is_from_rows, .. }: &Repairs) {
+    let counts = [*passed, *displaced, *merged, *renumbered, u64::from(*is_from_rows)];
+    for ((.., counter), count) in REPAIRS.iter().zip(counts) {
+        if count > 0 {
+            counter.inc_by(count);
+        }
+    }
+}
