@@ -7,7 +7,7 @@
 
 **Cause.** Inferred, not traced: `radosgw` writes to its pools as it starts, and that waits while Ceph is full.
 
-**Still open, rank 3.** No fix was tried. [operations.md](../../docs/operations.md#damaged-disks) says what to do.
+**Still open, rank 3.** No fix was tried. [repairs.md](../../docs/repairs.md#full-disks) says what to do.
 
 **Test.** `cluster/full_ceph_is_unreadable_after_restart`, which is expected to fail.
 

@@ -10,7 +10,7 @@
 **Fix.** A disk with data is cleared only if the map has an earlier id of that node, and other OSDs have all that this id had. A disk also notes
 when its monitors were founded, since new ones give out the same ids again, and waits under any others. One that does not start must
 fail BlueStore's deep check as well, while a new disk can be made beside it. If that check takes over two minutes, every placement group must answer without the disk.
-Old packs come back only when an operator puts back the monitors' folders, or rebuilds them as docs/operations.md says.
+Old packs come back only when an operator puts back the monitors' folders, or rebuilds them as docs/repairs.md says.
 
 **Test.** `new_monitors_erase_no_osd_and_the_old_ones_can_be_put_back`, `a_sound_osd_is_not_erased_for_failing_to_start`.
 

@@ -259,7 +259,7 @@ fn idle_strangers_do_not_keep_a_supervisor_from_answering() {
     assert!(String::from_utf8_lossy(&status.stdout).contains("a-etcd0"), "{status:?}");
 }
 
-/// In the order that docs/operations.md gives: the new machine first, and then the others in turn.
+/// In the order that docs/repairs.md gives: the new machine first, and then the others in turn.
 #[test]
 fn a_dead_machine_is_replaced_at_a_new_address_while_commits_go_on() {
     let mut machines = Machines::without_ceph();

@@ -29,7 +29,7 @@ struct Config {
     name: String,
     // Gains authentication among etcd, Ceph and the supervisors. Neither gain nor cost was measured. There is
     // none by default, since the operator must give every machine the same one. Set it unless you trust the
-    // whole network. No journal entry discusses it; see docs/operations.md.
+    // whole network. No journal entry discusses it; see docs/deploy.md.
     secret: Option<PathBuf>,
     #[serde(default = "default_port")]
     port: u16,
@@ -75,7 +75,7 @@ fn default_data() -> PathBuf {
 }
 
 impl Plan {
-    /// Reads a configuration file, as docs/operations.md describes it.
+    /// Reads a configuration file, as docs/deploy.md describes it.
     ///
     /// Machines that are not all on this host need a secret, unless `insecure` is set.
     pub fn read(path: &Path, insecure: bool) -> Result<Self> {

@@ -193,7 +193,7 @@ fn why_none_is_complete(group: [&ReplicaPosition; 3]) -> String {
     match group.into_iter().find(has_more) {
         Some(ReplicaPosition { name, .. }) => format!(
             "the damaged disk of {name} shows commits that the other two lack, so one of those is old as well; \
-             see \"A lost majority\" in docs/operations.md"
+             see \"A lost majority\" in docs/repairs.md"
         ),
         None => "the most advanced of its group must first copy the end of a damaged log".into(),
     }

@@ -2,7 +2,7 @@
 """While ONE cell's pack store hangs, large commits to it take all of a tenant's memory, and those to a healthy cell are busy.
 
 Two cells and a server for both. The second cell's S3 is paused, and 30 of its databases each try to commit 14 MB. A database of the first cell then commits 2 MB.
-Breaks "a cell that is down takes only its own databases with it" (docs/operations.md).
+Breaks "a cell that is down takes only its own databases with it" (docs/deploy.md).
 
 Cause: an upload keeps its charges while a pack is put (server/src/owner/stage.rs), and the memory is the tenant's for all cells.
 With a second argument, `control`, nothing is paused.

@@ -13,7 +13,7 @@ fn drill_in(page: &str) -> String {
 #[test]
 fn the_operators_drill_works_twice_in_one_shell_and_folder() {
     let drill = drill_in("docs/recovery.md");
-    assert_eq!(drill, drill_in("docs/operations.md"));
+    assert_eq!(drill, drill_in("docs/repairs.md"));
 
     let (pagefold, ports) = (Pagefold::serve(), Ports::claim());
     pagefold.open("shop").run("CREATE TABLE t AS SELECT 7 AS x");

@@ -7,7 +7,7 @@ use crate::{daemon, security};
 
 /// Run one machine's share of a cluster of many
 ///
-/// Every machine has the same configuration file; docs/operations.md describes it. This starts the
+/// Every machine has the same configuration file; docs/deploy.md describes it. This starts the
 /// machine's nodes, restarts those that die, and stops them on SIGINT or SIGTERM.
 #[derive(clap::Args)]
 pub struct Args {

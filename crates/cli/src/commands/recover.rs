@@ -143,7 +143,7 @@ async fn replace_lost_groups(supervisor: Option<String>) -> Result<()> {
     while !admin()?.status().is_ok_and(|status| is_usable(&status)) {
         if Instant::now() >= give_up {
             // The other groups' databases can still be recovered.
-            output::warn(&["an etcd group is down; see \"A lost majority\" in docs/operations.md".into()]);
+            output::warn(&["an etcd group is down; see \"A lost majority\" in docs/repairs.md".into()]);
             break;
         }
         tokio::time::sleep(Duration::from_millis(200)).await;

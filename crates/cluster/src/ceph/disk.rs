@@ -17,7 +17,7 @@ use crate::{control, files, process};
 /// BlueStore needs this much for itself and a little data.
 pub const SMALLEST_BYTES: u64 = 5 << 30;
 pub const FOREIGN: &str = "its disk has data that these monitors know nothing of, so it is kept as it is; \
-    see \"All three monitors' disks are gone\" in docs/operations.md";
+    see \"All three monitors' disks are gone\" in docs/repairs.md";
 
 /// Says which monitors the disk has served. New ones give out the same ids and UUIDs again, so those can't tell.
 fn note(node: &Node) -> PathBuf {

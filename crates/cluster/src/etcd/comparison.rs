@@ -47,7 +47,7 @@ impl Finding {
         let Self::Disputed(odd) = self else { return None };
         Some(format!(
             "the store of {odd} differs from the other two, and nothing shows which is right; \
-             see \"Damaged disks\" in docs/operations.md"
+             see \"etcd stores that differ\" in docs/repairs.md"
         ))
     }
 }

@@ -19,7 +19,7 @@ use crate::plan::NodePlan;
 use crate::report;
 
 pub const DISPUTED: &str = "the stores of the other two differ, and nothing shows which is right; \
-    see \"Damaged disks\" in docs/operations.md";
+    see \"etcd stores that differ\" in docs/repairs.md";
 
 /// Whether a stopped member can catch up from the log of either of the others, and so keep its own store.
 pub async fn can_follow_log(node: &Node) -> Result<bool> {

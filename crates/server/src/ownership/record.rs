@@ -271,7 +271,7 @@ impl Node {
             if let Some(remembered) = remembered.filter(|remembered| head < *remembered) {
                 return Err(refusal::damaged(format!(
                     "the commit store has gone back from version {remembered} of {} to {head}, so this server \
-                     will not serve it; see docs/operations.md on recovering a lost majority",
+                     will not serve it; see docs/repairs.md on recovering a lost majority",
                     ownership.listing.name
                 )));
             }

@@ -145,7 +145,7 @@ impl Channel {
             // Invalid argument, permission denied, unauthenticated. "Out of space" is not among them:
             // etcd applies the write that crosses its quota, and then reports an error.
             Some("3" | "7" | "16") => Err(Failure::Rejected(
-                self.explain(format!("{message} (docs/operations.md lists the settings that etcd needs)")),
+                self.explain(format!("{message} (docs/deploy.md lists the settings that etcd needs)")),
             )),
             _ => Err(self.in_doubt(message)),
         }

@@ -77,7 +77,7 @@ impl Etcd {
         self.observe(response.header.as_ref());
         let (cluster, revision) = response.header.map_or((0, 0), |it| (it.cluster_id, it.revision));
         if let Some(seen) = seen.get(&cluster).filter(|seen| revision < **seen) {
-            let advice = "if that lasts, see docs/operations.md on recovering a lost majority";
+            let advice = "if that lasts, see docs/repairs.md on recovering a lost majority";
             return Err(Failure::InDoubt(format!("etcd has gone back behind revision {seen}; {advice}")));
         }
         Ok(response.kvs)

@@ -13,7 +13,7 @@ use crate::StoreError;
 
 // These gain TLS to etcd that is checked both ways. Neither gain nor cost was measured. Unset by default,
 // since the files are the operator's. Set them for an etcd of your own at `https://` URLs that has a private
-// authority or asks for certificates. No journal entry discusses them; see docs/operations.md.
+// authority or asks for certificates. No journal entry discusses them; see docs/deploy.md.
 const AUTHORITY: &str = "PAGEFOLD_ETCD_CA";
 const CERTIFICATE: &str = "PAGEFOLD_ETCD_CERT";
 const KEY: &str = "PAGEFOLD_ETCD_KEY";
