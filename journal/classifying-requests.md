@@ -12,7 +12,7 @@ were listed again in six places.
 | option | for | against |
 | --- | --- | --- |
 | Remove the catch-alls, and keep the functions. | It is the smallest change. | A new request needs fourteen edits, and nobody can see all that is true of one request. |
-| One match that gives the profile, with the wire's enum passed on. | It adds no types. | The owner still has three commits and two reclaims, and a follower would be handed requests that it can't serve. |
+| One match that gives a profile, with the wire's enum passed on. | It adds no types. | The owner still has three commits and two reclaims, and a follower would be handed requests that it can't serve. |
 | **One match that gives a `Step` and its `Profile`.** | The wire's history ends there. `Step::Read` is all that a follower needs. | The variants are written twice. |
 
 `Step::of` is that match. Each arm starts from the profile of its family and names only what differs, so an arm is a few

@@ -48,7 +48,7 @@ pub enum Cluster {
     Describe,
     /// Reports on the databases that this one server owns.
     Activity,
-    /// Lists some of what admins have done to the databases in the token's scope, in no order.
+    /// An older name for `ActionLog`, and answered as that is.
     Actions {
         /// The earliest that is wanted.
         since: Timestamp,
@@ -59,7 +59,8 @@ pub enum Cluster {
     Dropped(recovery::Dropped),
     /// Takes a step of a backup or a recovery.
     Recovery(recovery::Request),
-    /// As `Actions`, in the parts in which they are stored. A batch lacks the entries that were not asked for.
+    /// Lists some of what admins have done to the databases in the token's scope, in no order, and in the parts in which
+    /// it is stored. A batch lacks the entries that were not asked for.
     ActionLog {
         /// The earliest that is wanted.
         since: Timestamp,
@@ -169,7 +170,7 @@ pub enum Answer {
     Activity(Vec<Activity>),
     /// For `Settings`.
     Settings(DatabaseSettings),
-    /// For `Actions`, with where to go on unless these are the last.
+    /// No longer sent. It stays so that those after it keep their numbers.
     Actions(Vec<Action>, Option<Bookmark>),
     /// For `Inquire`.
     Finding(Finding),

@@ -236,10 +236,8 @@ impl Node {
         let group = self.groups.of(parent.ownership().listing.id).await?;
         let request = self.scramble(nonce).await?;
         let child = group.database_id(request << ATTEMPT_BITS | fastrand::u64(..1 << ATTEMPT_BITS));
-        // An owner of an earlier release took the nonce as it came.
-        let attempts = [child, group.database_id(nonce << ATTEMPT_BITS)].map(|id| id.0 >> ATTEMPT_BITS);
         let is_done = async || match self.look_up(name).await? {
-            Some(named) if attempts.contains(&(named.0 >> ATTEMPT_BITS)) => Ok(true),
+            Some(named) if named.0 >> ATTEMPT_BITS == child.0 >> ATTEMPT_BITS => Ok(true),
             Some(_) => Err(Refusal::Invalid(format!("{name} exists already; choose another name"))),
             None => Ok(false),
         };
