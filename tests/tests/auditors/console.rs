@@ -70,6 +70,31 @@ fn a_visitor_sees_the_past_that_their_token_allows_and_can_do_no_harm() {
 }
 
 #[test]
+fn a_visitor_sees_no_other_scopes_past_in_a_fork_though_an_operator_just_has() {
+    let (pagefold, _keys, [operator, tenant]) = guarded(["ops admin *", "ada read ours/*"]);
+    let db = connect(&format!("{}&token={operator}", pagefold.uri("theirs/shop"))).unwrap();
+    db.run("PRAGMA secure_delete = ON; CREATE TABLE t AS SELECT 'secret' AS a; DELETE FROM t");
+    output(pagefold.client(binary()).env("PAGEFOLD_TOKEN", &operator).args([
+        "fork",
+        "theirs/shop",
+        "ours/shop",
+    ]));
+    let console = Console::start(pagefold.client(binary()).args(["console", "--listen=127.0.0.1:0"]));
+    let script = "const [url, token] = process.argv.slice(1), [method, database] = ['POST', 'ours/shop'];
+        const headers = {'content-type': 'application/json', authorization: 'Bearer ' + token};
+        const run = (job) => fetch(url + 'run', {method, headers, body: JSON.stringify({database, ...job})});
+        Promise.all([
+          run({run: 'query', version: 1, sql: 'SELECT * FROM t'}),
+          run({run: 'diff', from: '1', to: 2}),
+          run({run: 'blame', table: 't', key: ['1']}),
+          fetch(url + 'export', {method, body: new URLSearchParams({database, version: 1, token})}),
+        ].map(async (answer) => (await (await answer).text()).includes('secret'))).then((all) => console.log(all.join()))";
+    let sees = |token: &str| output(pagefold.client("node").args(["-e", script, &console.1, token]));
+    assert_eq!(sees(&operator).trim(), "true,true,true,true");
+    assert_eq!(sees(&tenant).trim(), "false,false,false,false");
+}
+
+#[test]
 fn it_parses_no_schema_in_its_own_process() {
     let pagefold = Pagefold::serve();
     pagefold.open("shop").run("CREATE TABLE t(a)");

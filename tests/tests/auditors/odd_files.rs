@@ -239,8 +239,10 @@ fn a_column_that_a_restore_replaces_is_shown_as_dropped() {
 #[test]
 fn a_default_that_no_row_stores_is_shown_as_the_built_in_sqlite_reads_it() {
     let pagefold = Pagefold::serve();
-    let db = pagefold.open("shop");
-    db.run("CREATE TABLE t(id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t ADD paid TEXT DEFAULT false");
+    let sql = "CREATE TABLE t(id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1); ALTER TABLE t ADD paid TEXT DEFAULT false";
+    pagefold.open("shop").run(sql);
+    output(pagefold.client("sqlite3").args(["local", sql]));
+    let db = rusqlite::Connection::open(pagefold.path("local")).unwrap();
     let read: String = db.query_row("SELECT paid FROM t", [], |row| row.get(0)).unwrap();
     assert_eq!(json(&pagefold, "blame shop t 1")[0]["row"]["paid"], read);
 }

@@ -144,5 +144,16 @@ fn a_fork_of_an_earlier_format_shows_its_parents_past_only_to_a_token_for_all() 
     assert_eq!(parent, log("*", "shop"));
     let inherited = whole.iter().filter(|it| parent.iter().any(|own| own["time"] == it["time"])).count();
     assert!(inherited > 1);
-    assert_eq!(log("fork", "fork").len(), whole.len() - inherited + 1);
+    let seen = log("fork", "fork");
+    assert_eq!(seen.len(), whole.len() - inherited + 1);
+
+    // These are enough layers for a merge, which may join the parent's last with the fork's own.
+    let operator = server.keys.token("*", "admin");
+    for _ in 0..40 {
+        server.open("fork", &operator).unwrap().run("INSERT INTO notes(body) VALUES (randomblob(30000))");
+        server.command(&operator, "gc fork").unwrap();
+    }
+    server.pagefold.stop();
+    server.pagefold.start();
+    assert_eq!(logged(&server, &server.keys.token("fork", "read"), "fork").last(), seen.last());
 }
