@@ -1,0 +1,29 @@
+#!/usr/bin/python3
+"""Under the middleware, a transaction gives its lock up for a write on the request's own second connection, and can then lose.
+
+It gets a busy error, and nothing of it is saved. The control has no second connection.
+Cause: a lock belongs to one connection, and can't be lent to another.
+"""
+from lib import must, need, serve, verdict, with_python_package
+
+PROGRAM = """
+    import contextlib, sqlite3, sys, pagefold, pagefold.sqlalchemy, sqlalchemy
+    sqlalchemy.dialects.registry.register('sqlite.pagefold', 'pagefold.sqlalchemy', 'Dialect')
+    pagefold.lock_transactions()
+    engine = sqlalchemy.create_engine('sqlite+pagefold:///' + sys.argv[1])
+    rival = pagefold.connect(sys.argv[1], isolation_level=None, timeout=1)
+    rival.executescript('CREATE TABLE stock AS SELECT 100 AS n; CREATE TABLE log(line)')
+    try:
+        with engine.begin() as first:
+            n = first.exec_driver_sql('SELECT n FROM stock').scalar()
+            if sys.argv[1] != 'control':
+                with engine.begin() as second: second.exec_driver_sql('INSERT INTO log VALUES (1)')
+            with contextlib.suppress(sqlite3.OperationalError): rival.execute('UPDATE stock SET n = n / 2')
+            first.exec_driver_sql('UPDATE stock SET n = ?', (n - 1,))
+        print('saved')
+    except sqlalchemy.exc.OperationalError as error: print(error.orig)
+"""
+serve()
+need(must(with_python_package(PROGRAM, "control")) == "saved", "the control failed")
+outcome = must(with_python_package(PROGRAM, "shop"))
+verdict(outcome != "saved", "the first transaction ended with: " + outcome)

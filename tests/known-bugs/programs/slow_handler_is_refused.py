@@ -1,0 +1,20 @@
+#!/usr/bin/python3
+"""A Node handler under `retry` outlasts its turn, and then writes while a later one's transaction awaits on their connection.
+
+It gets a busy error, and its write is not saved. The control's handler ends within its turn.
+Cause: a statement can't wait for that transaction without stopping the event loop, and to join it could lose the write.
+"""
+from lib import must, need, serve, verdict, with_node_package
+
+PROGRAM = """
+    const { load, retry } = require("pagefold"), { setTimeout: sleep } = require("timers/promises"), pause = process.argv[2];
+    load({ files: "shop.db=shop", writers: "many" });
+    const db = new (require("better-sqlite3"))("shop.db").exec("CREATE TABLE IF NOT EXISTS t(a)");
+    const slow = retry(async () => (await sleep(+pause), db.exec("INSERT INTO t VALUES (1)")));
+    slow().then(() => "saved", (error) => error.code).then(console.log);
+    retry(async () => (db.exec("BEGIN"), await sleep(2000), db.exec("COMMIT")))();
+"""
+serve()
+need(must(with_node_package(PROGRAM, 0)) == "saved", "the control failed")
+outcome = must(with_node_package(PROGRAM, 1500))
+verdict(outcome != "saved", "the slow handler ended with " + outcome)
