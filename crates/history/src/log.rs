@@ -112,6 +112,8 @@ pub(crate) enum Log {
 }
 
 /// Appends to `versions` all that the log has after their head, up to `last`. Nothing else may append meanwhile.
+///
+/// False if the log no longer has that head, because a fold has trimmed it or the store has been put back from a copy.
 pub(crate) async fn replay(
     store: &dyn CommitStore,
     keys: &Keys,
@@ -119,10 +121,12 @@ pub(crate) async fn replay(
     versions: &Versions,
     last: Version,
     log: Log,
-) -> Result<(), Error> {
+) -> Result<bool, Error> {
     let (archive, mut batch, mut largest) = (&*versions.archive, *REPLAY_BATCH.start(), 1);
     loop {
-        let rest = keys.log_from(versions.head().version.next());
+        let (head, folded) = (versions.head(), versions.state.read().manifest.folded);
+        let mut unconfirmed = Some(head).filter(|head| head.version > folded.version);
+        let rest = keys.log_from(unconfirmed.map_or(head.version.next(), |head| head.version));
         let writes = match log {
             Log::Live => store.scan(rest, batch).await?,
             Log::Fenced => store.scan_confirmed(rest, batch).await?,
@@ -130,6 +134,9 @@ pub(crate) async fn replay(
         for (_, value) in &writes {
             largest = value.len().max(largest);
             let (records, authors, rest) = keys::take_extended::<Vec<Logged>, Vec<Author>>(value)?;
+            if unconfirmed.take().is_some_and(|head| records.iter().all(|record| record.commit != head)) {
+                return Ok(false);
+            }
             if !rest.is_empty() {
                 let mut state = versions.state.write();
                 state.backdated = Some(keys::decode::<Backdated>(rest)?.and(state.backdated));
@@ -141,7 +148,7 @@ pub(crate) async fn replay(
                 if commit.version < expected {
                     continue;
                 } else if expected > last {
-                    return Ok(());
+                    return Ok(true);
                 } else if commit.version > expected {
                     return Err(Error::Damaged(format!("the log lacks version {expected}")));
                 }
@@ -163,7 +170,7 @@ pub(crate) async fn replay(
             }
         }
         if writes.len() < batch {
-            return Ok(());
+            return Ok(unconfirmed.is_none());
         }
         batch = (REPLAY_BATCH_BYTES / largest).clamp(*REPLAY_BATCH.start(), *REPLAY_BATCH.end());
     }

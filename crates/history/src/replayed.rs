@@ -31,8 +31,29 @@ impl Replayed {
         keys: &Keys,
         log: Log,
     ) -> Result<(), Error> {
-        let stored = store.get(keys.manifest.clone()).await?;
-        let stored = stored.ok_or_else(|| Error::Damaged("the database has no manifest".into()))?;
+        let mut last = None;
+        loop {
+            let stored = store.get(keys.manifest.clone()).await?;
+            let stored = stored.ok_or_else(|| Error::Damaged("the database has no manifest".into()))?;
+            if last.replace(stored.clone()).as_ref() == Some(&stored) {
+                // No fold has taken the head out of the log, so what was read is of another history.
+                *slot = None;
+            }
+            if Self::catch_up_under(stored, slot, archive, store, keys, log).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// False if the log does not go on from what has been read.
+    async fn catch_up_under(
+        stored: Bytes,
+        slot: &mut Option<Self>,
+        archive: &Arc<Archive>,
+        store: &dyn CommitStore,
+        keys: &Keys,
+        log: Log,
+    ) -> Result<bool, Error> {
         if let Some(old) = slot.as_mut().filter(|old| old.stored != stored) {
             old.replace_manifest(&stored)?;
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pagefold_format::{PageNo, Version};
 use pagefold_history::{Archive, DiskCache, Error, Follower};
-use pagefold_store::PackStore;
+use pagefold_store::{CommitStore, Op, PackStore, Write};
 use tempfile::TempDir;
 
 use crate::world::{DAY, Database, World};
@@ -152,4 +152,33 @@ async fn a_follower_that_has_died_only_delays_a_fold_and_leaves_no_key_behind() 
     db.history.fold().await.unwrap();
     assert_eq!(db.history.usage().unfolded_commits, 0);
     assert!(!world.keys().await.iter().any(|key| key.contains("/next/")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_drops_what_it_has_read_of_a_history_that_the_store_has_lost() {
+    // The history that takes its place is behind it, level with it, and ahead of it.
+    for new_commits in [0, 2, 4] {
+        let (world, everything) = (World::new(), || "a".into().."z".into());
+        let (mut db, server, store) = (world.create(1).await, world.server(), &world.stores.commits);
+        db.load(10).await;
+        let (copy, versions) = (store.scan(everything(), 1000).await.unwrap(), db.versions.clone());
+        db.edit([2]).await;
+        db.edit([3]).await;
+        let mut follower = Follower::new(&server, db.id);
+        warm(&mut follower).await;
+
+        db.history.close();
+        let puts = copy.into_iter().map(|(key, value)| Op::Put(key, value)).collect();
+        for ops in [vec![Op::Delete(everything())], puts] {
+            store.write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
+        }
+        db.versions = versions;
+        db.move_to(world.server()).await;
+        for _ in 0..new_commits {
+            db.edit([4]).await;
+        }
+        promote(&mut db, &server, follower).await;
+        assert_eq!(db.history.head(), db.head());
+        db.check_window().await;
+    }
 }
