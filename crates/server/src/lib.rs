@@ -44,6 +44,7 @@ mod sight;
 mod simulation;
 mod single_flight;
 mod sizes;
+mod sole_use;
 mod stages;
 mod tenant;
 mod throttle;

@@ -23,6 +23,7 @@ use crate::groups::{Group, Groups};
 use crate::keys::Key;
 use crate::ownership::OwnershipRecord;
 use crate::single_flight::SingleFlight;
+use crate::sole_use::{self, SoleUse};
 
 /// The folder of the objects by which a cluster knows its pack store.
 const MARKS: &str = "marks";
@@ -45,6 +46,8 @@ enum Finding {
     Present(String),
     /// The name of an object that would make the store pass.
     Absent(String),
+    /// It is the pack store of the server that this is a copy of.
+    Taken,
 }
 
 /// What a group's databases say of a pack store that has no mark.
@@ -60,14 +63,27 @@ pub struct Marked {
     store: Arc<dyn PackStore>,
     groups: Arc<Groups>,
     home: u16,
+    sole_use: Option<SoleUse>,
     /// The last for each group.
     findings: Mutex<BTreeMap<u16, Finding>>,
     checks: SingleFlight<u16, Result<Finding, PackError>>,
 }
 
 impl Marked {
-    pub fn new(store: Arc<dyn PackStore>, groups: Arc<Groups>, home: u16) -> Arc<Self> {
-        Arc::new(Self { store, groups, home, findings: Mutex::default(), checks: SingleFlight::default() })
+    pub fn new(
+        store: Arc<dyn PackStore>,
+        groups: Arc<Groups>,
+        home: u16,
+        sole_use: Option<SoleUse>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            store,
+            groups,
+            home,
+            sole_use,
+            findings: Mutex::default(),
+            checks: SingleFlight::default(),
+        })
     }
 
     /// Checks the groups of this server's cell, and any other that it has used.
@@ -85,6 +101,19 @@ impl Marked {
         loop {
             self.check_all().await;
             sleep(CHECK_EVERY).await;
+        }
+    }
+
+    /// For a lone server: tells its copies that the pack store is in use.
+    pub async fn keep_answering_copies(self: Arc<Self>) {
+        loop {
+            let finding = self.findings.lock().get(&self.home).cloned();
+            if let Some(Finding::Present(mark)) = finding
+                && let Err(error) = sole_use::answer(&*self.store, &mark).await
+            {
+                tracing::debug!(%error, "could not look for a copy's question");
+            }
+            sleep(sole_use::LISTEN_EVERY).await;
         }
     }
 
@@ -139,7 +168,7 @@ impl Marked {
 
     /// Fails if an object's cell was last found to be a wrong one, and still is.
     async fn unless_wrong(&self, name: &str) -> Result<(), PackError> {
-        while let (number, Some(Finding::Absent(_))) = self.witness(name) {
+        while let (number, Some(Finding::Absent(_) | Finding::Taken)) = self.witness(name) {
             self.check(number).await?.mark()?;
         }
         Ok(())
@@ -166,18 +195,15 @@ impl Marked {
     }
 
     async fn has(&self, mark: &str) -> Result<bool, PackError> {
-        match self.store.get(mark).await {
-            Err(PackError::Missing(_)) => Ok(false),
-            found => found.map(|_| true),
-        }
+        sole_use::has(&*self.store, mark).await
     }
 
     async fn check(&self, number: u16) -> Result<Finding, PackError> {
         let check = async {
             let finding = self.find(&self.groups.numbered(number).expect("no group is forgotten")).await?;
             let last = self.findings.lock().insert(number, finding.clone());
-            if let (Finding::Absent(mark), None | Some(Finding::Present(_))) = (&finding, last) {
-                tracing::error!(error = %wrong_store(mark), "stores no packs");
+            if let (Err(error), None | Some(Finding::Present(_))) = (finding.clone().mark(), last) {
+                tracing::error!(%error, "stores no packs");
             }
             Ok(finding)
         };
@@ -193,6 +219,11 @@ impl Marked {
                 } else if note.is_doubted {
                     let found = Note { is_doubted: false, ..note.clone() };
                     key.swap(Some(&note), Some(&found)).await.map_err(unavailable)?;
+                }
+                if let Some(sole_use) = &self.sole_use
+                    && !sole_use.claim(group, &*self.store, &note.mark).await?
+                {
+                    return Ok(Finding::Taken);
                 }
                 return Ok(Finding::Present(note.mark));
             }
@@ -269,6 +300,8 @@ impl Marked {
         let is_taken = key(group).swap(old, Some(&note)).await.map_err(unavailable)?;
         if !is_taken {
             self.store.delete(&note.mark).await?;
+        } else if let Some(sole_use) = &self.sole_use {
+            sole_use.take(group).await?;
         }
         Ok(is_taken)
     }
@@ -287,6 +320,10 @@ impl Finding {
         match self {
             Self::Present(mark) => Ok(mark),
             Self::Absent(mark) => Err(wrong_store(&mark)),
+            Self::Taken => Err(unavailable(
+                "another server is using it, and one of the two has a copy of the other's --data. Restart this one \
+                 with --packs at a copy of the pack store",
+            )),
         }
     }
 }
@@ -318,6 +355,11 @@ impl PackStore for Marked {
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
+        if let (number, None) = self.witness(name)
+            && self.sole_use.is_some()
+        {
+            self.check(number).await?;
+        }
         self.unless_wrong(name).await?;
         self.store.delete(name).await
     }

@@ -18,6 +18,7 @@ use crate::groups::{CommitStores, Groups, Host};
 use crate::marks::Marked;
 use crate::node::Node;
 use crate::owner::TurnSettings;
+use crate::sole_use::SoleUse;
 use crate::{monitor, net};
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
@@ -46,6 +47,9 @@ pub struct Config {
     pub home: u16,
     /// Where packs are kept. All servers must share it.
     pub packs: Arc<dyn PackStore>,
+    /// For a lone server whose packs are not in its folder: what tells that folder from any copy of it. It may change with
+    /// a reboot, which delays the first write to the pack store by some seconds.
+    pub folder_id: Option<String>,
     /// The sizes of the caches.
     pub options: Options,
     /// How long a silent writer may keep others waiting.
@@ -94,7 +98,8 @@ impl Server {
         let turns = TurnSettings { lease: turn_lease, forces_rows, schedules_at_random };
         // Supervisors give all their servers one bucket, and that of their own Ceph may be founded anew.
         let may_be_wrong = supervisor.is_none() || packs.may_be_unmounted();
-        let marked = may_be_wrong.then(|| Marked::new(packs.clone(), groups.clone(), home.number));
+        let sole_use = config.folder_id.map(SoleUse::new);
+        let marked = may_be_wrong.then(|| Marked::new(packs.clone(), groups.clone(), home.number, sole_use));
         let packs = marked.clone().map_or(packs, |marked| marked as _);
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
@@ -122,6 +127,9 @@ impl Server {
         let mut tasks = JoinSet::new();
         if let Some(marked) = marked {
             let _ = timeout(FIRST_CHECK_OF_PACKS, marked.check_all()).await;
+            if node.members.home.records.is_exclusive() {
+                tasks.spawn(marked.clone().keep_answering_copies());
+            }
             tasks.spawn(node.marked.get_or_init(|| marked).clone().keep_checking());
         }
         tasks.spawn(node.clone().keep_house());
@@ -204,6 +212,7 @@ mod tests {
             supervisor: None,
             commits: CommitStores::Given(vec![Arc::new(commits)]),
             home: 0,
+            folder_id: None,
             packs: Arc::new(Objects::folder(&folder.path().join("packs")).unwrap()),
             options: Options::default(),
             turn_lease: Duration::from_millis(50),

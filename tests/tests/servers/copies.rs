@@ -250,3 +250,34 @@ fn a_connection_that_was_idle_for_longer_than_history_is_kept_goes_on_without_it
     assert_eq!(booked(&db), "ann,bob,cyd,dee");
     db.check();
 }
+
+#[test]
+fn a_copy_leaves_the_pack_store_of_its_running_original_alone_and_a_moved_folder_takes_it_over() {
+    let packs = tempfile::tempdir().unwrap();
+    let shared = ["--packs", packs.path().to_str().unwrap()];
+    let [mut original, mut rehearsal] = [(); 2].map(|()| Pagefold::serve_with(&shared));
+    with_ann(original.open("shop"));
+    original.command(&["gc", "shop"]);
+    let folder = original.path("copy");
+    copy_running(&original, &folder);
+    restart_on(&mut rehearsal, &folder);
+
+    let status = |pagefold: &Pagefold| admin(&pagefold.url).status().unwrap().nodes;
+    assert_eq!(booked(&rehearsal.open("shop")), "ann");
+    let mut drop = rehearsal.client(binary());
+    drop.args(["drop", "shop", "--forever", "--yes"]).env("PAGEFOLD_TIMEOUT", "2s");
+    drop.output().unwrap();
+    assert!(
+        status(&rehearsal).iter().any(|it| !it.healthy && it.detail.contains("another server is using it"))
+    );
+    original.stop();
+    original.start();
+    original.command(&["verify", "shop"]);
+    assert_eq!(booked(&afresh(&original.url)), "ann");
+
+    original.stop();
+    restart_on(&mut rehearsal, &original.data());
+    book(&afresh(&rehearsal.url), "bob");
+    rehearsal.command(&["gc", "shop"]);
+    assert!(status(&rehearsal).iter().all(|it| it.healthy));
+}

@@ -167,6 +167,7 @@ impl Rack {
             advertise: None,
             commits: CommitStores::Given(vec![cable.clone()]),
             home: 0,
+            folder_id: None,
             packs: self.packs.clone(),
             options: Options { clock: self.clock.clone(), ..Options::default() },
         };

@@ -112,6 +112,7 @@ impl Rig {
             supervisor: None,
             commits: CommitStores::Given(vec![self.commits.clone()]),
             home: 0,
+            folder_id: None,
             packs: self.packs.clone(),
             options: Options { clock: self.clock.clone(), pin_grace: Duration::ZERO, ..Options::default() },
         };

@@ -1,4 +1,5 @@
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -140,6 +141,17 @@ impl Args {
         Ok(())
     }
 
+    /// See [`Config::folder_id`]. A disk's snapshot has the same inodes, so it takes the device and the boot as well.
+    fn folder_id(&self) -> std::io::Result<Option<String>> {
+        let (data, packs) = (self.data.metadata()?, self.data.join("packs").symlink_metadata());
+        let are_inside = self.packs.is_none() && packs.is_ok_and(|it| it.is_dir() && it.dev() == data.dev());
+        if are_inside || !self.etcd.is_empty() {
+            return Ok(None);
+        }
+        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        Ok(Some(format!("{} {} {}", boot.trim(), data.dev(), data.ino())))
+    }
+
     fn config(self) -> anyhow::Result<Config> {
         self.create_private_folders()?;
         let options = Options {
@@ -153,13 +165,14 @@ impl Args {
         let commits = if self.etcd.is_empty() {
             CommitStores::Given(vec![Arc::new(Embedded::open(&self.data.join("commits"))?)])
         } else {
-            CommitStores::Etcd(self.etcd)
+            CommitStores::Etcd(self.etcd.clone())
         };
         let packs = match &self.packs {
             Some(locations) => Cells::open(locations, self.home, options.locator.clone())?,
             None => Arc::new(Objects::folder(&self.data.join("packs"))?),
         };
         Ok(Config {
+            folder_id: self.folder_id().context("cannot tell --data from a copy of it")?,
             listen: self.listen,
             advertise: self.advertise,
             supervisor: self.supervisor,

@@ -13,6 +13,7 @@
 //! | `actions-head` | the first group | the digest of that log's newest batch |
 //! | `number` | every group | the group's own number |
 //! | `pack-store` | every group | the name of its mark in the pack store; see `marks` |
+//! | `folder` | a lone server's group | which folder last used its pack store; see `sole_use` |
 //! | `group/release` | every group | how far the upgrade to this release has come |
 //! | `catalog` | the first group | that the names in the pack store have been looked for |
 //! | `unnamed/<database>/<time>` | the first group | that a drop has freed its name |

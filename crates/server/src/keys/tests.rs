@@ -50,6 +50,7 @@ fn records_keep_their_bytes() {
     check_tagged::<ReleaseRequest>(V4, "release-request");
     check_tagged::<u64>(V4, "identity");
     check_tagged::<crate::identity::Runs>(ProtocolVersion::V5, "run");
+    check_tagged::<String>(ProtocolVersion::V5, "folder");
     pagefold_samples::check(4, "release", |marker: &Marker| MARKER_FORMAT.encode(marker), decode);
 }
 

@@ -58,6 +58,7 @@ fn config() -> Config {
         advertise: None,
         supervisor: None,
         home: 0,
+        folder_id: None,
         commits: CommitStores::Given(vec![Arc::new(Memory::default())]),
         packs: Arc::new(Objects::memory()),
         options: Options::default(),
