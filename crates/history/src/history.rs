@@ -49,6 +49,11 @@ pub struct Usage {
 }
 
 impl History {
+    /// The head when this epoch began.
+    pub fn inherited(&self) -> Version {
+        self.inherited
+    }
+
     /// This owner's epoch.
     pub fn epoch(&self) -> Epoch {
         self.epoch

@@ -45,6 +45,24 @@ pub fn write_request<T: Borrow<transaction::Request>>(request: &Request<T>) -> O
     }
 }
 
+/// What a step that takes a snapshot says of its client's cache, which is all that version 4 says of its history.
+pub fn seen_by(step: &transaction::Request) -> Option<Option<Version>> {
+    use transaction::Request::{Begin, BeginWriting, Lock};
+    match step {
+        Begin { seen, .. } | Lock { seen, position: None, .. } => Some(*seen),
+        BeginWriting { seen, .. } => Some(Some(*seen)),
+        _ => None,
+    }
+}
+
+/// Makes the answer to such a step empty its client's cache, unless that is at the answer's version already.
+pub fn empty_cache(answer: &mut transaction::Answer) {
+    use transaction::Answer::{Begun, BegunWriting, Locked};
+    if let Begun { changes, .. } | BegunWriting { changes, .. } | Locked { changes, .. } = answer {
+        *changes = transaction::Changes { to: changes.to, ..Default::default() };
+    }
+}
+
 /// What a step of a recovery means.
 pub fn read_recovery(request: recovery::Request) -> recovery::Request {
     match request {

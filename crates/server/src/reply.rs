@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pagefold_access::Grant;
 use pagefold_format::Author;
 use pagefold_history::Reservation;
-use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame};
+use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, version_4};
 
 use crate::budget::Charge;
 use crate::overload::WorkPermit;
@@ -29,6 +29,8 @@ pub struct Reply {
     pub version: ProtocolVersion,
     /// Whether its token is for all databases. Nobody else is told a store's own words.
     pub is_operator: bool,
+    /// See [`version_4::empty_cache`].
+    pub empties_cache: bool,
     /// The memory that the request holds until it is answered.
     pub charge: Option<Charge>,
     /// What its answer may take besides, if that is charged only once it has stopped waiting.
@@ -53,6 +55,7 @@ impl Reply {
             id,
             version,
             is_operator: false,
+            empties_cache: false,
             charge: None,
             answer_bytes: 0,
             permit: None,
@@ -102,6 +105,10 @@ impl Reply {
                 // It would break the connection that all of the client's threads share.
                 tracing::error!(version = %self.version, "an answer was too new for its client");
                 Err(Refusal::Abandoned)
+            }
+            Ok(Answer::Transaction(mut answer)) if self.empties_cache => {
+                version_4::empty_cache(&mut answer);
+                Ok(answer.into())
             }
             response => response.map_err(|refusal| self.fit(refusal)),
         };

@@ -1,7 +1,8 @@
 //! Clients of the previous release are served in full, and older ones are told to upgrade.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::process::Stdio;
 
 use pagefold_protocol::admin::Cluster;
 use pagefold_protocol::frame::{self, Decoder};
@@ -43,9 +44,37 @@ fn a_client_of_version_3_is_refused_and_told_what_to_upgrade() {
 }
 
 pagefold_tests::test_previous_release!(
+    an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_it,
     the_releases_validate_each_other_by_rows,
     old_writers_and_new_ones_are_serializable_together,
 );
+
+fn an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_it(old: Release) {
+    let mut server = Pagefold::serve();
+    let sql = |server: &Pagefold, statements: &str| server.open("shop").execute_batch(statements).unwrap();
+    sql(&server, "CREATE TABLE t(who); CREATE TABLE visits(n)");
+    server.stop();
+    output(server.client("cp").args(["-a", "data", "copy"]));
+    server.start();
+    let mut shell = server.client("sqlite3").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut input, mut lines) =
+        (shell.stdin.take().unwrap(), BufReader::new(shell.stdout.take().unwrap()).lines());
+    let query = "SELECT group_concat(who) FROM t;";
+    let open = format!(".load {}\n.open file:shop?vfs=pagefold", old.extension.display());
+    writeln!(input, "{open}\nINSERT INTO t VALUES ('bob'); {query}").unwrap();
+    assert_eq!(lines.next().unwrap().unwrap(), "bob");
+
+    server.stop();
+    std::fs::remove_dir_all(server.data()).unwrap();
+    std::fs::rename(server.path("copy"), server.data()).unwrap();
+    server.start();
+    sql(&server, "INSERT INTO t VALUES ('eve')");
+    sql(&server, "INSERT INTO visits VALUES (1)");
+    writeln!(input, "INSERT INTO t VALUES ('fay'); {query}").unwrap();
+    drop(input);
+    assert_eq!(lines.next().unwrap().unwrap(), "eve,fay");
+    shell.wait().unwrap();
+}
 
 fn the_releases_validate_each_other_by_rows(old: Release) {
     let script = "CREATE TABLE t(id INTEGER PRIMARY KEY, a); INSERT INTO t(a) VALUES (1);

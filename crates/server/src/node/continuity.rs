@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
-use pagefold_format::DatabaseId;
+use pagefold_format::{DatabaseId, Version};
 use pagefold_history::{Error, History};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::identity::Comparison;
@@ -42,6 +42,25 @@ impl Compared {
             self.0.lock().insert(owner.ownership().listing.id, Arc::downgrade(owner));
         }
         Ok(worst)
+    }
+}
+
+/// What can be done for a client of version 4, which compares nothing. If it comes to an owner with a version that this
+/// owner has made, it has either reconnected or seen another history. So its cache is emptied.
+#[derive(Default)]
+pub struct Uncompared(BTreeMap<DatabaseId, (Weak<Owner>, Option<Version>)>);
+
+impl Uncompared {
+    /// Whether a cache that is at `seen` may be of another history. It is sound once it has passed the head that it first met.
+    pub fn doubts(&mut self, database: DatabaseId, owner: &Arc<Owner>, seen: Option<Version>) -> bool {
+        let history = owner.history();
+        let first =
+            || (Arc::downgrade(owner), (seen > Some(history.inherited())).then(|| history.head().version));
+        let known = self.0.entry(database).or_insert_with(first);
+        if known.0.as_ptr() != Arc::as_ptr(owner) {
+            *known = first();
+        }
+        seen.is_some() && seen <= known.1
     }
 }
 

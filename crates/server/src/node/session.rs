@@ -9,12 +9,12 @@ use futures::FutureExt;
 use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::frame::Frame;
-use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Request, transaction};
+use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Request, transaction, version_4};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Node;
-use super::continuity::Compared;
+use super::continuity::{Compared, Uncompared};
 use crate::authorization::{Authorization, Requester, Security, allow};
 use crate::caller::{Caller, PeerId};
 use crate::chores::{Kind, LineId};
@@ -51,6 +51,7 @@ pub struct ClientSession {
     /// The owners that it has used. Looking here first keeps the node's table off a transaction's path.
     owner_entries: Arc<Mutex<OwnerEntries>>,
     compared: Arc<Compared>,
+    uncompared: Uncompared,
     /// Whether the client has closed the connection in good order, as its kernel does when it dies.
     pub has_closed: bool,
     /// When the owners are next to hear that a long request is still coming.
@@ -74,6 +75,7 @@ impl ClientSession {
             admission_queue,
             owner_entries: Arc::default(),
             compared: Arc::default(),
+            uncompared: Uncompared::default(),
             has_closed: false,
             next_progress: Instant::now(),
         }
@@ -128,6 +130,11 @@ impl ClientSession {
             let refusal = self.not_owned(database, &mut reply);
             return reply.refuse(refusal);
         };
+        if reply.version < ProtocolVersion::V5
+            && let Some(seen) = version_4::seen_by(&request)
+        {
+            reply.empties_cache = self.uncompared.doubts(database, &entry.owner, seen);
+        }
         let (caller, (step, profile)) = (Caller { peer: self.id, handle }, Step::of(request, &entry.owner));
         if let Err(refusal) = self.admit(Some(&entry.owner), Some(caller), profile, length, &mut reply) {
             if refusal == Refusal::NoRoom && matches!(step, Step::Commit(CommitStep::Stage(_))) {
