@@ -21,8 +21,10 @@ pub trait Sql {
     fn run(&self, sql: &str);
     /// The first value that a query gives.
     fn value<T: FromSql>(&self, sql: &str) -> T;
-    /// Has the extension leave alone any trace callback that replaces its own, as it must without SQLite's private memory.
-    fn stay_deaf(&self);
+    /// Takes the extension's trace callback away, until it next finds out. This can be done while a statement is open.
+    fn clear_trace_callback(&self);
+    /// Keeps validation by rows, though the connection has a hook.
+    fn trust_hooks(&self);
 
     /// That value, as a number.
     #[track_caller]
@@ -67,9 +69,15 @@ impl Sql for Connection {
         expect(self, sql, self.query_row(sql, [], |row| row.get(0)))
     }
 
-    fn stay_deaf(&self) {
-        // It acts as it is prepared, so no statement is heard to start. An authorizer may refuse it.
-        _ = self.prepare("PRAGMA pagefold_stay_deaf");
+    #[allow(unsafe_code)]
+    fn clear_trace_callback(&self) {
+        // SAFETY: the connection is open, and no callback is passed.
+        unsafe { rusqlite::ffi::sqlite3_trace_v2(self.handle(), 0, None, std::ptr::null_mut()) };
+    }
+
+    fn trust_hooks(&self) {
+        // It acts as it is prepared, so no statement is heard to start.
+        _ = self.prepare("PRAGMA pagefold_trust_hooks");
     }
 }
 

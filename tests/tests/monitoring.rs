@@ -156,6 +156,7 @@ fn what_keeps_a_connection_from_rows_is_said_once_in_the_logs_and_in_hot_and_in_
         ("cache_spill_off", "cache_spill"),
         ("mmap_refused", "an authorizer"),
         ("attached", "is attached"),
+        ("hook", "a progress handler"),
         ("internals_off", "PAGEFOLD_SQLITE_INTERNALS is off"),
         ("newer_sqlite", "scripts/certify-sqlite"),
     ] {

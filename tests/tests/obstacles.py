@@ -30,9 +30,9 @@ def connect():
     db = sqlite3.connect(":memory:" if case == "attached" else URI, uri=True, isolation_level=None)
     if case == "attached":
         db.execute(f"ATTACH '{URI}' AS db")
-    elif case in ("trace_callback", "logged"):
-        if case == "trace_callback":
-            db.execute("PRAGMA pagefold_stay_deaf")
+    elif case == "hook":
+        db.set_progress_handler(lambda: 0, 1000)
+    elif case == "logged":
         db.set_trace_callback(lambda _: None)
     elif case == "cache_spill_off":
         db.execute("PRAGMA cache_spill = off")
@@ -53,11 +53,10 @@ else:
 
 first = sqlite3.connect(URI, uri=True, isolation_level=None)
 first.executescript("BEGIN; CREATE TABLE t(id INTEGER PRIMARY KEY, n); INSERT INTO t VALUES (1, x'00'); COMMIT")
-if case == "alone":
-    first.execute("PRAGMA pagefold_stay_deaf")
-    first.set_trace_callback(lambda _: None)
 for db in [first] if case == "alone" else [connect(), connect()]:
     for _ in range(5):
+        if case in ("trace_callback", "alone"):
+            db.set_trace_callback(lambda _: None)
         db.executescript("BEGIN IMMEDIATE; SELECT n FROM t WHERE id = 1; INSERT INTO t(n) VALUES (0); COMMIT")
     if case == "harmless":
         # This commits with no statement to be heard of.

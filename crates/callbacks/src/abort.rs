@@ -53,6 +53,8 @@ pub struct Abort {
     unreported: Option<Failure>,
     /// Why a transaction was rolled back, for as long as an empty one may be open in its place.
     emptied: Option<Error>,
+    /// Whether no end of that empty transaction has been heard.
+    is_emptied_open: bool,
     /// Why SQLite has rolled back a transaction inside the statement that is being stepped or reset.
     lost: Option<Error>,
     interrupted: Option<Interrupted>,
@@ -121,7 +123,15 @@ impl Abort {
     /// An empty transaction stands in for one that has failed. SQLite leaves one too: after any error but a busy one from the
     /// outermost `RELEASE`, it rolls back and yet stays out of autocommit mode.
     pub fn note_emptied(&mut self, reason: Error) {
-        self.emptied = Some(reason);
+        (self.emptied, self.is_emptied_open) = (Some(reason), true);
+    }
+
+    /// Statements have gone unheard. If one has ended that empty transaction, it may have been a `COMMIT` that succeeded.
+    pub fn note_unheard_spell(&mut self, host: &impl HostView) {
+        if let Some(reason) = self.emptied.take_if(|_| self.is_emptied_open && host.autocommit()) {
+            let message = format!("the last transaction had failed, and nothing of it was saved: {reason}");
+            self.unreported.get_or_insert(Failure::new(codes::IOERR_LOCK, message));
+        }
     }
 
     /// SQLite is rolling back a transaction that has written, because it could not end a statement. It does so whatever
@@ -147,7 +157,7 @@ impl Abort {
     /// [`Recovery::Reopen`] has been done, and the empty transaction takes over the telling. But if a cursor has kept
     /// the snapshot, no statement would ask for one, so reads and writes must go on failing.
     pub fn note_reopened(&mut self, has_snapshot: bool) {
-        self.emptied = self.lost.take();
+        (self.emptied, self.is_emptied_open) = (self.lost.take(), true);
         self.unreported.take_if(|_| !has_snapshot);
     }
 
@@ -273,6 +283,8 @@ impl Abort {
     /// A statement has ended or is about to be reset. `was_stepping` unless it ran inside another.
     pub fn note_end<'a>(&mut self, ending: impl StatementView<'a>, was_stepping: bool) -> Option<Recovery> {
         self.is_committing &= !ending.commits();
+        self.is_emptied_open =
+            self.is_emptied_open && (!ending.rolls_back() || ending.rolls_back_to_savepoint());
         self.is_emptied_read_only = self.is_emptied_read_only && !ending.rolls_back();
         let unheard = self.interrupted.take_if(|it| it.is_run_again(ending));
         if let Some(unheard) = unheard.filter(|_| self.emptied.is_none()) {

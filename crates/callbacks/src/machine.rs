@@ -62,8 +62,8 @@ pub struct Machine<H: HostView> {
     counter: u32,
     /// Whether SQLite's cache may hold something that was never saved.
     cache_is_suspect: bool,
-    /// Whether `locking_mode` was found EXCLUSIVE, so that this snapshot may have outlived its transaction.
-    held_exclusively: bool,
+    /// Why this snapshot may have outlived its transaction, as it does if `locking_mode` is EXCLUSIVE.
+    doubt: Option<&'static str>,
     /// Present if the write began outside a transaction. It has the statement and its count of opcodes, if there was only one.
     first_writer: Option<Option<(usize, u32)>>,
     /// The connection's count of changed rows at that time.
@@ -109,7 +109,7 @@ impl<H: HostView> Default for Machine<H> {
             is_past_commit_point: false,
             counter: 0,
             cache_is_suspect: false,
-            held_exclusively: false,
+            doubt: None,
             first_writer: None,
             changes_before: 0,
         }
@@ -121,6 +121,12 @@ impl<H: HostView> Machine<H> {
     /// The statement that was heard to start last, until it is heard to end.
     pub fn stepping(&self) -> Option<usize> {
         self.stepping
+    }
+
+    /// The trace callback has been away, so that statement may have ended unheard, and so may a transaction.
+    pub fn note_unheard_spell(&mut self, host: &H) {
+        self.stepping = None;
+        self.abort.note_unheard_spell(host);
     }
 
     /// The one running statement, if it is a write that was heard to fail its check of the schema. SQLite has prepared it
@@ -376,7 +382,7 @@ impl<H: HostView> Machine<H> {
         }
         (self.write, self.first_writer) = (Write::Nothing, None);
         (self.refusal, self.is_past_commit_point) = (None, false);
-        self.held_exclusively &= level != codes::LOCK_NONE;
+        self.doubt.take_if(|_| level == codes::LOCK_NONE);
         self.lock = level;
         self.abort.clear();
         self.is_outlived = is_outlived;
@@ -437,8 +443,20 @@ impl<H: HostView> Machine<H> {
         code: c_int,
         is_exclusive: impl FnOnce() -> bool,
     ) -> Result<(), Failure> {
-        self.held_exclusively = self.held_exclusively || is_exclusive();
-        if self.held_exclusively { Err(Failure::new(code, EXCLUSIVE_MODE_REFUSED)) } else { Ok(()) }
+        self.doubt = self.doubt.or_else(|| is_exclusive().then_some(EXCLUSIVE_MODE_REFUSED));
+        self.doubt.map_or(Ok(()), |why| Err(Failure::new(code, why)))
+    }
+
+    /// Does the same for another reason.
+    pub fn doubt_snapshot(&mut self, why: &'static str) {
+        self.doubt.get_or_insert(why);
+    }
+
+    /// Why a statement must not start on such a snapshot. SQLite could answer it from page 1, with no call to the file.
+    pub fn doubt_of(&self, starting: H::Statement<'_>) -> Option<Failure> {
+        let is_harmless =
+            || starting.commits() || starting.rolls_back() || starting.is_pragma("pagefold_error");
+        self.doubt.filter(|_| !is_harmless()).map(|why| Failure::new(codes::INTERRUPT, why))
     }
 }
 
@@ -662,7 +680,7 @@ impl<H: HostView> Machine<H> {
                 self.refusal.clone().map_or(Ok(Some(header)), Err)
             }
             // Only a failed rollback makes SQLite empty its cache, from which it would go on answering.
-            _ if self.held_exclusively => Err(Failure::new(codes::IOERR_WRITE, EXCLUSIVE_MODE_REFUSED)),
+            _ if let Some(why) = self.doubt => Err(Failure::new(codes::IOERR_WRITE, why)),
             _ => Ok(None),
         }
     }

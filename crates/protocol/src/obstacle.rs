@@ -19,11 +19,13 @@ pub enum Obstacle {
     MmapRefused,
     /// The database is not the connection's main one.
     Attached,
+    /// SQLite calls the application in the middle of statements.
+    Hook,
 }
 
 impl Obstacle {
     /// Every one.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::NewerSqlite,
         Self::UnknownBuild,
         Self::InternalsOff,
@@ -31,6 +33,7 @@ impl Obstacle {
         Self::CacheSpillOff,
         Self::MmapRefused,
         Self::Attached,
+        Self::Hook,
     ];
 
     /// What stands for the statement in a report.
@@ -46,6 +49,7 @@ impl Obstacle {
             Self::CacheSpillOff => "cache_spill_off",
             Self::MmapRefused => "mmap_refused",
             Self::Attached => "attached",
+            Self::Hook => "hook",
         }
     }
 
@@ -59,6 +63,7 @@ impl Obstacle {
             Self::CacheSpillOff => "PRAGMA cache_spill has been turned off",
             Self::MmapRefused => "mmap_size stays 0, as when an authorizer refuses Pagefold's pragmas",
             Self::Attached => "the database is attached, and is not the connection's main one",
+            Self::Hook => "it has an update hook, a pre-update hook, a session or a progress handler",
         }
     }
 
@@ -80,6 +85,7 @@ impl Obstacle {
                 "Let the authorizer allow PRAGMA mmap_size and query_only, and use a build of SQLite that has mmap."
             }
             Self::Attached => "Write through a connection that has it as its main database.",
+            Self::Hook => "Set those only on connections that seldom write.",
         }
     }
 }

@@ -137,6 +137,13 @@ impl Api {
         unsafe { self.routine::<WalHook>(175).map(|set| set(db, callback, context)) };
     }
 
+    /// `sqlite3_progress_handler`, which a build may leave out. The connection must be open.
+    pub unsafe fn progress_handler(self, db: *mut Db, callback: *const c_void) {
+        type Progress = Option<unsafe extern "C" fn(*mut Db, c_int, *const c_void, *mut c_void)>;
+        // SAFETY: sqlite3ext.h gives this slot this signature, or null.
+        unsafe { self.routine::<Progress>(75).map(|set| set(db, c_int::MAX, callback, null_mut())) };
+    }
+
     /// Clears the callback of `sqlite3_profile`, which a build may leave out, but not the context that it hands back.
     /// The connection must be open.
     pub unsafe fn forget_profile_callback(self, db: *mut Db) {

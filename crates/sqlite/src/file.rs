@@ -186,10 +186,15 @@ fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> 
     let is_reserved = host.schemas().any(|it| it.is_pagefold() && it.is_writing());
     let stalled = database.machine.stalled(&host, starting, is_reserved);
     let may_be_exclusive = database.may_be_held_exclusively();
+    let is_in_doubt = database.machine.doubt_of(starting).is_some();
     drop(database);
     if may_be_exclusive {
         // SQLite then lets go as the transaction ends, and the next lock is refused for as long as the mode is its default.
         host.set_pragma("locking_mode = NORMAL");
+    }
+    if is_in_doubt {
+        // The statement will be interrupted before it opens the file, and SQLite lets go only of one that has been opened.
+        host.run_pragma("schema_version");
     }
     stalled.into_iter().for_each(|statement| _ = statement.reset());
     let stand_in = cell.try_lock().ok()?.machine.stand_in(&host, starting)?;
@@ -407,9 +412,7 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
                     database.waiter.handler = Handler(Some((argument.cast(), *argument.cast())))
                 }
                 ffi::FCNTL_MMAP_SIZE => {
-                    // A size below zero only asks.
-                    let size = *argument.cast::<i64>();
-                    database.hears_every_read = if size < 0 { database.hears_every_read } else { size > 0 };
+                    database.note_mmap_size(*argument.cast());
                     return Err(Failure::quiet(ffi::NOTFOUND));
                 }
                 ffi::FCNTL_VFSNAME => *argument.cast() = api.string("pagefold"),

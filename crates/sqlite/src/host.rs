@@ -123,6 +123,18 @@ impl Host {
         Internals::of(self.api).trace_hook().is_some()
     }
 
+    /// Whether it is known that its statements go unheard.
+    pub fn is_unheard(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { trace::is_unheard(self.api, self.db(), self) }
+    }
+
+    /// Whether SQLite may call the application in the middle of any statement.
+    pub fn has_hook(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { Internals::of(self.api).has_hook(self.db()) }
+    }
+
     /// Whether a callback of the application's is being told of a statement's end, which its step has yet to report.
     /// `stepping` is the statement that was heard to start and not to end.
     pub fn is_in_profile_callback(&self, stepping: Option<usize>) -> bool {

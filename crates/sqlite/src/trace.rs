@@ -1,12 +1,13 @@
 //! Hearing when a statement starts and ends.
 //!
 //! A VFS hears of neither, so each connection that is opened after the extension was loaded gets a trace
-//! callback. A connection has only one, and the application may replace it with its own at any time. So not
-//! hearing must always be safe.
+//! callback. A connection has only one, and the application may replace it with its own at any time.
 //!
 //! At the next call to a file we find out, and put a *relay* in its place, which calls the application's callback and
-//! then ours. What has run in between stays unheard, and so does everything if we must keep out of SQLite's memory.
+//! then ours. What has run in between stays unheard, so that must be safe. Where no relay can be put, `hearing` refuses
+//! the connection.
 
+use std::cell::Cell;
 use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::sync::OnceLock;
 use std::{mem, ptr};
@@ -38,6 +39,11 @@ static RELAYS: [ffi::TraceCallback; 64] = relays!(0 1 2 3 4 5 6 7);
 
 /// The one address of our own callback. A function may have several.
 static OURS: ffi::TraceCallback = on_trace;
+
+thread_local! {
+    /// Present while [`is_unheard`] runs its statement, and true once our callback has been told of that.
+    static HAS_HEARD_PROBE: Cell<Option<bool>> = const { Cell::new(None) };
+}
 
 /// Has SQLite call [`listen`] on every connection that it opens from now on.
 pub fn listen_to_new_connections(api: Api) {
@@ -95,12 +101,34 @@ pub unsafe fn was_replaced(api: Api, db: *mut ffi::Db) -> bool {
     Internals::of(api).trace_hook().is_some_and(|place| unsafe { place.get(db) }.callback != OURS as usize)
 }
 
+/// Whether it is known that the callback is neither ours nor a relay. `db` is the host's connection.
+///
+/// SQLite has no function that says so. Without its private memory, we run a statement and see whether we hear of it.
+pub unsafe fn is_unheard(api: Api, db: *mut ffi::Db, host: &Host) -> bool {
+    if let Some(place) = Internals::of(api).trace_hook() {
+        // SAFETY: the caller holds the connection's mutex.
+        return needs_relay(unsafe { place.get(db) }, host);
+    }
+    // SQLite traces nothing while it loads the schema.
+    if host.is_loading_schema() {
+        return false;
+    }
+    HAS_HEARD_PROBE.set(Some(false));
+    // SQLite makes an empty program of this, and asks no authorizer about it.
+    let has_run = host.run(|_| "VACUUM temp /* is Pagefold listening? */".into()) == ffi::DONE;
+    HAS_HEARD_PROBE.take() == Some(false) && has_run
+}
+
+fn needs_relay(hook: Hook, host: &Host) -> bool {
+    hook.callback != OURS as usize && relayed_by(hook).is_none() && !may_be_suspended(hook, host)
+}
+
 /// Puts a relay in front of the application's callback, if it has set or cleared one. `db` is the host's connection.
 pub unsafe fn listen_again(api: Api, db: *mut ffi::Db, host: &Host) -> Option<()> {
     let place = Internals::of(api).trace_hook()?;
     // SAFETY: the caller holds the connection's mutex.
     let theirs = unsafe { place.get(db) };
-    if theirs.callback == OURS as usize || relayed_by(theirs).is_some() || may_be_suspended(theirs, host) {
+    if !needs_relay(theirs, host) {
         return None;
     }
     let wanted = (api.as_ptr().expose_provenance(), theirs);
@@ -153,7 +181,7 @@ unsafe extern "C" fn relay<const INDEX: usize>(
     }
 }
 
-/// Runs the application's callback for an event, and tells the connection's files if it has used any page.
+/// Runs the application's callback for an event, and tells the connection's files if it has used any page or set a hook.
 ///
 /// It may turn tracing off meanwhile, or open a blob, and SQLite's cache may have all that it needs. Only the counts show that.
 unsafe fn watch(api: Api, kind: c_uint, raw: *mut c_void, callback: impl FnOnce()) {
@@ -169,9 +197,10 @@ unsafe fn watch(api: Api, kind: c_uint, raw: *mut c_void, callback: impl FnOnce(
                 database.machine.tracker.count_as_heard(Statement::new(api, raw));
             }
         }
-        let before = host::hits_and_misses(api, db);
+        let state = || (host::hits_and_misses(api, db), Internals::of(api).has_hook(db));
+        let before = state();
         callback();
-        if host::hits_and_misses(api, db) != before {
+        if state() != before {
             guard(ffi::OK, || {
                 databases().for_each(|mut database| database.note_unwatched_use());
                 ffi::OK
@@ -212,6 +241,10 @@ unsafe extern "C" fn on_trace(
     raw: *mut c_void,
     detail: *mut c_void,
 ) -> c_int {
+    if HAS_HEARD_PROBE.get().is_some() {
+        HAS_HEARD_PROBE.set(Some(true));
+        return ffi::OK;
+    }
     // SAFETY: SQLite passes the table that `listen` gave it and a statement, and holds the connection's mutex.
     guard(ffi::OK, || unsafe {
         let Some(api) = Api::new(api) else { return ffi::OK };

@@ -22,6 +22,8 @@ const NO_PREDICATE_LOCK: &str = "it has RETURNING outside a transaction, and too
 pub struct DryRuns {
     /// Whether SQLite may have been told to keep its dirty pages, which it then does without a word.
     pub may_not_spill: bool,
+    /// Whether a test vouches that no hook uses the connection.
+    pub trusts_hooks: bool,
     programs: Programs,
     calculator: Option<Calculator>,
     /// The memory that SQLite's caches took when it had only this transaction's page 1, and how many other databases
@@ -172,6 +174,7 @@ impl<'a> IdleFile<'a> {
         let may_have_rows = !purpose::needs_exclusive(&self.host)
             && connection.may_write(purpose::guess(&self.host))
             && self.host.obstacle().is_none()
+            && !dry_runs.minds_hook(&self.host)
             && self.host.only_running().is_some()
             && dry_runs.may_flush_cache(&self.host);
         let compiled = may_have_rows.then(|| dry_runs.programs.get(&self.host, statement))?.ok()?;
@@ -223,6 +226,10 @@ impl<'a> IdleFile<'a> {
     fn plan(self, statement: Statement<'_>, compiled: Arc<Compiled>, is_open: bool) -> Option<()> {
         if self.enter()?.guards.are_refused {
             return self.report(Obstacle::MmapRefused);
+        }
+        if self.enter()?.dry_runs.minds_hook(&self.host) {
+            self.empty_cache_if_wanted(Some(statement));
+            return self.report(Obstacle::Hook);
         }
         // Whatever it is declared to be, it might read through a blob. In a write, no count would show that.
         if let Some(name) = statement.writes().then(|| compiled.program.application_function()).flatten() {
@@ -352,6 +359,11 @@ impl<'a> IdleFile<'a> {
 }
 
 impl DryRuns {
+    /// Whether the application may be called inside a statement. It could read through a blob there, and leave no sign.
+    fn minds_hook(&self, host: &Host) -> bool {
+        !self.trusts_hooks && host.has_hook()
+    }
+
     /// Whether no setting, and no other file's transaction, stands in the way of a cache flush.
     fn may_flush_cache(&self, host: &Host) -> bool {
         !self.may_not_spill && host.idle_others().is_some() && !host.may_forbid_busy_sync()

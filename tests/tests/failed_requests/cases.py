@@ -223,7 +223,8 @@ def a_failed_flush_never_lets_the_commit_succeed():
                     # A failure that ends the transaction is not a busy one, and a COMMIT then fails too.
                     for _ in range(2):
                         assert not following or not db.in_transaction or failure_of(db, following)
-                    assert failure_of(db, "COMMIT")
+                    # The end of an empty transaction comes to no file, so one that goes unheard is told by the next use.
+                    assert failure_of(db, "COMMIT") or kind is Kind.TRACED and failure_of(db, HALVES)
                 elif code:
                     assert kind is Kind.TRACED and code & 0xFF == SQLITE_ABORT, code
                 assert other.execute(HALVES).fetchall() == [(0, 0)]
@@ -453,7 +454,6 @@ def lose_predicate_locked_rows(fault):
     add, predicate_locks, losses = f"{ADD_ORDERS} RETURNING id", 0, 0
     for k in every_k():
         with clients(scenarios.in_memory(scenarios.ORDERS)) as (db, other):
-            db.execute("PRAGMA pagefold_stay_deaf")
             for _ in range(20):
                 # Writers that overlap go as rows, and a statement earns a predicate lock by being finished at once.
                 for sql, client in itertools.product(("BEGIN IMMEDIATE", "ROLLBACK"), (db, other)):
@@ -519,7 +519,7 @@ def a_failed_write_leaves_no_stale_answer_if_the_application_has_taken_the_trace
         check_nothing_is_left(lambda *it: fail(*it, *ways), Kind.TRACED, [COUNT], may_be_busy=True)
     with clients(scenarios.in_memory(LEFTOVERS), Kind.TRACED) as (db, _):
         break_zone(db)
-        assert failure_of(db, "BEGIN IMMEDIATE") == SQLITE_BUSY
+        assert failure_of(db, "BEGIN IMMEDIATE") == 0
 
 
 def a_failed_write_leaves_no_snapshot_if_an_authorizer_denies_pragmas():

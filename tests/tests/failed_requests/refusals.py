@@ -39,17 +39,21 @@ class Raw:
         read_write_uri = 0x42
         SQLITE.sqlite3_open_v2(f"file:{name}?vfs={vfs}&token=other".encode(), ctypes.byref(self.db), read_write_uri, None)
         SQLITE.sqlite3_busy_timeout(self.db, 5000)
-        if kind is Kind.TRACED:
-            self.run("PRAGMA pagefold_stay_deaf")
+        self.kind = kind
+
+    def take_trace_callback(self):
+        if self.kind is Kind.TRACED:
             SQLITE.sqlite3_trace_v2(self.db, 0, None, None)
 
     def step(self, sql):
         """The code of a statement's first step, and a way to end it."""
         self.last = statement = ctypes.c_void_p()
         code = SQLITE.sqlite3_prepare_v2(self.db, sql.encode(), -1, ctypes.byref(statement), None)
+        self.take_trace_callback()
         return code or SQLITE.sqlite3_step(statement), lambda: SQLITE.sqlite3_finalize(statement)
 
     def run(self, *statements):
+        self.take_trace_callback()
         return SQLITE.sqlite3_exec(self.db, ";".join(statements).encode(), None, None, None)
 
 
@@ -323,12 +327,12 @@ def a_serialized_image_lacks_no_page_beside_a_cursor_without_sqlites_private_mem
 
 def a_transaction_whose_rollback_we_have_interrupted_is_never_saved():
     """A driver that could not roll back leaves the transaction to the next `COMMIT` on its connection."""
-    for action, table in itertools.product(["count", "serialize", "load_schema"], ["t1", "outbox"]):
-        name = new_database(scenarios.in_memory(LONG_SCHEMA + "CREATE TABLE gone AS SELECT zeroblob(9999); DROP TABLE gone"))
+    for action, table in itertools.product(["serialize", "load_schema"], ["t1", "outbox"]):
+        name = new_database(scenarios.in_memory(LONG_SCHEMA))
         program = f"import refusals; refusals.load({sys.argv[1]!r}); refusals.fail_beside_a_cursor({name!r}, {action!r}, {table!r})"
         with without_private_memory(program, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as child:
             assert child.stdout.readline() == "ready\n"
-            action == "count" or cases.proxy.arm(lambda: cases.DENIED, 0)
+            cases.proxy.arm(lambda: cases.DENIED, 0)
             print(file=child.stdin, flush=True)
             assert child.stdout.readline() == "failed\n"
             cases.proxy.disarm()
@@ -341,12 +345,9 @@ def fail_beside_a_cursor(name, action, table):
     db = local(name)
     db.execute("ATTACH ? AS shop", [f"file:{name}?vfs=pagefold&token={cases.VICTIM}"])
     actions = {
-        "count": lambda: failure_of(db, "PRAGMA shop.freelist_count"),
         "serialize": lambda: db.serialize(name="shop"),
         "load_schema": lambda: failure_of(db, *FORGET_SCHEMA, "SELECT * FROM t5"),
     }
-    # The driver keeps the count prepared.
-    assert failure_of(db, "PRAGMA shop.incremental_vacuum") == actions["count"]() == 0
     assert failure_of(db, "BEGIN", f"INSERT INTO {table}(rowid) VALUES (7)") == 0
     with closing(db.execute("SELECT * FROM t0")):
         input("ready\n")

@@ -24,7 +24,7 @@ class Kind(enum.Enum):
     """What else is true of the application's connection."""
 
     PLAIN = "nothing"
-    TRACED = "its own trace callback has replaced any other, and stays alone"
+    TRACED = "it sets its own trace callback around each statement, so that the extension's is never there in time"
     LOGGED = "it has a trace callback of its own, which the extension's is put in front of"
     GUARDED = "its authorizer refuses pragmas that the application does not use"
     READING = "a statement that reads no table stays unfinished"

@@ -51,17 +51,27 @@ class Broken(Exception):
     """A promise was not kept."""
 
 
+class Retraced(sqlite3.Connection):
+    """Neither the start of a statement is heard, nor the reset of one that it leaves open."""
+
+    def execute(self, *arguments):
+        self.set_trace_callback(len)
+        try:
+            return super().execute(*arguments)
+        finally:
+            self.set_trace_callback(len)
+
+
 def connect(name, token, cache="16MB", kind=Kind.PLAIN):
     """Each token has a cache and a socket of its own, as a new process would."""
     os.environ["PAGEFOLD_CACHE"] = cache
     uri = f"file:{name}?vfs=pagefold&token={token}"
-    db = sqlite3.connect(":memory:" if kind is Kind.ATTACHED else uri, uri=True, isolation_level=None, timeout=5)
+    factory = Retraced if kind is Kind.TRACED else sqlite3.Connection
+    db = sqlite3.connect(":memory:" if kind is Kind.ATTACHED else uri, uri=True, isolation_level=None, timeout=5, factory=factory)
     if "PAGEFOLD_TEST_EXTENDED_CODES" in os.environ:
         use_extended_codes(db)
     if kind is Kind.ATTACHED:
         db.execute("ATTACH ? AS attached", [uri])
-    if kind is Kind.TRACED:
-        db.execute("PRAGMA pagefold_stay_deaf")
     if kind in (Kind.TRACED, Kind.LOGGED):
         db.set_trace_callback(len)
     if kind is Kind.GUARDED:

@@ -18,6 +18,7 @@ mod settings;
 mod silent_loss;
 mod snapshots;
 mod transactions;
+mod unheard;
 mod vacuum;
 
 use pagefold_tests::{Pagefold, Sql, retry};

@@ -153,12 +153,7 @@ fn opening_without_locks_is_refused() {
 
 /// Runs a part of `unheard_settings.py`, with and without SQLite's private memory.
 fn unheard(part: &str) {
-    let pagefold = Pagefold::serve();
-    for internals in ["on", "off"] {
-        let mut python = pagefold.client("/usr/bin/python3");
-        python.args(["-c", include_str!("unheard_settings.py"), part]).arg(pagefold_tests::extension());
-        pagefold_tests::output(python.env("PAGEFOLD_SQLITE_INTERNALS", internals));
-    }
+    crate::unheard::run_in_both_modes(include_str!("unheard_settings.py"), part);
 }
 
 #[test]

@@ -8,7 +8,6 @@ use std::time::Duration;
 use pagefold_tests::{Pagefold, Sql, code, connect};
 use rusqlite::backup::{Backup, StepResult};
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_INTERRUPT, SQLITE_IOERR_LOCK};
-use rusqlite::trace::{TraceEvent, TraceEventCodes};
 use rusqlite::{Connection, MAIN_DB};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -54,9 +53,7 @@ fn a_query_of_a_virtual_table_after_a_lost_commit_is_interrupted_once_and_is_nev
 
 #[test]
 fn nothing_succeeds_in_a_lost_transaction_even_if_the_application_has_taken_the_trace_callback() {
-    let (_pagefold, mut db, other) = counter();
-    db.stay_deaf();
-    db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+    let (_pagefold, db, other) = counter();
     db.run("CREATE TEMP TABLE notes(text)");
     lose_a_commit(&db, &other);
     for sql in [
@@ -67,7 +64,11 @@ fn nothing_succeeds_in_a_lost_transaction_even_if_the_application_has_taken_the_
         "INSERT INTO notes VALUES ('lost')",
         "COMMIT",
     ] {
-        assert!(db.execute_batch(sql).is_err() && !db.is_autocommit(), "{sql}");
+        let outcome = db.prepare(sql).and_then(|mut statement| {
+            db.clear_trace_callback();
+            statement.exists([])
+        });
+        assert!(outcome.is_err() && !db.is_autocommit(), "{sql}");
     }
     db.run("ROLLBACK; UPDATE counter SET n = n + 100");
     assert_eq!(count(&other), 110);

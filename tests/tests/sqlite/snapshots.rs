@@ -72,31 +72,43 @@ fn a_failed_write_to_an_r_tree_leaves_no_snapshot_for_the_next_statement() {
     }
 }
 
-/// The known violation of promise 3, in both of its forms. If this fails because an answer is fresh, docs/promises.md can say less.
+/// The known violation of promise 3. If this fails because an answer is fresh, docs/promises.md can say less.
 #[test]
 fn a_snapshot_that_is_kept_unseen_is_reported_by_sqlite_and_lasts_one_statement_as_in_wal_mode() {
     let (pagefold, folder) = (Pagefold::serve(), tempfile::tempdir().unwrap());
-    let local = |name: &str| {
-        let db = Connection::open(folder.path().join(name)).unwrap();
+    let local = || {
+        let db = Connection::open(folder.path().join("file")).unwrap();
         db.text("PRAGMA journal_mode = WAL");
         db
     };
-    for (schema, question) in [("main", "PRAGMA user_version"), ("temp", "SELECT n FROM t")] {
-        for (mut db, other) in
-            [(local(schema), local(schema)), (pagefold.open(schema), pagefold.open(schema))]
-        {
-            db.stay_deaf();
-            db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
-            db.run("CREATE TABLE t(n); INSERT INTO t VALUES (0)");
-            db.run(&format!("CREATE VIRTUAL TABLE {schema}.zones USING rtree(id, west, east)"));
-            db.run("INSERT INTO zones VALUES (1, 1, 2)");
-            db.execute_batch("UPDATE zones SET west = 9 + (SELECT n FROM t)").unwrap_err();
-            assert_eq!(db.transaction_state(Some("main")), Ok(TransactionState::Read));
+    for (mut db, other) in [(local(), local()), (pagefold.open("db"), pagefold.open("db"))] {
+        db.run("CREATE TABLE t(n); INSERT INTO t VALUES (0)");
+        db.run(
+            "CREATE VIRTUAL TABLE temp.zones USING rtree(id, west, east); INSERT INTO zones VALUES (1, 1, 2)",
+        );
+        db.run("BEGIN; SELECT n FROM t");
+        db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+        db.execute_batch("UPDATE OR ROLLBACK zones SET west = 9").unwrap_err();
+        assert_eq!(db.transaction_state(Some("main")), Ok(TransactionState::Read));
 
-            other.run("BEGIN; UPDATE t SET n = 1; PRAGMA user_version = 1; COMMIT");
-            assert_eq!(db.number(question), 0);
-            assert_eq!(db.transaction_state(Some("main")), Ok(TransactionState::None));
-            assert_eq!(db.number(question), 1);
-        }
+        other.run("UPDATE t SET n = 1");
+        assert_eq!(db.number("SELECT n FROM t"), 0);
+        assert_eq!(db.transaction_state(Some("main")), Ok(TransactionState::None));
+        assert_eq!(db.number("SELECT n FROM t"), 1);
+    }
+}
+
+#[test]
+fn a_failed_write_to_an_r_tree_leaves_no_snapshot_under_the_applications_trace_callback() {
+    let pagefold = Pagefold::serve();
+    for (schema, question) in [("main", "PRAGMA user_version"), ("temp", "SELECT n FROM t")] {
+        let (mut db, other) = (pagefold.open(schema), pagefold.open(schema));
+        db.run("CREATE TABLE t(n); INSERT INTO t VALUES (0)");
+        db.run(&format!("CREATE VIRTUAL TABLE {schema}.zones USING rtree(id, west, east)"));
+        db.run("INSERT INTO zones VALUES (1, 1, 2)");
+        db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+        db.execute_batch("UPDATE zones SET west = 9 + (SELECT n FROM t)").unwrap_err();
+        other.run("BEGIN; UPDATE t SET n = 1; PRAGMA user_version = 1; COMMIT");
+        assert_eq!(db.number(question), 1);
     }
 }

@@ -33,8 +33,6 @@ def number(db, sql):
 
 
 def counts(is_traced):
-    if is_traced and not HAS_INTERNALS:
-        return
     db, local = connect(new_database(), is_traced), connect(f"counted{is_traced}{HAS_INTERNALS}")
     # The driver keeps these prepared.
     counts = lambda it: [number(it, sql) for sql in ("PRAGMA page_count", 'PRAGMA "main".page_count', "PRAGMA freelist_count")]
@@ -56,12 +54,7 @@ def wal(is_traced):
         connect(name).execute("CREATE TABLE t(n)")
         db = connect(main, is_traced, name)
         db.executescript("PRAGMA journal_mode = OFF; PRAGMA journal_mode = WAL")
-        try:
-            db.executescript("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1); ROLLBACK TO s; COMMIT")
-        except sqlite3.OperationalError:
-            assert is_traced and not HAS_INTERNALS
-            db.rollback()
-            db.execute("PRAGMA journal_mode = DELETE")
+        db.executescript("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1); ROLLBACK TO s; COMMIT")
         db.execute("INSERT INTO t VALUES (2)")
         assert connect(name).execute("SELECT n FROM t").fetchall() == [(2,)]
 
@@ -77,8 +70,6 @@ def reader(is_traced):
 
 
 def exclusive(is_traced):
-    if is_traced and not HAS_INTERNALS:
-        return
     name = new_database()
     other, db = connect(name), connect(":memory:", is_traced, name)
     other.execute("CREATE TABLE t(n)")
@@ -87,5 +78,5 @@ def exclusive(is_traced):
     assert number(db, "PRAGMA shop.user_version") != 0
 
 
-for is_traced in False, True:
+for is_traced in {False, HAS_INTERNALS}:
     globals()[sys.argv[1]](is_traced)

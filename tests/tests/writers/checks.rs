@@ -8,16 +8,7 @@ use rusqlite::trace::{TraceEvent, TraceEventCodes};
 use crate::row_hazards::{COUNTERS, assert_loses, line_for_ids, two_writers, write_and_move};
 
 fn replace_trace_callback(db: &mut Connection) {
-    db.stay_deaf();
     db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
-}
-
-/// This can be done while a statement is open.
-#[allow(unsafe_code)]
-fn clear_trace_callback(db: &Connection) {
-    db.stay_deaf();
-    // SAFETY: the connection is open, and no callback is passed.
-    unsafe { rusqlite::ffi::sqlite3_trace_v2(db.handle(), 0, None, std::ptr::null_mut()) };
 }
 
 #[test]
@@ -65,6 +56,7 @@ fn no_write_starts_on_outdated_pages_that_a_rollback_has_put_in_the_cache() {
     db.blob_open("main", "t", "n", 3, true).unwrap();
     replace_trace_callback(&mut db);
     assert!(db.execute_batch("ROLLBACK TO s").is_err_and(|error| is_busy(&error)));
+    replace_trace_callback(&mut db);
     let seen = db.query_row("UPDATE t SET n = n WHERE id = 2 RETURNING n", [], |row| row.get::<_, i64>(0));
     assert!(seen.is_err(), "{seen:?}");
     assert_loses(&db);
@@ -101,6 +93,7 @@ fn a_dirty_page_that_the_figure_for_memory_hides_erases_no_commit() {
     // `BEGIN IMMEDIATE` would open both databases, so the process must learn that this begins a write.
     (0..30).for_each(|_| db.run("BEGIN; UPDATE t SET n = 0 WHERE id = 1; COMMIT"));
     // The other database gives up one page just as ours keeps one.
+    db.trust_hooks();
     db.update_hook(Some(move |_, _: &str, _: &str, _| scratch.run("DELETE FROM filler"))).unwrap();
     db.run("BEGIN; UPDATE t SET n = 1 WHERE id = 1");
     other.run("UPDATE t SET n = 7 WHERE id = 2; UPDATE u SET n = 7");
@@ -194,6 +187,7 @@ fn the_row_that_marks_a_rowid_allocation_is_shown_to_no_statement_beside_its_own
     assert_eq!(add(&third), first.last_insert_rowid() + 1);
     replace_trace_callback(&mut third);
     assert!(is_unseen(&third));
+    third.clear_trace_callback();
     third.run("ROLLBACK");
 
     // It is still at its first row, and nothing more is heard.
@@ -202,9 +196,11 @@ fn the_row_that_marks_a_rowid_allocation_is_shown_to_no_statement_beside_its_own
     let mut open = fourth.prepare(ADD).unwrap();
     let mut rows = open.query([]).unwrap();
     assert_eq!(rows.next().unwrap().unwrap().get(0), Ok(first.last_insert_rowid() + 1));
-    clear_trace_callback(&fourth);
+    fourth.clear_trace_callback();
     assert!(is_unseen(&fourth));
+    fourth.clear_trace_callback();
     drop(rows);
+    fourth.clear_trace_callback();
     _ = fourth.execute_batch("ROLLBACK");
 
     second.run("BEGIN IMMEDIATE");
@@ -234,6 +230,7 @@ fn mislead(db: &mut Connection, sql: &str, actual: i64) {
         set(actual);
         false
     };
+    db.trust_hooks();
     db.progress_handler(1, Some(handler)).unwrap();
     run(db);
     db.progress_handler(0, None::<fn() -> bool>).unwrap();

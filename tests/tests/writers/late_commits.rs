@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use pagefold_tests::{Pagefold, Sql, is_busy};
 use rusqlite::Connection;
-use rusqlite::trace::{TraceEvent, TraceEventCodes};
 
 use crate::predicate_locks::practised;
 
@@ -170,12 +169,12 @@ fn a_returned_row_is_saved_though_sqlite_has_looked_for_it_in_the_next_leaf() {
 fn a_write_that_is_not_heard_takes_the_lock_if_it_may_stop_halfway() {
     let (pagefold, other) = counters();
     other.run("CREATE INDEX by_n ON t(n); CREATE TABLE u(a UNIQUE); INSERT INTO u VALUES (0)");
-    let mut db = pagefold.open("db");
-    db.stay_deaf();
-    db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
+    let db = pagefold.open("db");
     let mut optimize = db.prepare("PRAGMA optimize(-1)").unwrap();
+    db.clear_trace_callback();
     let mut rows = optimize.query([]).unwrap();
     rows.next().unwrap().unwrap();
+    db.clear_trace_callback();
     db.run("INSERT INTO t(n) VALUES ('mine')");
     let _ = other.execute_batch("INSERT INTO t(n) VALUES ('theirs')");
     drop(rows);

@@ -242,7 +242,6 @@ fn a_row_that_is_too_long_to_list_can_be_deleted_or_shortened() {
 #[test]
 fn a_writer_of_pages_does_not_keep_taking_the_ids_of_others() {
     let (_pagefold, db, mut other) = two_writers(KEYED);
-    other.stay_deaf();
     other.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
     for round in 0..100 {
         db.run("BEGIN IMMEDIATE");
@@ -260,7 +259,6 @@ fn a_rowid_that_a_commit_of_pages_has_used_is_not_given_to_another_row() {
     let id = add(&db, "a");
     db.run("ROLLBACK TO s; UPDATE u SET n = 1");
     add(&other, "higher");
-    other.stay_deaf();
     other.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
     other.run(&format!("INSERT INTO t(rowid, k) VALUES ({id}, 'b')"));
     assert_loses(&db);

@@ -109,7 +109,6 @@ fn a_rollback_to_a_savepoint_that_is_not_heard_of_never_brings_back_an_older_sna
             let mut query = db.prepare("VALUES ((SELECT sum(n) FROM t), (SELECT sum(n) FROM u))").unwrap();
             assert_eq!(query.query_map([], |_| Ok(())).unwrap().count(), 1);
         }
-        db.stay_deaf();
         db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
         let seen = db.execute_batch("ROLLBACK TO s").and_then(|()| {
             db.query_row("UPDATE t SET n = n WHERE id = 2 RETURNING n", [], |row| row.get::<_, i64>(0))
@@ -239,7 +238,6 @@ fn a_loose_id_is_not_saved_once_another_has_picked_it() {
     pagefold.command(&["set", "db", "ids", "loose"]);
     db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
     // A statement that is not heard of takes the next id, as SQLite always does.
-    other.stay_deaf();
     other.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
     other.run("INSERT INTO t VALUES (NULL); DELETE FROM t WHERE id > 5");
     assert_eq!(db.last_insert_rowid(), other.last_insert_rowid());
@@ -252,7 +250,6 @@ fn a_loose_id_is_not_saved_once_the_holder_of_another_rowid_allocation_has_gone_
     pagefold.command(&["set", "db", "ids", "loose"]);
     other.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
     db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (NULL)");
-    other.stay_deaf();
     other.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
     other.run("INSERT INTO t VALUES (NULL); COMMIT; DELETE FROM t WHERE id > 5");
     assert_eq!(db.last_insert_rowid(), other.last_insert_rowid());
@@ -747,6 +744,7 @@ fn what_a_blob_reads_inside_a_hook_or_after_a_reset_of_the_counts_is_validated()
             };
             now
         };
+        db.trust_hooks();
         db.update_hook(is_in_hook.then_some(move |_, _: &str, _: &str, _| read())).unwrap();
         db.run("BEGIN IMMEDIATE; UPDATE t SET v = 'b' WHERE id = 1");
         if !is_in_hook {
@@ -759,5 +757,41 @@ fn what_a_blob_reads_inside_a_hook_or_after_a_reset_of_the_counts_is_validated()
         }
         other.run(&format!("REPLACE INTO t VALUES ({rowid}, 'c')"));
         assert!(db.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "{is_in_hook}, {rowid}");
+    }
+}
+
+#[test]
+fn what_a_hook_or_a_progress_handler_finds_through_a_blob_is_validated() {
+    for is_update_hook in [true, false] {
+        let (_pagefold, mut db, other) = two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY, v)");
+        db.run("INSERT INTO t VALUES (1, 'a'), (3, 'a')");
+        // SAFETY: the connection outlives its callbacks, which are called on its own thread.
+        #[allow(unsafe_code)]
+        let same = unsafe { rusqlite::Connection::from_handle(db.handle()) }.unwrap();
+        let mut is_done = false;
+        let mut look = move || {
+            if !is_done && same.total_changes() == 2 && !same.is_autocommit() {
+                is_done = true;
+                assert!(same.blob_open("main", "t", "v", 2, false).is_err());
+                // This clears the error, which is the only sign of that.
+                same.prepare("SELECT 1").unwrap();
+            }
+        };
+        db.run("BEGIN IMMEDIATE");
+        match is_update_hook {
+            true => db.update_hook(Some(move |_, _: &str, _: &str, _| look())).unwrap(),
+            false => {
+                let mut calls = 0;
+                let handler = move || {
+                    calls += 1;
+                    (calls > 1).then(&mut look);
+                    false
+                };
+                db.progress_handler(1, Some(handler)).unwrap();
+            }
+        }
+        db.run("UPDATE t SET v = 'b' WHERE id = 1");
+        other.run("INSERT INTO t VALUES (2, (SELECT v FROM t WHERE id = 1))");
+        assert_loses(&db);
     }
 }

@@ -7,7 +7,6 @@ loader = sqlite3.connect(":memory:")
 loader.enable_load_extension(True)
 loader.load_extension(sys.argv[1])
 db, other = (sqlite3.connect("file:db?vfs=pagefold", uri=True, isolation_level=None) for _ in range(2))
-db.execute("PRAGMA pagefold_stay_deaf")
 INSERT = "INSERT INTO t(n) VALUES (?) RETURNING id"
 for _ in range(5):
     db.execute(INSERT, [0]).fetchall()

@@ -8,7 +8,7 @@
 //! - A setter for a connection's `changes` and `total_changes` (`counters`). A statement that is run again must count once.
 //! - A file's `journal_mode`, from inside a call to that file (`pager`).
 //! - A setter for a file's `max_page_count`, from there too (`page_limit`).
-//! - Whether a connection has a pre-update hook (`preupdate`).
+//! - Whether a connection has an update hook or a progress handler (`hooks`), or a pre-update hook (`preupdate`).
 //! - A getter for a connection's trace callback (`trace_hook`).
 //! - A way to interrupt one statement and not the cursors beside it (`interruption`).
 //!
@@ -17,6 +17,7 @@
 //! journal/own-instructions.md has the reasons, and the alternatives.
 
 mod counters;
+mod hooks;
 mod interruption;
 mod page_limit;
 mod pager;
@@ -56,6 +57,7 @@ pub struct Internals {
     sqlite: usize,
     counters: Option<counters::Place>,
     layout: Option<Layout>,
+    hooks: Option<hooks::Places>,
     preupdate_hook: preupdate::Place,
     trace_hook: Option<trace_hook::Place>,
     interruption: Option<interruption::Place>,
@@ -87,6 +89,13 @@ impl Internals {
     pub unsafe fn may_have_preupdate_hook(&self, db: *mut ffi::Db) -> bool {
         // SAFETY: the caller's promise.
         unsafe { self.preupdate_hook.may_have_hook(db) }
+    }
+
+    /// Whether SQLite may call the application in the middle of any statement. The caller must keep the same contract.
+    pub unsafe fn has_hook(&self, db: *mut ffi::Db) -> bool {
+        let is_known = self.preupdate_hook != preupdate::Place::Unknown;
+        // SAFETY: the caller's promise.
+        unsafe { self.hooks.is_none_or(|it| it.has_hook(db)) || is_known && self.may_have_preupdate_hook(db) }
     }
 
     /// How to read and write a connection's trace callback, if that is known.
@@ -127,12 +136,14 @@ impl Internals {
         // SAFETY: every version has this function.
         let is_certified = releases::is_certified(unsafe { api.libversion_number() });
         let counters = scratch.as_ref().and_then(counters::Place::find);
+        let hooks = scratch.as_ref().and_then(hooks::Places::find);
         let layout = scratch.as_ref().filter(|_| is_certified).and_then(proof::prove);
         Self {
             sqlite: api.as_ptr().addr(),
             counters,
-            preupdate_hook: scratch.as_ref().map_or(preupdate::Place::Unknown, preupdate::Place::find),
-            trace_hook: scratch.as_ref().filter(|_| layout.is_some()).and_then(trace_hook::Place::find),
+            hooks,
+            preupdate_hook: preupdate::Place::among(hooks),
+            trace_hook: scratch.as_ref().and_then(trace_hook::Place::find),
             interruption: scratch.as_ref().and_then(interruption::Place::find),
             page_limit: scratch.as_ref().filter(|_| layout.is_some()).and_then(page_limit::Place::find),
             layout,

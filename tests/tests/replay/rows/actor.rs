@@ -301,9 +301,6 @@ impl<'a> Actor<'a> {
         self.is_spoiled = true;
         match choice {
             0..4 => {
-                if self.steps.len().is_multiple_of(2) {
-                    db.stay_deaf();
-                }
                 db.trace_v2(TraceEventCodes::SQLITE_TRACE_STMT, Some(|_: TraceEvent<'_>| {})).unwrap();
                 self.has_own_trace = true;
             }

@@ -136,6 +136,7 @@ impl Session {
             (hooks.undone, hooks.undone_old_rows) = Default::default();
             false
         };
+        db.trust_hooks();
         db.commit_hook(Some(note_commit)).unwrap();
         db.update_hook(Some(note_edit)).unwrap();
         db.rollback_hook(Some(note_rollback)).unwrap();
