@@ -71,6 +71,7 @@ routines! {
     165 fn db_status(db: *mut Db, which: c_int, now: *mut c_int, highest: *mut c_int, reset: c_int) -> c_int;
     170 fn stmt_status(statement: *mut Stmt, which: c_int, reset: c_int) -> c_int;
     180 fn db_filename(db: *mut Db, schema: *const c_char) -> *const c_char;
+    181 fn db_readonly(db: *mut Db, schema: *const c_char) -> c_int;
     182 fn db_release_memory(db: *mut Db) -> c_int;
     184 fn stmt_busy(statement: *mut Stmt) -> c_int;
     185 fn stmt_readonly(statement: *mut Stmt) -> c_int;

@@ -13,7 +13,7 @@ use crate::database::Database;
 use crate::host::{Host, Statement};
 use crate::journal::Journal;
 use crate::tracker::IdleFile;
-use crate::{attached, ffi, internals, leftover, pragma, wal};
+use crate::{attached, ffi, internals, leftover, pragma, super_journal, wal};
 
 /// What a database and a journal have in common.
 pub trait Contents {
@@ -153,6 +153,9 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
     let recovery = recovery
         .or_else(|| cell.try_lock().ok().filter(|_| event == Event::Start)?.stop_if_inconsistent(statement));
     apply_pragmas(cell);
+    if event == Event::Start && recovery.is_none() && statement.commits() {
+        look_for_blank(cell, &host, statement);
+    }
     match recovery {
         Some(Recovery::RollBackAndInterrupt) => {
             host.execute(c"ROLLBACK");
@@ -161,6 +164,7 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         Some(Recovery::RollBack) => host.execute(c"ROLLBACK"),
         Some(Recovery::Reopen) => _ = idle.reopen(),
         None if event == Event::End => {
+            lower_exclusive_lock(cell, &host, statement);
             release_leftover(cell, &host, statement);
             look_at_journals(cell, &host, statement);
         }
@@ -199,6 +203,29 @@ fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> 
     stalled.into_iter().for_each(|statement| _ = statement.reset());
     let stand_in = cell.try_lock().ok()?.machine.stand_in(&host, starting)?;
     CString::new(stand_in).ok().map(|sql| host.execute(&sql))
+}
+
+/// Sees whether a database that was empty still is, as a commit starts. Its first page is then no reason to refuse another
+/// database's changes. Once the commit is under way, those in SQLite's cache can't be asked about.
+fn look_for_blank(cell: &Mutex<Database>, host: &Host, commit: Statement<'_>) -> Option<()> {
+    let was_empty =
+        cell.try_lock().is_ok_and(|it| it.machine.is_writing() && it.connection.page_count() == 0);
+    let is_blank = was_empty
+        && host.others().any(|other| other.is_pagefold() && other.is_writing())
+        && ["schema_version", "user_version", "application_id"]
+            .iter()
+            .all(|it| host.pragma_number(it) == Some(0));
+    cell.try_lock().ok()?.blank_at = is_blank.then(|| commit.id());
+    Some(())
+}
+
+/// Sees to it that SQLite asks for its exclusive lock again at the commit, after `BEGIN EXCLUSIVE` beside other files. An
+/// unchanged file would else be told of the commit only once they are saved, too late to say that it has lost its lock.
+fn lower_exclusive_lock(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) {
+    let is_exclusive = cell.try_lock().is_ok_and(|it| it.machine.is_above(ffi::LOCK_RESERVED));
+    if is_exclusive && ended.begins() && host.has_other_writer() {
+        host.pager().inspect(|pager| pager.forget_exclusive_lock());
+    }
 }
 
 /// Learns whether the local files that commit before ours have journals, after a statement that may have changed that.
@@ -337,6 +364,7 @@ extern "C" fn unfetch(_: *mut ffi::File, _: i64, _: *mut c_void) -> c_int {
 }
 
 unsafe extern "C" fn unlock(file: *mut ffi::File, level: c_int) -> c_int {
+    super_journal::forget(file);
     // SAFETY: SQLite passes its open file.
     unsafe {
         enter::<Database>(file, ffi::IOERR_LOCK, |database| {
@@ -344,6 +372,12 @@ unsafe extern "C" fn unlock(file: *mut ffi::File, level: c_int) -> c_int {
             Ok(())
         })
     }
+}
+
+/// Saves the commit that has waited for the deletion of its super-journal. The file must be an open database of ours.
+pub unsafe fn commit_last(file: *mut ffi::File) -> c_int {
+    // SAFETY: the caller's promise.
+    unsafe { enter(file, ffi::IOERR_FSYNC, Database::commit_last) }
 }
 
 /// `argument` is that of `SQLITE_FCNTL_PRAGMA`.
@@ -396,7 +430,8 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
             return code;
         }
         if operation == ffi::FCNTL_SYNC {
-            return match enter(file, on_panic, Database::sync) {
+            let waits = || optional(argument.cast()).is_some_and(|name| super_journal::wait_for(name, file));
+            return match enter::<Database>(file, on_panic, |database| database.sync(waits)) {
                 ffi::BUSY => enter(file, on_panic, Database::after_busy_commit),
                 code => code,
             };

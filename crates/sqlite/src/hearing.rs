@@ -49,12 +49,12 @@ impl Hearing {
         }
         let steps = || host.running().filter(|it| !it.may_be_at_a_row()).filter_map(Step::of);
         if steps().all(|it| Some(it) != self.heard)
-            && !host.is_loading_schema()
             && let Some(step) = steps().last()
+            && let Some(is_unheard) = host.is_unheard()
         {
-            check(host)?;
             // Asking starts the busy handler's count afresh, so it is done once for each step.
-            self.heard = Some(step);
+            self.heard = Some(step).filter(|_| !is_unheard);
+            return if is_unheard { Err(refusal(host)) } else { Ok(()) };
         }
         Ok(())
     }
@@ -62,14 +62,15 @@ impl Hearing {
 
 /// Fails if the connection's statements go unheard, though we have tried to listen again.
 pub fn check(host: &Host) -> Result<(), Failure> {
+    if host.is_unheard() == Some(true) { Err(refusal(host)) } else { Ok(()) }
+}
+
+fn refusal(host: &Host) -> Failure {
     static IS_TOLD: AtomicBool = AtomicBool::new(false);
-    if !host.is_unheard() {
-        return Ok(());
-    }
     let why = if host.can_listen_again() { NO_RELAY } else { NO_INTERNALS };
     // A driver shows only SQLite's own words for the code, and few applications listen to `sqlite3_log`.
     if !IS_TOLD.swap(true, Relaxed) {
         let _ = writeln!(io::stderr(), "pagefold: {why}");
     }
-    Err(Failure::new(ffi::CANTOPEN, why))
+    Failure::new(ffi::CANTOPEN, why)
 }

@@ -1,8 +1,10 @@
 //! The SQLite connection that a file belongs to, as its public API shows it.
 
-use std::ffi::{CStr, c_int};
+use std::ffi::{CStr, OsStr, c_int};
 use std::iter;
 use std::marker::PhantomData;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::ptr::{self, null_mut};
 use std::sync::Arc;
 
@@ -13,7 +15,7 @@ use pagefold_format::Key;
 
 use crate::api::{Api, optional};
 use crate::database::Database;
-use crate::internals::{Counters, ForeignCode, Internals, JournalMode, Listing};
+use crate::internals::{Counters, ForeignCode, Internals, Listing, Pager};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
 use crate::{exclusive, ffi, file, trace, values};
@@ -123,8 +125,8 @@ impl Host {
         Internals::of(self.api).trace_hook().is_some()
     }
 
-    /// Whether it is known that its statements go unheard.
-    pub fn is_unheard(&self) -> bool {
+    /// Whether its statements go unheard, if that can be learned.
+    pub fn is_unheard(&self) -> Option<bool> {
         // SAFETY: SQLite holds the connection's mutex.
         unsafe { trace::is_unheard(self.api, self.db(), self) }
     }
@@ -246,15 +248,22 @@ impl Host {
         self.others().all(|other| other.is_temp())
     }
 
+    /// Whether it has another file that it may write, be that Pagefold's or a local one.
+    pub fn has_other_writable_file(&self) -> bool {
+        // SAFETY: the connection is open, and has that database.
+        let is_writable = |it: &Schema<'_>| unsafe { self.api.db_readonly(self.db(), it.name.as_ptr()) } == 0;
+        self.others().any(|other| other.is_shared_file() && !other.path().is_empty() && is_writable(&other))
+    }
+
     /// This file's database. There is none under a VFS shim, since SQLite knows only the shim's file.
     pub fn schema(&self) -> Option<Schema<'_>> {
         self.schemas().find(Schema::is_this_file)
     }
 
-    /// This file's `journal_mode`, unless we must keep out of SQLite's memory.
-    pub fn journal_mode(&self) -> Option<JournalMode> {
+    /// This file's pager, unless we must keep out of SQLite's memory.
+    pub fn pager(&self) -> Option<Pager> {
         // SAFETY: the file is that database's, and SQLite holds the connection's mutex.
-        unsafe { JournalMode::find(self.api, self.db(), self.schema()?.name, self.file) }
+        unsafe { Pager::find(self.api, self.db(), self.schema()?.name, self.file) }
     }
 
     /// Sets this file's `max_page_count` to `change` of it and returns what it was, unless we must keep out of SQLite's memory.
@@ -272,6 +281,11 @@ impl Host {
     /// The local files that commit before this one. In WAL mode, or with no journal, nothing can undo that.
     pub fn earlier_files(&self) -> impl Iterator<Item = Schema<'_>> {
         self.schemas().take_while(|schema| !schema.is_this_file()).filter(Schema::is_local_file)
+    }
+
+    /// Those that commit after it.
+    pub fn later_files(&self) -> impl Iterator<Item = Schema<'_>> {
+        self.schemas().skip_while(|schema| !schema.is_this_file()).filter(Schema::is_local_file)
     }
 
     /// Whether SQLite would abort the process if this file's commit were busy. With `SQLITE_DEBUG` it asserts that none of
@@ -311,6 +325,18 @@ impl Host {
     /// Runs a pragma in the same way. An error shows again in the connection's next read.
     pub fn run_pragma(&self, pragma: &str) -> c_int {
         self.run(|schema| format!("PRAGMA {schema}.{pragma}"))
+    }
+
+    /// The number that such a pragma gives.
+    pub fn pragma_number(&self, pragma: &str) -> Option<i64> {
+        let (statement, _) = self.prepare(|schema| format!("PRAGMA {schema}.{pragma}"));
+        // SAFETY: the statement is ours alone, and SQLite finalizes a null one.
+        unsafe {
+            let has_row = !statement.is_null() && self.api.step(statement) == ffi::ROW;
+            let number = has_row.then(|| self.api.column_int64(statement, 0));
+            self.api.finalize(statement);
+            number
+        }
     }
 
     /// Gives the result of one step of a statement, which is made from the quoted name of this file's database.
@@ -645,7 +671,19 @@ impl Schema<'_> {
         self.is_pagefold() || self.is_local_file()
     }
 
-    fn is_local_file(&self) -> bool {
+    /// A temporary database has none.
+    fn path(&self) -> &[u8] {
+        // SAFETY: the name lasts until its database is detached.
+        unsafe { optional(self.host.api.db_filename(self.host.db(), self.name.as_ptr())) }
+            .map_or(&[], CStr::to_bytes)
+    }
+
+    /// Whether this local file has changes that a rollback journal on the disk can undo.
+    pub fn can_be_undone(&self) -> bool {
+        self.has_journal() && Path::new(OsStr::from_bytes(&[self.path(), b"-journal"].concat())).exists()
+    }
+
+    pub fn is_local_file(&self) -> bool {
         // SAFETY: the file lasts until its database is detached. That of `:memory:` has no methods.
         !self.is_temp() && !self.is_pagefold() && unsafe { !(*self.file).methods.is_null() }
     }

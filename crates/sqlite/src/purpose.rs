@@ -36,7 +36,7 @@ pub fn guess(host: &Host) -> Purpose {
         // Nothing public says which of a connection's databases a statement writes.
         Some(Purpose::Bulk) if !is_vacuum && host.others().any(|other| !other.is_temp()) => unsure(),
         Some(purpose) => purpose,
-        None if host.others().next().is_some() => unsure(),
+        None if host.others().next().is_some() && !host.is_written_by(statement) => unsure(),
         None if needs_exclusive(host) => Purpose::Exclusive { is_asked_for: false },
         None => Purpose::Write,
     }

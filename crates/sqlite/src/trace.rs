@@ -101,22 +101,22 @@ pub unsafe fn was_replaced(api: Api, db: *mut ffi::Db) -> bool {
     Internals::of(api).trace_hook().is_some_and(|place| unsafe { place.get(db) }.callback != OURS as usize)
 }
 
-/// Whether it is known that the callback is neither ours nor a relay. `db` is the host's connection.
+/// Whether the callback is neither ours nor a relay, if that can be learned. `db` is the host's connection.
 ///
 /// SQLite has no function that says so. Without its private memory, we run a statement and see whether we hear of it.
-pub unsafe fn is_unheard(api: Api, db: *mut ffi::Db, host: &Host) -> bool {
+pub unsafe fn is_unheard(api: Api, db: *mut ffi::Db, host: &Host) -> Option<bool> {
     if let Some(place) = Internals::of(api).trace_hook() {
         // SAFETY: the caller holds the connection's mutex.
-        return needs_relay(unsafe { place.get(db) }, host);
+        return Some(needs_relay(unsafe { place.get(db) }, host));
     }
     // SQLite traces nothing while it loads the schema.
     if host.is_loading_schema() {
-        return false;
+        return None;
     }
     HAS_HEARD_PROBE.set(Some(false));
     // SQLite makes an empty program of this, and asks no authorizer about it.
     let has_run = host.run(|_| "VACUUM temp /* is Pagefold listening? */".into()) == ffi::DONE;
-    HAS_HEARD_PROBE.take() == Some(false) && has_run
+    HAS_HEARD_PROBE.take().filter(|_| has_run).map(|has_heard| !has_heard)
 }
 
 fn needs_relay(hook: Hook, host: &Host) -> bool {

@@ -14,7 +14,7 @@ use crate::api::{Api, optional};
 use crate::ffi::{self, Vfs};
 use crate::file::{self, guard};
 use crate::open::{self, Parameters};
-use crate::{alias, busy_handler, listed};
+use crate::{alias, busy_handler, listed, super_journal};
 
 const NO_SUPER_JOURNAL: &str = "to commit to an attached database as well, SQLite needs a file in the \
     working directory in which the database was opened, or beside a listed file; make that writable, or commit to each database separately";
@@ -162,6 +162,9 @@ unsafe extern "C" fn open(
                     // If this fails then so does the opening, which says what to change.
                     _ = alias::restore_folder(OsStr::from_bytes(name.to_bytes()).as_ref());
                 }
+                if flags & ffi::OPEN_CREATE != 0 && flags & ffi::OPEN_SUPER_JOURNAL != 0 {
+                    super_journal::note_made(name);
+                }
                 let code = open_locally()?;
                 if code != ffi::OK && !open::is_path(name.to_bytes()) {
                     return Err(Failure::new(code, NO_SUPER_JOURNAL));
@@ -181,8 +184,13 @@ unsafe extern "C" fn open(
 }
 
 unsafe extern "C" fn delete(vfs: *mut Vfs, path: *const c_char, sync_folder: c_int) -> c_int {
-    // SAFETY: SQLite passes our VFS and a name.
+    // SAFETY: SQLite passes our VFS and a name. A file that waits is in the middle of this thread's commit.
     unsafe {
+        let waiting = super_journal::take_waiting(CStr::from_ptr(path), sync_folder);
+        let code = waiting.map_or(ffi::OK, |file| file::commit_last(file));
+        if code != ffi::OK {
+            return code;
+        }
         enter(vfs, |_, local, _| {
             Ok(if is_local(CStr::from_ptr(path)) {
                 ((*local).delete)(local, path, sync_folder)

@@ -2,9 +2,13 @@
 //!
 //! With `auto_vacuum`, SQLite keeps *pointer maps*, which name each page's parent, and moves pages as it commits. The owner
 //! could neither renumber nor merge such pages, and padding would have no entries in the maps.
+//!
+//! Beside another writable file, SQLite may commit that one first, and a conflict would then come too late.
 
 use pagefold_client::Writers;
 use pagefold_format::header::{self, Header};
+
+use crate::host::Host;
 
 /// What decides how one file is written.
 pub struct WriterRule {
@@ -30,8 +34,12 @@ impl WriterRule {
     }
 
     /// A transaction that is named `concurrent` overrules what its connection has chosen.
-    pub fn writers(&self, is_concurrent: bool) -> Writers {
+    pub fn writers(&self, is_concurrent: bool, host: Option<&Host>) -> Writers {
         let chosen = if is_concurrent { Writers::Many } else { self.chosen };
-        if self.has_pointer_maps { Writers::One } else { chosen }
+        if self.has_pointer_maps || host.is_some_and(Host::has_other_writable_file) {
+            Writers::One
+        } else {
+            chosen
+        }
     }
 }

@@ -6,6 +6,7 @@ usage: refusals.py EXTENSION PROXY_PORT SERVER_PORT CASE
 import ctypes
 import itertools
 import os
+import resource
 import signal
 import sqlite3
 import subprocess
@@ -25,6 +26,8 @@ from trial import authorize, connect, load
 LOG = scenarios.in_memory("CREATE TABLE log(id INTEGER PRIMARY KEY, n); INSERT INTO log(n) VALUES (0), (0), (0)")
 ADD, OPEN_QUERY = "INSERT INTO log(n) VALUES (1)", "SELECT * FROM log"
 LONG_SCHEMA = "".join(f"CREATE TABLE t{n}(v /* {'x' * 200} */); INSERT INTO t{n} VALUES (1), (2), (3);" for n in range(6))
+#: A connection that has another writable file takes the lock. These lose it, as a pause of some seconds would.
+LOSE_LOCK, LOSE_SHOPS_LOCK = "PRAGMA pagefold_release_lock", "PRAGMA shop.pagefold_release_lock"
 FORGET_SCHEMA = "PRAGMA writable_schema = RESET", "PRAGMA shrink_memory"
 
 
@@ -94,13 +97,15 @@ def a_statement_that_is_refused_after_it_has_written_fails_its_transaction():
         name = new_database(LOG)
         with closing(local(name) if is_attached else connect(name, "other")) as db, closing(connect(name, "other")) as other:
             db.execute("ATTACH ? AS shop", [uri(name)]) if is_attached else db.execute("CREATE TABLE outbox(n)")
-            overlap(db, other)
-            assert failure_of(db, "BEGIN IMMEDIATE", ADD, "PRAGMA quick_check") == SQLITE_BUSY
+            # Beside a local file, only a transaction that begins as a reader is shown padding.
+            begin, third = ["BEGIN", HALVES] if is_attached else ["BEGIN IMMEDIATE"], connect(name, "other")
+            overlap(third, other)
+            assert failure_of(db, *begin, ADD, "PRAGMA quick_check") == SQLITE_BUSY
             assert failure_of(db, "COMMIT") == 0, "a statement that had not written has failed its transaction"
             # That has asked for one transaction with an exact view.
             db.executescript("BEGIN IMMEDIATE; ROLLBACK")
-            overlap(db, other)
-            alter = ["BEGIN IMMEDIATE", ADD, "ALTER TABLE outbox ADD COLUMN age CHECK(age > 0)"]
+            overlap(third, other)
+            alter = [*begin, ADD, "ALTER TABLE outbox ADD COLUMN age CHECK(age > 0)"]
             assert failure_of(db, *alter) & 0xFF == SQLITE_BUSY
             assert failure_of(db, "COMMIT") == SQLITE_BUSY
             db.rollback()
@@ -163,10 +168,9 @@ def no_local_write_commits_alone_after_a_change_of_schema_has_failed_its_transac
     for following, end in itertools.product(([send], ["SELECT * FROM outbox", send]), ("COMMIT", "ROLLBACK")):
         name = new_database(LOG)
         with closing(local(name)) as outside, closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
-            db.execute(f"ATTACH './{name}.db' AS aux")
             overlap(db, other)
             alter = ["BEGIN IMMEDIATE", ADD, "ALTER TABLE log ADD COLUMN age CHECK(age > 0)"]
-            assert failure_of(db, *alter) & 0xFF == SQLITE_BUSY
+            assert failure_of(db, *alter[:2], f"ATTACH './{name}.db' AS aux", alter[2]) & 0xFF == SQLITE_BUSY
             assert failure_of(db, *following), following
             failure_of(db, end)
             db.rollback()
@@ -274,7 +278,7 @@ def a_commit_that_is_repeated_leaves_no_super_journal():
     name = new_database(LOG)
     with closing(local(name)), closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
         db.execute("ATTACH ? AS aux", [os.path.abspath(f"{name}.db")])
-        assert failure_of(db, "BEGIN", FIRST_HALF, "INSERT INTO outbox VALUES (1)") == failure_of(other, FIRST_HALF) == 0
+        assert failure_of(db, "BEGIN", FIRST_HALF, "INSERT INTO outbox VALUES (1)", LOSE_LOCK) == failure_of(other, FIRST_HALF) == 0
         assert all(failure_of(db, "COMMIT") for _ in range(3)) and failure_of(db, "ROLLBACK") == 0
         assert [it for it in os.listdir() if "-mj" in it] == []
 
@@ -627,7 +631,7 @@ def a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions():
         with closing(local(name)) as outside, closing(cases.victim(name)) as db, closing(connect(name, "other")) as other:
             assert failure_of(db, f"ATTACH './{name}.db' AS aux", "BEGIN", ADD, "INSERT INTO outbox VALUES (1)") == 0
             if k is None:
-                other.execute("INSERT INTO log(n) VALUES (0)")
+                db.execute(LOSE_LOCK), other.execute("INSERT INTO log(n) VALUES (0)")
             else:
                 cases.proxy.arm(Fault.REFUSAL, k)
             code = failure_of(db, "COMMIT")
@@ -643,7 +647,7 @@ def a_commit_of_two_files_is_busy_though_pages_were_written_before_the_second_jo
         with closing(local(name)), closing(connect(name, "other")) as db, closing(connect(name, "other")) as other:
             overlap(db, other)
             change = "UPDATE log SET n = 2 * n + 1 WHERE id = 1"
-            assert failure_of(db, f"ATTACH './{name}.db' AS aux", change, "BEGIN", change) == failure_of(other, change) == 0
+            assert failure_of(db, f"ATTACH './{name}.db' AS aux", change, "BEGIN", change, LOSE_LOCK) == failure_of(other, change) == 0
             rest = [f"INSERT INTO log(n) VALUES (zeroblob({size}))", "INSERT INTO outbox VALUES (1)", "COMMIT"]
             assert failure_of(db, *rest) & 0xFF == SQLITE_BUSY and db.in_transaction, size
 
@@ -758,20 +762,16 @@ def a_busy_commit_saves_nothing_in_a_local_file_in_wal_mode():
             assert other.execute(HALVES).fetchall() == [(2, 0)]
 
 
-def a_commit_behind_a_local_file_is_busy_only_for_a_conflict():
-    for has_other_writers, conflicts in itertools.product((False, True), repeat=2):
+def a_commit_behind_a_local_file_meets_no_conflict():
+    for begin, rival in itertools.product(("BEGIN", "BEGIN IMMEDIATE"), ("UPDATE log SET n = n + 10 WHERE id = 1", ADD)):
         name = new_database(LOG)
         with closing(local(name, "wal")) as db, closing(connect(name, "other")) as other:
             db.execute("ATTACH ? AS shop", [uri(name)])
-            has_other_writers and overlap(db, other)
-            begin = "BEGIN IMMEDIATE" if has_other_writers else "BEGIN"
             grow = "INSERT INTO log(n) VALUES (zeroblob(5000))"
             assert failure_of(db, begin, ADD, grow, "INSERT INTO outbox VALUES (1)") == 0
-            assert failure_of(other, "UPDATE log SET n = n + 10 WHERE id = 1" if conflicts else FIRST_HALF) == 0
-            assert failure_of(db, "COMMIT") == (SQLITE_BUSY if conflicts else 0), (has_other_writers, conflicts)
-            db.rollback()
-            assert added(other) == (10 if conflicts else 1) and db.execute(HALVES).fetchall() == [(not conflicts, 0)]
-            assert len(db.execute("SELECT * FROM outbox").fetchall()) == (not conflicts)
+            assert failure_of(other, "PRAGMA busy_timeout = 20", rival) == SQLITE_BUSY
+            assert failure_of(db, "COMMIT") == 0 and added(other) == 1
+            assert db.execute("SELECT * FROM outbox").fetchall() == [(1,)]
             assert other.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
 
 
@@ -789,13 +789,6 @@ def a_new_table_beside_other_writers_and_an_attached_database_leaves_no_free_pag
             assert one.execute("PRAGMA freelist_count").fetchall() == [(0,)], schema
 
 
-def a_local_file_that_is_only_reserved_costs_no_lock():
-    name = new_database(LOG)
-    with closing(local(name)) as db, closing(connect(name, "other")) as other:
-        db.execute("ATTACH ? AS shop", [uri(name)])
-        assert failure_of(db, "BEGIN IMMEDIATE", ADD) == failure_of(other, FIRST_HALF) == failure_of(db, "COMMIT") == 0
-
-
 @contextmanager
 def behind_a_local_file():
     """A raw connection whose main database is local and in WAL mode, and another client."""
@@ -808,7 +801,7 @@ def behind_a_local_file():
 
 def a_writer_that_has_lost_behind_a_local_file_waits_for_the_lock_and_its_queries_do_not():
     with behind_a_local_file() as (db, other):
-        assert db.run("BEGIN", "CREATE TABLE undone(n)", FIRST_HALF) == failure_of(other, FIRST_HALF) == 0
+        assert db.run("BEGIN", "CREATE TABLE undone(n)", FIRST_HALF, LOSE_SHOPS_LOCK) == failure_of(other, FIRST_HALF) == 0
         assert db.run("COMMIT") == SQLITE_BUSY
         assert db.run("ROLLBACK") == failure_of(other, "BEGIN EXCLUSIVE", FIRST_HALF) == db.run(HALVES) == 0
         # It waits for the other to commit.
@@ -820,7 +813,7 @@ def a_writer_that_has_lost_behind_a_local_file_waits_for_the_lock_and_its_querie
 def a_conflict_at_a_spill_behind_a_local_file_is_no_io_error():
     with behind_a_local_file() as (db, other):
         assert db.step("BEGIN IMMEDIATE")[0] == sqlite3.SQLITE_DONE
-        assert db.run(HALVES, "PRAGMA shop.cache_size = 1") == failure_of(other, FIRST_HALF) == 0
+        assert db.run(HALVES, "PRAGMA shop.cache_size = 1", LOSE_SHOPS_LOCK) == failure_of(other, FIRST_HALF) == 0
         codes = [db.run(sql) for sql in ("INSERT INTO log(n) VALUES (zeroblob(100000))", "COMMIT", "ROLLBACK", HALVES)]
         assert SQLITE_IOERR not in codes and codes[1] and codes[2:] == [0, 0], codes
 
@@ -1040,8 +1033,61 @@ def a_local_file_recovers_from_a_crash_in_its_commit_wherever_it_is_opened_next(
         environment = dict(os.environ, PYTHONPATH=os.path.dirname(__file__))
         writer = subprocess.run([sys.executable, "-Bc", program], cwd=folder, env=environment)
         assert writer.returncode == -signal.SIGXFSZ
-        with closing(sqlite3.connect(path)) as db:
+        with closing(sqlite3.connect(path)) as db, closing(connect(name, "other")) as other:
             assert db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+            assert added(other) == len(db.execute("SELECT * FROM outbox").fetchall()) == 0
+
+
+def a_local_file_that_cannot_be_written_fails_the_whole_commit():
+    name = new_database(LOG)
+    with closing(local(name)), closing(connect(name, "other")) as db:
+        work = "BEGIN", ADD, "INSERT INTO outbox VALUES (zeroblob(500000))", "COMMIT"
+        assert failure_of(db, f"ATTACH './{name}.db' AS aux", *work[:-1]) == 0
+        usual = resource.getrlimit(resource.RLIMIT_FSIZE)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (100000, usual[1]))
+        code = failure_of(db, "COMMIT")
+        resource.setrlimit(resource.RLIMIT_FSIZE, usual)
+        assert code and saved_in_both(name) == (0, 0)
+        assert failure_of(db, *work) == 0 and saved_in_both(name) == (1, 1)
+
+
+def a_commit_that_fails_after_a_local_file_was_written_saves_neither():
+    works = ("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")
+    for (begin, commit), fault, kind in itertools.product(works, (Fault.REFUSAL, Fault.CONFLICT), (Kind.PLAIN, Kind.TRACED)):
+        name = new_database(LOG)
+        with closing(local(name)), closing(connect(name, cases.VICTIM, kind=kind)) as db:
+            work = begin, ADD, "INSERT INTO outbox VALUES (1)", commit
+            assert failure_of(db, f"ATTACH './{name}.db' AS aux", *work, *work[:-1]) == 0
+            cases.proxy.arm((lambda: cases.DENIED) if fault is Fault.REFUSAL else fault, 0)
+            code = failure_of(db, commit)
+            cases.proxy.disarm()
+            assert code and (code & 0xFF != SQLITE_BUSY or db.in_transaction), (begin, fault, kind, code)
+            assert fault is Fault.REFUSAL or code & 0xFF == (SQLITE_BUSY if kind is Kind.PLAIN else SQLITE_INTERRUPT), (begin, kind, code)
+            assert failure_of(db, commit) and saved_in_both(name) == (1, 1), (begin, fault, kind)
+            db.rollback()
+            failure_of(db, HALVES)
+            assert failure_of(db, *work) == 0 and saved_in_both(name) == (2, 2)
+            assert [it for it in os.listdir() if "-mj" in it] == []
+
+
+def a_holder_that_has_lost_its_lock_is_told_by_a_commit_that_goes_unheard_beside_another_file():
+    name = new_database(LOG)
+    program = f"""if True:
+        import refusals
+        refusals.load({sys.argv[1]!r})
+        db = refusals.connect({name!r}, "other")
+        db.executescript("ATTACH '{uri(new_database(LOG))}' AS second; BEGIN EXCLUSIVE; SELECT * FROM log")
+        db.set_trace_callback(len)
+        input("ready\\n")
+        print(refusals.failure_of(db, "COMMIT"), db.in_transaction)"""
+    environment = dict(os.environ, PYTHONPATH=os.path.dirname(__file__))
+    with subprocess.Popen([sys.executable, "-Bc", program], env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as child:
+        assert child.stdout.readline() == "ready\n"
+        child.send_signal(signal.SIGSTOP)
+        with closing(connect(name, "other")) as other:
+            code = failure_of(other, "PRAGMA busy_timeout = 60000", "BEGIN EXCLUSIVE", ADD, "COMMIT")
+        child.send_signal(signal.SIGCONT)
+        assert (code, child.communicate("\n")[0]) == (0, f"{SQLITE_BUSY} True\n")
 
 
 def saved_in_both(name):
@@ -1061,7 +1107,7 @@ def a_lost_commit_is_undone_in_the_attached_files_that_it_has_written():
             assert db.run(f"ATTACH './{name}2.db' AS two", f"PRAGMA two.journal_mode = {mode}") == 0
             writes.append("INSERT INTO two.outbox VALUES (1)")
         with closing(connect(name, "other")) as other:
-            assert db.run("SAVEPOINT a", *writes) == failure_of(other, FIRST_HALF) == 0
+            assert db.run("SAVEPOINT a", *writes, LOSE_LOCK) == failure_of(other, FIRST_HALF) == 0
         assert db.run("RELEASE a") == SQLITE_BUSY
         for sql in ending:
             code, end = db.step(sql)

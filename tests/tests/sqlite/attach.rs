@@ -1,9 +1,17 @@
 //! Several databases on one connection.
 
+use std::time::Duration;
+
 use pagefold_tests::{Sql, code, connect};
+use rusqlite::Connection;
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_ERROR};
 
 use crate::{add, count, counter};
+
+/// As a pause of some seconds would.
+fn lose_the_lock(db: &Connection, schema: &str) {
+    db.run(&format!("PRAGMA {schema}.pagefold_release_lock"));
+}
 
 #[test]
 fn a_transaction_reads_one_database_and_writes_another() {
@@ -66,6 +74,7 @@ fn a_local_file_commits_and_rolls_back_with_a_pagefold_database() {
         db.run(&format!("ATTACH '{attached}' AS attached"));
         let both = "BEGIN; UPDATE counter SET n = n + 1; INSERT INTO log VALUES (1)";
         db.run(both);
+        lose_the_lock(&db, if main == &uri { "main" } else { "attached" });
         add(&other, 10);
         assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY);
         db.run(&format!("ROLLBACK; {both}; COMMIT"));
@@ -84,7 +93,8 @@ fn a_blob_that_outgrows_the_cache_and_loses_behind_a_local_file_is_only_busy() {
     other.run("CREATE TABLE files(body); INSERT INTO files VALUES (zeroblob(200000))");
     let db = connect(&pagefold.path("local.db").display().to_string()).unwrap();
     db.run(&format!("ATTACH '{}' AS p; PRAGMA p.cache_size = 10", pagefold.uri("db")));
-    db.run("BEGIN; SELECT n FROM counter");
+    db.run("BEGIN IMMEDIATE; SELECT n FROM counter");
+    lose_the_lock(&db, "p");
     add(&other, 1);
     let overwrite = || db.blob_open("p", "files", "body", 1, false)?.write_at(&[1; 200_000], 0);
     assert_eq!(code(overwrite().and_then(|()| db.execute_batch("COMMIT"))) & 0xff, SQLITE_BUSY);
@@ -101,10 +111,65 @@ fn a_busy_commit_stays_open_after_a_cache_flush_that_lost_behind_a_local_file() 
     let db = connect(&pagefold.path("local.db").display().to_string()).unwrap();
     db.run(&format!("ATTACH '{}' AS p", pagefold.uri("db")));
     db.run("BEGIN; UPDATE counter SET n = n + 10");
+    lose_the_lock(&db, "p");
     add(&other, 1);
     assert_eq!(code(db.cache_flush()) & 0xff, SQLITE_BUSY);
     assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_BUSY);
     assert!(!db.is_autocommit());
     db.run("ROLLBACK");
     assert_eq!(count(&db), 1);
+}
+
+#[test]
+fn a_connection_takes_the_lock_for_as_long_as_it_has_another_writable_file() {
+    let (pagefold, db, other) = counter();
+    other.run("CREATE TABLE far(n)");
+    other.busy_timeout(Duration::from_millis(200)).unwrap();
+    let (path, second) = (pagefold.path("local.db").display().to_string(), pagefold.uri("second"));
+    [&path, &second].iter().for_each(|it| connect(it).unwrap().run("CREATE TABLE log(n)"));
+    for (attached, takes_lock) in [
+        (path.clone(), true),
+        (format!("file:{path}?vfs=unix&mode=ro"), false),
+        (second.clone(), true),
+        (format!("{second}&mode=ro"), false),
+        (":memory:".into(), false),
+    ] {
+        db.run(&format!(
+            "ATTACH '{attached}' AS aux; BEGIN TRANSACTION concurrent; UPDATE counter SET n = n + 1"
+        ));
+        assert_eq!(
+            other.execute_batch("INSERT INTO far VALUES (zeroblob(9000))").is_err(),
+            takes_lock,
+            "{attached}"
+        );
+        db.run("COMMIT; DETACH aux");
+    }
+}
+
+#[test]
+fn a_database_that_is_still_empty_is_no_second_one_written() {
+    let pagefold = pagefold_tests::Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(n)");
+    for (round, names) in (1..).zip([["a", "shop"], ["shop", "b"]]) {
+        let db = pagefold.open(names[0]);
+        db.run(&format!(
+            "ATTACH '{}' AS second; ATTACH '{}' AS new",
+            pagefold.uri(names[1]),
+            pagefold.uri("new")
+        ));
+        for change in
+            ["CREATE TABLE new.u(n)", "PRAGMA new.user_version = 1", "PRAGMA new.application_id = 1"]
+        {
+            db.run(&format!("BEGIN IMMEDIATE; INSERT INTO t VALUES (1); SAVEPOINT s; RELEASE s; {change}"));
+            assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_ERROR, "{change}");
+        }
+        db.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (1); COMMIT");
+        assert_eq!(pagefold.open("shop").number("SELECT count(*) FROM t"), round);
+        db.run(&format!(
+            "BEGIN IMMEDIATE; CREATE TABLE {}.own(n); COMMIT",
+            ["main", "second"][round as usize - 1]
+        ));
+        db.check();
+    }
+    assert_eq!(pagefold.open("b").number("SELECT count(*) FROM own"), 0);
 }

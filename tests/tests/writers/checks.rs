@@ -148,17 +148,17 @@ fn a_commit_whose_unused_id_counts_on_others_is_busy_before_any_file_commits() {
     for (log, synchronous) in [("temp.log", "FULL"), ("aux.log", "FULL"), ("aux.log", "OFF")] {
         let (pagefold, first, second) = line_for_ids("60s");
         first.run("ROLLBACK; CREATE TABLE seats(id INTEGER PRIMARY KEY CHECK (id <= 3), n)");
-        second.run(&format!(
-            "ATTACH '{}' AS aux; CREATE TABLE {log}(n); PRAGMA synchronous = {synchronous}",
-            pagefold.path("log.db").display()
-        ));
+        let attach = format!("ATTACH '{}' AS aux", pagefold.path("log.db").display());
+        second
+            .run(&format!("{attach}; CREATE TABLE {log}(n); PRAGMA synchronous = {synchronous}; DETACH aux"));
         // The process learns that each of these transactions takes one id.
         [&first, &second].into_iter().for_each(|db| db.run(&format!("{ADD}; COMMIT")));
         (0..3).for_each(|_| second.run(&format!("BEGIN; {TAKE}; ROLLBACK")));
         first.run(ADD);
         second.run(&format!("BEGIN; {TAKE}"));
         assert_eq!(second.changes(), 0, "it was not given the id after the other's");
-        second.run("INSERT INTO log VALUES (0)");
+        // With the file attached from the start, it would have taken the lock.
+        second.run(&format!("{attach}; INSERT INTO log VALUES (0)"));
         assert!(second.execute_batch("COMMIT").is_err_and(|error| is_busy(&error)), "{log}");
         assert!(!second.is_autocommit(), "{log}");
         second.run("ROLLBACK");
@@ -170,18 +170,23 @@ fn a_commit_whose_unused_id_counts_on_others_is_busy_before_any_file_commits() {
 fn the_row_that_marks_a_rowid_allocation_is_shown_to_no_statement_beside_its_own() {
     const ADD: &str = "INSERT INTO t(n) VALUES (0) RETURNING id";
     const PEEK: &str = "UPDATE t SET n = 1 WHERE n IS NULL RETURNING id";
-    let (pagefold, first, second) = line_for_ids("0");
-    first.run("ROLLBACK");
     let add = |db: &Connection| db.query_row(ADD, [], |row| row.get::<_, i64>(0)).unwrap();
-    for _ in 0..3 {
-        second.run("BEGIN IMMEDIATE");
-        add(&second);
-        second.run("COMMIT");
-    }
-    first.run("BEGIN IMMEDIATE; INSERT INTO t(n) VALUES (0)");
+    // The process learns from each failure, so each case begins afresh.
+    let form_line = || {
+        let (pagefold, first, second) = line_for_ids("0");
+        first.run("ROLLBACK");
+        for _ in 0..3 {
+            second.run("BEGIN IMMEDIATE");
+            add(&second);
+            second.run("COMMIT");
+        }
+        first.run("BEGIN IMMEDIATE; INSERT INTO t(n) VALUES (0)");
+        (pagefold, first, second)
+    };
     let is_unseen = |db: &Connection| db.query_row(PEEK, [], |_| Ok(())).is_err();
 
     // It has been reset at its first row, and then nothing more is heard.
+    let (pagefold, first, _second) = form_line();
     let mut third = pagefold.open("db");
     third.run("SELECT * FROM t; BEGIN IMMEDIATE");
     assert_eq!(add(&third), first.last_insert_rowid() + 1);
@@ -191,6 +196,7 @@ fn the_row_that_marks_a_rowid_allocation_is_shown_to_no_statement_beside_its_own
     third.run("ROLLBACK");
 
     // It is still at its first row, and nothing more is heard.
+    let (pagefold, first, _second) = form_line();
     let fourth = pagefold.open("db");
     fourth.run("SELECT * FROM t; BEGIN IMMEDIATE");
     let mut open = fourth.prepare(ADD).unwrap();
@@ -203,6 +209,7 @@ fn the_row_that_marks_a_rowid_allocation_is_shown_to_no_statement_beside_its_own
     fourth.clear_trace_callback();
     _ = fourth.execute_batch("ROLLBACK");
 
+    let (_pagefold, first, second) = form_line();
     second.run("BEGIN IMMEDIATE");
     let mut open = second.prepare(ADD).unwrap();
     let mut rows = open.query([]).unwrap();

@@ -6,7 +6,7 @@
 //! - A statement's bound values. `sqlite3_expanded_sql` rounds reals, cuts a text at a NUL, and takes 45 ms for each
 //!   megabyte of a blob.
 //! - A setter for a connection's `changes` and `total_changes` (`counters`). A statement that is run again must count once.
-//! - A file's `journal_mode`, from inside a call to that file (`pager`).
+//! - A file's `journal_mode` and the lock that SQLite takes it to have, from inside a call to that file (`pager`).
 //! - A setter for a file's `max_page_count`, from there too (`page_limit`).
 //! - Whether a connection has an update hook or a progress handler (`hooks`), or a pre-update hook (`preupdate`).
 //! - A getter for a connection's trace callback (`trace_hook`).
@@ -34,7 +34,7 @@ use std::sync::OnceLock;
 use pagefold_client::Obstacle;
 
 pub use self::counters::Counters;
-pub use self::pager::JournalMode;
+pub use self::pager::Pager;
 pub use self::program::{ForeignCode, Layout, Listing};
 #[cfg(test)]
 pub use self::proof::is_explained_by;
