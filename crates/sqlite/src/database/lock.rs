@@ -1,0 +1,341 @@
+//! `xLock` and `xUnlock`: taking a snapshot, beginning a write, and ending either.
+
+use std::ffi::c_int;
+use std::process;
+use std::time::Instant;
+
+use pagefold_callbacks::{EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView};
+use pagefold_client::{Error, Purpose, Writers};
+use pagefold_format::header;
+
+use super::{Database, MEASURES, TWO_DATABASES};
+use crate::host::{Host, Statement};
+use crate::leftover::Leftover;
+use crate::locking::{Named, READ_ONLY};
+use crate::spill::{Ceiling, UNSPILLED_BYTES};
+use crate::tracker::StatementAccounts;
+use crate::{ffi, purpose};
+
+const SHIM: &str =
+    "Pagefold cannot keep its promises under a VFS shim; open the database with vfs=pagefold itself";
+
+const SCHEMA_KEEPS_CHANGING: &str = "another writer went on changing the schema for longer than the busy timeout allows; \
+    nothing was saved, so try again";
+
+/// Far more pages than any padding has.
+const PAGE_LIMIT_MARGIN: u64 = 1 << 16;
+
+impl Database {
+    pub fn lock(&mut self, level: c_int) -> Result<(), Failure> {
+        self.listen_again();
+        if !self.machine.is_writing() {
+            self.check_hearing()?;
+        }
+        if level > ffi::LOCK_SHARED || !self.machine.may_ignore_report(self.host.as_ref()) {
+            self.machine.report_late(self.host.as_ref())?;
+        }
+        if let Some(host) = self.host.filter(|_| level == ffi::LOCK_EXCLUSIVE && self.machine.is_writing()) {
+            self.before_writing_out(&host).map_err(|error| {
+                let failure = self.machine.write_out_failed(&host, error);
+                self.note_unsaved(failure)
+            })?;
+        }
+        if !self.machine.is_locked() {
+            self.begin()?;
+            self.machine.note_lock(ffi::LOCK_SHARED);
+        }
+        if level >= ffi::LOCK_RESERVED && !self.machine.is_writing() {
+            if self.named() == Named::ReadOnly {
+                return Err(Failure::new(ffi::READONLY, READ_ONLY));
+            }
+            if self.would_doom_an_answer() {
+                // This code fails the one statement, and rolls nothing back.
+                return Err(Failure::new(ffi::ERROR, TWO_DATABASES));
+            }
+            self.begin_write().map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
+        }
+        self.machine.note_lock(level);
+        Ok(())
+    }
+
+    fn begin(&mut self) -> Result<(), Failure> {
+        if self.host.is_some_and(|host| host.schema().is_none()) {
+            return Err(Failure::new(ffi::CANTOPEN, SHIM));
+        }
+        if self.host.is_some_and(|host| host.locks_exclusively()) {
+            return Err(Failure::new(ffi::IOERR_LOCK, EXCLUSIVE_MODE_REFUSED));
+        }
+        self.machine.before_snapshot(self.host.as_ref())?;
+        self.apply_writer_rule();
+        let mut purpose = Purpose::Read;
+        if let Some(host) = self.host {
+            self.leftover = Leftover::at_snapshot(&host);
+            self.listen_for_pragmas(&host);
+            if !self.connection.is_read_only() && self.named() != Named::ReadOnly {
+                purpose = self.purpose(&host);
+            }
+        }
+        self.reads = (purpose != Purpose::Bulk).then_some(0);
+        if purpose != Purpose::Read && self.may_measure_unseen() {
+            self.connection.want_exact_view();
+        }
+        self.taken_for = self.writing_step();
+        if self.taken_for.is_some() {
+            self.connection.want_newest();
+        }
+
+        self.waiter.renew();
+        self.back_off()?;
+        let asked = Instant::now();
+        let begun = self.take_fitting_snapshot(purpose);
+        if begun.is_err() {
+            // SQLite tries again while its busy handler says so, and that counts only the time it has slept.
+            self.waiter.allows(asked.elapsed());
+        }
+        begun.map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
+        self.mailbox.set_padded(self.connection.is_padded());
+        let writer = self.host.as_ref().filter(|_| purpose != Purpose::Read);
+        let second_run = || writer.and_then(|it| self.machine.second_run(it).filter(|_| !it.has_own_trace()));
+        self.rerun.begin(writer, self.machine.stepping().or_else(second_run), asked);
+        // Not before there is a snapshot. A pragma starts the busy handler's count afresh, so SQLite would ask for ever.
+        self.needs_every_read |= self.is_unguarded || self.connection.tracks_rows() && !self.hears_every_read;
+        self.is_shared = false;
+        Ok(())
+    }
+
+    /// Holds back a write that keeps finding a new schema, for as long as the busy handler allows.
+    fn back_off(&mut self) -> Result<(), Failure> {
+        let writer = self.host.as_ref().and_then(Host::only_writer);
+        let Some(wait) = writer.and_then(|it| self.backoff.take_wait(it)) else { return Ok(()) };
+        let Some(pause) = wait.pause else {
+            self.waiter.note_spent(wait.so_far);
+            return Ok(());
+        };
+        let asked = Instant::now();
+        let allowed = self.waiter.allows_of(wait.so_far + pause);
+        let pause = allowed.checked_sub(wait.so_far).ok_or(Failure::new(ffi::BUSY, SCHEMA_KEEPS_CHANGING))?;
+        // The handler may really have slept.
+        std::thread::sleep(pause.saturating_sub(asked.elapsed()));
+        Ok(())
+    }
+
+    /// What the transaction that is beginning is for. It begins under the lock if an earlier one could not get that later.
+    fn purpose(&mut self, host: &Host) -> Purpose {
+        let (guess, is_asked_for) =
+            (purpose::guess(host), purpose::asks_for_lock(host, self.connection.writers()));
+        let is_write = host.running().any(Statement::writes);
+        let takes_lock =
+            std::mem::take(&mut self.wants_exclusive) && (is_write || purpose::needs_exclusive(host));
+        // A transaction that begins with a pragma may go on to write too.
+        let may_write = guess != Purpose::Read || !host.autocommit() && !host.is_between_statements();
+        if !(takes_lock || may_write && self.must_not_lose(host)) {
+            return guess;
+        }
+        Purpose::Exclusive { is_asked_for }
+    }
+
+    /// What the transaction has asked for. A blob or a backup that comes after its end is not heard to start.
+    pub(super) fn named(&self) -> Named {
+        let is_open = |host: Host| !host.autocommit() || host.running().any(Statement::begins);
+        if self.host.is_some_and(is_open) { self.named } else { Named::Nothing }
+    }
+
+    /// Whether the transaction has to take the lock, because neither the application nor we would run it again.
+    fn must_not_lose(&self, host: &Host) -> bool {
+        self.named().must_not_lose() && !self.rerun.is_in_prospect(host, self.machine.stepping())
+    }
+
+    /// Whether SQLite could take a padded file's length or free list for the true ones, where that can't be refused. A
+    /// file is shown a pragma only as it is prepared, and is told nothing of a limit that is reached.
+    fn may_measure_unseen(&self) -> bool {
+        let is_ready = |it: Statement<'_>| MEASURES.iter().any(|name| it.is_pragma(name)) && !it.is_expired();
+        self.is_near_page_limit() || self.host.is_some_and(|host| host.prepared().any(is_ready))
+    }
+
+    /// Whether the padding could be what takes the file past `max_page_count`. Many programs set that to its maximum.
+    pub fn is_near_page_limit(&self) -> bool {
+        self.page_limit
+            .is_some_and(|limit| limit < 2 * u64::from(self.connection.page_count()) + PAGE_LIMIT_MARGIN)
+    }
+
+    fn apply_writer_rule(&mut self) {
+        self.connection
+            .set_writers(self.writer_rule.writers(self.named() == Named::Concurrent, self.host.as_ref()));
+    }
+
+    /// Only a snapshot's own page 1 says whether it has pointer maps. A writer that had not counted on them begins again.
+    fn take_fitting_snapshot(&mut self, purpose: Purpose) -> Result<(), Error> {
+        let is_expected = self.writer_rule.has_pointer_maps;
+        if is_expected && purpose != Purpose::Read {
+            self.connection.want_exact_view();
+        }
+        self.take_snapshot(purpose)?;
+        if is_expected || purpose == Purpose::Read {
+            return Ok(());
+        }
+        let mut start = [0; header::LENGTH];
+        let read = self.connection.read(&mut start, 0, &mut self.waiter);
+        self.writer_rule.note_header(&start);
+        if read.is_ok() && !self.writer_rule.has_pointer_maps {
+            return Ok(());
+        }
+        self.connection.end();
+        self.accounts().forget_run();
+        read?;
+        self.apply_writer_rule();
+        self.connection.want_newest();
+        self.take_fitting_snapshot(purpose)
+    }
+
+    /// A statement that must not meet a conflict asks for a predicate lock if it can, and else for the whole database.
+    fn take_snapshot(&mut self, purpose: Purpose) -> Result<(), Error> {
+        let opening = self.machine.tracker.opening().map(|compiled| compiled.fingerprint);
+        if let Some(statement) = opening.filter(|_| purpose.is_exclusive()) {
+            self.take_snapshot(Purpose::Write)?;
+            let is_predicate_locked = self.connection.ask_for_predicate_lock(statement, &mut self.waiter);
+            if is_predicate_locked == Ok(true) {
+                return Ok(());
+            }
+            self.connection.end();
+            self.accounts().forget_run();
+            is_predicate_locked?;
+        }
+        self.connection.begin(purpose, &mut self.waiter)?;
+        if let Some(host) = &self.host {
+            let Self { machine, dry_runs, connection, waiter, .. } = self;
+            StatementAccounts { machine, dry_runs, connection }.note_snapshot(host, purpose, waiter);
+        }
+        Ok(())
+    }
+
+    /// Sees to it that an attached database hears of the pragmas that SQLite shows only to the main one.
+    fn listen_for_pragmas(&mut self, host: &Host) {
+        let Some(main_file) = host.other_main_file() else { return };
+        self.is_unguarded = !host.forbid_exclusive_mode();
+        self.mailbox.follow(main_file);
+        // One that can't hear of an integrity check must always be ready for it.
+        if self.mailbox.take_check() || self.is_unguarded {
+            self.connection.want_exact_view();
+        }
+    }
+
+    fn begin_write(&mut self) -> Result<(), Error> {
+        self.machine.check()?;
+        self.leftover.check()?;
+        self.apply_writer_rule();
+        let (host, writers) = (self.host.as_ref(), self.connection.writers());
+        // A write that joins one which has stopped halfway can be refused only by the trace callback.
+        let is_heard = |host: &Host| {
+            host.only_writer().map(Statement::id) == self.machine.stepping() || self.rerun.is_repeating()
+        };
+        let needs_lock = host.is_some_and(|host| {
+            purpose::needs_exclusive(host) || !is_heard(host) && purpose::may_stop_halfway(host)
+        });
+        let is_asked_for =
+            writers == Writers::One || host.is_some_and(|host| purpose::asks_for_lock(host, writers));
+        // This write only reads, and ends before any other can begin. A busy error would be given as a finding.
+        let is_check = host.is_some_and(|host| host.autocommit() && host.is_checking_index());
+        let must_not_lose = host.is_some_and(|host| self.must_not_lose(host));
+        if needs_lock || (is_asked_for || must_not_lose) && !is_check {
+            self.connection
+                .make_exclusive(is_asked_for, &mut self.waiter)
+                .inspect_err(|_| self.wants_exclusive = true)?;
+            // One that could not report a failure is better saved without the lock, if it can be.
+            match needs_lock {
+                true => self.connection.check_room()?,
+                false if is_asked_for => self.connection.insist_on_lock(),
+                false => {}
+            }
+        }
+        self.connection.begin_write()?;
+        // A request for WAL may have gone unheard, and SQLite would have kept `OFF` for it.
+        host.filter(|host| host.has_foreign_main()).and_then(Host::pager).inspect(|it| it.leave_off_mode());
+        self.had_journal = host.and_then(Host::schema).is_some_and(|it| it.has_journal());
+        if self.taken_for.take().is_some_and(|step| Some(step) == self.writing_step()) {
+            self.connection.note_current();
+        }
+        host.inspect(|host| self.machine.note_write_start(host));
+        if host.is_some_and(|host| host.only_writer().is_some()) {
+            // It has started, so the application has allowed writes, be it by a pragma that another file was shown.
+            self.guards.note_query_only(false, false);
+        }
+        let reserver = self.host.filter(|_| needs_lock).and_then(|host| {
+            let statement = host.running().find(|it| it.answers_before_it_ends() && it.sql().is_some())?;
+            Some((statement.id(), statement.steps()))
+        });
+        (self.writer, self.unanswered) = (process::id(), reserver);
+        if let Some((room, page_size)) = reserver.and_then(|_| self.connection.room()) {
+            // In a padded file, new pages go after the padding.
+            let pages = (self.connection.size() + UNSPILLED_BYTES).saturating_add(room) / page_size;
+            self.ceiling = self.host.zip(reserver).and_then(|(host, it)| Ceiling::set(&host, it, pages));
+            let has_schema = || {
+                self.host
+                    .is_some_and(|host| host.running().any(|it| it.writes() && host.has_schema_loaded(it)))
+            };
+            self.connection.set_room_aside(self.spill.limit(room, page_size, has_schema) - UNSPILLED_BYTES);
+        }
+        self.look_for_bulk();
+        Ok(())
+    }
+
+    /// Tells one call of `sqlite3_step` on a write from any other. SQLite adds to the count of opcodes as it returns.
+    fn writing_step(&self) -> Option<(usize, u32)> {
+        self.host.as_ref()?.only_writer().map(|it| (it.id(), it.steps()))
+    }
+
+    /// Tells the client once that statement has given a row. SQLite adds to its count only as a step returns.
+    pub(super) fn look_for_first_row(&mut self) {
+        let Some(((id, steps), host)) = self.unanswered.zip(self.host) else { return };
+        if host.running().any(|it| it.id() == id && (it.may_be_at_a_row() || it.steps() != steps)) {
+            self.unanswered = None;
+            self.connection.owe_commit();
+        }
+    }
+
+    pub(super) fn lift_ceiling_after_first_row(&mut self) {
+        let Some(host) = &self.host else { return };
+        self.ceiling.take_if(|it| !it.is_needed(host)).into_iter().for_each(|it| it.lift(host));
+    }
+
+    pub(super) fn look_for_bulk(&mut self) {
+        if self.reads.is_some() && self.host.as_ref().is_some_and(purpose::is_bulk) {
+            self.reads = None;
+            self.connection.expect_bulk();
+        }
+    }
+
+    pub fn unlock(&mut self, level: c_int) {
+        if !self.machine.is_above(level) {
+            return;
+        }
+        let host = self.host;
+        if let Some((ceiling, host)) = self.ceiling.take().zip(host) {
+            ceiling.lift(&host);
+        }
+        self.accounts().before_unlock(host.as_ref());
+        host.filter(|host| self.machine.leaves_savepoint(host, host.others().next().is_some()))
+            .inspect(|host| host.execute(c"BEGIN"));
+        let is_mixed = self.connection.has_outlived_journal() || self.connection.has_committed_rows();
+        match level {
+            ffi::LOCK_NONE => self.connection.end(),
+            _ => self.connection.rollback(),
+        }
+        if let Some(host) = self.host.filter(|_| level != ffi::LOCK_NONE) {
+            self.leftover.note_write_end(&host, self.machine.stepping());
+        }
+        (self.unanswered, self.is_joined, self.image) = (None, false, None);
+        self.first_refused = None;
+        self.needs_every_read |= self.machine.note_unlock(level, is_mixed) && !self.hears_every_read;
+        self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
+        self.waiter.renew();
+    }
+
+    /// Whether a write here would join one to another Pagefold database, whose commit can't report that this is refused.
+    fn would_doom_an_answer(&self) -> bool {
+        self.host.is_some_and(|host| {
+            host.others().any(|other| other.is_writing() && other.ask(|_| ()).is_some())
+                && host.may_commit_late()
+                && !host.running().any(Statement::begins)
+        })
+    }
+}

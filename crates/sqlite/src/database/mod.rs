@@ -1,0 +1,153 @@
+//! A Pagefold database as SQLite's pager sees it: locks, reads and writes in, transactions out.
+//!
+//! What each call means is for the file's [`Machine`] to say. This passes the calls on, and does what comes of them.
+
+mod commit;
+mod lock;
+mod pages;
+mod statements;
+
+use std::time::Instant;
+
+use pagefold_callbacks::{Account, Machine};
+use pagefold_client::Connection;
+
+use crate::attached::Mailbox;
+use crate::backoff::Backoff;
+use crate::busy_handler::Waiter;
+use crate::guards::Guards;
+use crate::hearing::Hearing;
+use crate::host::Host;
+use crate::leftover::Leftover;
+use crate::locking::Named;
+use crate::rerun::Rerun;
+use crate::spill::{Ceiling, Spill};
+use crate::tracker::{DryRuns, StatementAccounts};
+use crate::writers::WriterRule;
+
+const TWO_DATABASES: &str = "one transaction cannot write two Pagefold databases atomically; nothing \
+    was saved, so write each in a transaction of its own";
+
+pub const RESERVED: &str =
+    "a statement with RETURNING is open outside a transaction, and must be reset first";
+
+/// The pragmas whose answers would be wrong in a padded file.
+pub const MEASURES: [&str; 4] = ["integrity_check", "quick_check", "page_count", "freelist_count"];
+
+pub struct Database {
+    pub connection: Connection,
+    /// SQLite introduces its connection just after opening the file.
+    pub host: Option<Host>,
+    pub waiter: Waiter,
+    pub machine: Machine<Host>,
+    pub dry_runs: DryRuns,
+    pub last_error: String,
+    /// Whether it is attached where nothing can refuse `locking_mode=EXCLUSIVE`.
+    is_unguarded: bool,
+    /// Whether SQLite has yet to be told to call for each page, as it must then.
+    needs_every_read: bool,
+    /// Whether it has said that it will.
+    pub hears_every_read: bool,
+    pub guards: Guards,
+    pub leftover: Leftover,
+    pub writer_rule: WriterRule,
+    pub spill: Spill,
+    ceiling: Option<Ceiling>,
+    /// What `max_page_count` has been set to.
+    pub page_limit: Option<u64>,
+    hearing: Hearing,
+    mailbox: Mailbox,
+    /// The `COMMIT` that has begun with this database still empty, beside another of Pagefold's.
+    pub blank_at: Option<usize>,
+    /// Whether the last commit's transaction had a new trace callback.
+    was_relayed_late: bool,
+    /// Whether a second statement has started since the snapshot was taken.
+    is_shared: bool,
+    /// Whether a write has started outside a transaction while another, which has no lock, had stopped halfway.
+    is_joined: bool,
+    /// Whether a write has just failed to get the database to itself, so that its next try should begin that way.
+    wants_exclusive: bool,
+    /// When this transaction was first refused `xLock(EXCLUSIVE)`.
+    first_refused: Option<Instant>,
+    /// Whether it has been seen that no local file which commits before this one has `journal_mode=OFF`.
+    pub earlier_files_have_journals: bool,
+    /// The write for which the snapshot was taken, with its count of opcodes, until it has asked for its lock.
+    taken_for: Option<(usize, u32)>,
+    /// The process that began writing. After a `fork` two have the writes, and only one may commit them.
+    writer: u32,
+    /// Whether this file may have been set to `journal_mode=OFF`.
+    may_lack_journal: bool,
+    /// Whether an earlier write's journal was still open as this one began, as in `PERSIST` mode beside a cursor.
+    had_journal: bool,
+    /// Whether SQLite has had to correct its page size since `PRAGMA page_count` was last prepared.
+    has_new_page_size: bool,
+    /// The whole file, while `sqlite3_serialize` copies it and nothing is written.
+    image: Option<Vec<u8>>,
+    /// The statement that we have interrupted beside a cursor, until it ends.
+    interrupted: Option<usize>,
+    /// Reads since the transaction began, until it is known to be bulk.
+    reads: Option<u32>,
+    rerun: Rerun,
+    /// What the open transaction has asked for.
+    named: Named,
+    backoff: Backoff,
+    /// The statement that has taken a reservation and has yet to give a row, with its count of opcodes by then.
+    unanswered: Option<(usize, u32)>,
+}
+
+impl Database {
+    pub fn new(connection: Connection) -> Self {
+        Self {
+            writer_rule: WriterRule::new(connection.writers()),
+            named: Named::Nothing,
+            connection,
+            host: None,
+            waiter: Waiter::default(),
+            machine: Machine::default(),
+            dry_runs: DryRuns::default(),
+            last_error: String::new(),
+            is_unguarded: false,
+            needs_every_read: false,
+            hears_every_read: false,
+            guards: Guards::default(),
+            leftover: Leftover::default(),
+            spill: Spill::default(),
+            ceiling: None,
+            page_limit: None,
+            hearing: Hearing::default(),
+            mailbox: Mailbox::default(),
+            blank_at: None,
+            was_relayed_late: false,
+            is_shared: false,
+            is_joined: false,
+            wants_exclusive: false,
+            first_refused: None,
+            earlier_files_have_journals: false,
+            taken_for: None,
+            writer: 0,
+            may_lack_journal: false,
+            had_journal: false,
+            has_new_page_size: false,
+            image: None,
+            interrupted: None,
+            reads: None,
+            rerun: Rerun::default(),
+            backoff: Backoff::default(),
+            unanswered: None,
+        }
+    }
+
+    pub fn accounts(&mut self) -> StatementAccounts<'_> {
+        StatementAccounts {
+            machine: &mut self.machine,
+            dry_runs: &mut self.dry_runs,
+            connection: &mut self.connection,
+        }
+    }
+
+    pub fn account(&mut self, account: Option<Account>) {
+        if let Some(account) = account {
+            self.accounts().account(account);
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! What the trace callback tells of each statement, and what is done when it tells nothing.
+
+use pagefold_callbacks::{During, Event, FORBID_WRITES, Failure, HostView, Recovery, StatementView, sql};
+use pagefold_client::{Error, Obstacle};
+
+use super::Database;
+use crate::attached::PADDED;
+use crate::file::Contents;
+use crate::hearing;
+use crate::host::{Host, Statement};
+use crate::locking::Named;
+use crate::{ffi, obstacle};
+
+const UNHEARD_SPELL: &str = "the trace callback was replaced inside a transaction on a database that is attached to one \
+    with no file, so its snapshot may be out of date; roll back, and set the callback between transactions";
+
+impl Database {
+    /// Sees to it that statements are heard from now on, though the application may have replaced our trace callback.
+    pub fn listen_again(&mut self) {
+        if self.host.is_some_and(|host| host.listen_again()) {
+            self.dry_runs.follows_relayed = false;
+            self.named = Named::Nothing;
+            self.note_unwatched_use();
+            self.note_unheard_spell();
+        }
+    }
+
+    /// Statements may have gone unheard. If they set `locking_mode=EXCLUSIVE`, ended the transaction and set the mode back,
+    /// nothing would show that SQLite has kept its snapshot. The end of a write always comes to the file.
+    fn note_unheard_spell(&mut self) {
+        self.host.inspect(|host| self.machine.note_unheard_spell(host));
+        if self.may_be_held_exclusively() && !self.machine.is_writing() {
+            self.machine.doubt_snapshot(UNHEARD_SPELL);
+        }
+    }
+
+    /// Fails if the statement that is being stepped goes unheard.
+    pub(super) fn check_hearing(&mut self) -> Result<(), Failure> {
+        let Some(host) = self.host else { return Ok(()) };
+        self.hearing.check_step(&host).inspect_err(|_| self.note_unheard_spell())
+    }
+
+    /// The same for a pragma that is being prepared, and may then be answered with no call that could fail.
+    pub fn check_hearing_now(&mut self) -> Result<(), Failure> {
+        let Some(host) = self.host.filter(|_| self.machine.is_locked()) else { return Ok(()) };
+        hearing::check(&host).inspect_err(|_| self.note_unheard_spell())
+    }
+
+    /// The application may have used the connection unheard. A statement that is open goes by pages, and is not run again.
+    pub fn note_unwatched_use(&mut self) {
+        self.rerun.forbid();
+        if let Some(host) = self.host.filter(|_| self.machine.tracker.has_run()) {
+            let account = self.machine.tracker.note_overlap(&host, self.connection.is_predicate_locked());
+            self.account(account);
+        }
+    }
+
+    /// Takes the news of a statement. What is returned comes back to the file, and so is for the caller to do.
+    pub fn hear(&mut self, event: Event, statement: Statement<'_>) -> Option<Recovery> {
+        let host = self.host?;
+        if event == Event::Start && host.autocommit() {
+            self.named = Named::by(statement);
+        }
+        self.backoff.hear(event, statement);
+        self.lift_ceiling_after_first_row();
+        match event {
+            Event::End => {
+                self.image = None;
+                self.blank_at.take_if(|id| *id == statement.id());
+                if self.interrupted.take_if(|id| *id == statement.id()).is_some() {
+                    host.take_back_interruption();
+                }
+                if statement.writes() {
+                    self.heed_mailbox();
+                }
+                self.machine.look_for_stall(&host, statement);
+                return self.machine.note_end(statement);
+            }
+            Event::Row => {}
+            Event::NestedStart => {
+                self.is_shared |= self.machine.stepping() != Some(statement.id());
+                self.rerun.note_nested(statement);
+            }
+            Event::Start => {
+                self.hearing.note_start(&host, statement);
+                self.is_shared = true;
+                if self.machine.is_writing() && statement.writes() {
+                    self.look_for_bulk();
+                    self.is_joined |= host.autocommit()
+                        && host.only_writer().is_none()
+                        && !self.connection.has_reservation();
+                }
+                // What was refused between two statements has harmed neither.
+                self.mailbox.take_refusal();
+                if self.is_reserved() || self.is_joined || self.machine.forbids_writes() {
+                    // `PRAGMA temp.query_only` allows writes again, and no file of ours is shown it.
+                    self.machine.put_back_pragma(FORBID_WRITES);
+                }
+                self.earlier_files_have_journals =
+                    self.earlier_files_have_journals && !statement.is_pragma("journal_mode");
+                // With `:memory:` for a main database there is no file to hear of it from.
+                self.may_lack_journal |=
+                    self.is_unguarded && statement.asks_for_journal_mode(&["o", "of", "off"]);
+                self.check_lock_before(statement, &host);
+                let (failure, recovery) = self.machine.note_start(&host, statement)?;
+                self.failed(failure);
+                return Some(recovery);
+            }
+        }
+        None
+    }
+
+    /// Fails the transaction if this is its `COMMIT`, and it has changed nothing here and lost the lock. After `BEGIN EXCLUSIVE`
+    /// SQLite would tell this file of the commit only once the others are saved, and might ignore the answer.
+    fn check_lock_before(&mut self, statement: Statement<'_>, host: &Host) {
+        let is_due = self.machine.is_above(ffi::LOCK_RESERVED)
+            && statement.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end"]))
+            && host.has_other_writer()
+            && (self.had_journal || host.schema().is_some_and(|it| !it.has_journal()))
+            && self.machine.check().is_ok();
+        if is_due && let Err(error) = self.connection.check_lock() {
+            self.machine.fail(error);
+        }
+    }
+
+    /// Stops a write that is starting on pages which could not be flushed, and would only be called read-only.
+    pub fn stop_if_inconsistent(&mut self, statement: Statement<'_>) -> Option<Recovery> {
+        let host = self.host.filter(|_| statement.writes() && self.connection.has_inconsistent_cache())?;
+        self.machine.playback_failed(&self.connection.check_readable().err()?);
+        let (failure, recovery) = self.machine.note_start(&host, statement)?;
+        self.failed(failure);
+        Some(recovery)
+    }
+
+    /// Whether a statement that is starting must be stopped, though it may never come to the file: a write that an
+    /// authorizer has kept `query_only` from stopping, or a `sqlite3_serialize` that would leave out a page.
+    pub fn must_interrupt(&mut self, event: Event, statement: Statement<'_>) -> bool {
+        let Some(host) = self.host else { return false };
+        if self.machine.is_locked()
+            && let Err(error) = self.read_ahead_for_serialize()
+        {
+            // Beside a cursor an interruption lasts. That is still better than a false image.
+            let takes_back = host.only_running().is_none() && host.can_take_back_interruption();
+            self.interrupted = takes_back.then(|| statement.id());
+            self.before_interrupting(&host, Failure::of(&error, During::Read));
+            return true;
+        }
+        if let Some(failure) = self.machine.doubt_of(statement).filter(|_| event == Event::Start) {
+            self.before_interrupting(&host, failure);
+            return true;
+        }
+        event == Event::Start && self.lets_writes_through() && statement.writes() && !host.autocommit()
+    }
+
+    /// An interruption that lasts stops even `ROLLBACK`, and the next `COMMIT` would save what was to be undone.
+    fn before_interrupting(&mut self, host: &Host, failure: Failure) {
+        if self.interrupted.is_none() && !host.autocommit() && host.only_running().is_none() {
+            self.machine.fail(Error::Invalid(failure.message.clone()));
+        }
+        self.failed(failure);
+    }
+
+    pub(super) fn lets_writes_through(&self) -> bool {
+        self.machine.forbids_writes() && !self.guards.is_query_only
+    }
+
+    /// Fails the transaction if another file has refused a pragma for our sake, in what may have been a write.
+    pub(super) fn heed_mailbox(&mut self) {
+        if self.mailbox.take_refusal() {
+            self.machine.fail(Error::Busy(PADDED.into()));
+        }
+    }
+
+    /// Whether the trace callback has heard this statement start, and every one before it.
+    pub(super) fn has_heard_all(&self) -> bool {
+        self.machine.stepping().is_some() && !self.host.is_some_and(|host| host.has_own_trace())
+    }
+
+    /// Reports the obstacles that only a commit shows, if rows were to be had.
+    pub(super) fn look_for_obstacle(&mut self) {
+        let is_relayed_late =
+            self.host.is_some_and(|host| host.has_own_trace()) && !self.dry_runs.follows_relayed;
+        // A callback that is set once costs one transaction, which is not worth a warning.
+        let is_retraced = std::mem::replace(&mut self.was_relayed_late, is_relayed_late) && is_relayed_late;
+        let Some(host) = self.host.filter(|_| self.connection.expects_rows()) else { return };
+        let is_committing = |it: Statement<'_>| it.sql().is_some() && (it.writes() || it.commits());
+        if host.other_main_file().is_some() {
+            obstacle::report(Obstacle::Attached, &host, &mut self.connection);
+        } else if is_retraced && host.running().any(is_committing) {
+            obstacle::report(Obstacle::TraceCallback, &host, &mut self.connection);
+        }
+    }
+}
