@@ -138,14 +138,13 @@ fn it_counts_its_changes_once_and_sees_the_same_count_each_time() {
 
 #[test]
 fn what_cannot_be_repeated_is_busy_at_once() {
-    let (pagefold, db, calls) = spoiled(u32::MAX);
-    db.run(&format!(
-        "ATTACH '{}' AS local; PRAGMA local.journal_mode = OFF; CREATE TABLE local.log(n);
+    let (_pagefold, db, calls) = spoiled(u32::MAX);
+    db.run(
+        "ATTACH ':memory:' AS local; PRAGMA local.journal_mode = OFF; CREATE TABLE local.log(n);
          CREATE TEMP VIEW both AS SELECT 0 AS n;
          CREATE TEMP TRIGGER split INSTEAD OF INSERT ON both
          BEGIN INSERT INTO log VALUES (new.n); UPDATE counter SET n = n + 1; END",
-        pagefold.path("local.db").display()
-    ));
+    );
     assert_eq!(
         code(db.execute_batch(&format!("INSERT INTO both SELECT {SPOILED} FROM counter"))),
         SQLITE_BUSY
