@@ -402,8 +402,8 @@ impl Scheduler {
             // Time spent waiting doesn't count against a writer.
             writer.since += now - since;
             match at {
-                Place::Behind(_, Wait::PageLock { page, tree }) => {
-                    self.trees.waited(tree, now - since, self.escalated_locks.is_for_appends(page))
+                Place::Behind(_, Wait::PageLock { tree, .. }) => {
+                    self.trees.waited(tree, now - since, writer.is_at_end)
                 }
                 Place::Behind(_, Wait::Tree(tree) | Wait::Lock(tree) | Wait::LockOrder(tree)) => {
                     self.trees.waited(tree, now - since, false)

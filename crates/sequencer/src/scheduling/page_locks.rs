@@ -21,15 +21,19 @@ impl Scheduler {
     ) {
         self.enrol(id, losses, now);
         self.classify(id, Class::Pages(class), now);
+        let is_at_end = if is_leaf { is_last_child } else { self.trees.is_above_end(tree, page) };
+        self.writer(id, losses, now).is_at_end = is_at_end;
         if is_leaf {
             self.writer(id, losses, now).note_leaf(page, tree);
-            parent.inspect(|parent| self.escalated_locks.passed(*parent, is_last_child));
+            if let Some(parent) = parent.filter(|_| is_last_child) {
+                self.trees.note_end(tree, parent);
+            }
         }
     }
 
     /// Whether it may now. If not, it has been made to wait.
     pub fn lock_page(&mut self, id: WriterId, losses: u8, route: Route, is_leaf: bool, now: Instant) -> bool {
-        let Route { page, tree, parent, is_last_child } = route;
+        let Route { page, tree, .. } = route;
         let is_queued = self.is_queued(id);
         let is_worth_holding = match is_leaf {
             true => losses > 0 || self.trees.is_written(tree),
@@ -45,15 +49,7 @@ impl Scheduler {
         let obstacles = self.locks.obstacles_among(id, &locks, rank.strict(), |other, is_waiting| {
             !(is_waiting && self.is_stalled_at_tree(other, now))
         });
-        let is_granted = self.grant_or_queue(id, &locks, rank, obstacles, now).is_none();
-        let appends_under = match is_leaf {
-            true => parent.filter(|_| is_last_child),
-            false => Some(page).filter(|page| self.escalated_locks.is_for_appends(*page)),
-        };
-        if let Some(parent) = appends_under.filter(|_| !is_granted && !is_queued) {
-            self.escalated_locks.waited(parent, now);
-        }
-        is_granted
+        self.grant_or_queue(id, &locks, rank, obstacles, now).is_none()
     }
 
     /// The same for some leaves, each with its tree's root, and a writer that will not wait.
@@ -80,10 +76,6 @@ impl Scheduler {
             match self.is_bottleneck(page) {
                 true => self.piggybacks.wrote(page, wrote),
                 false => self.piggybacks.forget(page),
-            }
-            // Its last leaf was handed over with it, and so was not locked.
-            if !self.piggybacks.of(page).is_empty() {
-                self.escalated_locks.passed(page, true);
             }
         }
     }

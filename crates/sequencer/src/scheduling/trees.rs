@@ -34,6 +34,8 @@ struct Seen {
     conflicts_in_line: Frequency,
     /// How often a shared lock on its rows is followed by a write.
     upgrades: Frequency,
+    /// The interior page whose last leaf a writer has wanted most recently. It is only for the report.
+    above_end: Option<PageNo>,
     report: TreeReport,
 }
 
@@ -109,10 +111,19 @@ impl Trees {
         });
     }
 
-    pub fn waited(&mut self, root: PageNo, time: Duration, at_escalated_lock: bool) {
+    pub fn note_end(&mut self, root: PageNo, parent: PageNo) {
+        self.update(root, |seen| seen.above_end = Some(parent));
+    }
+
+    /// Whether those who wait for an interior page probably want to append.
+    pub fn is_above_end(&self, root: PageNo, page: PageNo) -> bool {
+        self.seen.get(&root).is_some_and(|seen| seen.above_end == Some(page))
+    }
+
+    pub fn waited(&mut self, root: PageNo, time: Duration, is_to_append: bool) {
         self.update(root, |Seen { report, .. }| {
             report.waits += 1;
-            report.waits_to_append += u64::from(at_escalated_lock);
+            report.waits_to_append += u64::from(is_to_append);
             report.waited += time;
         });
     }
@@ -152,6 +163,7 @@ impl Trees {
                 changed: None,
                 conflicts_in_line: Frequency::default(),
                 upgrades: Frequency::default(),
+                above_end: None,
                 report,
             }));
         }

@@ -176,13 +176,7 @@ pub mod page_concurrency {
 pub mod escalated_locks {
     use super::Duration;
 
-    /// An escalated lock for appends lifts once nobody has had to wait there for this long.
-    pub const LIFETIME: Duration = Duration::from_secs(1);
-    /// A page is one if this share of its last users went to its last child.
-    pub const APPEND_SHARE: f32 = 0.65;
-    pub const FIRST_APPEND_SHARE: f32 = 0.5;
-    pub const APPEND_MEMORY: f32 = 16.0;
-    /// A page that has cost this many attempts is one while this share of the last commits have rewritten it.
+    /// A page that has cost this many attempts has an escalated lock while this share of the last commits have rewritten it.
     pub const CULPRIT_LOSSES: u32 = 4;
     pub const CHURN_SHARE: f32 = 0.1;
     pub const CHURN_MEMORY: f32 = 32.0;

@@ -16,6 +16,8 @@ const MOST_LEAVES: usize = 1024;
 /// A transaction that writes, or may.
 pub struct Writer {
     pub losses: u8,
+    /// Whether the page that it wanted last is one that appends go through. It is only for the report.
+    pub is_at_end: bool,
     pub since: Instant,
     pub state: State,
     pub last_heartbeat: Instant,
@@ -133,6 +135,7 @@ impl Writer {
     pub fn new(losses: u8, now: Instant) -> Self {
         Self {
             losses,
+            is_at_end: false,
             since: now,
             state: State::Running { heard: now },
             last_heartbeat: now,

@@ -151,7 +151,7 @@ impl Run {
                 tentative: rng.u32(..10) == 0,
             });
         };
-        // Half go to one last leaf, so that an escalated lock forms above it.
+        // Half go to one last leaf, so that a line forms there.
         let page = if rng.bool() { 7 } else { rng.u32(LEAVES) };
         let (root, read_so_far) = (PageNo(page / 4 + 1), reads.iter().collect());
         let route = |page, parent| Route { page, tree: root, parent, is_last_child: page.0 % 4 == 3 };
