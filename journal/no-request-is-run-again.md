@@ -36,7 +36,7 @@ The lock won there because the processors were the limit, and a holder makes no 
 
 ## What the prototype got wrong
 
-It had 667 lines, and the packages have about twice that. Each of these broke a program that had worked.
+It had 667 lines, and the packages have some 1,750, with their types. Each of these broke a program that had worked.
 
 **A GET took no lock, so one that wrote could be busy:** 19 of 200 were, on one hot row. No rule can spare readers and be safe too. Let two requests each be given a
 row with no lock, and then each write it. One must fail, or be run again, or lose its update. So the lock has to come before the first read, when nothing is known
