@@ -45,7 +45,8 @@ the lock, and a program can say which only read: `reading()`, or the name `reado
 
 **A request waited for itself.** A SQLAlchemy session holds the lock after any read, so a second connection, or `transaction(fn)` itself, was busy. The first now gives the lock up
 to a second that writes, and keeps it beside one that only reads. Doing that in the extension, for any two connections of a thread, was considered and rejected: in Node and under
-gevent, a thread's other connection is another request. The first can lose afterwards (`programs/second_connection_costs_the_lock`). A cure needs the owner to let two connections share a lock.
+gevent, a thread's other connection is another request. At first it took the lock again for its next write, which was busy 19 times in 40 with no other writer, since a holder's snapshot can't move once the file has grown. It now
+goes on as `concurrent`, and can lose (`programs/second_connection_costs_the_lock`). A cure needs the owner to let two connections share a lock.
 
 **Waits became errors sooner.** The middleware had gone on for 10 s and `retry` for 30 s, and a busy timeout is 5 s. Their `timeout` is now the default of new connections.
 

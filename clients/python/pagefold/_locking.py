@@ -133,7 +133,7 @@ def forget(db: sqlite3.Connection) -> None:
 def make_way(db: sqlite3.Connection) -> None:
     """Has this code's other transactions on the database give up the lock. They go on, and are validated like any other."""
     for other in _own_holders(db):
-        ask(other, "PRAGMA pagefold_release_lock")
+        ask(other, "PRAGMA pagefold_release_lock = concurrent")
 
 
 def _own_holders(db: sqlite3.Connection) -> list[sqlite3.Connection]:

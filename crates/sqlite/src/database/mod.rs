@@ -89,7 +89,7 @@ pub struct Database {
     reads: Option<u32>,
     rerun: Rerun,
     /// What the open transaction has asked for.
-    named: Named,
+    pub named: Named,
     backoff: Backoff,
     /// The statement that has taken a reservation and has yet to give a row, with its count of opcodes by then.
     unanswered: Option<(usize, u32)>,

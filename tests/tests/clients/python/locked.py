@@ -202,8 +202,23 @@ class Django(Case):
             stock = Stock.objects.get()
             execute("INSERT INTO log VALUES (1)", "second")
             Stock.objects.update(n=stock.n - 1)
-            self.assertFalse(rival())
         self.assertEqual((column("SELECT * FROM log"), column("SELECT n FROM stock")), ([1], [99]))
+
+    def test_its_transaction_is_saved_though_both_have_lengthened_the_file_and_whichever_wrote_first(self):
+        for writes_first in False, True:
+            with transaction.atomic():
+                stock = Stock.objects.get()
+                writes_first and Sale.objects.create(buyer="x" * 50_000)
+                execute("INSERT INTO log VALUES (zeroblob(50000))", "second")
+                Sale.objects.create(buyer="x" * 50_000), Stock.objects.update(n=stock.n - 1)
+        self.assertEqual((Sale.objects.count(), column("SELECT n FROM stock")), (3, [98]))
+        self.assertEqual(column("PRAGMA integrity_check") + column("SELECT length(line) FROM log"), ["ok", 50_000, 50_000])
+
+    def test_one_that_has_yet_to_read_as_the_second_writes_still_takes_the_lock(self):
+        with transaction.atomic():
+            execute("INSERT INTO log VALUES (1)", "second")
+            self.sell(execute)
+        self.assert_sold_once(calls=1)
 
     def test_but_keeps_its_lock_as_it_writes_another_database(self):
         with transaction.atomic():
