@@ -68,7 +68,7 @@ that, and is busy elsewhere, as before. A function that is declared deterministi
 
 ## The 34 known issues
 
-Thirty have a test in `tests/tests/clients`. Of their old scripts, 28 pass once the rival stops waiting for the lock inside the holder's own transaction. The other two need what no longer happens: a reset
+Twenty-nine are fixed, and have a test in `tests/tests/clients`. Of their old scripts, 27 pass once the rival stops waiting for the lock inside the holder's own transaction. The other two need what no longer happens: a reset
 stream in the control, and two functions of `retry` that wait for each other.
 
 | | |
@@ -76,6 +76,7 @@ stream in the control, and two functions of `retry` that wait for each other.
 | `long_wait_leaves_request_half_done` | No bug. The same script on a local file with default settings is left half done too. |
 | `greenlets_stall` | No bug. On a local file the five transactions took 20 s, and four were busy. On Pagefold they took 21 s, and all committed. |
 | `open_cursor_keeps_repeat_losing` | It stays. On a local file such a cursor makes the other writer busy instead. Python can't list a connection's cursors, and one that is reset behind its back starts again, and gives rows twice. |
+| `save_inside_iterator_is_left_half_done` | It stays, though its old script passes. A write beside a cursor now takes the lock, but the cursor's snapshot can't move to that if the file has free pages or has grown. On a local file the other writer is busy instead. |
 | `transaction_waits_for_its_own_job` | It stays. A queue's job can't be told from another request. |
 
 Two reproductions of bugs in 0f4ad6b have lost their set-up. `never_retry_is_ignored` needs an unmarked view to run twice, and `typeorm_stops_committing` needs a conflict under `retry`.

@@ -135,6 +135,8 @@ class Django(Case):
                 self.assertTrue(rival("INSERT INTO log VALUES (1)", PATIENT))
 
         Sale.objects.bulk_create(Sale() for _ in range(6))
+        # With free pages it is still busy: tests/known-bugs/programs/save_inside_iterator_is_left_half_done.py.
+        execute("VACUUM")
         serve(view)
         self.assertEqual(column("SELECT buyer FROM sales"), ["seen"] * 6)
 
