@@ -52,6 +52,16 @@ impl Keys {
         format!("db/{}/log/{:016x}", self.id, last.0).into()
     }
 
+    /// The range that has all of a database's keys.
+    pub fn all_of(id: DatabaseId) -> Range<Bytes> {
+        format!("db/{id}/").into()..format!("db/{id}0").into()
+    }
+
+    /// Whose key this is, if any database's.
+    pub fn database_of(key: &[u8]) -> Option<DatabaseId> {
+        str::from_utf8(key).ok()?.strip_prefix("db/")?.split_once('/')?.0.parse().ok()
+    }
+
     /// Whose log a key belongs to, if to any.
     pub fn database_of_record(key: &[u8]) -> Option<DatabaseId> {
         str::from_utf8(key).ok()?.strip_prefix("db/")?.split_once("/log/")?.0.parse().ok()

@@ -123,6 +123,14 @@ impl Marked {
         passed.map_err(|error| Refusal::Unavailable(error.to_string()))
     }
 
+    /// The same after a look at every group's. One whose commit store is down can't say.
+    pub async fn check_every_cell(&self) -> Result<(), Refusal> {
+        let groups = self.groups.all();
+        let findings = join_all(groups.iter().map(|group| self.check(group.number))).await;
+        let passed = findings.into_iter().flatten().try_for_each(|it| it.mark().map(drop));
+        passed.map_err(|error| Refusal::Unavailable(error.to_string()))
+    }
+
     /// For a repair from a backup: marks anew each cell whose mark no server finds.
     pub async fn replace_lost(&self) {
         let replace = async |group: Arc<Group>| {

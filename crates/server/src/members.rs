@@ -132,6 +132,34 @@ impl Members {
         Ok(server_pool)
     }
 
+    /// The place of the `count`th member after `address`, going round a server pool in order, of those that have
+    /// reported lately and `fit`. It reads no further than that one.
+    pub async fn nth_after(
+        &self,
+        group: &Group,
+        address: &str,
+        mut count: usize,
+        mut fit: impl FnMut(&Member) -> bool,
+    ) -> Result<Option<u64>, Refusal> {
+        let own = position(address);
+        for (mut after, end) in [(own, u64::MAX), (0, own)] {
+            loop {
+                let members = key(group, after).following(SAMPLE).await?;
+                for member in members.iter().filter(|it| position(&it.address) < end) {
+                    count -= usize::from(fit(member) && !self.is_silent(member, STALE));
+                    if count == 0 {
+                        return Ok(Some(position(&member.address)));
+                    }
+                }
+                match members.get(SAMPLE - 1).map(|last| position(&last.address)) {
+                    Some(last) if last < end => after = last,
+                    _ => break,
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Takes a new sample of a server pool.
     pub async fn refresh(&self, group: &Group) -> Result<(), Refusal> {
         let work = async {

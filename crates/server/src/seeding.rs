@@ -1,7 +1,14 @@
 //! Giving the catalog the names that the pack store has, in case the commit store has been lost or put back.
+//!
+//! No name is created until that has been done since the first group last started cold. Otherwise an application would
+//! create an empty database in place of its own, if it came before the recovery.
+//!
+//! No record can say that it has been done, since an old copy would say the same. Only a *witness* can: a server that
+//! knows it, and has watched the group ever since. Witnesses keep raising a count there. So a server that sees the count
+//! rise needs no pack store, and becomes a witness itself. One that finds it lower, or can't read it for long, is one no more.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -11,98 +18,195 @@ use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::recovery::Condition;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::catalog::{Catalog, key};
 use crate::chores::AwaitingTakeover;
-use crate::groups::Groups;
+use crate::groups::{Group, Groups};
 use crate::keys::Key;
-use crate::ownership::{LeaseId, OwnershipRecord, OwnershipState};
+use crate::marks::Marked;
+use crate::ownership::{OwnershipRecord, OwnershipState};
 use crate::recovery::examine;
 use crate::single_flight::SingleFlight;
 
-/// A folder that is empty and no database's, so that listing it asks every cell for nothing.
-const IN_ALL_CELLS: &str = "nothing";
-const TO_HEAR_FROM_ALL_CELLS: Duration = Duration::from_secs(2);
-/// A pack store that gives only errors, or no answer, for this long is down.
-const TO_HEAR_FROM_PACK_STORE: Duration = Duration::from_secs(5);
-const BETWEEN_PROBES: Duration = Duration::from_secs(1);
-/// For how long creations then don't ask it again.
-const OUTAGE_LASTS: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// A witness that has not read the count for this long may have missed a copy being made and put back.
+const LONGEST_BLINK: Duration = Duration::from_secs(15);
+/// How long a server whose pack store has failed waits for the count to rise, and how often it reads it meanwhile.
+const TO_HEAR_A_WITNESS: Duration = Duration::from_secs(5);
+const LISTEN_EVERY: Duration = Duration::from_millis(250);
+/// A server that is at home in another group watches the first for this long after it has created a name.
+const WATCH_FOR: Duration = Duration::from_secs(600);
+/// One that is at home there reads the pack store unasked after up to this long, so that one does it for all.
+const READ_UNASKED_WITHIN: Duration = Duration::from_secs(30);
 const PARALLEL_NAMES: usize = 32;
 
 pub struct Seeder {
     groups: Arc<Groups>,
     catalog: Arc<Catalog>,
     archive: Arc<Archive>,
-    seeding: SingleFlight<LeaseId, Result<(), Refusal>>,
-    /// The lease in the first group under which this server last gave the catalog the pack store's names.
-    pub seeded_under: Mutex<Option<LeaseId>>,
-    /// When it last went on without them, because the pack store was down.
-    seeding_put_off: Mutex<Option<Instant>>,
+    marked: Arc<OnceLock<Arc<Marked>>>,
+    seeding: SingleFlight<(), Result<(), Refusal>>,
+    /// While this server is a witness: the count that it last read, and its uptime just before.
+    witnessed: Mutex<Option<(u64, Duration)>>,
+    last_asked: Mutex<Option<Instant>>,
+}
+
+fn count(first: &Group) -> Key<'_, u64> {
+    Key::new(&first.records, "witnessed".into())
 }
 
 impl Seeder {
-    pub fn new(groups: Arc<Groups>, catalog: Arc<Catalog>, archive: Arc<Archive>) -> Self {
-        let (seeding, seeded_under, seeding_put_off) = Default::default();
-        Self { groups, catalog, archive, seeding, seeded_under, seeding_put_off }
+    pub fn new(
+        groups: Arc<Groups>,
+        catalog: Arc<Catalog>,
+        archive: Arc<Archive>,
+        marked: Arc<OnceLock<Arc<Marked>>>,
+    ) -> Self {
+        let (seeding, witnessed, last_asked) = Default::default();
+        Self { groups, catalog, archive, marked, seeding, witnessed, last_asked }
     }
 
-    /// Before the catalog gives out a name, it takes those that the pack store has. Otherwise an application would
-    /// create an empty database in place of its own, if it came before the recovery.
-    ///
-    /// An old copy of a catalog says that this has been done. So a server does it again under each of its leases, none of
-    /// which lasts while a copy is put back. That is put off while the pack store is down, which must not stop creation.
+    /// Fails unless the catalog has every name that the pack store has. `new` is the id that is to get a name.
     pub async fn seed_if_due(&self, new: DatabaseId) -> Result<(), Refusal> {
-        let first = self.groups.first();
-        let (seeded, lease) = (Key::new(&first.records, "catalog".into()), first.leases.take().await?.id);
-        let was_seeded = seeded.get().await?.is_some();
-        let is_put_off = self.seeding_put_off.lock().is_some_and(|at| at.elapsed() < OUTAGE_LASTS);
-        if was_seeded && (is_put_off || *self.seeded_under.lock() == Some(lease)) {
+        *self.last_asked.lock() = Some(Instant::now());
+        if self.is_witness().await? {
             return Ok(());
         }
         // Like a takeover it waits for the pack store, which must not hold up the tenant's other opens.
         let _waiting = AwaitingTakeover::in_group(self.groups.number_of(new))?;
-        let seed = async {
-            self.seed().await?;
-            seeded.set(Some(&())).await?;
-            *self.seeded_under.lock() = Some(lease);
-            Ok(())
-        };
-        if !was_seeded {
-            return self.seeding.share(lease, seed).await;
-        }
-        let seed_again = async {
-            self.hear_from_cell_of(new).await;
-            if self.is_any_cell_down().await { Ok(()) } else { self.seeding.share(lease, seed).await }
-        };
-        let outage = async {
-            while timeout(TO_HEAR_FROM_PACK_STORE, self.hear_from_cell_of(new)).await.is_ok() {
-                sleep(BETWEEN_PROBES).await;
+        self.seeding.share((), self.become_witness()).await
+    }
+
+    /// Stays a witness, or becomes one, until it is cancelled. So an outage that begins later stops no creation.
+    pub async fn keep_watching(&self, is_at_home_in_first: bool) {
+        let mut reads_at = None;
+        loop {
+            sleep(LOOK_EVERY.mul_f64(0.75 + fastrand::f64() / 4.0)).await;
+            if !is_at_home_in_first && self.last_asked.lock().is_none_or(|at| at.elapsed() > WATCH_FOR) {
+                continue;
             }
+            match self.testify().await {
+                Ok(false) => {
+                    let soon = || Instant::now() + READ_UNASKED_WITHIN.mul_f64(fastrand::f64());
+                    let unasked = *reads_at.get_or_insert_with(soon);
+                    tokio::select! {
+                        biased;
+                        () = self.hear_witness() => {}
+                        () = sleep(TO_HEAR_A_WITNESS) => if unasked < Instant::now() {
+                            reads_at = None;
+                            _ = self.seeding.share((), self.become_witness()).await;
+                        }
+                    }
+                }
+                Ok(true) => reads_at = None,
+                Err(refusal) => tracing::debug!(%refusal, "could not watch the catalog"),
+            }
+        }
+    }
+
+    /// Raises the count if this server is a witness and no other has just done so. Says whether it is one.
+    async fn testify(&self) -> Result<bool, Refusal> {
+        let (first, last) = (self.groups.first(), self.witnessed.lock().map(|(count, _)| count));
+        let is_witness = self.is_witness().await?;
+        let now = self.witnessed.lock().map(|(count, _)| count);
+        if let Some(now) = now.filter(|_| is_witness && now == last && !first.records.is_exclusive()) {
+            self.raise(now).await?;
+        }
+        Ok(is_witness)
+    }
+
+    async fn raise(&self, from: u64) -> Result<(), Refusal> {
+        let first = self.groups.first();
+        count(&first).swap((from > 0).then_some(&from), Some(&(from + 1))).await.map(drop)
+    }
+
+    async fn is_witness(&self) -> Result<bool, Refusal> {
+        let Some(last @ (known, at)) = *self.witnessed.lock() else { return Ok(false) };
+        // Nobody can put back a store that only this process may open.
+        if self.groups.first().records.is_exclusive() {
+            return Ok(true);
+        }
+        let now = self.read_count().await?;
+        let goes_on = now.0 >= known && self.uptime().saturating_sub(at) < LONGEST_BLINK;
+        let mut witnessed = self.witnessed.lock();
+        if *witnessed == Some(last) {
+            *witnessed = goes_on.then_some(now);
+        }
+        Ok(goes_on)
+    }
+
+    /// Reads every cell of the pack store, unless another witness is heard first.
+    async fn become_witness(&self) -> Result<(), Refusal> {
+        let give_up = Instant::now() + TO_HEAR_A_WITNESS;
+        let read = async {
+            let (before, _) = self.read_count().await?;
+            if let Err(why) = self.seed_from_own_store().await {
+                sleep_until(give_up).await;
+                return Err(Refusal::Later(format!(
+                    "no database can be created until all of the pack store has been read once since the commit \
+                     store started, in case that has the name: {why}"
+                )));
+            }
+            let after = self.read_count().await?;
+            if after.0 < before {
+                return Err(Refusal::Later("the commit store has just gone back".into()));
+            }
+            *self.witnessed.lock() = Some(after);
+            self.raise(after.0).await
         };
         tokio::select! {
             biased;
-            seeded = seed_again => seeded,
-            () = outage => {
-                *self.seeding_put_off.lock() = Some(Instant::now());
-                Ok(())
+            outcome = read => outcome,
+            () = self.hear_witness() => Ok(()),
+        }
+    }
+
+    /// Waits until the count rises.
+    async fn hear_witness(&self) {
+        let mut last = None;
+        loop {
+            let now = self.read_count().await.ok();
+            if let Some((now, (known, at))) = now.zip(last)
+                && now.0 > known
+                && self.uptime().saturating_sub(at) < LONGEST_BLINK
+            {
+                *self.witnessed.lock() = Some(now);
+                return;
             }
+            last = now;
+            sleep(LISTEN_EVERY).await;
         }
     }
 
-    /// Waits until the pack store answers for this id.
-    async fn hear_from_cell_of(&self, id: DatabaseId) {
-        while Folder::list(self.archive.pack_store(), id).await.is_err() {
-            sleep(BETWEEN_PROBES).await;
+    async fn read_count(&self) -> Result<(u64, Duration), Refusal> {
+        let (first, before) = (self.groups.first(), self.uptime());
+        match count(&first).get().await {
+            // One damaged record must not stop all creation.
+            Err(Refusal::Damaged(_)) => count(&first).set(None).await.map(|()| (0, before)),
+            count => Ok((count?.unwrap_or(0), before)),
         }
     }
 
-    /// Whether there are several cells, and not all answer. That must not stop the others.
-    async fn is_any_cell_down(&self) -> bool {
-        let store = self.archive.pack_store();
-        self.groups.numbers().len() > 1
-            && !matches!(timeout(TO_HEAR_FROM_ALL_CELLS, store.list(IN_ALL_CELLS)).await, Ok(Ok(_)))
+    fn uptime(&self) -> Duration {
+        (self.groups.host().uptime)()
+    }
+
+    /// A bare mount point has no names, and says nothing of the real store's.
+    async fn seed_from_own_store(&self) -> Result<(), Refusal> {
+        let check = async || match self.marked.get() {
+            Some(marked) => marked.check_every_cell().await,
+            None => Ok(()),
+        };
+        check().await?;
+        self.seed().await?;
+        check().await
+    }
+
+    /// As a restart does.
+    #[cfg(test)]
+    pub fn forget(&self) -> bool {
+        self.witnessed.lock().take().is_some()
     }
 
     async fn seed(&self) -> Result<(), Refusal> {

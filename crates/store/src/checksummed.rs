@@ -165,6 +165,10 @@ impl CommitStore for Checksummed {
         self.sound(self.inner.scan(range.clone(), limit).await?, range, limit).await
     }
 
+    async fn scan_keys(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<Bytes>, StoreError> {
+        self.inner.scan_keys(range, limit).await
+    }
+
     async fn scan_confirmed(&self, range: Range<Bytes>, limit: usize) -> Result<Entries, StoreError> {
         self.confirmed(self.scan(range.clone(), limit).await?, range, limit).await
     }

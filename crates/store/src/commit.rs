@@ -107,6 +107,11 @@ pub trait CommitStore: Send + Sync + 'static {
     /// Reads the first `limit` entries of a range in key order, as of one moment during the call.
     async fn scan(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<(Bytes, Bytes)>, StoreError>;
 
+    /// The keys that [`CommitStore::scan`] would read.
+    async fn scan_keys(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<Bytes>, StoreError> {
+        Ok(self.scan(range, limit).await?.into_iter().map(|(key, _)| key).collect())
+    }
+
     /// Like [`CommitStore::scan`], for a range that seldom changes and in which a lost key would lose data.
     async fn scan_confirmed(&self, range: Range<Bytes>, limit: usize) -> Result<Entries, StoreError> {
         self.scan(range, limit).await

@@ -252,6 +252,18 @@ impl CommitStore for Embedded {
         .await
     }
 
+    async fn scan_keys(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<Bytes>, StoreError> {
+        if range.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.run(move |database| {
+            let table = database.begin_read()?.open_table(ENTRIES)?;
+            let entries = table.range(&*range.start..&*range.end)?.take(limit);
+            entries.map(|entry| Ok(Bytes::copy_from_slice(entry?.0.value()))).collect()
+        })
+        .await
+    }
+
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
         check_writes(&writes)?;
         let bytes = CALL_BYTES + writes.iter().map(Write::bytes).sum::<usize>();

@@ -27,11 +27,20 @@ fn commits_stay_in_the_log_while_the_mount_is_missing() {
         let mut pagefold = Pagefold::serve();
         pagefold.open("shop").run("CREATE TABLE t AS SELECT 7");
         if is_restarted {
+            drop(pagefold.open("new"));
             pagefold.kill();
         }
         unmount(&pagefold);
         if is_restarted {
             pagefold.start();
+            // For all that it knows, its commit store is an old copy, and the real pack store has this name.
+            let mut fork = pagefold.client(binary());
+            let refused =
+                fork.env("PAGEFOLD_TIMEOUT", "12s").args(["fork", "shop", "other"]).output().unwrap();
+            assert!(
+                String::from_utf8_lossy(&refused.stderr).contains("no database can be created"),
+                "{refused:?}"
+            );
         }
         pagefold.open("new").run("CREATE TABLE t AS SELECT 8");
         assert!(complaint(&pagefold, &["gc", "new"]).contains(WRONG));
@@ -50,6 +59,7 @@ fn a_bare_mount_point_does_not_get_the_first_mark_of_a_cluster_that_has_packs() 
     let mut pagefold = Pagefold::serve();
     pagefold.open("shop").run("CREATE TABLE t AS SELECT 7");
     pagefold.command(&["gc", "shop"]);
+    drop(pagefold.open("new"));
     pagefold.stop();
     // As an earlier release leaves it.
     fs::remove_dir_all(packs_of(&pagefold).join("marks")).unwrap();

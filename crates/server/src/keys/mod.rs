@@ -15,7 +15,7 @@
 //! | `pack-store` | every group | the name of its mark in the pack store; see `marks` |
 //! | `folder` | a lone server's group | which folder last used its pack store; see `sole_use` |
 //! | `group/release` | every group | how far the upgrade to this release has come |
-//! | `catalog` | the first group | that the names in the pack store have been looked for |
+//! | `witnessed` | the first group | a count that rises while the catalog is known to have the pack store's names; see `seeding` |
 //! | `unnamed/<database>/<time>` | the first group | that a drop has freed its name |
 //! | `undropped/<database>` | the first group | how often an `undrop` has given it its name |
 //! | `forked/<parent>/<request>` | the first group | that this request has named a fork |

@@ -34,8 +34,8 @@ use crate::names::Recent;
 use crate::owner::{Owner, TurnSettings};
 use crate::owner_table::OwnerTable;
 use crate::ownership::{
-    Balancer, Handovers, Planner, Quarantine, Standbys, keep_answering_release_requests, keep_standbys,
-    retire_for_shutdown,
+    Acquired, Balancer, Handovers, Planner, Quarantine, Standbys, keep_answering_release_requests,
+    keep_standbys, retire_for_shutdown,
 };
 use crate::recovery::{Backups, Borrowers, Watermarks, fold_for, keep_listening};
 use crate::seeding::Seeder;
@@ -71,10 +71,11 @@ pub struct Node {
     pub turns: TurnSettings,
     pub tenants: Tenants,
     pub quarantine: Quarantine,
+    pub acquired: Acquired,
     pub borrowers: Borrowers,
     pub standbys: Arc<Standbys>,
     /// Its pack store, if that is checked for being the cluster's.
-    pub marked: OnceLock<Arc<Marked>>,
+    pub marked: Arc<OnceLock<Arc<Marked>>>,
     gaps: Gaps,
     oldest_running: OldestRunning,
     client_sessions: AtomicU64,
@@ -108,9 +109,10 @@ impl Node {
         let planner =
             Arc::new(Planner { address: address.clone(), groups: groups.clone(), members: members.clone() });
         let catalog = Arc::new(Catalog::new(groups.clone()));
+        let marked = Arc::<OnceLock<_>>::default();
         Arc::new(Self {
             borrowers: Borrowers::new(groups.clone(), archive.clone()),
-            seeder: Seeder::new(groups.clone(), catalog.clone(), archive.clone()),
+            seeder: Seeder::new(groups.clone(), catalog.clone(), archive.clone(), marked.clone()),
             heartbeat: Heartbeat::new(address.clone(), members.clone(), owners.clone()),
             clocks: Clocks {
                 address: address.clone(),
@@ -138,7 +140,8 @@ impl Node {
             turns,
             tenants: Tenants::default(),
             quarantine: Quarantine::default(),
-            marked: OnceLock::new(),
+            acquired: Acquired::default(),
+            marked,
             gaps: Gaps::default(),
             oldest_running: OldestRunning::default(),
             client_sessions: AtomicU64::new(0),
@@ -223,6 +226,8 @@ impl Node {
             ("heartbeat", self.keep_reporting().boxed()),
             ("new_databases", self.heartbeat.keep_count().boxed()),
             ("orphans", self.keep_patrolling().boxed()),
+            ("logs", self.keep_logs_moving().boxed()),
+            ("witness", self.seeder.keep_watching(self.members.home.number == 0).boxed()),
             ("appointments", keep_standbys(&self.handovers).boxed()),
             ("invitations", self.standbys.keep_standing_by().boxed()),
             ("release_requests", keep_answering_release_requests(&self).boxed()),

@@ -34,8 +34,8 @@ struct Stores {
 
 impl Stores {
     fn new() -> Arc<Self> {
-        let packs =
-            Packs { objects: Objects::memory(), is_hung: false.into(), refuses_reads: false.into() }.into();
+        let (is_hung, hung_folder, refuses_reads) = Default::default();
+        let packs = Packs { objects: Objects::memory(), is_hung, hung_folder, refuses_reads }.into();
         Arc::new(Self { commits: Arc::default(), packs, made: Instant::now(), date: None.into() })
     }
 }
@@ -44,6 +44,8 @@ impl Stores {
 struct Packs {
     objects: Objects,
     is_hung: AtomicBool,
+    /// How the folders begin whose listings never end.
+    hung_folder: Mutex<Option<&'static str>>,
     refuses_reads: AtomicBool,
 }
 
@@ -74,6 +76,9 @@ impl PackStore for Packs {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        if self.hung_folder.lock().is_some_and(|start| folder.starts_with(start)) {
+            std::future::pending::<()>().await;
+        }
         self.once_up().await.list(folder).await
     }
 
@@ -110,6 +115,15 @@ async fn start_on(stores: &Arc<Stores>, address: &str) -> Arc<Node> {
 }
 
 fn unannounced(stores: &Arc<Stores>, address: &str, groups: Vec<Arc<dyn CommitStore>>) -> Arc<Node> {
+    at_home_in(0, stores, address, groups)
+}
+
+fn at_home_in(
+    home: u16,
+    stores: &Arc<Stores>,
+    address: &str,
+    groups: Vec<Arc<dyn CommitStore>>,
+) -> Arc<Node> {
     let host = Host {
         // Its lease never runs out.
         uptime: || Duration::ZERO,
@@ -125,7 +139,8 @@ fn unannounced(stores: &Arc<Stores>, address: &str, groups: Vec<Arc<dyn CommitSt
     let groups = Groups::new(CommitStores::Given(groups), Default::default(), host).unwrap();
     let turns =
         TurnSettings { lease: Duration::from_secs(60), forces_rows: false, schedules_at_random: false };
-    let (home, options) = (groups.first(), Options { clock: stores.clone(), ..Options::default() });
+    let (home, options) =
+        (groups.numbered(home).unwrap(), Options { clock: stores.clone(), ..Options::default() });
     Node::new(address.into(), None, groups, home, stores.packs.clone(), options, turns)
 }
 
@@ -175,11 +190,15 @@ impl Client {
         let Ok(Answer::Admin(admin::Answer::Opened { database, .. })) = self.receive().await else {
             panic!()
         };
+        self.write_first_page(database).await;
+        database
+    }
+
+    async fn write_first_page(&mut self, database: DatabaseId) {
         let mut first = resize(0, 1);
         first.footprint.allocated.insert(1);
         first.writes.push((PageNo::FIRST, Delta::image(&[1; 4096])));
         self.commit(database, first).await;
-        database
     }
 
     async fn commit(&mut self, database: DatabaseId, commit: Commit) {
@@ -598,6 +617,75 @@ async fn a_lone_survivor_folds_a_crashed_servers_commits_in_all_of_many_groups()
     }
 }
 
+fn memory_groups(count: usize) -> Vec<Arc<dyn CommitStore>> {
+    (0..count).map(|_| Arc::new(Memory::default()) as _).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_guest_that_is_back_at_once_leaves_no_commits_unfolded_in_any_pools_share() {
+    let (stores, groups) = (Stores::new(), memory_groups(2));
+    let guest = at_home_in(1, &stores, "guest", groups.clone());
+    guest.announce().await.unwrap();
+    let hosts: Vec<_> =
+        (0..20).map(|it| unannounced(&stores, &format!("host{it}"), groups.clone())).collect();
+    for host in &hosts {
+        host.announce().await.unwrap();
+        keep_house_late(host, 0);
+    }
+    let heartbeat = tokio::spawn(guest.clone().keep_house());
+    sleep(Duration::from_secs(30)).await;
+    let mut databases = Vec::new();
+    for number in 0..200 {
+        let group = guest.groups.numbered(number % 2).unwrap();
+        let id = group.database_id(fastrand::u64(..));
+        guest.reserve(&"shop".parse().unwrap(), &group, id).await.unwrap();
+        guest.route(id, Vec::new(), true, Access::Admin).await.unwrap();
+        Client::connect(&guest, Arc::default()).write_first_page(id).await;
+        assert!(guest.archive.has_unfolded(id).await.unwrap());
+        databases.push(id);
+    }
+    heartbeat.abort();
+    guest.halt();
+    let guest = at_home_in(1, &stores, "guest", groups);
+    guest.announce().await.unwrap();
+    keep_house_late(&guest, 0);
+    sleep(Duration::from_secs(70)).await;
+    for id in databases {
+        assert!(!guest.archive.has_unfolded(id).await.unwrap());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn takeovers_that_hang_in_one_group_delay_no_folds_in_another() {
+    let (stores, groups) = (Stores::new(), memory_groups(2));
+    let [first, second] = ["first", "second"].map(|address| unannounced(&stores, address, groups.clone()));
+    first.announce().await.unwrap();
+    let databases = crash_with_commits(first, 200).await;
+    *stores.packs.hung_folder.lock() = Some("checkpoints/0000");
+    second.announce().await.unwrap();
+    keep_house_late(&second, 0);
+    sleep(Duration::from_secs(70)).await;
+    for id in databases {
+        assert_eq!(second.archive.has_unfolded(id).await.unwrap(), second.groups.number_of(id) == 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_owner_keeps_its_database_while_it_cannot_fold() {
+    let stores = Stores::new();
+    let first = start_on(&stores, "first").await;
+    let second = start_on(&stores, "second").await;
+    [&first, &second].into_iter().for_each(|node| keep_house_late(node, 0));
+    sleep(Duration::from_secs(11)).await;
+    let (group, name) = (first.groups.first(), "shop".parse().unwrap());
+    let id = first.reserve(&name, &group, group.database_id(fastrand::u64(..))).await.unwrap().id;
+    first.route(id, Vec::new(), true, Access::Admin).await.unwrap();
+    stores.packs.is_hung.store(true, Relaxed);
+    Client::connect(&first, Arc::default()).write_first_page(id).await;
+    sleep(Duration::from_secs(200)).await;
+    assert!(first.owner(id).is_some_and(|owner| !owner.lease().is_lost()));
+}
+
 #[tokio::test(start_paused = true)]
 async fn commits_are_folded_unasked_after_a_takeover_that_did_not_get_to_open_them() {
     let stores = Stores::new();
@@ -677,13 +765,13 @@ async fn a_request_for_the_lock_that_waits_for_the_layers_ends_with_its_transact
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_first_creation_under_a_lease_reads_no_checkpoint_of_a_database_that_has_its_name() {
+async fn the_first_creation_after_a_cold_start_reads_no_checkpoint_of_a_database_that_has_its_name() {
     let stores = Stores::new();
     let node = start_on(&stores, "here").await;
     let mut client = Client::connect(&node, Arc::default()).joining(&node, "*");
     let shop = client.create("shop").await;
     node.owner(shop).unwrap().history().checkpoint().await.unwrap();
-    assert!(node.seeder.seeded_under.lock().take().is_some());
+    assert!(node.seeder.forget());
     stores.packs.refuses_reads.store(true, Relaxed);
     let first = node.groups.first();
     node.reserve(&"new".parse().unwrap(), &first, first.database_id(1)).await.unwrap();
@@ -702,7 +790,7 @@ async fn creations_that_wait_for_the_pack_store_keep_none_of_their_tenants_datab
         Request::Cluster(Cluster::Open { name: name.parse().unwrap(), create: true, may_recall: false })
     };
     other.create("acme/warm").await;
-    assert!(node.seeder.seeded_under.lock().take().is_some());
+    assert!(node.seeder.forget());
     stores.packs.is_hung.store(true, Relaxed);
     (0..300).for_each(|number| waiting.send(open(&format!("acme/{number}"))));
     sleep(Duration::from_millis(100)).await;
@@ -717,21 +805,48 @@ async fn creations_that_wait_for_the_pack_store_keep_none_of_their_tenants_datab
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_first_creation_under_a_lease_goes_on_in_an_outage_and_a_later_one_reads_the_names() {
+async fn a_server_that_starts_in_an_outage_of_the_pack_store_creates_names_on_the_word_of_one_that_runs() {
     let stores = Stores::new();
-    let node = start_on(&stores, "here").await;
-    let mut client = Client::connect(&node, Arc::default()).joining(&node, "*");
-    client.create("shop").await;
-    assert!(node.seeder.seeded_under.lock().take().is_some());
+    keep_house_late(&start_on(&stores, "first").await, 0);
+    sleep(Duration::from_secs(45)).await;
     stores.packs.is_hung.store(true, Relaxed);
-    timeout(Duration::from_secs(10), client.create("new")).await.expect("it waited for the pack store");
-    timeout(Duration::from_secs(1), client.create("next")).await.expect("it waited again");
-    assert!(node.seeder.seeded_under.lock().is_none());
+    let node = start_on(&stores, "here").await;
+    let first = node.groups.first();
+    let reserve = async |id| node.reserve(&"new".parse().unwrap(), &first, first.database_id(id)).await;
+    timeout(Duration::from_secs(3), reserve(1)).await.expect("it waited for the pack store").unwrap();
+    timeout(Duration::from_millis(1), reserve(2)).await.expect("it waited again").unwrap();
+}
 
-    stores.packs.is_hung.store(false, Relaxed);
-    sleep(Duration::from_secs(11)).await;
-    client.create("later").await;
-    assert!(node.seeder.seeded_under.lock().is_some());
+#[tokio::test(start_paused = true)]
+async fn no_name_is_created_beside_an_old_copy_of_the_catalog_until_the_pack_store_has_been_read() {
+    for is_restarted in [true, false] {
+        let stores = Stores::new();
+        let mut node = start_on(&stores, "here").await;
+        Client::connect(&node, Arc::default()).create("shop").await;
+        let chores = tokio::spawn(node.clone().keep_house());
+        let all = Bytes::from("a")..Bytes::from("z");
+        let copy = stores.commits.scan(all.clone(), usize::MAX).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let late = Client::connect(&node, Arc::default()).create("late").await;
+        node.owner(late).unwrap().history().checkpoint().await.unwrap();
+
+        stores.packs.is_hung.store(true, Relaxed);
+        for ops in [vec![Op::Delete(all)], copy.into_iter().map(|(key, value)| Op::Put(key, value)).collect()]
+        {
+            stores.commits.write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
+        }
+        if is_restarted {
+            chores.abort();
+            node.halt();
+            node = start_on(&stores, "here").await;
+        }
+        let (first, name) = (node.groups.first(), "late".parse().unwrap());
+        let reserve = || node.reserve(&name, &first, first.database_id(fastrand::u64(..)));
+        timeout(Duration::from_secs(120), reserve()).await.expect_err("it went on without the pack store");
+        stores.packs.is_hung.store(false, Relaxed);
+        reserve().await.unwrap();
+        assert_eq!(node.catalog.listed(&name).await.unwrap(), Some(late));
+    }
 }
 
 #[tokio::test(start_paused = true)]

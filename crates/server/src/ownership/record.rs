@@ -243,6 +243,7 @@ impl Node {
         let (server, home) = (self.address.clone(), self.members.home.number);
         let ownership =
             old.with(OwnershipState::Held { server, home, lease: lease.id, nonce: fastrand::u64(..) });
+        self.acquired.add(database);
         if !key.swap(Some(&old), Some(&ownership)).await? {
             return Ok(false);
         }

@@ -109,6 +109,12 @@ impl CommitStore for Etcd {
         Ok(entries(self.read(request).await?))
     }
 
+    async fn scan_keys(&self, range: Range<Bytes>, limit: usize) -> Result<Vec<Bytes>, StoreError> {
+        let Some(request) = scan_request(range, limit) else { return Ok(Vec::new()) };
+        let found = self.read(RangeRequest { keys_only: true, ..request }).await?;
+        Ok(found.into_iter().map(|entry| entry.key).collect())
+    }
+
     fn scan_replicas(
         &self,
         range: Range<Bytes>,
