@@ -57,7 +57,7 @@ when the owner does. So one comparison for each link and owner covers pages, fre
 - An answer counts only if it comes from the server that was last compared with. Otherwise a late answer could bring in what the new owner was never shown.
 - A database can leave a server and come back while the link stays. The server then refuses steps until the client has compared again.
 - Under a clock that is behind, each commit is dated a microsecond after the last, which is the same in both histories. An owner's first commit then skips a random 0 to 100 ms.
-- If the commit has been collected, or lies in a damaged pack, the client drops its cache and goes on. To fail there would break every connection that is idle for longer than the window.
+- If the commit has been collected, or lies in a damaged pack, the client drops its cache, has SQLite load the schema again, and goes on. To fail there would break every connection that is idle for longer than the window.
 - The call that finds out fails even on a new connection. The process may have been told that commits were saved, and promise 8 has it hear of their loss.
 - A forked child adds what each inherited connection has seen.
 
@@ -75,6 +75,7 @@ The server's version now comes with its identity. So the probe for that has gone
 ## What went wrong on the way
 
 - Servers first looked at their run's record in every heartbeat. The test that an idle server leaves its store alone failed, and they now look every 8 s.
+- At first only the page cache was dropped when a commit had been collected. A connection then read a table of the new history under the name of a lost one, since both schemas had the same cookie.
 - The simulation's clients did not compare, and were refused for ever once a database came back to a server. They compare now, and assert that no owner lacks what they have seen.
 
 ## What is left
@@ -82,5 +83,4 @@ The server's version now comes with its identity. So the probe for that has gone
 - **A copy of a whole cluster at an address that the original has given up.** It has the runs from before the copy, and so looks like the original after a restart. The comparison still stops a process that has seen
   a later commit of that database. To refuse every server that no live one vouches for would close this, and would also strand each process whose URL names only servers that are down.
 - **A copy that is started on its original's pack store while that is stopped or paused** can't be told from a folder that has moved. Copies of a cluster do not ask at all.
-- **A connection that was idle for longer than the window** keeps SQLite's schema. If the store was put back meanwhile and both histories changed the schema equally often, that is the wrong one.
 - **An extension of version 4** compares nothing. If it first comes to an owner with a version that this owner has made, its cache is emptied, unless it is at the newest. Its schema and its open transactions are not protected.

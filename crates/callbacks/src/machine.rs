@@ -314,6 +314,12 @@ impl<H: HostView> Machine<H> {
         Ok(())
     }
 
+    /// The snapshot that SQLite is being given may have another schema under the same cookie.
+    pub fn doubt_schema(&mut self, host: Option<&H>) {
+        self.cookie.force_reload();
+        self.cache_is_suspect |= self.cookie.begin(|| host.map_or(User::Application, User::of));
+    }
+
     /// Fails if the transaction has.
     pub fn check(&self) -> Result<(), Error> {
         self.abort.reason().cloned().map_or(Ok(()), Err)

@@ -3,9 +3,12 @@
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use futures::executor::block_on;
 use pagefold_client::{At, Client, Connection as Line, Settings, Target};
+use pagefold_format::Version;
+use pagefold_server::Options;
 use pagefold_store::{CommitStore, Entries, Op, Write};
 use pagefold_tests::{Pagefold, Sql, WrongClock, binary, connect, extension, output};
 use rusqlite::Connection;
@@ -228,27 +231,54 @@ fn a_server_that_has_moved_with_its_folder_costs_no_connection_and_no_cache() {
     book(&db, "bob");
 }
 
+/// Adds a server that collects as soon as it is asked to.
+fn add_prompt(rack: &mut Rack) {
+    rack.add_with(Options { pin_grace: Duration::ZERO, ..Options::default() });
+}
+
+fn collect(url: &str, version: u64) {
+    admin(url).set_retention("shop", Duration::from_secs(1)).unwrap();
+    crate::eventually("the version was collected", || {
+        admin(url).collect("shop").unwrap();
+        let target =
+            Target { name: "shop".into(), at: At::Version(Version(version)), create: false, read_only: true };
+        Line::open(Client::new(Settings::new(url)).unwrap(), target).is_err()
+    });
+}
+
 #[test]
 fn a_connection_that_was_idle_for_longer_than_history_is_kept_goes_on_without_its_cache() {
     let mut rack = Rack::of(0);
-    (0..2).for_each(|_| {
-        rack.add_with(pagefold_server::Options { pin_grace: Default::default(), ..Default::default() })
-    });
+    (0..2).for_each(|_| add_prompt(&mut rack));
     let (url, db) = (rack.address(0), with_ann(connect(&uri("shop", rack.address(0))).unwrap()));
-    assert_eq!(booked(&db), "ann");
-    let (seen, other) = (db.version(), afresh(url));
+    let (second, other) = (connect(&uri("shop", url)).unwrap(), afresh(url));
+    assert_eq!([booked(&db), booked(&second)], ["ann"; 2]);
     ["bob", "cyd"].iter().for_each(|who| book(&other, who));
-    admin(url).set_retention("shop", std::time::Duration::from_secs(1)).unwrap();
     admin(url).move_to("shop", rack.address(1 - rack.owner("shop"))).unwrap();
-    crate::eventually("its version was collected", || {
-        admin(url).collect("shop").unwrap();
-        let at = At::Version(pagefold_format::Version(seen));
-        let target = Target { name: "shop".into(), at, create: false, read_only: true };
-        Line::open(Client::new(Settings::new(url)).unwrap(), target).is_err()
-    });
+    collect(url, db.version());
     book(&db, "dee");
-    assert_eq!(booked(&db), "ann,bob,cyd,dee");
+    second.run("BEGIN IMMEDIATE; INSERT INTO t(who) VALUES ('eve'); COMMIT");
+    assert_eq!(booked(&db), "ann,bob,cyd,dee,eve");
     db.check();
+}
+
+#[test]
+fn a_connection_whose_last_commit_has_been_collected_keeps_no_schema_of_a_lost_history() {
+    let mut rack = Rack::of(0);
+    add_prompt(&mut rack);
+    with_ann(afresh(rack.address(0)));
+    let (before, db) = (entries(&rack), connect(&uri("shop", rack.address(0))).unwrap());
+    db.run("CREATE TABLE lost(a); SELECT * FROM lost");
+    add_prompt(&mut rack);
+    rack.cable(0).cut.store(true, SeqCst);
+    put_back(&rack, before);
+    afresh(rack.address(1))
+        .run("CREATE TABLE kept(a); INSERT INTO kept VALUES (1); INSERT INTO kept VALUES (2)");
+    rack.cable(0).cut.store(false, SeqCst);
+    collect(rack.address(1), db.version());
+    let refused = db.execute("INSERT INTO lost VALUES (3)", []).unwrap_err().to_string();
+    assert!(refused.contains("no such table"), "{refused}");
+    assert_eq!(db.number("SELECT sum(a) FROM kept"), 3);
 }
 
 #[test]

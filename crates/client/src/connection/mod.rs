@@ -41,6 +41,8 @@ pub struct Connection {
     /// Whether its name may have been dropped before it was opened, which its first snapshot will tell.
     is_unproven: bool,
     staleness: Duration,
+    /// What its lineage said of that when [`Connection::take_doubt`] last looked.
+    kept_from: Version,
 }
 
 enum State {
@@ -94,6 +96,7 @@ impl Connection {
             let mut connection = Self {
                 client: client.clone(),
                 read_only: read_only || !remote.is_writable(),
+                kept_from: remote.lineage().kept_from(),
                 session: ClientSession::new(process.clone(), remote),
                 state: State::default(),
                 fixed,
@@ -340,6 +343,13 @@ impl Connection {
         Ok(())
     }
 
+    /// Whether an owner has been unable to confirm what the process had seen, since this was last asked. Whatever the caller
+    /// has kept from earlier snapshots may then be of another history.
+    pub fn take_doubt(&mut self) -> bool {
+        let kept_from = self.session.remote.lineage().kept_from();
+        std::mem::replace(&mut self.kept_from, kept_from) < kept_from
+    }
+
     /// Tells its database from any that has had the same name.
     pub fn database(&self) -> DatabaseId {
         self.session.remote.database()
@@ -415,6 +425,7 @@ impl Connection {
             self.session.process = self.client.process()?;
             let remote = self.session.remote.reopen(&self.session.process.network);
             remote.lineage().inherit(self.latest());
+            self.kept_from = Version::default();
             // As with the rest of the parent's state, dropping it is not safe.
             std::mem::forget(std::mem::replace(&mut self.session.remote, remote));
             self.session.process.cache.start_at(self.session.remote.lineage(), self.latest().version);

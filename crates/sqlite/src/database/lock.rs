@@ -93,6 +93,9 @@ impl Database {
             self.waiter.allows(asked.elapsed());
         }
         begun.map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
+        if self.connection.take_doubt() {
+            self.machine.doubt_schema(self.host.as_ref());
+        }
         self.mailbox.set_padded(self.connection.is_padded());
         let writer = self.host.as_ref().filter(|_| purpose != Purpose::Read);
         let second_run = || writer.and_then(|it| self.machine.second_run(it).filter(|_| !it.has_own_trace()));
