@@ -31,7 +31,7 @@ These were weighed on paper; only the last was built.
 
 **Knowing that a disk is damaged.** A log is damaged if sound records follow a bad one. For all else we let the engine
 judge: a voter whose last start failed is *failing*. That may be a mistake, as when its disk was full, so the mark takes
-nothing away. A failing voter keeps trying. The others only stop counting on it, and it is erased only once they have committed a write without it.
+nothing away. A failing voter keeps trying. The others only stop counting on it, and it is erased only once they have committed a write without it, and [on proof](erasure.md).
 
 **Salvage** (`src/etcd/salvage.rs`). Before it starts, a member that is behind a damaged log asks B's supervisor for the entries that it lacks, and
 appends them to its own log. One that is already running is stopped for this. The first entry must be, byte for
@@ -95,7 +95,7 @@ In 53 faults of the fault check, none of which damaged a disk, it replaced none.
   accept a deposed owner's write, which needs the bit to be in the very fence that a rival has just raised.
 - Damage that no checksum shows can be copied to a second member. It is [put right from the third](bugs/vanished-record-spreads.md), unless that one has been away so long that it is filled too.
   Damage to a page's header is [found only at a start](bugs/damaged-page-spreads.md).
-- A damaged voter that runs but never joins is found by its time limit: two minutes for etcd and ten for a monitor. An OSD that hangs while it starts is not found.
+- A damaged node that runs but never joins is reported, and [left to an operator](erasure.md).
 - If a power loss drops the start of an entry and keeps its middle, a tenant's bytes there could pass for proof and make the group wait. They could not be copied.
 
 ## What went wrong on the way

@@ -105,7 +105,7 @@ involved, and nobody waits for a dead supervisor: the monitors drop a silent ses
 - At most one disk of three is bad at a time, counting one whose replacement has not finished.
   [damaged-disks.md](damaged-disks.md) extends both rules to a disk that cannot run at all.
 - Replicas are started only by their supervisor. A virtual machine restored *with its memory* is not noticed.
-- A monitor that has been out of the quorum for ten seconds has no sessions left ([why](bugs/second-osd-restart-stops-cell.md)).
+- A monitor that was away as a permit was made, and has been out of the quorum for ten seconds, has no session under it ([why](guard-suspicions.md#permits-with-a-monitor-absent-fixed-in-part)).
 - No OSD is marked out while a placement group lacks its history ([why](bugs/old-osd-wins-once-others-are-out.md)).
 
 ## What went wrong on the way

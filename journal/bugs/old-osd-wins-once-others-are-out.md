@@ -9,7 +9,7 @@
 **Fix.** The monitors' settings now forbid marking an OSD out. Each monitor's supervisor allows it only while every placement group has
 found its history on OSDs that are up (`ceph/outages.rs`). And an OSD that has no share, being out or new, takes none while some group does not answer and an OSD that has a share is down.
 
-What is left: a group that is being copied to newcomers from its one remaining OSD is lost if that very OSD then comes back old, before they have it.
+We feared that a group which is being copied to newcomers from its one remaining OSD is lost if that very OSD then comes back old. [It waits instead](../guard-suspicions.md).
 
 **Test.** `no_share_is_given_away_while_a_group_has_its_history_only_on_osds_that_are_down` has the rule. The whole case takes four minutes, and is not in the suite.
 

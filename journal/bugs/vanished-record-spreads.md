@@ -23,7 +23,7 @@ Stopping each member that is cut off would have prevented most such copies. But 
 
 Until the copy is found, two members agree that the record is absent. A takeover then fails as damaged if it was a log's, and recovers by itself. For a name, see [vanished-name-is-created-anew.md](vanished-name-is-created-anew.md).
 
-**Still open, rank 2**, since it takes a damaged disk and outages of both other machines. `cluster/vanished_record_reaches_running_third`: if the sound member is cut off but goes on running, etcd fills it as soon as
+**What that left**, which [kept stores](../kept-stores.md) now cure for commits. It takes a damaged disk and outages of both other machines. `cluster/vanished_record_reaches_running_third`: if the sound member is cut off but goes on running, etcd fills it as soon as
 the link is back, and no supervisor is asked. A stopped one is filled likewise if no log reaches back to it, or the group makes over 5,000 writes between the copying of its log and its start.
 
 A name that all three have lost is put back from its ownership record, if that is in the first group. That saves no other record: the script takes a log's last one, and the database fails with "the log lacks version 3".

@@ -1,0 +1,37 @@
+# A replaced etcd store is kept
+
+**The problem.** [A record that vanishes from one member's store](bugs/vanished-record-spreads.md) reached all three if the other two were cut off in turn
+and went on running. etcd sends its whole store to a member that is far behind, and asks nobody. The last sound store was replaced, and a database failed
+with "the log lacks version 3". An acknowledged commit was gone.
+
+That entry lists the ways to prevent the copy, and why each fails. It also turned down keeping the old store, since "applications may have built on
+the absence" of a record. That does not hold for a commit. A log shows its own gaps, by a later record or by its head, and no server opens a database that has one.
+
+| option | why not |
+| --- | --- |
+| copy the store from time to time | up to 8 GB each time, and the copy lacks the newest commits |
+| keep the old store, and leave the rest to an operator | the database is down until somebody finds the file |
+| put back every key that the group lacks | most are lacking because they were deleted |
+| put back every record of a log that is not yet folded | after a group has been rebuilt from one survivor, an old disk has records of a history that was given up |
+| **a hard link, and records that exactly fill a gap** | chosen |
+
+These were weighed on paper; only the last was built.
+
+**Keeping** (`cluster/src/etcd/kept.rs`). The store in use has a second name, `kept/current`. etcd renames the new store over the old one, so the link
+keeps the old at no cost in time. The supervisor sees within half a second that the two differ. It keeps the store of a folder that it erases in the same way.
+
+**Mending** (`history/src/mend.rs`). The supervisor walks the kept file's pages, and skips those that are damaged. For each database that has records there it
+finds the gaps in the live log. It writes records back only if they pass their checksums and cover a gap from its first version to its last. Each write is
+guarded by the manifest, so that a fold or a drop in between makes it try again. This happens by itself, once for each store, and again on `recover --supervisor`.
+
+**Room.** A member keeps two stores at most. A searched one goes after a week, or when the disk could not take one more store and 512 MB.
+
+**Measured.** The reproduction, `vanished_record_reaches_running_third`, passes unchanged: its rows read as `first,second`. It takes four minutes, so the
+suite has `lost_commits_come_back_from_a_replaced_store_by_themselves_or_on_request`, which takes 11 s. The time to search a large store was not measured.
+
+**What is left.**
+
+- Only commits are put back. A manifest, a fence or a name can change or be deleted, so an old copy proves nothing about it. If all three members lose a name outside the first
+  group, whoever opens it may still create an empty database.
+- A head names no version between a takeover and its first commit. If the last record vanishes from two members just then, nothing shows the gap.
+- Records are matched by their versions alone. A disk from a history that an operator gave up could fill a gap with the wrong commit, if the very same versions had also vanished from the new history.
