@@ -238,10 +238,13 @@ fn a_machine_keeps_its_disks_and_moves_to_another_address_and_rack() {
     let has_monitor = |machine: &usize| site.nodes(*machine).iter().any(|node| node["role"] == "mon");
     let moved = [0, 3].into_iter().find(has_monitor).unwrap();
     site.power_off(moved);
+    let marks = voters(moved).map(|name| site.path(&format!("m{moved}/{name}/mark")));
+    marks.iter().for_each(|mark| fs::write(mark, "").unwrap());
     let address = site.move_machine(moved, 1);
     racks[moved] = 1;
     site.power_on(moved);
     site.until_it_succeeds(&["status", "--supervisor", &format!("{address}:7434")]);
+    assert!(marks.iter().all(|mark| mark.exists()), "a sound folder was erased: {}", site.log(moved));
     until_copies_span(&site, &racks);
 }
 
