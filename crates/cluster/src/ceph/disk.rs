@@ -47,14 +47,12 @@ pub fn check_not_foreign(node: &Node, map: &OsdMap) -> Result<()> {
 /// Reads the whole disk, however long that takes. Gives nothing if the check itself can't be trusted just now: a
 /// machine that is short of something fails with any disk.
 pub async fn examine(node: &Node) -> Option<Evidence> {
-    let is_trusted = async || control::passes(node, try_formatting(node)).await;
-    if !is_trusted().await {
+    if !control::passes(node, async { Ok(()) }).await {
         return None;
     }
-    match check(node, true).await {
-        Ok(()) => Some(Evidence::Unproven),
-        Err(why) => (why.is::<ToolFailure>() && is_trusted().await).then_some(Evidence::Damaged),
-    }
+    let Err(why) = check(node, true).await else { return Some(Evidence::Unproven) };
+    (why.is::<ToolFailure>() && control::passes(node, try_formatting(node)).await)
+        .then_some(Evidence::Damaged)
 }
 
 /// Whether an OSD could not start with it.

@@ -79,9 +79,7 @@ async fn the_hard_case_waits_and_loses_nothing(old_disk: bool) {
     let rig = Rig::start(false).await;
     hard_case(&rig, "late", old_disk).await;
     rig.crash(&["osd1", "osd2"]).await;
-    for osd in ["osd1", "osd2"] {
-        rig.until_told(osd, "all copies must be compared").await;
-    }
+    rig.until_all_are_told(&["osd1", "osd2"], "all copies must be compared").await;
     let answer = timeout(Duration::from_secs(5), store(&rig).get("late/0")).await;
     assert!(matches!(answer, Err(_) | Ok(Err(PackError::Unavailable(_)))), "{answer:?}");
     rig.signal("osd0", Signal::CONT);
@@ -152,9 +150,7 @@ async fn a_supervisor_that_wakes_in_the_next_outage_cannot_take_the_guard_down()
         .await;
     }
     session.kill().await.unwrap();
-    for osd in ["osd1", "osd2"] {
-        rig.until_told(osd, "all copies must be compared").await;
-    }
+    rig.until_all_are_told(&["osd1", "osd2"], "all copies must be compared").await;
     let lowering = format!("{late} osd pool set default.rgw.buckets.data min_size 2");
     assert!(ceph(&rig, &lowering).await.is_err());
     let copies = until(async || ceph(&rig, "osd pool get default.rgw.buckets.data min_size").await).await;
@@ -310,9 +306,7 @@ async fn monitors_wait_if_a_damaged_store_proves_changes_that_the_others_lack() 
     rig.swap_disk("mon0");
     Zero(0, 8).apply(&rig.path("mon1/store.db"), "CURRENT");
     rig.power_on().await;
-    for monitor in ["mon0", "mon2"] {
-        rig.until_told(monitor, "mon1 shows commits that the other two lack").await;
-    }
+    rig.until_all_are_told(&["mon0", "mon2"], "mon1 shows commits that the other two lack").await;
 }
 
 #[tokio::test]
@@ -357,9 +351,7 @@ async fn new_monitors_erase_no_osd_and_the_old_ones_can_be_put_back() {
     // As a disk from an earlier release.
     fs::remove_file(rig.path("osd0/monitors")).ok();
     rig.power_on().await;
-    for osd in ["osd0", "osd1", "osd2"] {
-        rig.until_told(osd, "these monitors know nothing of").await;
-    }
+    rig.until_all_are_told(&["osd0", "osd1", "osd2"], "these monitors know nothing of").await;
     assert!(none_is_erased(&disks));
 
     rig.power_off().await;

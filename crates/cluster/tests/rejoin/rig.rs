@@ -1,5 +1,6 @@
 //! A cluster's stores under a real supervisor, and ways to hurt them from outside.
 
+use std::cell::RefCell;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -111,9 +112,18 @@ impl Rig {
 
     /// Waits until a node is in trouble that has these words.
     pub async fn until_told(&self, name: &str, words: &str) {
+        self.until_all_are_told(&[name], words).await;
+    }
+
+    /// The same for each of several nodes, with one survey for all. While Ceph is stuck, each takes eight seconds.
+    pub async fn until_all_are_told(&self, names: &[&str], words: &str) {
+        let untold = RefCell::new(names.to_vec());
         until(async || {
-            let trouble = self.trouble(name).await;
-            if trouble.as_ref().is_some_and(|it| it.contains(words)) { Ok(()) } else { Err(trouble) }
+            let mut nodes = self.survey().await;
+            nodes.retain(|node| names.contains(&node.name.as_str()));
+            let told = nodes.iter().filter(|node| node.trouble.as_ref().is_some_and(|it| it.contains(words)));
+            untold.borrow_mut().retain(|name| told.clone().all(|node| node.name != *name));
+            if untold.borrow().is_empty() { Ok(()) } else { Err(nodes) }
         })
         .await;
     }
