@@ -537,13 +537,10 @@ impl<T, C> Sequencer<T, C> {
         self.reject(id, reason.into(), now);
     }
 
-    /// A client has closed its link, as it does when it dies.
+    /// A client may no longer use its link.
     pub fn disconnect(&mut self, link: u64, now: Instant) {
-        if self.validator.reservations.has_owner_stalled(now) {
-            return self.note_broken_link(link, now);
-        }
         for id in self.scheduler.writers_of(link) {
-            // A proxy may have closed it for a live client, whose application has been given a row.
+            // Its application has been given a row, and it may come back with a new token.
             match self.validator.reservations.has_predicate_lock(id) {
                 true => self.validator.reservations.await_reconnection(id, now),
                 false => self.end(id, None, now),
@@ -551,7 +548,7 @@ impl<T, C> Sequencer<T, C> {
         }
     }
 
-    /// A link has failed. Its client may be alive, so it has a short time to come back for its reservations.
+    /// A link has ended, in good order or not. Its client may be alive, so it has a short time to come back for its reservations.
     pub fn note_broken_link(&mut self, link: u64, now: Instant) {
         for id in self.scheduler.writers_of(link) {
             match self.has_reservation(id) {

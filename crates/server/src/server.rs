@@ -139,9 +139,7 @@ impl Server {
         let threads = reactors.threads();
         let (conditions, sampled) = (node.groups.conditions().clone(), threads.clone());
         tasks.spawn(async move { conditions.lag.keep_sampling(|| sampled.visit_all()).await });
-        let advertised = net::Advertised::new(&node.address);
-        tasks.spawn(advertised.clone().keep_resolving());
-        tasks.spawn(net::accept(listener, reactors, node.clone(), advertised, config.security));
+        tasks.spawn(net::accept(listener, reactors, node.clone(), config.security));
         Ok(Self { node, reactors: threads, tasks })
     }
 

@@ -9,7 +9,7 @@
 //! They hold no other change than its predicate lock foretold, so the other predicate locks stay whole.
 //!
 //! A reservation ends with its holder's transaction, or when its holder falls silent or dies. Nothing else ends it. A holder
-//! whose link is reset may have died or not, so it has a short time to come back over another.
+//! whose link ends may have died or not, so it has a short time to come back over another.
 
 use std::time::{Duration, Instant};
 
@@ -22,7 +22,7 @@ use super::{PredicateSet, Rejection, WriterId};
 
 /// Timeouts are looked at every second. After a longer gap than this, it is the owner that has not been listening.
 pub const LONGEST_GAP: Duration = Duration::from_millis(1500);
-/// How long a holder has to connect again. A process that dies with an answer unread also resets its link.
+/// How long a holder has to connect again. The others wait as long for one that has died.
 const RECONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Each commit is compared with all predicate locks that are out. These limit that work.
@@ -53,8 +53,6 @@ pub struct Reservations {
     /// How many callers have asked that no more be granted.
     suspensions: usize,
     last_expiry: Option<Instant>,
-    /// When the owner last found that it had not been listening.
-    last_gap: Option<Instant>,
 }
 
 impl Scope {
@@ -168,16 +166,6 @@ impl Reservations {
     /// Nobody's silence so far counts, since it is the owner that could not be reached.
     pub fn excuse_all(&mut self, now: Instant) {
         self.granted.iter_mut().for_each(|it| it.heard = now);
-        self.last_gap = Some(now);
-    }
-
-    /// Whether that is so, or has just been. A client that closes its link then may only have tired of waiting.
-    pub fn has_owner_stalled(&self, now: Instant) -> bool {
-        self.is_in_gap(now) || self.last_gap.is_some_and(|gap| now <= gap + LONGEST_GAP)
-    }
-
-    fn is_in_gap(&self, now: Instant) -> bool {
-        self.last_expiry.is_some_and(|last| now > last + LONGEST_GAP)
     }
 
     /// A writer has lost its link, and may come back over another.
@@ -202,7 +190,7 @@ impl Reservations {
 
     /// Ends the reservations of those who have been silent for longer than `timeout`, and returns who they are.
     pub fn expire(&mut self, timeout: Duration, now: Instant) -> Vec<WriterId> {
-        if self.is_in_gap(now) {
+        if self.last_expiry.is_some_and(|last| now > last + LONGEST_GAP) {
             self.excuse_all(now);
         }
         self.last_expiry = Some(now);

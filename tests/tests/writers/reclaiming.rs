@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use pagefold_tests::{Pagefold, Ports, Release, Sql, WrongClock, connect, extension, retry};
+use pagefold_tests::{Pagefold, Sql, WrongClock, connect, extension, retry};
 use rusqlite::Connection;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -191,13 +191,25 @@ fn a_holder_keeps_the_lock_when_a_proxy_closes_its_connection_in_good_order() {
 }
 
 #[test]
-fn a_holder_keeps_the_lock_when_a_proxy_behind_a_name_closes_its_connection_in_good_order() {
-    let ports = Ports::claim();
-    let listener = TcpListener::bind(("127.0.0.2", ports.first)).unwrap();
-    // It takes the resolver to tell that this is 127.0.0.2.
-    let name = format!("127.2:{}", ports.first);
-    let pagefold = Pagefold::serve_at(ports, &Release::current(), &["--force-rows", "--advertise", &name]);
-    Shop::behind(listener, pagefold, "exact").keeps_the_lock(|shop| shop.relay.close());
+fn a_holder_keeps_the_lock_when_a_proxy_that_the_server_does_not_know_of_closes_its_connection() {
+    // The server sees the same as from a holder that has died.
+    const SCRIPT: &str = "
+import socket
+db.execute('BEGIN EXCLUSIVE'); db.execute('INSERT INTO orders(who) VALUES (1)'); print(flush=True); input()
+for number in range(3, 64):
+    try: socket.fromfd(number, socket.AF_INET, socket.SOCK_STREAM).shutdown(socket.SHUT_WR)
+    except OSError: pass
+input(); db.execute('COMMIT')";
+    let mut shop = Shop::served_by("exact", |_| Pagefold::serve());
+    let mut holder = shop.python(SCRIPT, &[]);
+    next_line(&mut holder);
+    let go_on = || writeln!(holder.stdin.as_ref().unwrap()).unwrap();
+    let close = |_: &mut Shop| {
+        thread::sleep(Duration::from_millis(500));
+        go_on();
+    };
+    shop.keeps_out_a_rival(close, go_on);
+    assert!(holder.wait().unwrap().success());
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! Sockets. The task that reads a request also carries it out, unless that needs I/O.
 
-mod advertised;
 mod liveness;
 mod outbox;
 mod reactors;
@@ -21,7 +20,6 @@ use tokio::net::tcp::OwnedReadHalf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{Instant, timeout};
 
-pub use self::advertised::Advertised;
 pub use self::liveness::answer_probes;
 use self::outbox::Outbox;
 pub use self::reactors::{ReactorThreads, Reactors};
@@ -61,16 +59,10 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// Serves clients until it is cancelled, which closes their connections.
-pub async fn accept(
-    listener: TcpListener,
-    mut reactors: Reactors,
-    node: Arc<Node>,
-    advertised: Arc<Advertised>,
-    security: Security,
-) {
+pub async fn accept(listener: TcpListener, mut reactors: Reactors, node: Arc<Node>, security: Security) {
     let unauthenticated_peers = UnauthenticatedPeers::new();
     loop {
-        let (node, advertised, security) = (node.clone(), advertised.clone(), security.clone());
+        let (node, security) = (node.clone(), security.clone());
         let accepted = listener.accept().await.and_then(|(socket, client)| {
             let socket = socket.into_std()?;
             let is_guarded = security.identity.is_some() || security.keyring.is_some();
@@ -79,15 +71,7 @@ pub async fn accept(
                 let socket = TcpStream::from_std(socket);
                 async move {
                     if let Err(error) = async {
-                        serve(
-                            socket?,
-                            &advertised,
-                            unauthenticated_peer,
-                            node,
-                            (reactor, admission_queue),
-                            security,
-                        )
-                        .await
+                        serve(socket?, unauthenticated_peer, node, (reactor, admission_queue), security).await
                     }
                     .await
                     {
@@ -105,7 +89,6 @@ pub async fn accept(
 
 async fn serve(
     mut socket: TcpStream,
-    advertised: &Advertised,
     mut unauthenticated_peer: Option<UnauthenticatedPeer>,
     node: Arc<Node>,
     (reactor, admission_queue): (usize, Arc<AdmissionQueue>),
@@ -130,7 +113,6 @@ async fn serve(
     let tenant = client_session.authorization.tenant.clone();
     let inbox = Inbox {
         socket,
-        advertised,
         ciphertext,
         unopened: 0,
         decoder: Decoder::default(),
@@ -188,7 +170,6 @@ fn look_for_watcher(first: [u8; 1], node: &Node) {
 /// The receiving half of a connection.
 struct Inbox<'a> {
     socket: OwnedReadHalf,
-    advertised: &'a Advertised,
     /// With TLS, where bytes arrive before they are opened.
     ciphertext: Option<Vec<u8>>,
     /// How many have. The end of a grant can cut the wait for a slice short, and TLS could not go on without them.
@@ -317,10 +298,6 @@ impl Inbox<'_> {
         let read = self.socket.read(self.ciphertext.as_deref_mut().unwrap_or(self.decoder.space()));
         let count = if is_amid_frame { timeout(LONGEST_GAP, read).await?? } else { read.await? };
         if count == 0 {
-            // A proxy can close a connection in good order though its client lives.
-            let is_relayed = self.advertised.is_relayed(self.socket.local_addr()?);
-            // A reset is reported once, and a write may have been the one to hear of it.
-            self.client_session.has_closed = self.outbox.is_open() && !is_relayed;
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         Ok(count)
@@ -447,10 +424,8 @@ mod tests {
             security.identity = Some(watch::channel(identity.unwrap()).1);
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-            let (accepted, advertised) = (listener.accept().await.unwrap().0, Advertised::new(&node.address));
-            tokio::spawn(async move {
-                serve(accepted, &advertised, None, node, Default::default(), security).await
-            });
+            let accepted = listener.accept().await.unwrap().0;
+            tokio::spawn(async move { serve(accepted, None, node, Default::default(), security).await });
             let session = tls::Trust::new(Some(file.path())).unwrap().connect("127.0.0.1").unwrap();
             let mut client = Self(socket, session, Decoder::default());
             client.write(&frame::GREETING).await;

@@ -70,10 +70,6 @@ impl Outbox {
         }
     }
 
-    pub fn is_open(&self) -> bool {
-        self.state.lock().is_some()
-    }
-
     pub fn close(&self) {
         *self.state.lock() = None;
     }
@@ -150,6 +146,6 @@ mod tests {
         drop(client);
         reader.readable().await.unwrap();
         outbox.send(vec![0]);
-        assert!(!outbox.is_open());
+        assert!(outbox.state.lock().is_none());
     }
 }

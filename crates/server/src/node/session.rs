@@ -19,7 +19,7 @@ use crate::authorization::{Authorization, Requester, Security, allow};
 use crate::caller::{Caller, PeerId};
 use crate::chores::{Kind, LineId};
 use crate::overload::{AdmissionQueue, Arrival};
-use crate::owner::Owner;
+use crate::owner::{Owner, Parting};
 use crate::owner_table::OwnerEntry;
 use crate::refusal;
 use crate::reply::{Peer, Reply};
@@ -52,8 +52,6 @@ pub struct ClientSession {
     owner_entries: Arc<Mutex<OwnerEntries>>,
     compared: Arc<Compared>,
     uncompared: Uncompared,
-    /// Whether the client has closed the connection in good order, as its kernel does when it dies.
-    pub has_closed: bool,
     /// When the owners are next to hear that a long request is still coming.
     next_progress: Instant,
 }
@@ -76,7 +74,6 @@ impl ClientSession {
             owner_entries: Arc::default(),
             compared: Arc::default(),
             uncompared: Uncompared::default(),
-            has_closed: false,
             next_progress: Instant::now(),
         }
     }
@@ -301,27 +298,27 @@ impl ClientSession {
 
     /// Ends all that the client has under way, and its locks, since its grant has ended.
     pub fn expel(&mut self) {
-        self.leave_owners(true);
+        self.leave_owners(Parting::Expelled);
         self.authorization.leave_tenant(&self.node.tenants);
     }
 
     /// Tells the owners that it has gone. A client can have thousands of writers with each, so what takes more than a
     /// moment is left to a task, in its tenant's time.
-    fn leave_owners(&mut self, has_closed: bool) {
+    fn leave_owners(&mut self, parting: Parting) {
         self.admission_queue.withdraw(|caller| caller.peer == self.id);
         let (peer, throttle, began) = (self.id, self.authorization.tenant.throttle.clone(), Instant::now());
         let mut left =
             std::mem::take(&mut *self.owner_entries.lock()).into_values().filter_map(|it| it.upgrade());
         while began.elapsed() < LEAVING_SLICE {
             let Some(entry) = left.next() else { return };
-            measure(throttle.as_deref(), || entry.owner.disconnected(peer, has_closed));
+            measure(throttle.as_deref(), || entry.owner.disconnected(peer, parting));
         }
         // There is none if the server is stopping.
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
         runtime.spawn(async move {
             for entry in left {
                 give_way(throttle.as_deref()).await;
-                measure(throttle.as_deref(), || entry.owner.disconnected(peer, has_closed));
+                measure(throttle.as_deref(), || entry.owner.disconnected(peer, parting));
             }
         });
     }
@@ -454,6 +451,6 @@ fn has_holder_on(owner_entries: &Mutex<OwnerEntries>, peer: PeerId) -> bool {
 
 impl Drop for ClientSession {
     fn drop(&mut self) {
-        self.leave_owners(self.has_closed);
+        self.leave_owners(Parting::LinkEnded);
     }
 }

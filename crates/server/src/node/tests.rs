@@ -751,7 +751,6 @@ async fn a_request_for_the_lock_that_waits_for_the_layers_ends_with_its_transact
         })));
         assert!(leaving.frames.is_empty(), "it did not need the layers");
         if dies {
-            leaving.session.has_closed = true;
             drop(leaving);
         } else {
             leaving.send(Request::Transaction(database, Handle(0), Step::End { blamed: None }));

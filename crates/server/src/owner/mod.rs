@@ -124,6 +124,15 @@ struct State {
     unsaved_uploads: stage::UnsavedUploads,
 }
 
+/// Why a client process is gone.
+#[derive(Clone, Copy)]
+pub enum Parting {
+    /// A death and a proxy that closes a live client's connection look alike, so its reservations wait a short time for it.
+    LinkEnded,
+    /// Its grant has ended, and with that its exclusive locks.
+    Expelled,
+}
+
 /// How all of a server's owners have their writers take turns.
 #[derive(Clone, Copy)]
 pub struct TurnSettings {
@@ -253,9 +262,8 @@ impl Owner {
         self.proceed(state);
     }
 
-    /// Forgets a client process whose connection has ended. Its pins run their time, since it may be back. So do its
-    /// reservations, unless it `has_closed` the connection itself.
-    pub fn disconnected(self: &Arc<Self>, peer: PeerId, has_closed: bool) {
+    /// Forgets a client process whose connection has ended. Its pins run their time, since it may be back.
+    pub fn disconnected(self: &Arc<Self>, peer: PeerId, parting: Parting) {
         let mut state = self.state.lock();
         // A client whose grant has ended still listens, and could not ask what became of an abandoned commit.
         let mut unjudged = self.submissions.remove(|(_, waiter)| waiter.caller.peer == peer);
@@ -263,9 +271,9 @@ impl Owner {
         let refusal = Refusal::Later("the connection is being closed".into());
         unjudged.into_iter().for_each(|(_, waiter)| waiter.reply.refuse(refusal.clone()));
         state.uploads.retain(|caller, _| caller.peer != peer);
-        match has_closed {
-            true => state.sequencer.disconnect(peer.0, now()),
-            false => state.sequencer.note_broken_link(peer.0, now()),
+        match parting {
+            Parting::Expelled => state.sequencer.disconnect(peer.0, now()),
+            Parting::LinkEnded => state.sequencer.note_broken_link(peer.0, now()),
         }
         self.proceed(state);
     }
