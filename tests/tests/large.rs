@@ -175,3 +175,23 @@ fn a_row_that_has_been_returned_is_saved_though_its_journal_cannot_be_spilled() 
     }
     db.check();
 }
+
+#[test]
+fn a_row_that_has_been_returned_is_saved_though_the_disk_under_its_journal_then_fills_up() {
+    const SCRIPT: &str = "
+import resource, sqlite3, sys
+loader = sqlite3.connect(':memory:'); loader.enable_load_extension(True); loader.load_extension(sys.argv[1])
+rows = sqlite3.connect(sys.argv[2], uri=True, isolation_level=None).execute('UPDATE t SET hits = 3 RETURNING hits')
+rows.fetchone(); resource.setrlimit(resource.RLIMIT_FSIZE, [1 << 20] * 2); rows.close()";
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run(
+        "CREATE TABLE t AS WITH n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1500)
+         SELECT 2 AS hits, zeroblob(3000) FROM n",
+    );
+    let mut python = pagefold.client("/usr/bin/python3");
+    assert!(
+        python.args(["-c", SCRIPT]).arg(extension()).arg(pagefold.uri("shop")).status().unwrap().success()
+    );
+    assert_eq!(db.number("SELECT min(hits) FROM t"), 3);
+}

@@ -2,11 +2,17 @@
 //!
 //! SQLite still uses its journal for savepoints and rollbacks. But a crash leaves nothing to recover,
 //! since writes only leave the process in a commit, so the journal needs neither a name nor a disk.
+//!
+//! A large one moves to a temporary file. What that won't take stays in memory until it does, since the write may be for a
+//! row that is out already. The transaction's own pages need a file too, and know whether they may fail for want of one.
 
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::process;
-
-use tempfile::SpooledTempFile;
 
 use pagefold_callbacks::{FORKED, Failure};
 use pagefold_client::fill_standard_streams;
@@ -14,63 +20,182 @@ use pagefold_client::fill_standard_streams;
 use crate::ffi;
 use crate::file::Contents;
 
-/// Above this, a journal moves to an unnamed temporary file, if one can be made.
-const IN_MEMORY_BYTES: u64 = 4 << 20;
+const CHUNK_BYTES: usize = 16 << 10;
+/// Each time that so many more are in memory, all are offered to the file. They come to 4 MiB.
+const CHUNKS_BETWEEN_SPILLS: usize = 256;
 
+#[derive(Default)]
 pub struct Journal {
-    file: SpooledTempFile,
-    /// The process that opened it.
+    size: u64,
+    /// By their offsets. These override the file, and what neither has is zeros.
+    recent: BTreeMap<u64, Vec<u8>>,
+    spilled: Option<Spilled>,
+}
+
+/// An unnamed temporary file that has whole chunks, each at its own offset.
+struct Spilled {
+    file: File,
+    /// Where the last of them ends.
+    length: u64,
+    /// The process that made it.
     writer: u32,
 }
 
-impl Default for Journal {
-    fn default() -> Self {
-        Self { file: SpooledTempFile::new(usize::MAX), writer: process::id() }
+impl Spilled {
+    /// A forked child has a copy of what is in memory, but would share this with its parent.
+    fn file(&self) -> io::Result<&File> {
+        (self.writer == process::id()).then_some(&self.file).ok_or_else(|| io::Error::other(FORKED))
+    }
+
+    /// Reads from within one chunk.
+    fn read(this: Option<&Self>, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        buffer.fill(0);
+        this.filter(|it| offset < it.length).map_or(Ok(()), |it| it.file()?.read_exact_at(buffer, offset))
     }
 }
 
 impl Journal {
-    /// A forked child has a copy of a journal in memory, but shares one on disk, and its position too.
-    fn file(&mut self) -> Result<&mut SpooledTempFile, Failure> {
-        if self.file.is_rolled() && self.writer != process::id() {
-            return Err(Failure::new(ffi::IOERR, FORKED));
+    fn chunk_to_change(&mut self, start: u64) -> io::Result<&mut [u8]> {
+        if self.recent.len() % CHUNKS_BETWEEN_SPILLS == CHUNKS_BETWEEN_SPILLS - 1
+            && !self.recent.contains_key(&start)
+        {
+            _ = self.spill();
         }
-        Ok(&mut self.file)
+        Ok(match self.recent.entry(start) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let mut chunk = vec![0; CHUNK_BYTES];
+                Spilled::read(self.spilled.as_ref(), &mut chunk, start)?;
+                entry.insert(chunk)
+            }
+        })
+    }
+
+    /// Moves chunks to the file, for as long as it takes them.
+    fn spill(&mut self) -> io::Result<()> {
+        let spilled = match &mut self.spilled {
+            Some(spilled) => spilled,
+            none => {
+                fill_standard_streams();
+                none.insert(Spilled { file: tempfile::tempfile()?, length: 0, writer: process::id() })
+            }
+        };
+        while let Some(chunk) = self.recent.first_entry() {
+            spilled.file()?.write_all_at(chunk.get(), *chunk.key())?;
+            spilled.length = spilled.length.max(chunk.key() + CHUNK_BYTES as u64);
+            chunk.remove();
+        }
+        Ok(())
+    }
+
+    fn cut(&mut self, size: u64) -> io::Result<()> {
+        let end = size.next_multiple_of(CHUNK_BYTES as u64);
+        for (start, within, _) in pieces(size, (end - size) as usize) {
+            self.chunk_to_change(start)?[within].fill(0);
+        }
+        self.recent.split_off(&end);
+        self.spilled.take_if(|_| end == 0);
+        if let Some(spilled) = &mut self.spilled {
+            spilled.length = spilled.length.min(end);
+            spilled.file()?.set_len(spilled.length)?;
+        }
+        self.size = size;
+        Ok(())
     }
 }
 
 impl Contents for Journal {
     fn read(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize, Failure> {
-        let found = self.size()?.saturating_sub(offset).min(buffer.len() as u64) as usize;
-        self.file()?.seek(SeekFrom::Start(offset)).map_err(cannot_keep)?;
-        self.file()?.read_exact(&mut buffer[..found]).map_err(cannot_keep)?;
-        buffer[found..].fill(0);
-        Ok(found)
+        for (start, within, part) in pieces(offset, buffer.len()) {
+            match self.recent.get(&start) {
+                Some(chunk) => buffer[part].copy_from_slice(&chunk[within]),
+                None => Spilled::read(self.spilled.as_ref(), &mut buffer[part], start + within.start as u64)
+                    .map_err(cannot_read)?,
+            }
+        }
+        Ok(self.size.saturating_sub(offset).min(buffer.len() as u64) as usize)
     }
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Failure> {
-        let end = offset + bytes.len() as u64;
-        if !self.file.is_rolled() && self.size()? <= IN_MEMORY_BYTES && end > IN_MEMORY_BYTES {
-            fill_standard_streams();
-            // This write may be for a row that is out already. The transaction's own pages will soon need a file too,
-            // and know whether they may fail.
-            _ = self.file.roll();
+        for (start, within, part) in pieces(offset, bytes.len()) {
+            self.chunk_to_change(start).map_err(cannot_read)?[within].copy_from_slice(&bytes[part]);
         }
-        self.file()?.seek(SeekFrom::Start(offset)).map_err(cannot_keep)?;
-        self.file()?.write_all(bytes).map_err(cannot_keep)
+        self.size = self.size.max(offset + bytes.len() as u64);
+        Ok(())
     }
 
     fn truncate(&mut self, size: u64) -> Result<(), Failure> {
-        self.file()?.set_len(size).map_err(cannot_keep)
+        self.cut(size).map_err(cannot_read)
     }
 
     fn size(&mut self) -> Result<u64, Failure> {
-        self.file()?.seek(SeekFrom::End(0)).map_err(cannot_keep)
+        Ok(self.size)
     }
 }
 
-fn cannot_keep(error: io::Error) -> Failure {
-    let code = if error.kind() == io::ErrorKind::StorageFull { ffi::FULL } else { ffi::IOERR };
-    let advice = "set TMPDIR to a writable folder with room";
-    Failure::new(code, format!("cannot keep a large transaction's journal: {error}; {advice}"))
+/// Splits some bytes by chunk. Gives each chunk's offset, its share of them, and where that lies among them.
+fn pieces(offset: u64, length: usize) -> impl Iterator<Item = (u64, Range<usize>, Range<usize>)> {
+    let mut done = 0;
+    std::iter::from_fn(move || {
+        let (at, from) = (offset + done as u64, done);
+        let within = (at % CHUNK_BYTES as u64) as usize;
+        let count = (CHUNK_BYTES - within).min(length - done);
+        done += count;
+        (count > 0).then(|| (at - within as u64, within..within + count, from..done))
+    })
+}
+
+fn cannot_read(error: io::Error) -> Failure {
+    Failure::new(ffi::IOERR, format!("cannot read a large transaction's journal back: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: usize = 1 << 20;
+
+    /// Adds a megabyte, and rewrites the header as SQLite does.
+    fn grow(journal: &mut Journal, model: &mut Vec<u8>) {
+        let (fill, offset) = ((model.len() / STEP) as u8 + 1, model.len() + 100);
+        model.resize(offset, 0);
+        model.resize(offset + STEP, fill);
+        model[8..12].fill(fill);
+        assert!(journal.write(&model[offset..], offset as u64).is_ok());
+        assert!(journal.write(&model[8..12], 8).is_ok());
+    }
+
+    fn check(journal: &mut Journal, model: &[u8]) {
+        let mut found = vec![9; model.len() + 7];
+        assert_eq!(journal.read(&mut found, 0).ok(), Some(model.len()));
+        assert!(found == [model, &[0; 7]].concat());
+    }
+
+    #[test]
+    fn what_the_file_will_not_take_stays_in_memory_until_it_does() {
+        let (mut journal, mut model) = (Journal::default(), Vec::new());
+        let named = tempfile::NamedTempFile::new().unwrap();
+        let mut grow_with = |file: File| {
+            let length = journal.spilled.as_ref().map_or(0, |it| it.length);
+            journal.spilled = Some(Spilled { file, length, writer: process::id() });
+            (0..10).for_each(|_| grow(&mut journal, &mut model));
+            check(&mut journal, &model);
+            journal.recent.len() < CHUNKS_BETWEEN_SPILLS
+        };
+        assert!(grow_with(named.reopen().unwrap()));
+        assert!(!grow_with(File::open(&named).unwrap()));
+        assert!(grow_with(named.reopen().unwrap()));
+    }
+
+    #[test]
+    fn what_has_been_cut_off_reads_as_zeros() {
+        let (mut journal, mut model) = (Journal::default(), Vec::new());
+        for size in [5 * STEP + 77, CHUNK_BYTES, 30, 0] {
+            (0..10).for_each(|_| grow(&mut journal, &mut model));
+            check(&mut journal, &model);
+            model.truncate(size);
+            assert!(journal.truncate(size as u64).is_ok());
+            check(&mut journal, &model);
+        }
+    }
 }
