@@ -90,6 +90,11 @@ impl Shape {
     pub fn file_size(&self) -> u64 {
         u64::from(self.page_count) * self.page_size.bytes() as u64
     }
+
+    /// The bytes of its pages that are in use.
+    pub fn used_size(self) -> u64 {
+        u64::from(self.page_count - self.free_count) * self.page_size.bytes() as u64
+    }
 }
 
 /// The pages that a file of `to` pages has and one of `from` pages lacks.

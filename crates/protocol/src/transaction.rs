@@ -173,7 +173,7 @@ impl Request {
     }
 }
 
-/// By how much the holder of the exclusive lock may take a file past its limit on size.
+/// By how much the holder of the exclusive lock may always take a file past its limit on size.
 pub const RESERVED_MARGIN_BYTES: u64 = 64 << 20;
 
 /// A holder's process is heard from ten times a second. This is long enough for TCP to resend a packet three times.

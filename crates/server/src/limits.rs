@@ -34,7 +34,7 @@ impl Limits {
 
     /// Whether the pages that a database has in use come to more than it may have.
     pub(crate) fn is_exceeded_by(self, shape: pagefold_format::Shape) -> bool {
-        u64::from(shape.page_count - shape.free_count) * shape.page_size.bytes() as u64 > self.database_size
+        shape.used_size() > self.database_size
     }
 
     /// Fails if a database whose packs take this many bytes may not add to them.

@@ -28,7 +28,6 @@ pub const FCNTL_PDB: c_int = 30;
 
 pub const IOCAP_POWERSAFE_OVERWRITE: c_int = 0x1000;
 pub const DBSTATUS_CACHE_USED: c_int = 1;
-pub const DBSTATUS_SCHEMA_USED: c_int = 2;
 pub const DBSTATUS_CACHE_HIT: c_int = 7;
 pub const DBSTATUS_CACHE_MISS: c_int = 8;
 pub const DBSTATUS_DEFERRED_FKS: c_int = 10;

@@ -173,12 +173,6 @@ impl Host {
         self.status(ffi::DBSTATUS_DEFERRED_FKS) != 0
     }
 
-    /// Whether this file's schema is known to be in memory, as `statement` runs. SQLite checks that only once it has its lock.
-    pub fn has_schema_loaded(&self, statement: Statement<'_>) -> bool {
-        statement.has_same_schema() == Some(true)
-            || self.is_alone() && self.status(ffi::DBSTATUS_SCHEMA_USED) > 0
-    }
-
     /// Whether a statement's program is known to write this file.
     pub fn is_written_by(&self, statement: Statement<'_>) -> bool {
         let (Some(layout), Some(own)) = (Internals::of(self.api).layout(), self.schema()) else {
@@ -264,13 +258,6 @@ impl Host {
     pub fn pager(&self) -> Option<Pager> {
         // SAFETY: the file is that database's, and SQLite holds the connection's mutex.
         unsafe { Pager::find(self.api, self.db(), self.schema()?.name, self.file) }
-    }
-
-    /// Sets this file's `max_page_count` to `change` of it and returns what it was, unless we must keep out of SQLite's memory.
-    /// Only once the file has been locked, which shows that no shim stands between it and its pager.
-    pub fn update_page_limit(&self, change: impl FnOnce(u32) -> u32) -> Option<u32> {
-        // SAFETY: the file is its pager's own, and SQLite holds the connection's mutex.
-        Internals::of(self.api).page_limit().map(|place| unsafe { place.update(self.file, change) })
     }
 
     /// Whether the main database is not Pagefold's, so that no file of ours is shown a pragma that names no database.

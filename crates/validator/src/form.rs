@@ -38,15 +38,19 @@ impl Validator {
 
     /// Whether the proposal may leave the file this long. One that is over the limit already can still be used.
     ///
-    /// A reservation's holder may have handed out rows already, and so has a margin. One that counts on the exclusive
-    /// lock can be told of a failure, and has none.
+    /// A reservation's holder may have handed out rows already. So it has a margin, and under the exclusive lock it may
+    /// also add all that it writes, if the database was within its limit at the grant. The server bounds how much that
+    /// is. One that counts on the exclusive lock can be told of a failure, and has neither.
     pub(super) fn allows_length(&self, writer: WriterId, proposal: &Proposal, page_count: u32) -> bool {
         let (limit, present) = (proposal.size_limit, self.space.shape().file_size());
         let longest = if self.reservations.has_predicate_lock(writer) {
             // Others may have grown the file since. None is granted once that is full, so this has an end.
             limit.max(present).saturating_add(PREDICATE_MARGIN_BYTES)
         } else if self.reservations.is_held_by(writer) && !proposal.is_exclusive {
-            limit.saturating_add(RESERVED_MARGIN_BYTES).max(present)
+            // Nobody has committed since the grant.
+            let is_full = self.space.shape().used_size() > limit;
+            let written = proposal.footprint.allocated.len() * proposal.footprint.page_size.bytes() as u64;
+            limit.saturating_add(RESERVED_MARGIN_BYTES + if is_full { 0 } else { written }).max(present)
         } else {
             limit.max(present)
         };

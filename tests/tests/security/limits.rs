@@ -67,112 +67,61 @@ fn a_statement_that_would_go_far_past_the_limit_fails_before_its_first_row() {
 }
 
 #[test]
-fn no_setting_of_the_cache_lets_a_statement_give_a_row_far_past_the_limit() {
-    let server = Guarded::start();
-    let cases = [
-        ("cache_size = -200000", 1, 80),
-        ("cache_spill = OFF", 1, 80),
-        ("cache_spill = 50000", 1, 80),
-        // It spills, but too little of it.
-        ("cache_size = -100000", 60, 140),
-    ];
-    for (pragma, limit, megabytes) in cases {
-        let token = token_with(&server.keys, &format!("--max-database-size={limit}MiB"));
-        let db = server.open("ours/shop", &token).unwrap();
-        db.run(&format!("PRAGMA {pragma}"));
-        let add =
-            |bytes| db.query_row("INSERT INTO t VALUES (zeroblob(?1)) RETURNING rowid", [bytes], |_| Ok(()));
-        assert!(add(megabytes << 20).is_err(), "a row was given with {pragma}");
-        add(10).unwrap();
-        assert!(add(megabytes << 20).is_err(), "a row was given with {pragma}, the second time");
-    }
-}
-
-#[test]
-fn no_row_is_given_far_past_the_limit_though_the_cache_cannot_be_lowered() {
+fn a_row_that_is_given_far_past_the_limit_is_saved_and_no_further_one_is_given() {
     let server = Guarded::start_with(&["--max-database-size=1MiB"]);
     let refuse_pragmas = |context: AuthContext<'_>| match context.action {
         AuthAction::Pragma { .. } => Authorization::Deny,
         _ => Authorization::Allow,
     };
-    for (settings, has_authorizer) in [
-        ("PRAGMA cache_size = -200000", true),
-        ("ATTACH '' AS other; PRAGMA other.cache_spill = OFF", false),
-        ("PRAGMA temp.cache_spill = OFF", true),
-    ] {
-        let mut db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
-        db.run(&format!("PRAGMA max_page_count = 1000000; {settings}"));
-        db.authorizer(has_authorizer.then_some(refuse_pragmas)).unwrap();
-        let add =
-            |bytes| db.query_row("INSERT INTO t VALUES (zeroblob(?1)) RETURNING rowid", [bytes], |_| Ok(()));
-        for _ in 0..2 {
-            assert!(add(80 << 20).is_err(), "a row was given after {settings}");
-            add(10).unwrap();
-        }
-        db.authorizer(None::<fn(AuthContext<'_>) -> Authorization>).unwrap();
-        assert_eq!(db.number("PRAGMA max_page_count"), 1_000_000);
+    let cases = ["PRAGMA cache_size = -200000", "ATTACH '' AS other; PRAGMA other.cache_spill = OFF"];
+    for (number, settings) in cases.into_iter().enumerate() {
+        let mut db = server.open(&format!("ours/{number}"), &server.keys.token("ours/*", "write")).unwrap();
+        db.run(&format!("CREATE TABLE big(a); {settings}"));
+        db.authorizer(Some(refuse_pragmas)).unwrap();
+        let add = |bytes| {
+            db.query_row("INSERT INTO big VALUES (zeroblob(?1)) RETURNING rowid", [bytes], |_| Ok(()))
+        };
+        add(70 << 20).unwrap();
+        assert_eq!(db.number("SELECT count(*) FROM big"), 1, "{settings}");
+        add(10).unwrap_err();
+        db.execute_batch("INSERT INTO big VALUES (zeroblob(100000))").unwrap_err();
     }
 }
 
 #[test]
-fn once_a_row_is_out_the_applications_own_limit_on_pages_holds_again() {
+fn the_limit_on_history_bounds_what_a_holder_adds_past_the_limit_on_size() {
+    let server = Guarded::start_with(&["--max-database-size=1MiB", "--max-history-size=1MiB"]);
+    let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
+    db.run("PRAGMA cache_spill = OFF");
+    db.execute_batch("INSERT INTO t VALUES (zeroblob(70 << 20)) RETURNING rowid").ok();
+    let other = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
+    assert_eq!(other.number("SELECT count(*) FROM t WHERE length(a) > 100"), 0);
+}
+
+#[test]
+fn a_holder_cannot_pass_the_limit_by_more_than_the_margin_with_pages_that_it_does_not_write() {
     let server = Guarded::start_with(&["--max-database-size=1MiB"]);
-    let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
-    let limit = db.number("PRAGMA max_page_count");
-    let mut add = db.prepare("INSERT INTO t VALUES ('first') RETURNING rowid").unwrap();
-    let mut rows = add.raw_query();
-    rows.next().unwrap().unwrap();
-    assert_eq!(db.number("PRAGMA max_page_count"), limit);
-    db.run("INSERT INTO t VALUES (zeroblob(58 << 20))");
-    drop(rows);
-    assert_eq!(db.number("SELECT count(*) FROM t WHERE a = 'first'"), 1);
+    let mut writer = Writers::connect(&server, &server.keys.token("ours/*", "write"));
+    let mut grows = || {
+        writer.ask(Step::Lock { seen: None, position: None, is_reclaimable: true }).unwrap();
+        let mut commit = writer.commit(0);
+        (commit.footprint.reads, commit.footprint.exact) = ([1].into(), true);
+        commit.footprint.page_count += 10_000;
+        let Ok(Reply::Saved { snapshot, .. }) = writer.ask(Step::Commit(commit)) else { return false };
+        writer.snapshot = snapshot;
+        true
+    };
+    assert_eq!([grows(), grows()], [true, false]);
 }
 
 #[test]
-fn a_cache_that_is_too_large_is_lowered_safely_though_the_schema_has_been_dropped() {
-    // It takes an older SQLite than ours, in which `VACUUM` leaves prepared statements as they are.
-    const SCRIPT: &str = "
-import sqlite3, sys
-loader = sqlite3.connect(':memory:'); loader.enable_load_extension(True); loader.load_extension(sys.argv[1])
-db, insert = sqlite3.connect(sys.argv[2], uri=True, isolation_level=None), 'INSERT INTO t VALUES (1) RETURNING a'
-for sql in sys.argv[3], 'CREATE TABLE t(a)', insert, 'PRAGMA cache_size = 1000000000', 'VACUUM', insert:
-    db.execute(sql).fetchall()";
-    let pagefold = Pagefold::serve();
-    for (name, attach) in [("alone", ""), ("attached", "ATTACH '' AS other")] {
-        let mut python = pagefold.client("/usr/bin/python3");
-        output(python.args(["-c", SCRIPT]).arg(extension()).args([&pagefold.uri(name), attach]));
-        assert_eq!(pagefold.open(name).number("SELECT count(*) FROM t"), 2);
-    }
-}
-
-#[test]
-fn spilling_is_off_again_in_every_file_once_a_statement_has_given_its_rows() {
-    let server = Guarded::start();
-    let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
-    db.run("ATTACH '' AS other; PRAGMA cache_spill = OFF");
-    for _ in 0..2 {
-        db.query_row("INSERT INTO t VALUES (2) RETURNING rowid", [], |_| Ok(())).unwrap();
-        assert_eq!([db.number("PRAGMA cache_spill"), db.number("PRAGMA other.cache_spill")], [0; 2]);
-    }
-}
-
-#[test]
-fn a_large_cache_is_left_alone_far_from_the_limit() {
-    let server = Guarded::start();
-    let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
-    db.run("PRAGMA cache_size = 200000");
-    db.query_row("INSERT INTO t VALUES (2) RETURNING rowid", [], |_| Ok(())).unwrap();
-    assert_eq!(db.number("PRAGMA cache_size"), 200000);
-}
-
-#[test]
-fn what_is_spilled_past_the_limit_after_the_first_row_does_not_cost_that_row() {
+fn what_another_statement_writes_far_past_the_limit_does_not_cost_a_row_that_is_out() {
     let server = Guarded::start_with(&["--max-database-size=1MiB"]);
     let db = server.open("ours/shop", &server.keys.token("ours/*", "write")).unwrap();
     let mut add = db.prepare("INSERT INTO t VALUES ('first') RETURNING rowid").unwrap();
     let mut rows = add.raw_query();
     rows.next().unwrap().unwrap();
-    db.run("INSERT INTO t VALUES (zeroblob(16000000))");
+    db.run("INSERT INTO t VALUES (zeroblob(70 << 20))");
     drop(rows);
     assert_eq!(db.number("SELECT count(*) FROM t WHERE a = 'first'"), 1);
 }

@@ -98,7 +98,8 @@ impl Owner {
         // The commit would be refused, but only after any amount had been sent to the pack store.
         let length = pages.last().map_or(0, |(page, _)| u64::from(page.0.saturating_sub(MOST_PADDING)));
         let longest = limits.database_size.max(self.history.head().shape.file_size());
-        if length * page_size.bytes() as u64 > longest {
+        let most = longest.saturating_add(self.margin_for(caller, limits));
+        if length * page_size.bytes() as u64 > most {
             return Err(too_large(limits.database_size));
         }
         self.serving()?.sequencer.renew(caller.into(), now());
@@ -128,7 +129,6 @@ impl Owner {
         let bytes =
             (pages.iter().filter(|(_, content)| content.is_some()).count() * page_size.bytes()) as u64;
         upload.bytes += bytes;
-        let most = longest.saturating_add(self.margin_for(caller));
         if upload.bytes > most {
             return Err(too_large(limits.database_size));
         }
@@ -192,9 +192,16 @@ impl Owner {
         upload.into_iter().for_each(Upload::abandon);
     }
 
-    /// By how much a caller may take the file past its limit.
-    fn margin_for(&self, caller: Caller) -> u64 {
-        if self.has_reservation(caller) { RESERVED_MARGIN_BYTES } else { 0 }
+    /// By how much a caller may take the file past its limit. Nobody could tell beforehand how much the holder of the
+    /// exclusive lock would write after its first row, so only the limit on history bounds that.
+    fn margin_for(&self, caller: Caller, limits: Limits) -> u64 {
+        if !self.has_reservation(caller) {
+            0
+        } else if self.has_predicate_lock(caller) || limits.is_exceeded_by(self.history.head().shape) {
+            RESERVED_MARGIN_BYTES
+        } else {
+            RESERVED_MARGIN_BYTES.saturating_add(limits.history_size)
+        }
     }
 
     fn count_uploads(&self) -> usize {

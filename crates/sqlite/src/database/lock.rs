@@ -12,7 +12,6 @@ use super::{Database, MEASURES, TWO_DATABASES};
 use crate::host::{Host, Statement};
 use crate::leftover::Leftover;
 use crate::locking::{Named, READ_ONLY};
-use crate::spill::{Ceiling, UNSPILLED_BYTES};
 use crate::tracker::StatementAccounts;
 use crate::{ffi, purpose};
 
@@ -267,16 +266,6 @@ impl Database {
             Some((statement.id(), statement.steps()))
         });
         (self.writer, self.unanswered) = (process::id(), reserver);
-        if let Some((room, page_size)) = reserver.and_then(|_| self.connection.room()) {
-            // In a padded file, new pages go after the padding.
-            let pages = (self.connection.size() + UNSPILLED_BYTES).saturating_add(room) / page_size;
-            self.ceiling = self.host.zip(reserver).and_then(|(host, it)| Ceiling::set(&host, it, pages));
-            let has_schema = || {
-                self.host
-                    .is_some_and(|host| host.running().any(|it| it.writes() && host.has_schema_loaded(it)))
-            };
-            self.connection.set_room_aside(self.spill.limit(room, page_size, has_schema) - UNSPILLED_BYTES);
-        }
         self.look_for_bulk();
         Ok(())
     }
@@ -295,11 +284,6 @@ impl Database {
         }
     }
 
-    pub(super) fn lift_ceiling_after_first_row(&mut self) {
-        let Some(host) = &self.host else { return };
-        self.ceiling.take_if(|it| !it.is_needed(host)).into_iter().for_each(|it| it.lift(host));
-    }
-
     pub(super) fn look_for_bulk(&mut self) {
         if self.reads.is_some() && self.host.as_ref().is_some_and(purpose::is_bulk) {
             self.reads = None;
@@ -312,9 +296,6 @@ impl Database {
             return;
         }
         let host = self.host;
-        if let Some((ceiling, host)) = self.ceiling.take().zip(host) {
-            ceiling.lift(&host);
-        }
         self.accounts().before_unlock(host.as_ref());
         host.filter(|host| self.machine.leaves_savepoint(host, host.others().next().is_some()))
             .inspect(|host| host.execute(c"BEGIN"));

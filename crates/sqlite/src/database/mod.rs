@@ -21,7 +21,6 @@ use crate::host::Host;
 use crate::leftover::Leftover;
 use crate::locking::Named;
 use crate::rerun::Rerun;
-use crate::spill::{Ceiling, Spill};
 use crate::tracker::{DryRuns, StatementAccounts};
 use crate::writers::WriterRule;
 
@@ -51,8 +50,6 @@ pub struct Database {
     pub guards: Guards,
     pub leftover: Leftover,
     pub writer_rule: WriterRule,
-    pub spill: Spill,
-    ceiling: Option<Ceiling>,
     /// What `max_page_count` has been set to.
     pub page_limit: Option<u64>,
     hearing: Hearing,
@@ -111,8 +108,6 @@ impl Database {
             hears_every_read: false,
             guards: Guards::default(),
             leftover: Leftover::default(),
-            spill: Spill::default(),
-            ceiling: None,
             page_limit: None,
             hearing: Hearing::default(),
             mailbox: Mailbox::default(),

@@ -312,7 +312,6 @@ impl Contents for Database {
         // With no lock, the connection may be opening or closing.
         if self.machine.is_locked() {
             self.listen_again();
-            self.lift_ceiling_after_first_row();
         }
     }
 
@@ -332,7 +331,6 @@ impl Contents for Database {
         if std::mem::take(&mut self.needs_every_read) || self.is_unguarded && !pragmas.is_empty() {
             pragmas.push(CHECK_EVERY_READ);
         }
-        pragmas.append(&mut self.spill.take_pragmas(|| self.connection.has_reservation()));
         self.host.filter(|_| !pragmas.is_empty()).map(|host| (host, pragmas))
     }
 

@@ -62,7 +62,6 @@ impl Database {
             self.named = Named::by(statement);
         }
         self.backoff.hear(event, statement);
-        self.lift_ceiling_after_first_row();
         match event {
             Event::End => {
                 self.image = None;

@@ -7,7 +7,6 @@
 //!   megabyte of a blob.
 //! - A setter for a connection's `changes` and `total_changes` (`counters`). A statement that is run again must count once.
 //! - A file's `journal_mode` and the lock that SQLite takes it to have, from inside a call to that file (`pager`).
-//! - A setter for a file's `max_page_count`, from there too (`page_limit`).
 //! - Whether a connection has an update hook or a progress handler (`hooks`), or a pre-update hook (`preupdate`).
 //! - A getter for a connection's trace callback (`trace_hook`).
 //! - A way to interrupt one statement and not the cursors beside it (`interruption`).
@@ -19,7 +18,6 @@
 mod counters;
 mod hooks;
 mod interruption;
-mod page_limit;
 mod pager;
 mod preupdate;
 mod program;
@@ -61,7 +59,6 @@ pub struct Internals {
     preupdate_hook: preupdate::Place,
     trace_hook: Option<trace_hook::Place>,
     interruption: Option<interruption::Place>,
-    page_limit: Option<page_limit::Place>,
     is_certified: bool,
     /// The next copy in this process. The list takes no lock to read, so a fork can't leave one held.
     next: OnceLock<Box<Self>>,
@@ -108,11 +105,6 @@ impl Internals {
         self.interruption
     }
 
-    /// How to set a file's `max_page_count`, if that is known.
-    pub fn page_limit(&self) -> Option<page_limit::Place> {
-        self.page_limit
-    }
-
     /// How to read a statement, if this is a version whose instructions are understood.
     pub fn layout(&self) -> Option<&Layout> {
         self.layout.as_ref()
@@ -145,7 +137,6 @@ impl Internals {
             preupdate_hook: preupdate::Place::among(hooks),
             trace_hook: scratch.as_ref().and_then(trace_hook::Place::find),
             interruption: scratch.as_ref().and_then(interruption::Place::find),
-            page_limit: scratch.as_ref().filter(|_| layout.is_some()).and_then(page_limit::Place::find),
             layout,
             is_certified,
             next: OnceLock::new(),
