@@ -50,6 +50,8 @@ const HEADER: usize = 8;
 pub const IDLE_BUFFER: usize = 16 << 10;
 /// A connection that carries large frames keeps this much, rather than allocate for each.
 const BUSY_BUFFER: usize = 2 << 20;
+/// No longer frame is decoded out of its turn.
+const MOST_URGENT: usize = 64 << 10;
 
 /// Why a stream cannot be understood. The connection must be closed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -113,6 +115,8 @@ pub struct Decoder {
     end: usize,
     /// How many bytes are still to come of a frame that is being passed over.
     unwanted: usize,
+    /// How many bytes of whole frames [`Decoder::look_ahead`] has left in their places.
+    looked_at: usize,
     greeted: bool,
     version: Option<ProtocolVersion>,
     has_named_version: bool,
@@ -231,7 +235,33 @@ impl Decoder {
         }
         let message = postcard::from_bytes(body)?;
         self.start += HEADER + length;
+        self.looked_at = self.looked_at.saturating_sub(HEADER + length);
         Ok(Some(Frame { id, length: HEADER + length, message }))
+    }
+
+    /// How many bytes have arrived and not been taken.
+    pub fn backlog(&self) -> usize {
+        self.end - self.start
+    }
+
+    /// Looks at the first whole frame that it has not yet looked at, and takes it out of its turn if it is small and
+    /// `is_urgent`. `None` if there is none to look at. What is malformed is left for [`Decoder::frame`] to report.
+    pub fn look_ahead<T: DeserializeOwned>(
+        &mut self,
+        is_urgent: impl FnOnce(&T) -> bool,
+    ) -> Option<Option<Frame<T>>> {
+        self.version.filter(|_| !self.may_be_introduced)?;
+        let at = self.start + self.looked_at;
+        let (length, id, rest) = split_header(&self.buffer[at..self.end])?;
+        let (body, length) = (rest.get(..length)?, HEADER + length);
+        let message = (length <= MOST_URGENT).then(|| postcard::from_bytes(body).ok()).flatten();
+        let Some(message) = message.filter(is_urgent) else {
+            self.looked_at += length;
+            return Some(None);
+        };
+        self.buffer.copy_within(at + length..self.end, at);
+        self.end -= length;
+        Some(Some(Frame { id, length, message }))
     }
 
     fn greeting(&mut self) -> Result<bool, FrameError> {

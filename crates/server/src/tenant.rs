@@ -38,6 +38,8 @@ pub struct Tenant {
     thread: Option<Mutex<()>>,
     /// Those of its connections that can only read. They have time of their own, and half of its memory at most.
     pub readers: Option<Arc<Tenant>>,
+    /// The time in which its holders keep their locks, while its other requests wait.
+    pub claims: Option<Arc<Tenant>>,
 }
 
 /// One connection's use of its tenant's time on a reactor. The tenant's other connections there wait in line.
@@ -53,18 +55,20 @@ impl Tenant {
             throttle: None,
             thread: None,
             readers: None,
+            claims: None,
         }
     }
 
     /// One whose writers and readers are each made by `part`.
     fn with_readers(budget: Arc<Budget>, part: impl Fn(Arc<Budget>) -> Self) -> Arc<Self> {
         let readers = Some(part(Budget::new(budget.limit / 2, Some(budget.clone()))).into());
-        Arc::new(Self { readers, ..part(budget) })
+        let claims = Some(part(budget.clone())).filter(|it| it.throttle.is_some()).map(Arc::new);
+        Arc::new(Self { readers, claims, ..part(budget) })
     }
 
     /// Whether forgetting it would let it off anything. Requests can outlive their connections.
     fn is_in_use(self: &Arc<Self>) -> bool {
-        std::iter::once(self).chain(&self.readers).any(|it| {
+        std::iter::once(self).chain(&self.readers).chain(&self.claims).any(|it| {
             Arc::strong_count(it) > 1
                 || it.budget.used() > 0
                 || it.throttle.as_ref().is_some_and(|throttle| !throttle.is_paid())

@@ -1,5 +1,6 @@
 //! Sockets. The task that reads a request also carries it out, unless that needs I/O.
 
+mod claims;
 mod liveness;
 mod outbox;
 mod reactors;
@@ -274,6 +275,11 @@ impl Inbox<'_> {
     /// Waits for more bytes. None is lost if it is cancelled.
     async fn receive(&mut self) -> io::Result<()> {
         self.size_buffer()?;
+        self.fill().await
+    }
+
+    /// The same, into the buffer as it is.
+    async fn fill(&mut self) -> io::Result<()> {
         if self.unopened == 0 {
             self.unopened = self.read_socket().await?;
         }
@@ -281,15 +287,17 @@ impl Inbox<'_> {
             self.decoder.filled(std::mem::take(&mut self.unopened));
             return Ok(());
         };
-        let slice =
-            await_slice(&self.tenant, self.reactor, self.outbox, self.decoder.has_named_version()).await;
+        // Nobody can tell whether these bytes are a claim until they are opened.
+        let tenant = self.tenant.claims.as_ref().unwrap_or(&self.tenant);
+        let slice = await_slice(tenant, self.reactor, self.outbox, self.decoder.has_named_version()).await;
         // A handshake is dear, and after a stall most of those that wait have been given up.
         if self.decoder.version().is_none() && has_hung_up(&self.socket) {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         let opened = self.outbox.open(&ciphertext[..std::mem::take(&mut self.unopened)], &mut self.decoder);
+        opened?;
         slice.end().await;
-        opened
+        Ok(())
     }
 
     /// Reads at least one byte, and says how many.
@@ -341,7 +349,11 @@ impl Inbox<'_> {
     async fn take_turn(&mut self) -> io::Result<bool> {
         let (tenant, asked) = (self.tenant.clone(), Instant::now());
         let was_stranger = self.client_session.authorization.is_unauthenticated();
-        let slice = await_slice(&tenant, self.reactor, self.outbox, self.decoder.has_named_version()).await;
+        let slice = tokio::select! {
+            biased;
+            slice = await_slice(&tenant, self.reactor, self.outbox, self.decoder.has_named_version()) => slice,
+            error = self.let_claims_pass() => return Err(error),
+        };
         let (has_waited, mut handled) = (asked.elapsed() > TIME_SLICE, self.handle_one());
         let was_any = handled == Ok(true);
         // A stranger's token makes the requests behind it another tenant's.
@@ -406,7 +418,9 @@ fn no_room() -> io::Error {
 #[cfg(test)]
 mod tests {
     use pagefold_access::{Access, Grant, Keyring, Scope, SigningKey};
-    use pagefold_protocol::{Refusal, Request, Token};
+    use pagefold_format::{DatabaseId, Version};
+    use pagefold_protocol::transaction::{self, HeldLock};
+    use pagefold_protocol::{Handle, Refusal, Request, Token};
     use tokio::sync::watch;
 
     use super::*;
@@ -441,9 +455,17 @@ mod tests {
         }
 
         async fn receive(&mut self, id: u32) -> Response {
+            self.receive_if(|it| it == id).await.message
+        }
+
+        async fn next_answer(&mut self) -> frame::Frame<Response> {
+            self.receive_if(|id| id != frame::ONE_WAY).await
+        }
+
+        async fn receive_if(&mut self, is_wanted: impl Fn(u32) -> bool) -> frame::Frame<Response> {
             loop {
                 match self.2.frame().unwrap() {
-                    Some(frame) if frame.id == id => return frame.message,
+                    Some(frame) if is_wanted(frame.id) => return frame,
                     Some(_) => continue,
                     None => self.write(&[]).await,
                 }
@@ -473,9 +495,9 @@ mod tests {
     #[tokio::test]
     async fn short_requests_do_not_each_wait_behind_their_tenants_long_ones() {
         let (mut client, tenant, _trust) = connect_as_tenant().await;
-        let probes = frame::encode(frame::ONE_WAY, &<Request>::Probe(None)).unwrap().repeat(1000);
-        client.write(&probes).await;
-        client.send(2, Request::Probe(None)).await;
+        let short = || <Request>::Pin(DatabaseId(1), Handle(1), Version(0));
+        client.write(&frame::encode(frame::ONE_WAY, &short()).unwrap().repeat(1000)).await;
+        client.send(2, short()).await;
         let long_requests = async {
             for _ in 0..500 {
                 let _slice = tenant.slice(0).await;
@@ -485,14 +507,26 @@ mod tests {
         tokio::select! {
             biased;
             () = long_requests => panic!("each has had a turn of its own"),
-            answer = client.receive(2) => drop(answer.unwrap()),
+            answer = client.receive(2) => drop(answer.unwrap_err()),
         }
+    }
+
+    #[tokio::test]
+    async fn a_claim_passes_the_requests_that_are_held_back_on_its_connection() {
+        let (mut client, tenant, _trust) = connect_as_tenant().await;
+        tenant.throttle.as_ref().unwrap().charge(Duration::from_secs(1000));
+        let step = |step| Request::Transaction(DatabaseId(1), Handle(1), step);
+        client.send(2, step(transaction::Request::FreePages(Version(0)))).await;
+        client.send(frame::ONE_WAY, Request::Authenticate(Token("x".repeat(1 << 20)))).await;
+        client.send(3, step(transaction::Request::Reclaim(HeldLock::PREDICATE))).await;
+        let first = timeout(Duration::from_secs(60), client.next_answer()).await.expect("it has waited");
+        assert_eq!(first.id, 3);
     }
 
     #[tokio::test]
     async fn a_request_that_waits_to_be_decrypted_when_its_grant_ends_is_answered() {
         let (mut client, tenant, trust) = connect_as_tenant().await;
-        tenant.throttle.as_ref().unwrap().charge(Duration::from_secs(1000));
+        tenant.claims.as_ref().unwrap().throttle.as_ref().unwrap().charge(Duration::from_secs(1000));
         client.send(2, Request::Probe(None)).await;
         // A sign of life shows that the connection waits for its tenant's time.
         client.receive(frame::ONE_WAY).await.unwrap();

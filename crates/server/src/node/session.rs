@@ -23,7 +23,7 @@ use crate::owner::{Owner, Parting};
 use crate::owner_table::OwnerEntry;
 use crate::refusal;
 use crate::reply::{Peer, Reply};
-use crate::request::{CommitStep, Notice, Owed, Profile, Sought, Step, WAITING_BYTES, Wait};
+use crate::request::{CommitStep, Notice, Owed, Profile, Sought, Step, Turn, WAITING_BYTES, Wait};
 use crate::sight::Sight;
 use crate::throttle::{give_way, measure};
 
@@ -52,6 +52,8 @@ pub struct ClientSession {
     owner_entries: Arc<Mutex<OwnerEntries>>,
     compared: Arc<Compared>,
     uncompared: Uncompared,
+    /// Whether the request in hand has passed others that are held back.
+    is_out_of_turn: bool,
     /// When the owners are next to hear that a long request is still coming.
     next_progress: Instant,
 }
@@ -74,6 +76,7 @@ impl ClientSession {
             owner_entries: Arc::default(),
             compared: Arc::default(),
             uncompared: Uncompared::default(),
+            is_out_of_turn: false,
             next_progress: Instant::now(),
         }
     }
@@ -115,6 +118,27 @@ impl ClientSession {
         }
     }
 
+    /// Whether a request is one of those by which a holder finds its owner and keeps its lock.
+    pub fn is_claim(&mut self, request: &Request) -> bool {
+        use transaction::Request::{ConfirmReservation, PredicateLock, Reclaim, ReclaimLock, Renew};
+        match request {
+            Request::Cluster(Cluster::Route { .. }) | Request::Compare(..) | Request::Probe(_) => true,
+            Request::Transaction(_, _, Reclaim(_) | ReclaimLock(_) | Renew | ConfirmReservation) => true,
+            Request::Transaction(database, handle, PredicateLock(_)) => {
+                let caller = Caller { peer: self.id, handle: *handle };
+                self.owner_entry(*database).is_some_and(|entry| entry.owner.has_invited(caller))
+            }
+            _ => false,
+        }
+    }
+
+    /// Carries out such a request ahead of its turn.
+    pub fn handle_claim(&mut self, frame: Frame<Request>, version: ProtocolVersion) {
+        self.is_out_of_turn = true;
+        self.handle(frame, version);
+        self.is_out_of_turn = false;
+    }
+
     fn take_step(
         &mut self,
         database: DatabaseId,
@@ -148,7 +172,11 @@ impl ClientSession {
             self.admission_queue.withdraw(|waiting| waiting == caller);
         }
         if profile.is_timed {
-            reply.throttle = self.authorization.tenant.throttle.clone();
+            // Only a lock's description can take long, and what has passed one throttle must count in the other.
+            let is_described = self.is_out_of_turn && matches!(step, Step::Turn(Turn::PredicateLock(_)));
+            let tenant = &self.authorization.tenant;
+            reply.throttle =
+                tenant.claims.as_ref().filter(|_| is_described).unwrap_or(tenant).throttle.clone();
         }
         let (owner, share, mut limits) =
             (entry.owner.clone(), entry.share.clone(), self.authorization.limits);

@@ -254,6 +254,11 @@ impl Owner {
         Ok(Some(LockName { generation, version }))
     }
 
+    /// Whether a caller has been asked to describe its predicate lock.
+    pub fn has_invited(&self, caller: Caller) -> bool {
+        self.state.lock().lock_recovery.invited.contains_key(&caller)
+    }
+
     /// Tells a holder whether it has its reservation, after giving it back if that is due.
     pub(super) fn reclaim_lock(
         self: &Arc<Self>,
@@ -280,8 +285,10 @@ impl Owner {
             return Ok(Answer::NotSaved(self.history.epoch()));
         }
         let may_be_displaced = is_held && unconfirmed.is_some() && lock_recovery.is_in_grace(now());
-        if has_returned {
+        if is_held {
             holder_throttles.note(caller, throttle);
+        }
+        if has_returned {
             self.proceed(state);
             tracing::info!(database = %self.ownership.listing.name, "a writer has reclaimed its lock");
         }
