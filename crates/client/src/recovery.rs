@@ -64,6 +64,17 @@ impl Admin {
         Ok(Partial { found, down })
     }
 
+    /// A number that is higher for each later drop of one name, if the cluster has one for this drop.
+    pub fn order_of(
+        &self,
+        DroppedDatabase { listing, at, .. }: &DroppedDatabase,
+    ) -> Result<Option<u64>, Error> {
+        Ok(match self.ask(Cluster::Dropped(Dropped::Order { database: listing.id, at: *at }))? {
+            Answer::Order(order) => order,
+            _ => None,
+        })
+    }
+
     /// Gives a dropped database its name back. It undoes the drop that was listed, and no later one.
     pub fn undrop(&self, DroppedDatabase { listing, at, .. }: &DroppedDatabase) -> Result<(), Error> {
         self.ask(Cluster::Dropped(Dropped::Undo { database: listing.id, at: Some(*at) }))?;

@@ -71,6 +71,14 @@ pub enum Cluster {
     DigestActionLog,
 }
 
+impl Cluster {
+    /// Whether it may change a name, and so is sent as a [`Request::Counted`](crate::Request::Counted).
+    pub fn needs_count(&self) -> bool {
+        use recovery::Dropped::{Forget, Purge, Undo};
+        matches!(self, Self::Open { create: true, .. } | Self::Dropped(Undo { .. } | Purge(_) | Forget(_)))
+    }
+}
+
 /// What only a database's owner can do. Each is safe to repeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Manage {
@@ -134,6 +142,20 @@ pub enum Manage {
     Validation,
     /// Reads its whole history, and checks the indexes, which no digest covers.
     VerifyIndexes,
+}
+
+impl Manage {
+    /// Whether it changes a name or a database, and so is sent as a [`Request::Counted`](crate::Request::Counted).
+    pub fn needs_count(&self) -> bool {
+        use Manage::*;
+        match self {
+            Drop | Discard | Fork { .. } | Retain(_) | Set(_) | Hold(Some(_)) => true,
+            // The server does these unasked too.
+            Collect(_) | Move(_) | Lend | RenewLoan { .. } => false,
+            Info | Log { .. } | Differences { .. } | Verify(_) | VerifyIndexes | Inquire(_) => false,
+            Activity | Settings | Validation | Hold(None) => false,
+        }
+    }
 }
 
 /// What those requests return.

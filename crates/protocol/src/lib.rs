@@ -21,7 +21,7 @@ mod version;
 pub mod version_4;
 
 pub use at::At;
-pub use message::{Answer, Handle, Refusal, Request, Response, Token};
+pub use message::{Answer, Change, Handle, Refusal, Request, Response, Token};
 pub use name::{BadName, Name};
 pub use settings::{BadSetting, DatabaseSettings, Ids, Setting, Validation};
 pub use version::ProtocolVersion;

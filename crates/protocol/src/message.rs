@@ -36,6 +36,36 @@ pub enum Request<T = transaction::Request> {
     Noted(DatabaseId, Handle, Label, T),
     /// To a database's owner, before a link's first step there: does its history have these commits?
     Compare(DatabaseId, #[serde(deserialize_with = "crate::bounded::list")] Vec<transaction::Snapshot>),
+    /// A change, with the count of the name that it is to, or nothing at first. It is carried out only while the name has that
+    /// count, and raises it. Otherwise it gets [`Refusal::Recount`]. So a server that reads it late does nothing.
+    Counted(Option<u64>, Change),
+}
+
+/// A request that may change a name or a database, and is no part of a transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// As [`Request::Manage`].
+    Manage(DatabaseId, admin::Manage),
+    /// As [`Request::Cluster`].
+    Cluster(admin::Cluster),
+}
+
+impl Change {
+    /// The request that carries it. It has no count if it can change nothing.
+    pub fn request<T>(&self, count: Option<u64>) -> Request<T> {
+        let needs_count = match self {
+            Self::Manage(_, request) => request.needs_count(),
+            Self::Cluster(request) => request.needs_count(),
+        };
+        if needs_count { Request::Counted(count, self.clone()) } else { self.uncounted() }
+    }
+
+    pub(crate) fn uncounted<T>(&self) -> Request<T> {
+        match self.clone() {
+            Self::Manage(database, request) => Request::Manage(database, request),
+            Self::Cluster(request) => Request::Cluster(request),
+        }
+    }
 }
 
 /// A client's proof of what it may do.
@@ -119,4 +149,7 @@ pub enum Refusal {
     /// Wait as for other writers. This is no outage: the tenant's other requests have its share of the server's memory.
     #[error("the server has no room for more of this tenant's requests")]
     NoRoom,
+    /// Send a [`Request::Counted`] again with this count.
+    #[error("others keep changing the database or its name")]
+    Recount(u64),
 }

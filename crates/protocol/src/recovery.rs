@@ -39,10 +39,17 @@ pub enum Dropped {
     Purge(DatabaseId),
     /// Drops a database for good that was lost, and frees its name.
     Forget(Name),
+    /// Asks where a drop stands among those of its name.
+    Order {
+        /// Which database.
+        database: DatabaseId,
+        /// The date of its drop.
+        at: Timestamp,
+    },
 }
 
-/// Reads a field at the very end of a frame, where an earlier release's message has ended already.
-fn if_sent<'de, D: Deserializer<'de>>(rest: D) -> Result<Option<Timestamp>, D::Error> {
+/// Reads a field at the very end of a frame or a record, where an earlier release's has ended already.
+pub fn if_sent<'de, D: Deserializer<'de>, T: Deserialize<'de>>(rest: D) -> Result<Option<T>, D::Error> {
     Ok(Option::deserialize(rest).unwrap_or(None))
 }
 
@@ -167,6 +174,8 @@ pub enum Answer {
         /// The server's clock, but no later than the other machines'.
         agreed: Timestamp,
     },
+    /// For `Order`: a number that is higher for each later drop. One that version 4 or a recovery made has none.
+    Order(Option<u64>),
 }
 
 /// What a database's group says of it.

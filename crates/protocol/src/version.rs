@@ -7,7 +7,7 @@ use std::borrow::Borrow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::admin::{Cluster, Manage};
+use crate::admin::{self, Cluster, Manage};
 use crate::{Answer, Refusal, Request, Setting, recovery, transaction, version_4};
 
 /// A version of the protocol. Each release that adds a message or a stored record has a new one.
@@ -45,13 +45,14 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
             Self::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) | Self::Compare(..) => V5,
+            Self::Counted(..) | Self::Cluster(Cluster::Dropped(recovery::Dropped::Order { .. })) => V5,
             _ => V4,
         }
     }
 
     /// The oldest version whose servers can be asked this, be it in their own way.
     pub fn oldest_server(&self) -> ProtocolVersion {
-        version_4::write_request(self).map_or_else(|| self.since(), |_| V4)
+        version_4::write_request(self).map_or_else(|| self.since(), |older| older.since())
     }
 }
 
@@ -76,6 +77,7 @@ impl Answer {
     pub fn since(&self) -> ProtocolVersion {
         match self {
             Self::Identity(_) | Self::Compared(_) => V5,
+            Self::Admin(admin::Answer::Recovery(recovery::Answer::Order(_))) => V5,
             _ => V4,
         }
     }
@@ -85,7 +87,7 @@ impl Refusal {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
         match self {
-            Self::NoRoom => V5,
+            Self::NoRoom | Self::Recount(_) => V5,
             _ => V4,
         }
     }

@@ -6,7 +6,7 @@
 use std::borrow::Borrow;
 use std::time::Duration;
 
-use pagefold_format::Version;
+use pagefold_format::{DatabaseId, Version};
 
 use crate::admin::Cluster;
 use crate::transaction::{self, HeldLock, LockName};
@@ -32,6 +32,12 @@ pub fn write_request<T: Borrow<transaction::Request>>(request: &Request<T>) -> O
             )),
             _ => None,
         },
+        Request::Counted(_, change) => Some(change.uncounted()),
+        // It knows no order, and an empty list says as much.
+        Request::Cluster(Cluster::Dropped(recovery::Dropped::Order { .. })) => {
+            let after = Some(DatabaseId(u64::MAX));
+            Some(Request::Cluster(Cluster::Dropped(recovery::Dropped::List { after })))
+        }
         Request::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) => {
             let (name, content) = (LOST_STORE.into(), Default::default());
             Some(Request::Cluster(Cluster::Recovery(recovery::Request::Mend {

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::budget::Budget;
+use crate::counts::Counting;
 use crate::limits::Limits;
 use crate::tenant::{Tenant, Tenants};
 
@@ -57,6 +58,7 @@ pub struct Requester {
     pub grant: Arc<Grant>,
     pub tenant: Arc<Tenant>,
     pub limits: Limits,
+    pub counting: Counting,
 }
 
 impl Authorization {
@@ -164,7 +166,8 @@ impl Authorization {
 
     /// As of the last call of [`Authorization::grant`].
     pub fn requester(&self) -> Result<Requester, Refusal> {
-        Ok(Requester { grant: self.grant.clone()?, tenant: self.tenant.clone(), limits: self.limits })
+        let (grant, tenant) = (self.grant.clone()?, self.tenant.clone());
+        Ok(Requester { grant, tenant, limits: self.limits, counting: Counting::Uncounted })
     }
 
     fn verify(&mut self) {

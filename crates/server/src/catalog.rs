@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::authorization::Requester;
+use crate::counts::Count;
 use crate::groups::{Group, Groups};
 use crate::keys::{Key, Swap};
 use crate::limits::too_many;
@@ -33,7 +34,7 @@ const OWNED_NAMES_LAST: Duration = Duration::from_secs(10);
 
 /// How many databases a scope has. It changes in one write with each name that the scope's tokens add, so no race
 /// between servers can pass the limit. Drops leave it too high, which a count mends before anyone is refused.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub struct Tally {
     databases: u64,
     /// Rises with each change, so that none goes unnoticed.
@@ -45,8 +46,16 @@ pub fn key<'a>(first: &'a Group, name: &str) -> Key<'a, Listing> {
     Key::new(&first.records, format!("name/{name}"))
 }
 
+/// What is noted when a drop frees its name. Version 4 notes nothing, and reads nothing.
+#[derive(Serialize, Deserialize)]
+pub struct Freed {
+    /// The name's count then, if the database had the name.
+    #[serde(deserialize_with = "pagefold_protocol::recovery::if_sent")]
+    count: Option<u64>,
+}
+
 /// Says that the drop at `at` has freed its name.
-fn unnamed(first: &Group, id: DatabaseId, at: Timestamp) -> Key<'_, ()> {
+fn unnamed(first: &Group, id: DatabaseId, at: Timestamp) -> Key<'_, Freed> {
     Key::new(&first.records, format!("unnamed/{id}/{at}"))
 }
 
@@ -146,10 +155,17 @@ impl Catalog {
         let key = key(&first, listing.name.as_str());
         let done = unnamed(&first, listing.id, at);
         match key.get().await?.filter(|named| named.id == listing.id) {
-            Some(named) => _ = done.create_and_remove(&(), &key, &named).await?,
-            None => done.set(Some(&())).await?,
+            Some(named) => {
+                let count = Some(Count::of(&self.groups, &listing.name).await?.value());
+                done.create_and_remove(&Freed { count }, &key, &named).await.map(drop)
+            }
+            None => done.swap(None, Some(&Freed { count: None })).await.map(drop),
         }
-        Ok(())
+    }
+
+    /// Where a drop stands among those of its name. The next database to get the name raises the count, so no two are level.
+    pub async fn order_of_drop(&self, id: DatabaseId, at: Timestamp) -> Result<Option<u64>, Refusal> {
+        Ok(unnamed(&self.groups.first(), id, at).get().await?.and_then(|freed| freed.count))
     }
 
     /// Frees a name if it still stands for this id.
@@ -180,7 +196,7 @@ impl Catalog {
         limit: u64,
         listing: &Listing,
         creator: &Requester,
-        once: Option<Swap>,
+        guards: Vec<Swap>,
     ) -> Result<Result<bool, Refusal>, Refusal> {
         let (first, scope) = (self.groups.first(), &creator.grant.databases);
         let name_key = key(&first, listing.name.as_str());
@@ -197,13 +213,14 @@ impl Catalog {
             }
             // One name needs no tally.
             if scope.prefix() == scope.0 {
-                return name_key.create_with(listing, once).await.map(Ok);
+                return name_key.create_with(listing, guards).await.map(Ok);
             }
             let new =
                 Tally { databases: databases + 1, serial: old.as_ref().map_or(0, |old| old.serial + 1) };
-            let others = once.clone().into_iter().chain([tally_key.change(old.as_ref(), Some(&new))]);
+            let others = guards.iter().cloned().chain([tally_key.change(old.as_ref(), Some(&new))]);
             let is_added = name_key.create_with(listing, others).await?;
-            if is_added || name_key.get().await?.is_some() {
+            // If the tally has not moved, it was the name or a guard that failed.
+            if is_added || name_key.get().await?.is_some() || tally_key.get().await? == old {
                 return Ok(Ok(is_added));
             }
         }

@@ -9,6 +9,7 @@ use pagefold_protocol::{Name, Refusal};
 
 use crate::authorization::Requester;
 use crate::catalog::key;
+use crate::counts::Mandate;
 use crate::groups::Group;
 use crate::keys::Swap;
 use crate::node::Node;
@@ -57,18 +58,34 @@ impl Node {
 
     /// Creates an empty database, unless another has just taken the name, and returns whichever has it.
     pub async fn create(&self, name: &Name, creator: &Requester) -> Result<DatabaseId, Refusal> {
+        let mandate = Mandate::take(&self.groups, creator.counting, name).await?;
+        match mandate.spend_if_refused(self.create_with(&mandate, name, creator)).await {
+            // Hundreds may be opening the name, and one of them has most likely made it.
+            Err(refusal @ Refusal::Recount(_)) => self.look_up(name).await?.ok_or(refusal),
+            outcome => outcome,
+        }
+    }
+
+    async fn create_with(
+        &self,
+        mandate: &Mandate,
+        name: &Name,
+        creator: &Requester,
+    ) -> Result<DatabaseId, Refusal> {
         self.groups.refresh().await?;
         let mut group = self.catalog.group_for(name);
         if group.check_number().await.is_err() {
             group = self.groups.first();
         }
         let id = group.database_id(fastrand::u64(..));
-        let registered = self.register(&self.reserve(name, &group, id).await?, creator, None).await?;
+        let registered =
+            self.register(&self.reserve(name, &group, id).await?, creator, mandate, None).await?;
         if registered == Ok(true) {
             return Ok(id);
         }
         OwnershipRecord::key(&group, id).set(None).await?;
         registered?;
+        mandate.spend().await?;
         self.look_up_used(name).await
     }
 
@@ -108,20 +125,22 @@ impl Node {
     /// Gives a reserved id its name, and says whether the name was free. After the inner error the id certainly
     /// has no name, and after the outer one it may.
     ///
-    /// A name is free again after a drop, however long ago the request began. One that must not undo that drop gives
-    /// `once`, a swap in the first group that is made with the name, and that fails if another server has made it.
+    /// A name is free again after a drop, however long ago the request began. So it is given out only while `mandate`
+    /// lasts. Version 4 moves no count, and goes by `once`: a swap that is made with the name, and fails if it has been made.
     pub async fn register(
         &self,
         listing: &Listing,
         creator: &Requester,
+        mandate: &Mandate,
         once: Option<Swap>,
     ) -> Result<Result<bool, Refusal>, Refusal> {
+        let guards = Vec::from_iter(mandate.as_swap().into_iter().chain(once));
         let first = self.groups.first();
         let key = key(&first, listing.name.as_str());
         let is_added = match creator.limits.databases {
             _ if self.is_used(&listing.name).await? => Ok(false),
-            Some(limit) => self.catalog.add_within(limit, listing, creator, once).await?,
-            None => Ok(key.create_with(listing, once).await?),
+            Some(limit) => self.catalog.add_within(limit, listing, creator, guards).await?,
+            None => Ok(key.create_with(listing, guards).await?),
         };
         let named = if is_added == Ok(true) { Some(listing.clone()) } else { key.get().await? };
         let Some(named) = named else { return Ok(is_added) };

@@ -11,10 +11,11 @@ use std::sync::Arc;
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Dropped, Error, Presence};
-use pagefold_protocol::Refusal;
 use pagefold_protocol::recovery::{self, Answer, State};
+use pagefold_protocol::{Name, Refusal};
 
 use crate::authorization::{Requester, allow};
+use crate::counts::Mandate;
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::node::Node;
@@ -50,7 +51,15 @@ impl Node {
             let ownership = OwnershipRecord::key(&group, database).get().await?.ok_or(Refusal::NoDatabase)?;
             allow(grant, &ownership.listing.name, Access::Admin).map(|()| (group, ownership))
         };
+        let take_mandate = async |name: &Name| Mandate::take(&self.groups, requester.counting, name).await;
         match request {
+            recovery::Dropped::Order { database, at } => {
+                let (_, ownership) = find(database).await?;
+                if let OwnershipState::Discarding(dropped) = ownership.state {
+                    self.catalog.free_name_once(&ownership.listing, dropped.at).await?;
+                }
+                return self.catalog.order_of_drop(database, at).await.map(Answer::Order);
+            }
             recovery::Dropped::List { after } => return self.list_dropped(grant, after).await,
             recovery::Dropped::Settle(database) => {
                 let (group, ownership) = find(database).await?;
@@ -75,20 +84,25 @@ impl Node {
                         ownership.listing.name
                     )));
                 }
-                let undo = self.undrop(requester, &group, &ownership);
+                let mandate = take_mandate(&ownership.listing.name).await?;
+                let undo = mandate.spend_if_refused(self.undrop(requester, &mandate, &group, &ownership));
                 self.actions
                     .record(grant, &ownership.listing.name, "undrop", format!("id {database}"), undo)
                     .await?;
             }
             recovery::Dropped::Purge(database) => {
                 let (group, ownership) = find(database).await?;
+                // The record was read first, so what is purged is a drop from before the mandate ended.
+                take_mandate(&ownership.listing.name).await?.spend().await?;
                 let (detail, purge) = (format!("id {database}, for good"), self.purge(&group, &ownership));
                 self.actions.record(grant, &ownership.listing.name, "drop", detail, purge).await?;
             }
             recovery::Dropped::Forget(name) => {
                 allow(grant, &name, Access::Admin)?;
+                let lost = self.catalog.listed(&name).await?;
+                take_mandate(&name).await?.spend().await?;
                 let forget = async {
-                    let lost = self.catalog.listed(&name).await?.ok_or(Refusal::NoDatabase)?;
+                    let lost = lost.ok_or(Refusal::NoDatabase)?;
                     if OwnershipRecord::of(&self.groups, lost).await?.is_none() {
                         self.archive.drop_lost(lost).await.map_err(refusal::of)?;
                         announce(self.archive.pack_store()).await?;
@@ -139,6 +153,7 @@ impl Node {
     async fn undrop(
         &self,
         requester: &Requester,
+        mandate: &Mandate,
         group: &Group,
         found: &OwnershipRecord,
     ) -> Result<(), Refusal> {
@@ -155,6 +170,7 @@ impl Node {
             OwnershipState::Vacant { .. } | OwnershipState::Held { .. } => return Ok(()),
             _ => return Err(Refusal::Invalid(format!("it is too late to bring {name} back"))),
         }
+        // For requests and servers of version 4, which have no mandates, each database has a count of its undrops.
         // The order of the reads matters. An undrop before the count is read shows in the name, or else in the ownership
         // record. One after that raises the count, so that this one's write fails.
         let first = self.groups.first();
@@ -164,7 +180,7 @@ impl Node {
         // This also frees the name from another database that is being dropped.
         if self.look_up(name).await? != Some(id)
             && OwnershipRecord::key(group, id).get().await?.as_ref() == Some(&ownership)
-            && !self.register(&ownership.listing, requester, Some(once)).await??
+            && !self.register(&ownership.listing, requester, mandate, Some(once)).await??
             && undrops.get().await? == count
         {
             self.catalog.check_room_to_replace(requester).await?;

@@ -11,6 +11,7 @@ mod caller;
 mod catalog;
 mod chores;
 mod counters;
+mod counts;
 mod creation;
 mod dropped;
 mod groups;

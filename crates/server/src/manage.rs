@@ -16,6 +16,7 @@ use pagefold_store::{PackError, PackStore};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::authorization::{Requester, allow, denied};
+use crate::counts::Mandate;
 use crate::groups::Group;
 use crate::inquiry::{self, entry};
 use crate::keys::Key;
@@ -119,9 +120,24 @@ impl Node {
         request: Manage,
     ) -> Result<Answer, Refusal> {
         owner.lease().check()?;
-        let (name, action) =
-            (&owner.ownership().listing.name, action_of(&request, &requester.grant, owner.history()));
-        let work = Box::pin(self.carry_out(requester, owner, request));
+        let (name, counting) = (&owner.ownership().listing.name, requester.counting);
+        let (mandate, _changing) = match &request {
+            Manage::Fork { name: new, .. } if requester.grant.databases.covers(new.as_str()) => {
+                (Some(Mandate::take_from(name, &self.groups, counting, new).await?), None)
+            }
+            // It must not move another scope's count, and will be denied.
+            Manage::Fork { .. } => (None, None),
+            change if change.needs_count() => {
+                let changing = owner.changing.lock().await;
+                Mandate::take(&self.groups, counting, name).await?.spend().await?;
+                // From here on only this owner's epoch lets the change through. A hold may wait long for the pack store,
+                // and needs no order, since it only ever grows.
+                (None, (!matches!(change, Manage::Hold(_))).then_some(changing))
+            }
+            _ => (None, None),
+        };
+        let action = action_of(&request, &requester.grant, owner.history());
+        let work = Box::pin(self.carry_out(requester, owner, request, mandate));
         match action {
             Some((verb, detail)) => self.actions.record(&requester.grant, name, verb, detail, work).await,
             None => work.await,
@@ -133,6 +149,7 @@ impl Node {
         requester: &Requester,
         owner: &Arc<Owner>,
         request: Manage,
+        mandate: Option<Mandate>,
     ) -> Result<Answer, Refusal> {
         let (history, listing) = (owner.history(), &owner.ownership().listing);
         let sight = Sight::of(history, &requester.grant.databases);
@@ -177,7 +194,8 @@ impl Node {
             }
             Manage::Fork { name, at, nonce } => {
                 allow(&requester.grant, &name, Access::Admin)?;
-                self.fork(requester, owner, &name, at, nonce).await?;
+                let mandate = mandate.expect("a fork within the scope has a mandate");
+                mandate.spend_if_refused(self.fork(requester, &mandate, owner, &name, at, nonce)).await?;
                 Answer::Done
             }
             Manage::Differences { from, to } => {
@@ -226,6 +244,7 @@ impl Node {
     async fn fork(
         &self,
         requester: &Requester,
+        mandate: &Mandate,
         parent: &Owner,
         name: &Name,
         at: At,
@@ -258,7 +277,7 @@ impl Node {
         let listing = self.reserve(name, &group, child).await?;
         let forked = parent.history().fork(version, child).await;
         let registered = match forked {
-            Ok(_) => self.register(&listing, requester, Some(done.change(None, Some(&())))).await?,
+            Ok(_) => self.register(&listing, requester, mandate, Some(done.change(None, Some(&())))).await?,
             Err(error) => Err(refusal::of(error)),
         };
         if registered != Ok(true) {

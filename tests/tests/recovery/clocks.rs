@@ -349,11 +349,30 @@ fn a_drop_that_is_dated_ahead_is_not_taken_for_the_last_of_its_name() {
 
     machine.clock.set_ahead_by(0);
     let last = create_and_drop();
-    assert!(complaint(pagefold, &["undrop", "shop"]).contains("--id"));
     assert!(complaint(pagefold, &["drop", "shop", "--forever", "--yes"]).contains("--id"));
     assert_eq!(names(pagefold, &["--dropped"]).len(), 3);
-    pagefold.command(&["undrop", "shop", "--id", &last]);
+    pagefold.command(&["undrop", "shop"]);
     assert_eq!(id_of(pagefold, "shop"), last);
+    pagefold.command(&["drop", "shop"]);
+
+    // Drops that a recovery has brought have only their dates.
+    let new = serve_on(&packs_of(pagefold));
+    recover(&new, &[]);
+    assert!(complaint(&new, &["undrop", "shop"]).contains("--id"));
+}
+
+#[test]
+fn undrop_takes_the_last_drop_though_an_earlier_one_has_a_later_date_that_has_come() {
+    let machine = Machine::ahead_by(0);
+    let pagefold = &machine.server;
+    for (table, ahead) in [("first", 0), ("second", -3600)] {
+        machine.clock.set_ahead_by(ahead);
+        pagefold.open("shop").run(&format!("CREATE TABLE {table}(x)"));
+        pagefold.command(&["drop", "shop"]);
+    }
+    machine.clock.set_ahead_by(0);
+    pagefold.command(&["undrop", "shop"]);
+    pagefold.open("shop").run("SELECT * FROM second");
 }
 
 #[test]

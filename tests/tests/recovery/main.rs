@@ -10,6 +10,7 @@ mod drops;
 mod groups;
 mod histories;
 mod kept_stores;
+mod late;
 mod mixed;
 mod mounts;
 mod neighbours;

@@ -43,8 +43,8 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
     output::print(format!("Brought back {name}."))
 }
 
-/// The dropped database with this name and id, or else the only one of that name. Only dates tell the order of
-/// several, and a wrong clock must not choose what is destroyed.
+/// The dropped database with this name and id, or else the only one of that name. What is destroyed is never
+/// chosen among several.
 pub fn find_dropped(admin: &Admin, name: &Name, id: Option<DatabaseId>) -> Result<Listing> {
     let all = admin.list_dropped()?.whole()?;
     let is_plain = id.is_some() || all.iter().filter(|it| it.listing.name == *name).count() <= 1;
@@ -63,8 +63,17 @@ fn choose(
     let last = all.iter().max_by_key(|it| it.at).with_context(|| {
         format!("no such {name} can be brought back; `pagefold list --dropped` shows those that can")
     })?;
+    if all.len() == 1 {
+        return Ok(last.clone());
+    }
+    let orders: Option<Vec<_>> = all.iter().map(|it| admin.order_of(it)).collect::<Result<_, _>>()?;
+    // Only a drop that an earlier release or a recovery made is judged by its date.
+    if let Some((_, last)) = orders.into_iter().flatten().zip(&all).max_by_key(|(order, it)| (*order, it.at))
+    {
+        return Ok(last.clone());
+    }
     ensure!(
-        all.len() == 1 || has_come(admin, last.at),
+        has_come(admin, last.at),
         "a drop of {name} is dated in the future, so it is not clear which was the last; choose one with --id, \
          from `pagefold list --dropped`"
     );

@@ -173,7 +173,7 @@ impl TransactionContext<'_> {
                         self.session.epoch = epoch;
                         retry(&mut retries, "the commit was interrupted")
                     }
-                    Outcome::Answered(_) => {
+                    Outcome::Answered(_) | Outcome::Again(Retry::Recount(_)) => {
                         return Err(Error::Unknown(Error::unexpected_answer().to_string()));
                     }
                     // A holder goes on for as long as in an outage, and then for as long as any other writer.

@@ -10,7 +10,7 @@ use foldhash::quality::FixedState;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::identity::Introduction;
-use pagefold_protocol::{Answer, Handle, Name, Refusal, Request, Response, recovery};
+use pagefold_protocol::{Answer, Change, Handle, Name, Refusal, Request, Response, recovery};
 
 use super::acquaintance::{Acquaintance, Admission};
 use super::call::{Call, Progress};
@@ -98,9 +98,16 @@ impl Network {
         mut first: Option<String>,
         request: Cluster,
     ) -> Result<Result<admin::Answer, Refusal>, Error> {
-        let (request, mut deadline) = (Request::Cluster(request), self.deadline());
+        let (change, mut count, mut deadline) = (Change::Cluster(request), None, self.deadline());
         loop {
-            match self.ask_at(&first.take().unwrap_or_else(|| self.any_server()), &request, &mut deadline) {
+            let server = first.take().unwrap_or_else(|| self.any_server());
+            match self.ask_at(&server, &change.request(count), &mut deadline) {
+                Ok(Err(refusal @ Refusal::Recount(due))) => {
+                    first = Some(server);
+                    if count.replace(due).is_some() {
+                        deadline.retry(&refusal.to_string())?;
+                    }
+                }
                 Ok(Ok(Answer::Admin(answer))) => return Ok(Ok(answer)),
                 Ok(Ok(_)) => return Err(Error::unexpected_answer()),
                 Ok(Err(refusal)) => return Ok(Err(refusal)),

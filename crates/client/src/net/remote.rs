@@ -9,7 +9,9 @@ use pagefold_format::{DatabaseId, Label, Version};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::identity::Comparison;
 use pagefold_protocol::transaction::{HeldLock, SURELY_HELD};
-use pagefold_protocol::{Answer, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction};
+use pagefold_protocol::{
+    Answer, Change, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction,
+};
 
 use super::background;
 use super::call::{Call, Progress};
@@ -47,6 +49,8 @@ pub enum Retry {
     Overloaded,
     /// The owner is moving, is unwell, or lacks one of its stores. This says which, in words.
     Outage(String),
+    /// A change must give this count of its name.
+    Recount(u64),
 }
 
 impl Retry {
@@ -54,7 +58,7 @@ impl Retry {
     pub fn wait(self, deadline: &mut Deadline) -> Result<(), Error> {
         match self {
             Self::Overloaded => Err(self.busy()),
-            Self::NoRoom | Self::Outage(_) => deadline.retry(&self.words()),
+            Self::NoRoom | Self::Outage(_) | Self::Recount(_) => deadline.retry(&self.words()),
         }
     }
 
@@ -68,6 +72,7 @@ impl Retry {
             Self::NoRoom => Refusal::NoRoom.to_string(),
             Self::Overloaded => Refusal::Overloaded.to_string(),
             Self::Outage(words) => words,
+            Self::Recount(due) => Refusal::Recount(due).to_string(),
         }
     }
 }
@@ -258,8 +263,14 @@ impl Remote {
 
     /// Has the owner look after the database, with one deadline for finding it and one for the work.
     pub fn manage(&mut self, request: Manage, finding: &mut Deadline, mut work: Deadline) -> Outcome<Answer> {
-        let call = self.send_any(&Request::Manage(self.route.id, request), finding);
-        self.finish(call, &mut work)
+        let (change, mut count) = (Change::Manage(self.route.id, request), None);
+        loop {
+            let call = self.send_any(&change.request(count), finding);
+            match self.finish(call, &mut work) {
+                Outcome::Again(Retry::Recount(due)) if count.is_none() => count = Some(due),
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Keeps a snapshot pinned in the background, under any owner, until it is replaced or `None`.
@@ -418,7 +429,7 @@ impl Remote {
     ) -> Result<Call, Error> {
         let link = match request {
             // It rests on nothing that has been seen, and may be for a database that can't be opened.
-            Request::Manage(..) => self.route.link(&self.network, deadline)?,
+            Request::Manage(..) | Request::Counted(..) => self.route.link(&self.network, deadline)?,
             _ => self.link_with_claim(deadline)?,
         };
         if request.oldest_server() > link.version {
@@ -519,6 +530,7 @@ impl Remote {
             Ok(answer) => Outcome::Answered(answer),
             Err(Refusal::NoRoom) => Outcome::Again(Retry::NoRoom),
             Err(Refusal::Overloaded) => Outcome::Again(Retry::Overloaded),
+            Err(Refusal::Recount(due)) => Outcome::Again(Retry::Recount(due)),
             Err(Refusal::Later(reason)) => Outcome::Again(Retry::Outage(reason)),
             Err(Refusal::Ailing(reason)) => {
                 self.route.replace(&self.network, &call.link);

@@ -16,7 +16,8 @@
 //! | `folder` | a lone server's group | which folder last used its pack store; see `sole_use` |
 //! | `group/release` | every group | how far the upgrade to this release has come |
 //! | `witnessed` | the first group | a count that rises while the catalog is known to have the pack store's names; see `seeding` |
-//! | `unnamed/<database>/<time>` | the first group | that a drop has freed its name |
+//! | `unnamed/<database>/<time>` | the first group | that a drop has freed its name, and the name's count then |
+//! | `count/<slot>` | the first group | how often the names that share it have been changed; see `counts` |
 //! | `undropped/<database>` | the first group | how often an `undrop` has given it its name |
 //! | `forked/<parent>/<request>` | the first group | that this request has named a fork |
 //! | `recovered/<database>` | the first group | the id under which a lost database came back |

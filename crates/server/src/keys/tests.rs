@@ -51,7 +51,16 @@ fn records_keep_their_bytes() {
     check_tagged::<u64>(V4, "identity");
     check_tagged::<crate::identity::Runs>(ProtocolVersion::V5, "run");
     check_tagged::<String>(ProtocolVersion::V5, "folder");
+    check_tagged::<crate::catalog::Freed>(ProtocolVersion::V5, "unnamed");
+    check_tagged::<u64>(ProtocolVersion::V5, "count");
     pagefold_samples::check(4, "release", |marker: &Marker| MARKER_FORMAT.encode(marker), decode);
+}
+
+#[test]
+fn either_release_reads_the_others_note_that_a_name_was_freed() {
+    let freed: crate::catalog::Freed = decode(&Format::of(V4).encode(&())).unwrap();
+    assert_eq!(Format::BARE.encode(&freed), Format::BARE.encode(&None::<u64>));
+    decode::<()>(&Format::of(V4).encode(&Some(7u64))).unwrap();
 }
 
 /// Two servers' views of one group.

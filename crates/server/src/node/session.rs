@@ -9,7 +9,7 @@ use futures::FutureExt;
 use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::frame::Frame;
-use pagefold_protocol::{Answer, Handle, ProtocolVersion, Refusal, Request, transaction, version_4};
+use pagefold_protocol::{Answer, Change, Handle, ProtocolVersion, Refusal, Request, transaction, version_4};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -18,6 +18,7 @@ use super::continuity::{Compared, Uncompared};
 use crate::authorization::{Authorization, Requester, Security, allow};
 use crate::caller::{Caller, PeerId};
 use crate::chores::{Kind, LineId};
+use crate::counts::Counting::{self, Given, Uncounted};
 use crate::overload::{AdmissionQueue, Arrival};
 use crate::owner::{Owner, Parting};
 use crate::owner_table::OwnerEntry;
@@ -113,8 +114,14 @@ impl ClientSession {
                 reply.send(fitness.map(|()| Answer::Done));
             }
             Request::Compare(database, seen) => self.compare(database, seen, length, reply),
-            Request::Manage(database, request) => self.manage(database, request, length, reply),
-            Request::Cluster(request) => self.answer(request, length, reply),
+            Request::Manage(database, request) => self.manage(database, request, Uncounted, length, reply),
+            Request::Cluster(request) => self.answer(request, Uncounted, length, reply),
+            Request::Counted(count, Change::Manage(database, request)) => {
+                self.manage(database, request, Given(count), length, reply)
+            }
+            Request::Counted(count, Change::Cluster(request)) => {
+                self.answer(request, Given(count), length, reply)
+            }
         }
     }
 
@@ -250,7 +257,14 @@ impl ClientSession {
         owner.map(Owner::lease).inspect(|lease| lease.note_use()).map_or(Ok(()), |lease| lease.fitness())
     }
 
-    fn manage(&mut self, database: DatabaseId, request: Manage, length: usize, mut reply: Reply) {
+    fn manage(
+        &mut self,
+        database: DatabaseId,
+        request: Manage,
+        counting: Counting,
+        length: usize,
+        mut reply: Reply,
+    ) {
         let (owner, mut profile) =
             (self.owner_entry(database).map(|entry| entry.owner.clone()), Profile::of_chore(&request));
         if owner.is_none() {
@@ -262,16 +276,17 @@ impl ClientSession {
         let line = (Kind::Other, self.group_of(database));
         match owner {
             Some(owner) => self.start_chore(line, reply, async move |node, requester| {
+                let requester = Requester { counting, ..requester };
                 let work = node.manage(&requester, &owner, request);
                 requester.tenant.on_one_thread(work).await.inspect_err(|refusal| owner.heed(refusal))
             }),
             None => self.start_chore(line, reply, async move |node, requester| {
-                node.manage_unopened(&requester.grant, database, &request).await
+                node.manage_unopened(&Requester { counting, ..requester }, database, &request).await
             }),
         }
     }
 
-    fn answer(&mut self, request: Cluster, length: usize, mut reply: Reply) {
+    fn answer(&mut self, request: Cluster, counting: Counting, length: usize, mut reply: Reply) {
         let (profile, sought) = Profile::of_cluster(&request);
         if let Err(refusal) = self.admit(None, None, profile, length, &mut reply) {
             return reply.refuse(refusal);
@@ -282,7 +297,7 @@ impl ClientSession {
             None => (Kind::Other, None),
         };
         self.start_chore(line, reply, async move |node, requester| {
-            node.answer(&requester, request).await.map(Answer::from)
+            node.answer(&Requester { counting, ..requester }, request).await.map(Answer::from)
         });
     }
 

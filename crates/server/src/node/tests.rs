@@ -9,7 +9,7 @@ use pagefold_format::{CommitId, Delta, Epoch, Label, PageNo, Timestamp, Version}
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::frame::{self, Decoder, Frame};
 use pagefold_protocol::transaction::{self, Commit, Footprint, Request as Step};
-use pagefold_protocol::{Answer, At, Handle, Request, Response};
+use pagefold_protocol::{Answer, At, Change, Handle, Request, Response};
 use pagefold_store::{CommitStore, Memory, Objects, Op, PackEntry, PackError, StoreError, Write};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -17,6 +17,7 @@ use tokio::time::timeout;
 
 use super::*;
 use crate::authorization::Security;
+use crate::counts::{Counting, Mandate};
 use crate::groups::{CommitStores, Host};
 use crate::log::Log;
 use crate::overload::AdmissionQueue;
@@ -966,4 +967,53 @@ async fn a_drop_at_the_date_of_an_earlier_one_stays_dropped() {
 async fn a_paused_fork_does_not_return_after_its_drop() {
     let fork = || admin::Manage::Fork { name: "copy".parse().unwrap(), at: At::Latest, nonce: 7 };
     assert!(!is_back_after_a_late_write("copy", |id| Request::Manage(id, fork())).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_creation_that_is_paused_before_its_last_write_makes_no_database_after_a_drop() {
+    let commits = Arc::new(LateName::default());
+    let node = unannounced(&Stores::new(), "here", vec![commits.clone()]);
+    node.announce().await.unwrap();
+    let (mut client, name) = (Client::connect(&node, Arc::default()), "shop".parse().unwrap());
+    let open = Change::Cluster(Cluster::Open { name: Clone::clone(&name), create: true, may_recall: false });
+    let Err(Refusal::Recount(count)) = client.ask(open.request(None)).await else { panic!() };
+    commits.is_armed.store(true, Relaxed);
+    client.ask(open.request(Some(count))).await.unwrap_err();
+    client.ask(open.request(Some(count))).await.unwrap();
+    // A database that exists is opened at the first request.
+    client.ask(open.request(None)).await.unwrap();
+
+    node.discard(&node.owner(node.look_up(&name).await.unwrap().unwrap()).unwrap()).await.unwrap();
+    assert_eq!(node.look_up(&name).await.unwrap(), None);
+    let late = std::mem::take(&mut *commits.kept.lock());
+    assert_eq!(commits.store.write(late).await.unwrap(), [false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_number_of_refused_names_takes_more_than_a_fixed_number_of_counts() {
+    let stores = Stores::new();
+    let node = start_on(&stores, "here").await;
+    for number in 0..100_000 {
+        let name = format!("acme/{number}").parse().unwrap();
+        Mandate::take(&node.groups, Counting::Uncounted, &name).await.unwrap();
+    }
+    let counts = stores.commits.scan("count/".into().."count0".into(), 100_000).await.unwrap();
+    assert!((40_000..=65_536).contains(&counts.len()), "{}", counts.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_is_asked_for_again_after_a_restart_knows_its_own_work() {
+    let stores = Stores::new();
+    let mut shop = None;
+    for _ in 0..2 {
+        let node = start_on(&stores, "here").await;
+        let mut client = Client::connect(&node, Arc::default());
+        if shop.is_none() {
+            shop = Some(client.create("shop").await);
+        }
+        node.route(shop.unwrap(), Vec::new(), true, Access::Admin).await.unwrap();
+        let fork = admin::Manage::Fork { name: "copy".parse().unwrap(), at: At::Latest, nonce: 7 };
+        client.ask(Request::Manage(shop.unwrap(), fork)).await.unwrap();
+        node.halt();
+    }
 }

@@ -90,6 +90,8 @@ pub struct Owner {
     resubmitting: tokio::sync::Mutex<()>,
     /// Held while the generation of locks is changed in the manifest.
     storing_generation: tokio::sync::Mutex<()>,
+    /// Held while an admin's change is made, so that changes take effect in the order of their counts.
+    pub changing: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -208,6 +210,7 @@ impl Owner {
             settled: Notify::new(),
             resubmitting: Default::default(),
             storing_generation: Default::default(),
+            changing: Default::default(),
         })
     }
 

@@ -5,7 +5,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use pagefold_access::{Access, Grant};
+use pagefold_access::Access;
 use pagefold_format::{DatabaseId, PageSet, Timestamp};
 use pagefold_history::{DatabaseLabel, Dropped, Error, Follower, History};
 use pagefold_protocol::admin::{Destination, Listing, Manage};
@@ -17,8 +17,9 @@ use tokio::time::Instant;
 use super::lease::Verdict;
 use super::standby::Standby;
 use super::{LeaseId, release_requests};
-use crate::authorization::allow;
+use crate::authorization::{Requester, allow};
 use crate::chores::AwaitingTakeover;
+use crate::counts::Mandate;
 use crate::groups::{Group, Groups};
 use crate::keys::Key;
 use crate::node::Node;
@@ -326,16 +327,18 @@ impl Node {
     /// Does the one thing that can be done for a database that is set aside, which is to drop it.
     pub async fn manage_unopened(
         &self,
-        grant: &Grant,
+        requester: &Requester,
         database: DatabaseId,
         request: &Manage,
     ) -> Result<Answer, Refusal> {
+        let grant = &*requester.grant;
         let (Some(unopened), Manage::Drop | Manage::Discard) = (self.quarantine.get(database), request)
         else {
             return Err(self.quarantine.refusal(grant, database));
         };
         let (ownership, group) = (&unopened.ownership, self.groups.of(database).await?);
         allow(grant, &ownership.listing.name, Profile::of_chore(request).access)?;
+        Mandate::take(&self.groups, requester.counting, &ownership.listing.name).await?.spend().await?;
         let drop = async {
             let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
             let state = match request {
