@@ -694,6 +694,7 @@ impl<H: HostView> Machine<H> {
     /// That commit is durable.
     pub fn note_saved(&mut self, header: &Header) {
         (self.counter, self.write) = (header.change_counter, Write::Saved);
+        self.is_rollback_owed = false;
     }
 
     /// A commit has failed in any way. If the application may not hear of that, its next use of the database fails.
