@@ -187,6 +187,7 @@ impl<H: HostView> Machine<H> {
         if !is_late || host.running().any(StatementView::writes) {
             return None;
         }
+        self.is_rollback_owed = statement.rolls_back_to_savepoint();
         let Some(name) = sql::savepoint(statement.sql()?) else { return Some(b"BEGIN".into()) };
         self.abort.note_emptied(Error::Busy(ROLLED_BACK.into()));
         Some([b"BEGIN; SAVEPOINT ", name].concat())
@@ -323,6 +324,11 @@ impl<H: HostView> Machine<H> {
     /// Fails if the transaction has.
     pub fn check(&self) -> Result<(), Error> {
         self.abort.reason().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Whether a write would commit by itself, though the application has yet to end a transaction that has failed.
+    pub fn is_before_owed_rollback(&self, host: &H) -> bool {
+        self.is_rollback_owed && host.autocommit()
     }
 
     /// SQLite has been given a lock.
@@ -694,7 +700,6 @@ impl<H: HostView> Machine<H> {
     /// That commit is durable.
     pub fn note_saved(&mut self, header: &Header) {
         (self.counter, self.write) = (header.change_counter, Write::Saved);
-        self.is_rollback_owed = false;
     }
 
     /// A commit has failed in any way. If the application may not hear of that, its next use of the database fails.
