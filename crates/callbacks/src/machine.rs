@@ -187,7 +187,6 @@ impl<H: HostView> Machine<H> {
         if !is_late || host.running().any(StatementView::writes) {
             return None;
         }
-        self.is_rollback_owed = statement.rolls_back_to_savepoint();
         let Some(name) = sql::savepoint(statement.sql()?) else { return Some(b"BEGIN".into()) };
         self.abort.note_emptied(Error::Busy(ROLLED_BACK.into()));
         Some([b"BEGIN; SAVEPOINT ", name].concat())
@@ -324,11 +323,6 @@ impl<H: HostView> Machine<H> {
     /// Fails if the transaction has.
     pub fn check(&self) -> Result<(), Error> {
         self.abort.reason().cloned().map_or(Ok(()), Err)
-    }
-
-    /// Whether a write would commit by itself, though the application has yet to end a transaction that has failed.
-    pub fn is_before_owed_rollback(&self, host: &H) -> bool {
-        self.is_rollback_owed && host.autocommit()
     }
 
     /// SQLite has been given a lock.

@@ -47,12 +47,6 @@ impl Database {
             if self.named() == Named::ReadOnly {
                 return Err(Failure::new(ffi::READONLY, READ_ONLY));
             }
-            if self.host.is_some_and(|host| self.machine.is_before_owed_rollback(&host)) {
-                return Err(Failure::new(
-                    ffi::ERROR,
-                    "a transaction has failed; roll back before the next write",
-                ));
-            }
             if self.would_doom_an_answer() {
                 // This code fails the one statement, and rolls nothing back.
                 return Err(Failure::new(ffi::ERROR, TWO_DATABASES));
