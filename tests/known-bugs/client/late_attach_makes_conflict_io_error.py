@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """With SQLITE_DEBUG, a transaction that attaches a local file after it has spilled pages, writes that and loses gets an I/O error for a busy one.
 
-Nothing is saved. The control attaches the file first.
+Nothing is saved. The control attaches the file first, and gives up the lock that it then has.
 Cause: such a build can be told busy only at xLock(EXCLUSIVE), and the spill has made that call already.
 """
 from lib import *
@@ -18,7 +18,7 @@ def lose(name, is_late):
     other.executescript('CREATE TABLE t(n); INSERT INTO t VALUES (1); CREATE TABLE big(v)')
     overlap(app, other)
     is_late or app.execute(attach)
-    app.execute('BEGIN'), app.execute(change), other.execute(change)
+    app.execute('BEGIN'), app.execute(change), is_late or app.execute('PRAGMA pagefold_release_lock'), other.execute(change)
     steps = ['INSERT INTO big VALUES (zeroblob(5000000))'] + [attach] * is_late + ['INSERT INTO outbox VALUES (1)', 'COMMIT']
     return next(filter(failed, (attempt(app, sql) for sql in steps)), 'no error')
 
