@@ -25,3 +25,16 @@ up to there they are also the calls of Knex, which never rolls back, and whose c
 
 Ending the stand-in at the first saved write was tried. The script then passes, but with one `INSERT` between TypeORM's lost `COMMIT` and its `ROLLBACK`, its later transactions succeeded
 and were never saved. Ending it only after the application's own `ROLLBACK` is no safer, since our Node package sends one ahead of the driver's.
+
+## Both cures, measured
+
+Each was built, and run with the real drivers after one lost commit. TypeORM had another request's query and write come before its `ROLLBACK`, one transaction that its own code rejected, and then ten good ones. Knex made ten lone writes.
+
+| | the script | TypeORM: acknowledged, saved | Knex: saved |
+| --- | --- | --- | --- |
+| as it is | shows | 10, 10 | 9 |
+| the `ROLLBACK` fails once a write has been saved (COMMIT_A) | passes | **10, 0** | 9 |
+| lone writes are refused until `ROLLBACK` or `BEGIN` (COMMIT_B) | passes | 10, 10 | **0** |
+
+Nothing could do better than one of these three. Up to the write, the script makes Knex's calls, so the write must be saved. With the `ROLLBACK` it has made TypeORM's, so that must succeed.
+We keep the one that loses nothing: the write was acknowledged and is saved, as on a local file, and only an error for a `ROLLBACK` with nothing to undo is missing.

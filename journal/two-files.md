@@ -1,0 +1,40 @@
+# Beside another file, take the lock and commit last
+
+## The problem
+
+SQLite commits several files by syncing each, and then deleting a super-journal. Until then it can undo any of them. Our commit was final at our sync, so a full disk or a crash while a later local file was written saved half of the transaction.
+
+[An earlier attempt](bugs/two-files-commit-by-half.md) put our commit off until the deletion, and was undone. A conflict then came after the local journals were complete, and a busy `COMMIT` keeps its transaction open, which SQLite can't cope with by then.
+
+## The rule
+
+A connection with another writable file writes under the exclusive lock, so its commit meets no conflict. The commit waits for the deletion. If it fails there, which takes a fault, SQLite is made to roll back, and an empty transaction stands in,
+so that the error can still be a busy one. A build with `SQLITE_DEBUG` asserts that a deletion gives only I/O errors, and gets one.
+
+The lock also ended two false errors: a commit that was busy for another's unrelated growth of the file, and `SQLITE_DONE` from `ROLLBACK TO` after such a conflict. The rivals in their scripts now wait for the lock.
+It deleted the guessing of when to take the lock early. Its cost is that such connections commit one at a time, unless they attach with `mode=ro`.
+
+## What no order can cure
+
+The local file has committed once a file on this machine is gone, and any SQLite that opens it next goes by that alone. Ours has committed once a majority has it. A process that dies between the two leaves one saved
+(`client/crash_in_commit_saves_one_file`). The gap was the whole of the local writes and syncs, and is now one commit's round trip.
+
+| | |
+| --- | --- |
+| Delete first, then commit | The gap is as long, and an outage would fall into it too. |
+| Prepare at the owner, and let the deletion decide | If the client's machine died, every other writer would have to wait for it. |
+| Answer for the super-journal from the cluster, in recovery | Only a SQLite that opens the local file through our VFS would ask. Any other rolls back. |
+| Refuse a transaction that changes both | That is atomic, but moving rows to a local archive or outbox is ordinary use, and would stop working. |
+
+Only the design that was chosen has been built. If the main database is a local file under SQLite's own VFS, we don't hear of the deletion. Local files that were attached after ours then still commit after it.
+
+## A holder that has changed nothing
+
+After `BEGIN EXCLUSIVE` SQLite has its lock, and asks for nothing at the commit until the other files are saved. Only the trace callback could tell a holder that it had lost the lock. Now the pager is set back to a reserved lock, as after
+`BEGIN IMMEDIATE`, so SQLite asks again before any file commits. That is one more write to private memory. Listening to the super-journal's writes would have done without it, but only where the main database is ours.
+In plain mode, a callback that is set just before that `COMMIT` still lets it succeed. Nothing wrong is saved, and the next use fails.
+
+## An empty database
+
+`BEGIN IMMEDIATE` makes page 1 in each empty database, which counted as a second one written. During the commit, what another file has in SQLite's cache can't be asked about, since a query would commit in turn.
+So an empty database is asked as `COMMIT` starts whether it still has no schema, `user_version` or `application_id`. If so its page is dropped.
