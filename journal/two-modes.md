@@ -8,7 +8,7 @@ and it could give an image with pages of zeros, lose a transaction, or answer fr
 ## The rule
 
 Such a connection is refused its next snapshot or write. Statements can still go unheard for a while, from the moment that the callback is replaced until SQLite next calls a file, so most of the careful paths stay.
-What went is `pagefold_stay_deaf`, the refusal of a commit that may have missed a request for WAL, and the watch for silent commits.
+What went is `pagefold_stay_deaf` and the watch for silent commits.
 
 **Finding out without private memory.** SQLite has no getter for the callback.
 
@@ -22,6 +22,7 @@ What went is `pagefold_stay_deaf`, the refusal of a commit that may have missed 
 The first version took a question that could not be asked, as while the schema loads, for a yes. An unheard `VACUUM` then got through.
 
 An uncertified SQLite would have been refused every traced connection, after no more than an upgrade of the system. The callback's place is proved by searching, and has nothing to do with opcodes, so it is now used there too.
+At first `PAGEFOLD_SQLITE_INTERNALS=off` refused them all as well, which stopped programs that had worked. Now the place is proved there too, but only once a replaced callback has been found. The value `never` keeps the process out with no exception.
 
 ## What the tests found
 
@@ -54,7 +55,3 @@ The only cure that we know is to validate every query by pages.
 
 - With FTS5 in SQLite 3.40, interrupting the reset of a `RETURNING` statement rolls back, and Python's `commit()` succeeds with nothing saved. That was measured on a local file with default settings.
 - On SQLite 3.44, `integrity_check` inside a transaction gives "database is locked" as a finding while another connection writes. So it does on a local file with a rollback journal.
-
-## Reproductions whose set-up is gone
-
-`serialize_gives_zeros`, `interrupted_reset_loses_transaction`, `lost_release_fails_later_use` and `unheard_write_gives_schema_error` began with a connection that is now refused.

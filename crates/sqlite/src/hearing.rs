@@ -12,7 +12,7 @@ use crate::ffi;
 use crate::host::{Host, Statement};
 
 const NO_INTERNALS: &str = "this connection does not have Pagefold's trace callback, since it has set its own or was opened \
-    before the extension was loaded, and with PAGEFOLD_SQLITE_INTERNALS=off or this build of SQLite that can't be mended; \
+    before the extension was loaded, and with PAGEFOLD_SQLITE_INTERNALS=never or this build of SQLite that can't be mended; \
     open a new connection and set no trace callback on it, or unset that variable";
 const NO_RELAY: &str = "this connection has replaced Pagefold's trace callback, and the process has set too many \
     different ones; use one callback function for all connections";
@@ -41,11 +41,11 @@ impl Hearing {
         }
     }
 
-    /// Fails if the statement that is being stepped goes unheard. A blob, a backup and the loading of the schema always do,
+    /// Whether the statement that is being stepped is known to go unheard. A blob, a backup and the loading of the schema always do,
     /// and count on nothing else.
-    pub fn check_step(&mut self, host: &Host) -> Result<(), Failure> {
+    pub fn is_step_unheard(&mut self, host: &Host) -> bool {
         if host.can_listen_again() {
-            return check(host);
+            return host.is_unheard() == Some(true);
         }
         let steps = || host.running().filter(|it| !it.may_be_at_a_row()).filter_map(Step::of);
         if steps().all(|it| Some(it) != self.heard)
@@ -54,18 +54,14 @@ impl Hearing {
         {
             // Asking starts the busy handler's count afresh, so it is done once for each step.
             self.heard = Some(step).filter(|_| !is_unheard);
-            return if is_unheard { Err(refusal(host)) } else { Ok(()) };
+            return is_unheard;
         }
-        Ok(())
+        false
     }
 }
 
-/// Fails if the connection's statements go unheard, though we have tried to listen again.
-pub fn check(host: &Host) -> Result<(), Failure> {
-    if host.is_unheard() == Some(true) { Err(refusal(host)) } else { Ok(()) }
-}
-
-fn refusal(host: &Host) -> Failure {
+/// What a connection is told whose statements go unheard, though we have tried to listen again.
+pub fn refusal(host: &Host) -> Failure {
     static IS_TOLD: AtomicBool = AtomicBool::new(false);
     let why = if host.can_listen_again() { NO_RELAY } else { NO_INTERNALS };
     // A driver shows only SQLite's own words for the code, and few applications listen to `sqlite3_log`.

@@ -125,6 +125,11 @@ impl Host {
         Internals::of(self.api).trace_hook().is_some()
     }
 
+    /// The same, once we have looked for a way even in a process that otherwise keeps out of SQLite's memory.
+    pub fn learn_to_listen_again(&self) -> bool {
+        Internals::of(self.api).prove_trace_hook(self.api)
+    }
+
     /// Whether its statements go unheard, if that can be learned.
     pub fn is_unheard(&self) -> Option<bool> {
         // SAFETY: SQLite holds the connection's mutex.

@@ -34,7 +34,7 @@ fn a_process_can_keep_the_extension_out_of_sqlites_private_memory() {
     assert_eq!(told("ordinarily", "on"), "rows, run again, 12");
     // Rows are all that reading it is for, and running a statement again is all that writing it is for.
     assert_eq!(told("ordinarily", "off"), "pages, busy, 11");
-    assert!(told("ordinarily", "no").ends_with("PAGEFOLD_SQLITE_INTERNALS must be on or off"));
+    assert!(told("ordinarily", "no").ends_with("PAGEFOLD_SQLITE_INTERNALS must be on, off or never"));
 }
 
 #[test]

@@ -153,7 +153,7 @@ fn opening_without_locks_is_refused() {
 
 /// Runs a part of `unheard_settings.py`, with and without SQLite's private memory.
 fn unheard(part: &str) {
-    crate::unheard::run_in_both_modes(include_str!("unheard_settings.py"), part);
+    crate::unheard::run_in_every_mode(include_str!("unheard_settings.py"), part);
 }
 
 #[test]

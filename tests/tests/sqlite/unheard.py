@@ -5,7 +5,7 @@ import os
 import sqlite3
 import sys
 
-HAS_INTERNALS = os.environ["PAGEFOLD_SQLITE_INTERNALS"] == "on"
+CAN_RELAY = os.environ["PAGEFOLD_SQLITE_INTERNALS"] != "never"
 SQLITE = ctypes.CDLL("libsqlite3.so.0")
 loader = sqlite3.connect(":memory:", uri=True)
 loader.enable_load_extension(True)
@@ -44,19 +44,19 @@ def refused():
             if is_known:
                 db.execute(sql).fetchall(), db.rollback(), db.execute("DROP TABLE IF EXISTS u")
             db.set_trace_callback(callback)
-            for _ in range(1 if HAS_INTERNALS else 3):
-                assert is_refused(db, sql) != HAS_INTERNALS, (sql, callback, is_known)
+            for _ in range(1 if CAN_RELAY else 3):
+                assert is_refused(db, sql) != CAN_RELAY, (sql, callback, is_known)
 
     db = connect(new_database())
     db.set_authorizer(lambda action, *_: sqlite3.SQLITE_DENY if action == sqlite3.SQLITE_PRAGMA else sqlite3.SQLITE_OK)
     db.executescript("BEGIN; SELECT n FROM t")
     db.set_trace_callback(len)
-    assert attempt(db, "UPDATE t SET n = 1") == ([] if HAS_INTERNALS else "SQLITE_CANTOPEN")
+    assert attempt(db, "UPDATE t SET n = 1") == ([] if CAN_RELAY else "SQLITE_CANTOPEN")
 
     # It was opened before the extension was loaded.
     past = new_database()
     outcomes = [attempt(loader, sql) for sql in (f"ATTACH '{past}' AS shop", "SELECT n FROM t")]
-    assert outcomes == [[], [(0,)]] if HAS_INTERNALS else "SQLITE_CANTOPEN" in outcomes, outcomes
+    assert outcomes == [[], [(0,)]] if CAN_RELAY else "SQLITE_CANTOPEN" in outcomes, outcomes
 
 
 def never_refused():
@@ -84,7 +84,7 @@ def too_many_callbacks():
         SQLITE.sqlite3_trace_v2(db, 1, callback, None)
         codes.append(SQLITE.sqlite3_exec(db, b"SELECT n FROM t", None, None, None))
         SQLITE.sqlite3_close(db)
-    assert codes == [0 if HAS_INTERNALS else sqlite3.SQLITE_CANTOPEN] * 64 + [sqlite3.SQLITE_CANTOPEN], codes
+    assert codes == [0 if CAN_RELAY else sqlite3.SQLITE_CANTOPEN] * 64 + [sqlite3.SQLITE_CANTOPEN], codes
 
 
 def serialize():
@@ -92,9 +92,9 @@ def serialize():
     db.executescript("BEGIN; SELECT n FROM t")
     db.set_trace_callback(len)
     try:
-        assert db.serialize() and HAS_INTERNALS
+        assert db.serialize() and CAN_RELAY
     except sqlite3.OperationalError:
-        assert not HAS_INTERNALS
+        assert not CAN_RELAY
 
 
 def exclusive():
@@ -110,7 +110,7 @@ def exclusive():
             for _ in range(3):
                 assert attempt(db, question) != [(0,)], (sql, question)
             attempt(db, "ROLLBACK"), attempt(db, "PRAGMA locking_mode = NORMAL"), attempt(db, question)
-            assert attempt(db, question) == [(1,)] or not HAS_INTERNALS, (sql, question)
+            assert attempt(db, question) == [(1,)] or not CAN_RELAY, (sql, question)
 
 
 globals()[sys.argv[1]]()

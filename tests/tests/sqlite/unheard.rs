@@ -3,9 +3,9 @@
 use pagefold_tests::{Pagefold, extension, output};
 
 /// Runs a part of a program, with and without SQLite's private memory.
-pub fn run_in_both_modes(program: &str, part: &str) {
+pub fn run_in_every_mode(program: &str, part: &str) {
     let pagefold = Pagefold::serve();
-    for internals in ["on", "off"] {
+    for internals in ["on", "off", "never"] {
         let mut python = pagefold.client("/usr/bin/python3");
         output(
             python.args(["-c", program, part]).arg(extension()).env("PAGEFOLD_SQLITE_INTERNALS", internals),
@@ -14,7 +14,7 @@ pub fn run_in_both_modes(program: &str, part: &str) {
 }
 
 fn run(part: &str) {
-    run_in_both_modes(include_str!("unheard.py"), part);
+    run_in_every_mode(include_str!("unheard.py"), part);
 }
 
 #[test]

@@ -5,7 +5,7 @@ import sqlite3
 import sys
 from contextlib import closing
 
-HAS_INTERNALS = os.environ["PAGEFOLD_SQLITE_INTERNALS"] == "on"
+INTERNALS = os.environ["PAGEFOLD_SQLITE_INTERNALS"]
 loader = sqlite3.connect(":memory:")
 loader.enable_load_extension(True)
 loader.load_extension(sys.argv[2])
@@ -33,7 +33,7 @@ def number(db, sql):
 
 
 def counts(is_traced):
-    db, local = connect(new_database(), is_traced), connect(f"counted{is_traced}{HAS_INTERNALS}")
+    db, local = connect(new_database(), is_traced), connect(f"counted{is_traced}{INTERNALS}")
     # The driver keeps these prepared.
     counts = lambda it: [number(it, sql) for sql in ("PRAGMA page_count", 'PRAGMA "main".page_count', "PRAGMA freelist_count")]
     for sql in (
@@ -49,12 +49,17 @@ def counts(is_traced):
 
 
 def wal(is_traced):
-    for main in ":memory:", f"local{is_traced}{HAS_INTERNALS}":
+    for main in ":memory:", f"local{is_traced}{INTERNALS}":
         name = new_database()
         connect(name).execute("CREATE TABLE t(n)")
         db = connect(main, is_traced, name)
         db.executescript("PRAGMA journal_mode = OFF; PRAGMA journal_mode = WAL")
-        db.executescript("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1); ROLLBACK TO s; COMMIT")
+        try:
+            db.executescript("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1); ROLLBACK TO s; COMMIT")
+        except sqlite3.OperationalError:
+            assert is_traced and INTERNALS == "off"
+            db.rollback()
+            db.execute("PRAGMA journal_mode = DELETE")
         db.execute("INSERT INTO t VALUES (2)")
         assert connect(name).execute("SELECT n FROM t").fetchall() == [(2,)]
 
@@ -78,5 +83,5 @@ def exclusive(is_traced):
     assert number(db, "PRAGMA shop.user_version") != 0
 
 
-for is_traced in {False, HAS_INTERNALS}:
+for is_traced in {False, INTERNALS != "never"}:
     globals()[sys.argv[1]](is_traced)

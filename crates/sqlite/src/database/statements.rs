@@ -36,14 +36,25 @@ impl Database {
 
     /// Fails if the statement that is being stepped goes unheard.
     pub(super) fn check_hearing(&mut self) -> Result<(), Failure> {
-        let Some(host) = self.host else { return Ok(()) };
-        self.hearing.check_step(&host).inspect_err(|_| self.note_unheard_spell())
+        let unheard = self.host.filter(|host| self.hearing.is_step_unheard(host));
+        unheard.map_or(Ok(()), |host| self.listen_again_or_refuse(&host))
     }
 
     /// The same for a pragma that is being prepared, and may then be answered with no call that could fail.
     pub fn check_hearing_now(&mut self) -> Result<(), Failure> {
-        let Some(host) = self.host.filter(|_| self.machine.is_locked()) else { return Ok(()) };
-        hearing::check(&host).inspect_err(|_| self.note_unheard_spell())
+        let unheard = self.host.filter(|host| self.machine.is_locked() && host.is_unheard() == Some(true));
+        unheard.map_or(Ok(()), |host| self.listen_again_or_refuse(&host))
+    }
+
+    fn listen_again_or_refuse(&mut self, host: &Host) -> Result<(), Failure> {
+        if host.learn_to_listen_again() {
+            self.listen_again();
+            if host.is_unheard() == Some(false) {
+                return Ok(());
+            }
+        }
+        self.note_unheard_spell();
+        Err(hearing::refusal(host))
     }
 
     /// The application may have used the connection unheard. A statement that is open goes by pages, and is not run again.

@@ -46,8 +46,18 @@ use crate::query::Scratch;
 // because transactions then go by pages and conflict more, and lone statements are not run again. Set it if
 // you distrust those reads on your build of SQLite. journal/obstacles.md only mentions it;
 // docs/compatibility.md has its effects.
-/// The environment variable that, set to `off`, keeps a process out of SQLite's private memory altogether.
+/// The environment variable that keeps a process out of SQLite's private memory. See [`Setting`].
 const SWITCH: &str = "PAGEFOLD_SQLITE_INTERNALS";
+
+/// How much of that memory a process may use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Setting {
+    On,
+    /// Only a connection's trace callback, and only once the application has been found to replace ours.
+    Off,
+    /// None, so such a connection is refused.
+    Never,
+}
 
 /// What has been proved of one copy of SQLite.
 pub struct Internals {
@@ -57,7 +67,7 @@ pub struct Internals {
     layout: Option<Layout>,
     hooks: Option<hooks::Places>,
     preupdate_hook: preupdate::Place,
-    trace_hook: Option<trace_hook::Place>,
+    trace_hook: OnceLock<Option<trace_hook::Place>>,
     interruption: Option<interruption::Place>,
     is_certified: bool,
     /// The next copy in this process. The list takes no lock to read, so a fork can't leave one held.
@@ -97,7 +107,15 @@ impl Internals {
 
     /// How to read and write a connection's trace callback, if that is known.
     pub fn trace_hook(&self) -> Option<trace_hook::Place> {
-        self.trace_hook
+        *self.trace_hook.get()?
+    }
+
+    /// Finds that out, if it has been put off and is allowed. Says whether it is now known.
+    pub fn prove_trace_hook(&self, api: Api) -> bool {
+        if self.trace_hook.get().is_none() && setting() == Ok(Setting::Off) {
+            _ = self.trace_hook.set(Scratch::open(api).as_ref().and_then(trace_hook::Place::find));
+        }
+        self.trace_hook().is_some()
     }
 
     /// How to take back an interruption, if that is known.
@@ -135,7 +153,7 @@ impl Internals {
             counters,
             hooks,
             preupdate_hook: preupdate::Place::among(hooks),
-            trace_hook: scratch.as_ref().and_then(trace_hook::Place::find),
+            trace_hook: scratch.as_ref().map_or_else(OnceLock::new, |it| trace_hook::Place::find(it).into()),
             interruption: scratch.as_ref().and_then(interruption::Place::find),
             layout,
             is_certified,
@@ -144,13 +162,19 @@ impl Internals {
     }
 }
 
-/// What [`SWITCH`] said when the extension was first loaded.
+/// Whether all of that memory may be used.
 pub fn is_allowed() -> Result<bool, String> {
-    static SETTING: OnceLock<Result<bool, String>> = OnceLock::new();
+    setting().map(|it| it == Setting::On)
+}
+
+/// What [`SWITCH`] said when the extension was first loaded.
+fn setting() -> Result<Setting, String> {
+    static SETTING: OnceLock<Result<Setting, String>> = OnceLock::new();
     let read = || match env::var_os(SWITCH).unwrap_or_default().to_str() {
-        Some("" | "on") => Ok(true),
-        Some("off") => Ok(false),
-        _ => Err(format!("{SWITCH} must be on or off")),
+        Some("" | "on") => Ok(Setting::On),
+        Some("off") => Ok(Setting::Off),
+        Some("never") => Ok(Setting::Never),
+        _ => Err(format!("{SWITCH} must be on, off or never")),
     };
     SETTING.get_or_init(read).clone()
 }
