@@ -6,13 +6,14 @@ use std::process::{Command, Stdio};
 const API: &str = include_str!("../src/api.rs");
 
 /// The functions that take any number of arguments or may be missing, and so can't be in the list: each by its type's name there.
-const UNLISTED: [(&str, &str); 6] = [
+const UNLISTED: [(&str, &str); 7] = [
     ("WalHook", "wal_hook"),
     ("Mprintf", "mprintf"),
     ("Log", "log"),
     ("Expired", "expired"),
     ("Used", "compileoption_used"),
     ("Profile", "profile"),
+    ("Progress", "progress_handler"),
 ];
 
 /// Each slot that `api.rs` uses, and the function that it expects there.

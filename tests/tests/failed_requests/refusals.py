@@ -617,6 +617,7 @@ def what_a_pre_update_hook_is_shown_is_validated_though_it_was_set_inside_the_st
         start_watching = ctypes.CFUNCTYPE(None)(lambda: SQLITE.sqlite3_preupdate_hook(db.db, watch, None))
         overlap(other, third)
         assert db.run("SELECT * FROM t; BEGIN IMMEDIATE; ROLLBACK") == 0
+        db.run("PRAGMA pagefold_trust_hooks")
         SQLITE.sqlite3_update_hook(db.db, start_watching, None)
         assert db.run("BEGIN IMMEDIATE; UPDATE t SET a = 1 WHERE id IN (1, 2)") == 0 and shown
         has_other_committed = failure_of(other, "UPDATE t SET b = 1 WHERE id = 2") == 0

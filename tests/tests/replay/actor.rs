@@ -56,6 +56,7 @@ impl<'a> Actor<'a> {
             between_opcodes();
             false
         };
+        db.trust_hooks();
         db.progress_handler(rng.i32(10..60), Some(on_progress)).unwrap();
         let compare = move |left: &str, right: &str| {
             between_keys();

@@ -77,6 +77,7 @@ fn a_blob_is_validated_though_the_application_resets_the_statistics_of_the_cache
 fn a_connection_can_write_again_after_an_insert_has_been_interrupted() {
     let (_pagefold, first, mut second) = line_for_ids("60s");
     let handle = second.get_interrupt_handle();
+    second.trust_hooks();
     second.update_hook(Some(move |_, _: &str, _: &str, _| handle.interrupt())).unwrap();
     let outcome = second.execute_batch("BEGIN IMMEDIATE; INSERT INTO t(n) VALUES (0), (0)");
     assert_eq!(outcome.unwrap_err().sqlite_error_code(), Some(ErrorCode::OperationInterrupted));
@@ -102,6 +103,7 @@ fn a_rerun_that_never_came_about_does_not_put_old_counters_back_later() {
         true => Authorization::Deny,
         false => Authorization::Allow,
     };
+    db.trust_hooks();
     db.update_hook(Some(conflict_once)).unwrap();
     db.authorizer(Some(authorize)).unwrap();
     let mut add = db.prepare(ADD).unwrap();

@@ -117,6 +117,7 @@ fn a_lone_statement_that_loses_is_run_again_as_rows() {
     insert(&db);
     // The other connection gets in between the first run's read and its commit.
     let other = Mutex::new(Some(other));
+    db.trust_hooks();
     db.update_hook(Some(move |_, _: &str, _: &str, _| {
         other
             .lock()
