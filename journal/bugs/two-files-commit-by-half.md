@@ -7,7 +7,7 @@ database has the transaction, and the file does not. With two local files neithe
 
 **Cause.** SQLite syncs each file, and commits them all by deleting the super-journal. Until then it can undo each from its journal. Our commit is final at the sync.
 
-**Fix.** None. A conflict is [found before any file commits](commit-check-comes-too-late.md), so it takes a fault. A cure needs a commit that is prepared at the owner, and
+**Fix.** It came [later](../two-files.md), and what follows is the first attempt. A conflict is [found before any file commits](commit-check-comes-too-late.md), so it takes a fault. A cure needs a commit that is prepared at the owner, and
 decided by a file on a client's machine. If that machine died, the database's other writers would have to wait for it.
 
 **Tried and undone.** If the main database is Pagefold's, the deletion is a call to our VFS, so our commit was made to wait for it. A full disk then saved nothing. But a conflict was now found

@@ -33,8 +33,8 @@ Each was built, and run with the real drivers after one lost commit. TypeORM had
 | | the script | TypeORM: acknowledged, saved | Knex: saved |
 | --- | --- | --- | --- |
 | as it is | shows | 10, 10 | 9 |
-| the `ROLLBACK` fails once a write has been saved (COMMIT_A) | passes | **10, 0** | 9 |
-| lone writes are refused until `ROLLBACK` or `BEGIN` (COMMIT_B) | passes | 10, 10 | **0** |
+| the `ROLLBACK` fails once a write has been saved (eb009835) | passes | **10, 0** | 9 |
+| lone writes are refused until `ROLLBACK` or `BEGIN` (578425a3) | passes | 10, 10 | **0** |
 
 Nothing could do better than one of these three. Up to the write, the script makes Knex's calls, so the write must be saved. With the `ROLLBACK` it has made TypeORM's, so that must succeed.
 We keep the one that loses nothing: the write was acknowledged and is saved, as on a local file, and only an error for a `ROLLBACK` with nothing to undo is missing.
