@@ -233,6 +233,16 @@ impl Archive {
         Ok(history)
     }
 
+    /// Fences out a database's owner, if it has ever had one, without opening it.
+    pub async fn depose(&self, id: DatabaseId) -> Result<(), Error> {
+        let (store, keys) = ((self.placement)(id), Keys::of(id));
+        if let Some(Fence::Owned(_)) = keys::get(&*store, &keys.fence).await? {
+            log::check_end(&*store, &keys).await?;
+            self.raise_fence(&*store, &keys).await?;
+        }
+        Ok(())
+    }
+
     /// An unknown outcome is an error: two rivals that each assumed success would share an epoch.
     pub(crate) async fn raise_fence(&self, store: &dyn CommitStore, keys: &Keys) -> Result<Epoch, Error> {
         let fence = store.get(keys.fence.clone()).await?;

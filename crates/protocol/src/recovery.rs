@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_format::{DatabaseId, Timestamp, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::name::{Listing, Name};
@@ -142,6 +142,14 @@ pub enum Request {
     },
     /// Has a server take a new pack store in place of a lost one.
     ReplaceLostStore,
+    /// The same, but it is refused if the lost one had commits after these versions, which a source has.
+    ReplaceStoreIfCovered(Vec<(DatabaseId, Version)>),
+    /// Calls the servers of the other clusters on this pack store, and tells them that these ids are fenced.
+    CallOthers(Vec<DatabaseId>),
+    /// Has later recoveries call none of those servers, unless it is running.
+    ForgetOthers,
+    /// Leaves a tombstone for a lost database whose drop can no longer be undone.
+    Expire(DatabaseId),
 }
 
 /// What those requests return.
@@ -176,6 +184,8 @@ pub enum Answer {
     },
     /// For `Order`: a number that is higher for each later drop. One that version 4 or a recovery made has none.
     Order(Option<u64>),
+    /// For `CallOthers`: the servers that may be running, of each cluster that could not be told.
+    Unreached(Vec<String>),
 }
 
 /// What a database's group says of it.

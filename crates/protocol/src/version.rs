@@ -43,6 +43,12 @@ impl<T: Borrow<transaction::Request>> Request<T> {
     pub fn since(&self) -> ProtocolVersion {
         match self {
             Self::Transaction(_, _, step) | Self::Noted(_, _, _, step) => step.borrow().since(),
+            Self::Cluster(Cluster::Recovery(
+                recovery::Request::ReplaceStoreIfCovered(_)
+                | recovery::Request::CallOthers(_)
+                | recovery::Request::ForgetOthers
+                | recovery::Request::Expire(_),
+            )) => V5,
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
             Self::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) | Self::Compare(..) => V5,
             Self::Counted(..) | Self::Cluster(Cluster::Dropped(recovery::Dropped::Order { .. })) => V5,
@@ -76,6 +82,7 @@ impl Answer {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
         match self {
+            Self::Admin(crate::admin::Answer::Recovery(recovery::Answer::Unreached(_))) => V5,
             Self::Identity(_) | Self::Compared(_) => V5,
             Self::Admin(admin::Answer::Recovery(recovery::Answer::Order(_))) => V5,
             _ => V4,

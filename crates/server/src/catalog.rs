@@ -117,10 +117,11 @@ impl Catalog {
     }
 
     /// The same, for a database that had the name before, and so is not counted against any limit.
-    pub async fn register_again(&self, listing: &Listing) -> Result<bool, Refusal> {
+    pub async fn register_again(&self, listing: &Listing, guard: &Option<Swap>) -> Result<bool, Refusal> {
         let first = self.groups.first();
         let key = key(&first, listing.name.as_str());
-        let is_ours = key.swap(None, Some(listing)).await? || key.get().await?.as_ref() == Some(listing);
+        let is_ours =
+            key.create_with(listing, guard.clone()).await? || key.get().await?.as_ref() == Some(listing);
         if is_ours {
             self.post(&listing.name, Some(listing.id)).await;
         }

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
-use pagefold_format::DatabaseId;
+use futures::future::{join_all, try_join_all};
+use pagefold_format::{DatabaseId, Version};
 use pagefold_history::{Archive, Checkpoint, Error, Folder, Options};
 use pagefold_protocol::Refusal;
 use pagefold_store::{PackEntry, PackError, PackStore};
@@ -32,6 +32,8 @@ const CHECK_EVERY: Duration = Duration::from_secs(3);
 const TO_OBJECT: Duration = Duration::from_secs(7);
 /// How many of a group's databases are looked for in a pack store that is to get its first mark.
 const SAMPLE: usize = 256;
+/// How the keys begin that may stand for something in the pack store: databases, names and the log of actions.
+const NEED_THE_STORE: [&str; 3] = ["db/", "name/", "actions-head"];
 
 /// What a group knows of its pack store.
 #[derive(Clone, Serialize, Deserialize)]
@@ -131,12 +133,21 @@ impl Marked {
         passed.map_err(|error| Refusal::Unavailable(error.to_string()))
     }
 
-    /// For a repair from a backup: marks anew each cell whose mark no server finds.
-    pub async fn replace_lost(&self) {
+    /// Marks anew each cell whose mark no server finds.
+    ///
+    /// Only the operator can tell a lost store from a missing mount. So unless it is on their word, this needs the last
+    /// versions that a `source` has of each id, and is refused if the cluster has folded any later one.
+    pub async fn replace_lost(&self, source: Option<&BTreeMap<DatabaseId, Version>>) -> Result<(), Refusal> {
+        let is_lost = async |group: Arc<Group>| {
+            matches!(timeout(CHECK_EVERY, self.check(group.number)).await, Ok(Ok(Finding::Absent(_))))
+                .then_some(group)
+        };
+        let lost: Vec<_> =
+            join_all(self.groups.all().into_iter().map(is_lost)).await.into_iter().flatten().collect();
+        if let Some(source) = source {
+            try_join_all(lost.iter().map(|group| self.check_covered(group, source))).await?;
+        }
         let replace = async |group: Arc<Group>| {
-            let Ok(Ok(Finding::Absent(_))) = timeout(CHECK_EVERY, self.check(group.number)).await else {
-                return Ok(());
-            };
             let key = key(&group);
             let mut old = key.get().await.map_err(unavailable)?;
             if let Some(old) = old.as_mut().filter(|_| !self.groups.are_private()) {
@@ -147,15 +158,81 @@ impl Marked {
             }
             if self.mark(&group, old.as_ref()).await? {
                 tracing::warn!(group = group.number, "took a new pack store in place of a lost one");
+                if let Some((old, new)) = old.zip(key.get().await.map_err(unavailable)?) {
+                    self.store.put(&replaced(&old.mark), new.mark.into()).await?;
+                }
             }
             // The first may join one that began before the change.
             self.check(group.number).await?;
             self.check(group.number).await.map(drop)
         };
-        let replacements = self.groups.all().into_iter().map(replace);
+        let replacements = lost.into_iter().map(replace);
         for error in join_all(replacements).await.into_iter().filter_map(Result::err) {
             tracing::warn!(%error, "could not mark the pack store");
         }
+        Ok(())
+    }
+
+    async fn check_covered(
+        &self,
+        group: &Arc<Group>,
+        source: &BTreeMap<DatabaseId, Version>,
+    ) -> Result<(), Refusal> {
+        let (archive, mut after) = (self.archive_of(group), Some(group.database_id(0)));
+        let check = async |record: &OwnershipRecord| {
+            let folded = match archive.current_checkpoint(record.listing.id, record.label()).await {
+                Err(Error::Unavailable(why)) => return Err(Refusal::Later(why)),
+                Err(_) => return Ok(()),
+                Ok(folded) => folded,
+            };
+            let ids = folded.ancestors().iter().chain([&folded.id]);
+            let last = ids.filter_map(|id| source.get(id)).max().copied().unwrap_or_default();
+            if folded.layers().next().is_none() || last >= folded.last_write() {
+                return Ok(());
+            }
+            Err(Refusal::Invalid(format!(
+                "the servers do not find the cluster's pack store, and that has commits of {} which the source lacks. \
+                 Check their mounts and --packs. If it is really lost, run this again with --new-pack-store",
+                record.listing.name
+            )))
+        };
+        while let Some(id) = after {
+            let records = OwnershipRecord::key(group, id).following(SAMPLE).await?;
+            try_join_all(records.iter().map(check)).await?;
+            after = records.get(SAMPLE - 1).map(|last| last.listing.id);
+        }
+        Ok(())
+    }
+
+    fn archive_of(&self, group: &Group) -> Arc<Archive> {
+        let (commits, options) =
+            (group.store.clone(), Options { cache_bytes: 1 << 20, ..Options::default() });
+        Archive::new(Arc::new(move |_| commits.clone()), self.store.clone(), options)
+    }
+
+    /// Moves a group on from a mark that is missing, where that is no guess. Says whether it has tried to.
+    async fn move_on(&self, group: &Group, note: &Note) -> Result<bool, PackError> {
+        // The commit store is a copy from before this store took the place of a lost one.
+        match self.store.get(&replaced(&note.mark)).await {
+            Err(PackError::Missing(_)) => {}
+            found => {
+                let new = Note { mark: String::from_utf8_lossy(&found?).into(), is_doubted: false };
+                if new.mark.starts_with(MARKS) && self.has(&new.mark).await? {
+                    return key(group).swap(Some(note), Some(&new)).await.map(|_| true).map_err(unavailable);
+                }
+            }
+        }
+        // A lone server starts with another store, and has left nothing in the first.
+        if !self.groups.are_private() || self.findings.lock().contains_key(&group.number) {
+            return Ok(false);
+        }
+        for start in NEED_THE_STORE {
+            let range = Bytes::from(start)..[start.as_bytes(), &[0xff]].concat().into();
+            if !group.store.scan_keys(range, 1).await.map_err(unavailable)?.is_empty() {
+                return Ok(false);
+            }
+        }
+        self.mark(group, Some(note)).await.map(|_| true)
     }
 
     fn in_cell_of(&self, number: u16) -> Vec<Arc<Group>> {
@@ -223,6 +300,9 @@ impl Marked {
         loop {
             if let Some(note) = key.get().await.map_err(unavailable)? {
                 if !self.has(&note.mark).await? {
+                    if self.move_on(group, &note).await? {
+                        continue;
+                    }
                     return Ok(Finding::Absent(note.mark));
                 } else if note.is_doubted {
                     let found = Note { is_doubted: false, ..note.clone() };
@@ -255,9 +335,9 @@ impl Marked {
         }
         let mut verdict = self.sample(group).await?;
         if !notes.iter().flatten().any(Option::is_some) {
-            // A group with no packs can't tell by itself. One that is down must not stop the others' folds.
-            for (other, note) in cell.iter().zip(notes) {
-                if matches!(verdict, Sample::NoPacks) && note.is_ok() && other.number != group.number {
+            // A group with no packs can't tell by itself, and so waits for any that is down.
+            for other in &cell {
+                if matches!(verdict, Sample::NoPacks) && other.number != group.number {
                     verdict = self.sample(other).await?;
                 }
             }
@@ -267,9 +347,7 @@ impl Marked {
 
     /// Looks for the packs of some of a group's databases.
     async fn sample(&self, group: &Arc<Group>) -> Result<Sample, PackError> {
-        let (commits, options) =
-            (group.store.clone(), Options { cache_bytes: 1 << 20, ..Options::default() });
-        let archive = Archive::new(Arc::new(move |_| commits.clone()), self.store.clone(), options);
+        let archive = self.archive_of(group);
         let records = OwnershipRecord::key(group, group.database_id(0)).following(SAMPLE).await;
         let mut has_packs = false;
         for record in records.map_err(unavailable)? {
@@ -389,10 +467,15 @@ fn key(group: &Group) -> Key<'_, Note> {
     Key::new(&group.records, "pack-store".into())
 }
 
+/// The object that has the name of the mark which took this one's place.
+fn replaced(mark: &str) -> String {
+    format!("{mark}.replaced")
+}
+
 fn wrong_store(mark: &str) -> PackError {
     unavailable(format!(
         "it is not this cluster's, since it lacks {mark}. Check this server's mount and --packs. If the real one is \
-         lost, run `pagefold recover --from BACKUP --verify`"
+         lost, run `pagefold recover --from BACKUP --verify --new-pack-store`"
     ))
 }
 

@@ -118,7 +118,10 @@ impl Seeder {
 
     async fn raise(&self, from: u64) -> Result<(), Refusal> {
         let first = self.groups.first();
-        count(&first).swap((from > 0).then_some(&from), Some(&(from + 1))).await.map(drop)
+        if count(&first).swap((from > 0).then_some(&from), Some(&(from + 1))).await? {
+            self.witnessed.lock().iter_mut().for_each(|(known, _)| *known = (from + 1).max(*known));
+        }
+        Ok(())
     }
 
     async fn is_witness(&self) -> Result<bool, Refusal> {

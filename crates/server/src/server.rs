@@ -29,6 +29,7 @@ const START_WITHOUT_AFTER: Duration = Duration::from_secs(3);
 
 /// A server starts without its pack store after this long. It stores nothing there until it has checked it.
 const FIRST_CHECK_OF_PACKS: Duration = Duration::from_secs(1);
+const FIRST_CONTACT: Duration = Duration::from_secs(2);
 
 /// How long a server that stops waits for a reactor that is stuck.
 const REACTORS_STOP_WITHIN: Duration = Duration::from_secs(5);
@@ -125,12 +126,17 @@ impl Server {
             sleep(Duration::from_millis(100)).await;
         }
         let mut tasks = JoinSet::new();
+        let mut has_packs = true;
         if let Some(marked) = marked {
-            let _ = timeout(FIRST_CHECK_OF_PACKS, marked.check_all()).await;
+            has_packs = timeout(FIRST_CHECK_OF_PACKS, marked.check_all()).await.is_ok();
             if node.members.home.records.is_exclusive() {
                 tasks.spawn(marked.clone().keep_answering_copies());
             }
             tasks.spawn(node.marked.get_or_init(|| marked).clone().keep_checking());
+        }
+        if has_packs {
+            // Before it has any database that another cluster could recover.
+            _ = timeout(FIRST_CONTACT, node.store_contact()).await;
         }
         tasks.spawn(node.clone().keep_house());
         let noted = node.clone();
@@ -186,7 +192,7 @@ fn own_address(listener: &TcpListener) -> io::Result<String> {
     Ok(format!("{}:{}", host_name(), address.port()))
 }
 
-fn host_name() -> String {
+pub(crate) fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into()
 }
 

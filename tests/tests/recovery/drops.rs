@@ -394,3 +394,30 @@ fn forever_never_guesses_among_the_dropped_databases_of_a_name() {
     pagefold.command(&["undrop", "shop"]);
     pagefold.open("shop").run("SELECT * FROM second");
 }
+
+#[test]
+fn a_drop_whose_time_was_up_when_the_commit_store_was_lost_is_ended_by_the_recovery() {
+    // Until the commit store is lost before the orphan scan has come by.
+    let (pagefold, packs) = std::iter::repeat_with(|| {
+        let mut pagefold = Pagefold::serve();
+        for name in ["shop", "old"] {
+            try_shell(&pagefold, name, "CREATE TABLE t AS SELECT 1").unwrap();
+        }
+        pagefold.command(&["retention", "old", "2s"]);
+        let packs = packs_of(&pagefold).join(id_of(&pagefold, "old"));
+        pagefold.command(&["backup", "--to", "backup"]);
+        pagefold.command(&["drop", "old"]);
+        sleep(Duration::from_secs(3));
+        try_shell(&pagefold, "shop", "INSERT INTO t VALUES (2)").unwrap();
+        pagefold.command(&["gc", "shop"]);
+        lose_commit_store(&mut pagefold);
+        (pagefold, packs)
+    })
+    .find(|(_, packs)| !packs_in(packs).is_empty())
+    .unwrap();
+    recover(&pagefold, &[]);
+    pagefold.command(&["backup", "--to", "backup"]);
+    assert_eq!(names(&recovered(text(&pagefold.path("backup"))), &[]), ["shop"]);
+    recover(&pagefold, &["--release"]);
+    assert_eq!(packs_in(&packs), Vec::<PathBuf>::new());
+}

@@ -2,6 +2,7 @@
 //! clients were told.
 
 mod backup;
+mod calls;
 mod clocks;
 mod cold_copies;
 mod damage;

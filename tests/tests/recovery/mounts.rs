@@ -134,3 +134,67 @@ fn a_cold_copy_without_a_mark_takes_its_store_though_its_databases_have_been_pur
     try_to_recover(&pagefold, &["--yes"]);
     assert_eq!(pagefold.open("new").number("SELECT * FROM t"), 8);
 }
+
+fn add_row(pagefold: &Pagefold) {
+    try_shell(pagefold, "shop", "CREATE TABLE IF NOT EXISTS t(x); INSERT INTO t VALUES (1)").unwrap();
+}
+
+#[test]
+fn a_backup_that_lacks_commits_replaces_the_pack_store_only_on_the_operators_word() {
+    let mut pagefold = Pagefold::serve();
+    add_row(&pagefold);
+    pagefold.command(&["backup", "--to", "backup"]);
+    add_row(&pagefold);
+    pagefold.command(&["gc", "shop"]);
+    pagefold.stop();
+    unmount(&pagefold);
+    pagefold.start();
+    let repair = ["recover", "--from", "backup", "--verify"];
+    assert!(complaint(&pagefold, &repair).contains("--new-pack-store"));
+    assert_eq!(files(&packs_of(&pagefold)), Vec::<PathBuf>::new());
+    mount(&mut pagefold);
+    add_row(&pagefold);
+    pagefold.command(&["gc", "shop"]);
+    assert_eq!(shell(&pagefold, "shop", "SELECT count(*) FROM t").unwrap(), "3");
+
+    pagefold.stop();
+    unmount(&pagefold);
+    pagefold.start();
+    assert!(complaint(&pagefold, &[&repair[..], &["--new-pack-store"]].concat()).contains("shop"));
+    pagefold.open("new").run("CREATE TABLE t(x)");
+    pagefold.command(&["gc", "new"]);
+}
+
+#[test]
+fn a_lone_server_that_has_stored_nothing_takes_another_pack_store() {
+    let mut pagefold = Pagefold::serve();
+    pagefold.stop();
+    unmount(&pagefold);
+    pagefold.start();
+    add_row(&pagefold);
+    pagefold.command(&["gc", "shop"]);
+    // From then on it keeps to that one.
+    mount(&mut pagefold);
+    assert!(attempt(&pagefold, &["status"]).1.contains(WRONG));
+}
+
+#[test]
+fn a_cold_copy_from_before_a_pack_store_was_replaced_takes_the_new_one() {
+    let mut pagefold = Pagefold::serve();
+    let (commits, cold) = (pagefold.data().join("commits"), pagefold.path("cold"));
+    add_row(&pagefold);
+    pagefold.command(&["backup", "--to", "backup"]);
+    pagefold.stop();
+    output(Command::new("cp").arg("-a").args([&commits, &cold]));
+    unmount(&pagefold);
+    pagefold.start();
+    pagefold.command(&["recover", "--from", "backup", "--verify"]);
+    add_row(&pagefold);
+    pagefold.command(&["gc", "shop"]);
+    pagefold.stop();
+    fs::remove_dir_all(&commits).unwrap();
+    fs::rename(&cold, &commits).unwrap();
+    pagefold.start();
+    recover(&pagefold, &[]);
+    assert_eq!(shell(&pagefold, "shop", "SELECT count(*) FROM t").unwrap(), "2");
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use pagefold_client::Name;
+use pagefold_client::{Error, Name};
 use pagefold_recovery::{Choose, Cluster, Options, Progress, Recovered, recover};
 use pagefold_store::{Objects, PackStore};
 use serde_json::json;
@@ -14,6 +14,8 @@ use crate::output::{self, Format};
 
 /// How long a group that was founded anew, and the servers that waited for it, may take to start.
 const TO_START: Duration = Duration::from_secs(120);
+/// A lone server whose folder has been put back first asks for a while whether another is using its pack store.
+const TO_TAKE_PACK_STORE: Duration = Duration::from_secs(8);
 
 /// Bring back the databases that the cluster lacks or has lost
 ///
@@ -35,9 +37,12 @@ pub struct Args {
     /// has another, it comes back beside that
     #[arg(long, value_name = "ID|last", value_parser = parse_choice)]
     history: Vec<Choose>,
-    /// Do not ask before taking databases from a cluster that may be alive
+    /// Do not ask before taking databases from a cluster that may be alive. Its servers that do not answer are down
     #[arg(long, short)]
     yes: bool,
+    /// The cluster's pack store is lost, and not just unmounted: take the one that the servers have now in its place
+    #[arg(long, conflicts_with = "dry_run")]
+    new_pack_store: bool,
     // Finds damage beyond the newest 64 MB of each database, and in those that the cluster has. That gain was
     // not measured. Off because it reads every pack. Turn it on when you doubt the packs, or to repair them.
     // See journal/bugs/recover-verify-skips-unbacked.md.
@@ -69,6 +74,8 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let (cluster, progress) = (Cluster::new(admin()?), Progress::default());
     let options = Options {
+        is_agreed: args.yes,
+        new_pack_store: args.new_pack_store,
         verify: args.verify,
         release: args.release,
         dry_run: args.dry_run,
@@ -131,7 +138,13 @@ async fn replace_lost_groups(supervisor: Option<String>) -> Result<()> {
     let supervisor = match supervisor {
         Some(supervisor) => Some(supervisor),
         None => {
-            let status = admin()?.status().context("no server answers; name this machine's --supervisor")?;
+            let (admin, began) = (admin()?, Instant::now());
+            let mut status = admin.status();
+            while matches!(status, Err(Error::Unavailable(_))) && began.elapsed() < TO_TAKE_PACK_STORE {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                status = admin.status();
+            }
+            let status = status.context("no server answers; name this machine's --supervisor")?;
             if is_usable(&status) { None } else { status.supervisor }
         }
     };

@@ -328,6 +328,10 @@ fn work_of(request: &Request) -> Duration {
     match request {
         // It may compare all of a held history.
         Request::Cluster(Cluster::Recovery(recovery::Request::Adopt { .. })) => LONGEST_WORK,
+        // These go through all databases.
+        Request::Cluster(Cluster::Recovery(
+            recovery::Request::CallOthers(_) | recovery::Request::ReplaceStoreIfCovered(_),
+        )) => LONGEST_WORK,
         _ => Duration::ZERO,
     }
 }

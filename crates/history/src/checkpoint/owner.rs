@@ -148,6 +148,11 @@ impl History {
         self.unless_superseded()
     }
 
+    /// Takes another's word that a recovery has taken the database over.
+    pub fn presume_fenced(&self) {
+        self.checkpointer.iter().for_each(Checkpointer::supersede);
+    }
+
     /// Fails if a recovery is known to have taken the database over. It takes no lock until then.
     pub fn unless_superseded(&self) -> Result<(), Error> {
         match self.checkpointer.as_ref().is_some_and(|it| it.is_superseded.load(Relaxed)) {

@@ -3,6 +3,7 @@
 //! Every step is safe to repeat, and what is done can be told from the stores. So a recovery that was interrupted is
 //! completed by running another.
 
+mod others;
 mod outage;
 mod plan;
 
@@ -13,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pagefold_client::Error::Invalid;
 use pagefold_client::{Listing, Name, Partial};
 use pagefold_format::{DatabaseId, Locator, Timestamp, Version};
 use pagefold_history::{Checkpoint, Damage, Now, Supply};
@@ -57,6 +59,10 @@ pub struct Options {
     pub histories: Vec<Choose>,
     /// Is asked before databases are taken from a cluster that may be alive. It may block.
     pub confirm: Option<fn(&str) -> bool>,
+    /// Whether the operator has agreed beforehand, and vouches that old servers which do not answer are down.
+    pub is_agreed: bool,
+    /// Whether the operator says that the cluster's pack store is lost, if no server finds it.
+    pub new_pack_store: bool,
     /// Whether to check every byte of the packs that stay in place.
     pub verify: bool,
     /// Whether the cluster that had these databases is gone for good, so that its packs may be deleted in time.
@@ -105,6 +111,8 @@ struct Recovery<'a> {
     alone_from: Cell<Option<Instant>>,
     /// The names and ids of the databases of which nothing is to come back.
     gone: RefCell<BTreeSet<(String, DatabaseId)>>,
+    /// Those of them that were lost before their cluster had purged them.
+    expired: RefCell<Vec<(String, DatabaseId)>>,
 }
 
 /// The sources' tips of one database.
@@ -124,11 +132,12 @@ pub async fn recover(
     if options.dry_run {
         return work(None).await;
     }
-    if let Some(from) = &from
+    if options.new_pack_store {
+        cluster.step(Request::ReplaceLostStore).await?;
+    } else if let Some(from) = &from
         && Survey::is_source(&**from).await?
     {
-        // The pack store may be a new one. If no server takes it, whatever is then stored says why.
-        let _ = cluster.step(Request::ReplaceLostStore).await;
+        replace_store_if_covered(cluster, &**from).await?;
     }
     match cluster.step(Request::Lock).await {
         // The lock needs every cell, and no database's safety rests on it.
@@ -147,6 +156,19 @@ pub async fn recover(
     let (outcome, ()) = tokio::join!(work(None).inspect(|_| done.notify_one()), renew);
     let _ = cluster.step(Request::Unlock).await;
     outcome
+}
+
+/// Has the cluster take a new pack store, if it has lost its own and `from` has all the commits that were in that.
+async fn replace_store_if_covered(cluster: &Cluster, from: &dyn PackStore) -> Result<(), Error> {
+    // As a rule no store is lost, and the source need not be read for this. After any other error, whatever is then
+    // stored says what is wrong.
+    let Err(Invalid(_)) = cluster.step(Request::ReplaceStoreIfCovered(Vec::new())).await else {
+        return Ok(());
+    };
+    let mut heads: Vec<_> = Survey::of(from).await?.all().map(|it| (it.id, it.head().version)).collect();
+    heads.sort_unstable();
+    cluster.step(Request::ReplaceStoreIfCovered(heads)).await?;
+    Ok(())
 }
 
 async fn survey_and_recover(
@@ -189,9 +211,21 @@ async fn survey_and_recover(
     let own = Source { store: &own_store, survey: &own_survey, is_own: true };
     let other = from.map(|store| Source { store, survey: &other_survey, is_own: false });
     let now = cluster.now().await?;
-    let (report, alone_from, gone) = Default::default();
-    let recovery =
-        Recovery { cluster, options, own, inventory, down, outage, now, progress, report, alone_from, gone };
+    let (report, alone_from, gone, expired) = Default::default();
+    let recovery = Recovery {
+        cluster,
+        options,
+        own,
+        inventory,
+        down,
+        outage,
+        now,
+        progress,
+        report,
+        alone_from,
+        gone,
+        expired,
+    };
     recovery.note_outage();
 
     let mut databases = BTreeMap::<DatabaseId, Tips>::new();
@@ -222,6 +256,7 @@ async fn survey_and_recover(
     recovery.bring_back(&databases).await?;
     if !options.dry_run {
         recovery.forget_the_gone(&databases, &named).await;
+        recovery.end_expired_drops().await;
         recovery.free_dropped_names(&named).await;
     }
     if options.verify || !options.only.is_empty() {
@@ -328,6 +363,15 @@ impl Recovery<'_> {
         }
     }
 
+    /// Leaves tombstones, by which a backup learns of those drops and a release frees their packs.
+    async fn end_expired_drops(&self) {
+        for (name, id) in self.expired.take() {
+            if let Err(error) = self.cluster.step(Request::Expire(id)).await {
+                self.warn(format!("the drop of {name} can no longer be undone, but its packs stay: {error}"));
+            }
+        }
+    }
+
     /// Looks up the names that a catalog that has gone back still has for another group's dropped databases. That frees
     /// them, as the first open would.
     async fn free_dropped_names(&self, named: &BTreeMap<DatabaseId, Name>) {
@@ -381,13 +425,15 @@ impl Recovery<'_> {
             return Ok(());
         }
         self.confirm(&plans).await?;
-        let has_rival = self.has_rival(&plans);
+        let taken = self.taken_from_others(&plans);
+        let has_rival = !taken.is_empty();
         let clear = async |plan: &Plan| self.attempt(&plan.rescue.latest.label.name, self.clear(plan)).await;
         let cleared: Vec<_> = stream::iter(&plans).map(clear).buffered(PARALLEL_DATABASES).collect().await;
         let rescues: Vec<_> =
             plans.into_iter().zip(cleared).filter_map(|(plan, ok)| ok.and(Some(plan.rescue))).collect();
         if !self.options.dry_run {
             self.announce(has_rival).await?;
+            self.tell_others(taken).await?;
             self.alone_from.set(has_rival.then(|| Instant::now() + TO_HEAR_OF_A_FENCE));
         }
         self.progress.expect(rescues.len());
@@ -658,6 +704,8 @@ impl Recovery<'_> {
             self.note("no pack is released until all is recovered".into());
             return Ok(());
         }
+        // At worst a later recovery asks about those servers again.
+        let _ = self.cluster.step(Request::ForgetOthers).await;
         let former: BTreeSet<_> = databases.values().flat_map(ids).collect();
         let replaced = former.iter().filter(|id| !self.inventory.contains_key(id));
         for held in

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::TryFutureExt;
 use pagefold_client::Listing;
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Checkpoint, Folder, Supply};
+use pagefold_history::{Checkpoint, Dropped, Folder, Supply};
 use pagefold_protocol::recovery::{Condition, Request, State};
 use tokio::time::Instant;
 
@@ -17,8 +16,6 @@ use crate::Error;
 use crate::histories::{History, Tip, describe, histories};
 use crate::rescue::{Rescue, latest, rebuild};
 
-/// A server that is alive stores its watermarks several times in this while.
-const SILENCE_OF_THE_DEAD: Duration = Duration::from_secs(120);
 /// How often a repair starts again because the database has rewritten the packs that were being read.
 const REPAIR_ATTEMPTS: usize = 3;
 /// A new database has its first checkpoint well within this.
@@ -27,7 +24,7 @@ const TO_FIRST_CHECKPOINT: Duration = Duration::from_secs(60);
 /// A history to bring back, and what must be got out of its way.
 pub(super) struct Plan<'a> {
     pub rescue: Rescue<'a>,
-    to_fence: BTreeSet<DatabaseId>,
+    pub to_fence: BTreeSet<DatabaseId>,
     /// Dropped databases whose time is up.
     to_purge: Vec<DatabaseId>,
 }
@@ -94,6 +91,11 @@ impl Recovery<'_> {
             if tips.iter().any(|(source, tip)| source.is_own && tip.dropped().is_some()) {
                 self.gone.borrow_mut().extend(ids(&tips).map(|id| (name_in(&tips), id)));
             }
+            for (_, tip) in tips.iter().filter(|(source, tip)| source.is_own && self.has_expired(tip)) {
+                if self.examine(tip.id).await? == Condition::Lost {
+                    self.expired.borrow_mut().push((tip.label.name.clone(), tip.id));
+                }
+            }
             return Ok(Vec::new());
         };
         let is_held = |(source, tip): &&Tip| source.is_own && tip.hold() > Some(self.now.certain);
@@ -115,6 +117,13 @@ impl Recovery<'_> {
         }
         to_fence.extend(rescue.ids().chain(rescue.replaces.iter().copied()));
         Ok(vec![Plan { rescue, to_fence, to_purge }])
+    }
+
+    /// Whether it is dropped, and both this cluster and its own have seen its time come.
+    fn has_expired(&self, tip: &Checkpoint) -> bool {
+        tip.dropped().is_some_and(|Dropped { at, until }| {
+            until.is_some_and(|until| until <= self.own.survey.counted_from(at).min(self.now.certain))
+        })
     }
 
     /// A database's histories, or just the one that the operator has named.
@@ -306,49 +315,6 @@ impl Recovery<'_> {
                 }
             }
             break;
-        }
-        Ok(())
-    }
-
-    /// When another cluster last used an id in this pack store, by its own clock.
-    fn used_elsewhere(&self, id: DatabaseId) -> Option<Timestamp> {
-        self.own.survey.last_use(id).filter(|_| !self.inventory.contains_key(&id))
-    }
-
-    /// How long ago that was, if it seems to be alive.
-    fn silence(&self, id: DatabaseId) -> Option<Duration> {
-        let seen = self.used_elsewhere(id)?;
-        Some(Duration::from_micros(self.now.earliest.0.saturating_sub(seen.0)))
-            .filter(|it| *it < SILENCE_OF_THE_DEAD)
-    }
-
-    /// Whether any of the databases is taken from a cluster that may be alive. A long silence proves nothing: either
-    /// clock may be wrong, and a database that has no owner may be opened at any moment.
-    pub(super) fn has_rival(&self, plans: &[Plan<'_>]) -> bool {
-        plans.iter().flat_map(|plan| &plan.to_fence).any(|id| self.used_elsewhere(*id).is_some())
-    }
-
-    /// Fails unless the operator agrees, if there is one and some of the databases were in use a moment ago.
-    pub(super) async fn confirm(&self, plans: &[Plan<'_>]) -> Result<(), Error> {
-        let is_unfenced = |id: &&DatabaseId| !self.own.survey.folder(**id).is_fenced();
-        let silence =
-            |plan: &Plan| plan.to_fence.iter().filter(is_unfenced).filter_map(|id| self.silence(*id)).min();
-        let in_use: Vec<_> =
-            plans.iter().filter_map(|it| Some((silence(it)?, &it.rescue.latest.label.name))).collect();
-        let Some((silence, name)) = in_use.iter().min() else { return Ok(()) };
-        let question = format!(
-            "A cluster was using {name} in this pack store {} s ago. If that is another cluster and is alive, it loses \
-             {} of its databases.",
-            silence.as_secs(),
-            in_use.len()
-        );
-        if self.options.dry_run {
-            self.warn(question);
-        } else if let Some(confirm) = self.options.confirm {
-            self.progress.is_waiting.store(true, Relaxed);
-            let is_confirmed = tokio::task::spawn_blocking(move || confirm(&question)).await.unwrap_or(false);
-            self.progress.is_waiting.store(false, Relaxed);
-            is_confirmed.then_some(()).ok_or(Error::Refused("nothing was recovered".into()))?;
         }
         Ok(())
     }

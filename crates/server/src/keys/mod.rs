@@ -21,6 +21,9 @@
 //! | `undropped/<database>` | the first group | how often an `undrop` has given it its name |
 //! | `forked/<parent>/<request>` | the first group | that this request has named a fork |
 //! | `recovered/<database>` | the first group | the id under which a lost database came back |
+//! | `published/<database>` | the first group | that a recovery has given it its name |
+//! | `secret` | the first group | what a call from a recovery must prove; see `recovery::calls` |
+//! | `suspended/<random>` | every group | databases that another cluster says it has recovered |
 //! | `backup` | the first group | where the last backup went, and when it began |
 //! | `deed/<database>` | the database's group | who owns it |
 //! | `lease/<id>` | every group | a counter that each renewal raises, and its durations; see `ownership::lease` |

@@ -45,6 +45,7 @@ fn records_keep_their_bytes() {
     check_tagged::<pagefold_protocol::audit::Action>(V3, "action");
     check_tagged::<Member>(V4, "member");
     check_tagged::<Member>(ProtocolVersion::V5, "member");
+    check_tagged::<crate::recovery::Suspension>(ProtocolVersion::V5, "suspension");
     check_tagged::<pagefold_format::proof::Digest>(V4, "actions-head");
     check_tagged::<Renewal>(V4, "lease");
     check_tagged::<ReleaseRequest>(V4, "release-request");

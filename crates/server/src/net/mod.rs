@@ -31,6 +31,7 @@ use crate::groups::WATCHING;
 use crate::identity::Run;
 use crate::node::{ClientSession, Node};
 use crate::overload::AdmissionQueue;
+use crate::recovery::CALLING;
 use crate::reply::Peer;
 use crate::tenant::{Slice, TIME_SLICE, Tenant, Tenants};
 use crate::throttle::measure;
@@ -155,7 +156,8 @@ async fn insist_on_tls(socket: &mut TcpStream, node: &Node) -> io::Result<()> {
         return Ok(());
     }
     look_for_watcher(first, node);
-    socket.write_all(&frame::WANTS_TLS).await?;
+    let answer = if first == [CALLING] { node.take_call(socket).await? } else { &frame::WANTS_TLS };
+    socket.write_all(answer).await?;
     // Closing with bytes unread would reset the connection, and the client might never see why.
     tokio::io::copy(&mut socket.take(UNAUTHENTICATED_BUFFER as u64), &mut tokio::io::sink()).await?;
     Err(io::Error::other("the client does not use TLS"))
@@ -198,6 +200,12 @@ impl Inbox<'_> {
                 let mut first = [0];
                 self.socket.peek(&mut first).await?;
                 look_for_watcher(first, node);
+                if first == [CALLING] {
+                    self.outbox.send(node.take_call(&mut self.socket).await?.into());
+                    // The caller closes the connection once it has the answer.
+                    self.socket.read_u8().await?;
+                    return Err(io::Error::other("a call has too many bytes"));
+                }
             }
             self.await_grant().await
         };

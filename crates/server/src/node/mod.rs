@@ -37,7 +37,7 @@ use crate::ownership::{
     Acquired, Balancer, Handovers, Planner, Quarantine, Standbys, keep_answering_release_requests,
     keep_standbys, retire_for_shutdown,
 };
-use crate::recovery::{Backups, Borrowers, Watermarks, fold_for, keep_listening};
+use crate::recovery::{Backups, Borrowers, Calls, Watermarks, fold_for, keep_listening};
 use crate::seeding::Seeder;
 use crate::tenant::Tenants;
 use crate::trusted_clock::Clocks;
@@ -73,6 +73,7 @@ pub struct Node {
     pub quarantine: Quarantine,
     pub acquired: Acquired,
     pub borrowers: Borrowers,
+    pub calls: Calls,
     pub standbys: Arc<Standbys>,
     /// Its pack store, if that is checked for being the cluster's.
     pub marked: Arc<OnceLock<Arc<Marked>>>,
@@ -140,6 +141,7 @@ impl Node {
             turns,
             tenants: Tenants::default(),
             quarantine: Quarantine::default(),
+            calls: Calls::default(),
             acquired: Acquired::default(),
             marked,
             gaps: Gaps::default(),
@@ -233,6 +235,8 @@ impl Node {
             ("release_requests", keep_answering_release_requests(&self).boxed()),
             ("watermarks", watermarks.keep_raising().boxed()),
             ("recoveries", keep_listening(groups, archive, owners).boxed()),
+            ("contact", self.keep_contact().boxed()),
+            ("suspensions", self.keep_to_suspensions().boxed()),
             ("clocks", self.clocks.keep_comparing().boxed()),
         ];
         // A log at the debug level says which chore each line comes from.
@@ -283,6 +287,7 @@ impl Node {
             tracing::warn!(%refusal, "left without saying so; others will wait for the lease to run out");
         }
         fold_for(owners).await;
+        self.remove_contact().await;
     }
 
     /// Stops at once, and tells nobody.

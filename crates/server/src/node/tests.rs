@@ -939,6 +939,29 @@ async fn is_back_after_a_late_write(name: &str, request: impl Fn(DatabaseId) -> 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_paused_recovery_does_not_undo_a_later_drop() {
+    let commits = Arc::new(LateName::default());
+    let node = unannounced(&Stores::new(), "here", vec![commits.clone()]);
+    node.announce().await.unwrap();
+    let (id, first) = (Client::connect(&node, Arc::default()).create("shop").await, node.groups.first());
+    // As a recovery leaves it before its last step.
+    let (key, record) = (OwnershipRecord::key(&first, id), node.owner(id).unwrap().ownership().clone());
+    let name = &record.listing.name;
+    node.owners.evict(id);
+    key.set(Some(&record.with(OwnershipState::Recovering))).await.unwrap();
+    node.catalog.free_name_of(name, id).await.unwrap();
+
+    commits.is_armed.store(true, Relaxed);
+    node.publish(id).await.unwrap_err();
+    node.publish(id).await.unwrap();
+    node.route(id, Vec::new(), true, Access::Admin).await.unwrap();
+    node.discard(&node.owner(id).unwrap()).await.unwrap();
+    assert_eq!(node.look_up(name).await.unwrap(), None);
+    let late = std::mem::take(&mut *commits.kept.lock());
+    assert_eq!(commits.store.write(late).await.unwrap(), [false]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_paused_undrop_does_not_undo_a_later_drop() {
     let undrop = |database| {
         Request::Cluster(Cluster::Dropped(pagefold_protocol::recovery::Dropped::Undo { database, at: None }))

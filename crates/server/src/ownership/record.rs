@@ -282,7 +282,8 @@ impl Node {
             if key.get().await?.as_ref() != Some(&ownership) {
                 return Ok(false);
             }
-            go_on_after_watermarks(group, owner.history()).await?;
+            let watermarks = go_on_after_watermarks(group, owner.history());
+            futures::try_join!(self.heed_suspensions(group, &owner), watermarks)?;
             if owner.history().is_dropped() {
                 // The drop has been undone.
                 owner.history().set_dropped(None).await.map_err(refusal::of)?;

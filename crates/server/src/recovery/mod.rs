@@ -3,13 +3,17 @@
 
 mod backups;
 mod borrowers;
+mod calls;
 mod lock;
 mod packs;
+mod suspensions;
 mod watch;
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use pagefold_access::Grant;
-use pagefold_format::{DatabaseId, Locator, words};
+use pagefold_format::{DatabaseId, Locator, Version, words};
 use pagefold_history::{Archive, Checkpoint, Folder, Presence};
 use pagefold_protocol::admin::{Listing, MAX_ENTRIES};
 use pagefold_protocol::recovery::{Answer, Condition, Request, State};
@@ -17,11 +21,14 @@ use pagefold_protocol::{Name, Refusal, version_4};
 
 pub use self::backups::Backups;
 pub use self::borrowers::Borrowers;
+pub use self::calls::{CALLING, Calls};
 use self::lock::Lock;
+#[cfg(test)]
+pub use self::suspensions::Suspension;
 pub use self::watch::{Watermarks, fold_for, keep_listening, superseded};
 pub use self::watch::{announce, go_on_after_watermarks};
 use crate::groups::{Group, Groups};
-use crate::keys::Key;
+use crate::keys::{Key, Swap};
 use crate::node::Node;
 use crate::ownership::{OwnershipRecord, OwnershipState};
 use crate::{actions, refusal};
@@ -91,11 +98,13 @@ impl Node {
             }
             Request::Lock => Lock::of(&self.groups, store).await?.take().await?,
             Request::Unlock => Lock::of(&self.groups, store).await?.release().await?,
-            Request::ReplaceLostStore => {
-                if let Some(packs) = self.marked.get() {
-                    packs.replace_lost().await;
-                }
+            Request::ReplaceLostStore => self.replace_lost_store(None).await?,
+            Request::ReplaceStoreIfCovered(heads) => {
+                self.replace_lost_store(Some(&heads.into_iter().collect())).await?
             }
+            Request::CallOthers(fenced) => return self.call_others(&fenced).await.map(Answer::Unreached),
+            Request::ForgetOthers => self.forget_others().await?,
+            Request::Expire(database) => self.expire(database).await?,
             Request::Mend { name, part, is_last, content } => {
                 let home = name.split('/').next().and_then(|home| home.parse::<DatabaseId>().ok());
                 home.ok_or(Refusal::Invalid("that is not the name of a pack".into()))?;
@@ -139,6 +148,34 @@ impl Node {
             }
         }
         Ok((databases, None))
+    }
+
+    async fn replace_lost_store(
+        &self,
+        source: Option<&BTreeMap<DatabaseId, Version>>,
+    ) -> Result<(), Refusal> {
+        match self.marked.get() {
+            Some(packs) => packs.replace_lost(source).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Ends a lost database whose drop can no longer be undone, as its own cluster would have. Its packs stay until
+    /// they are released.
+    async fn expire(&self, database: DatabaseId) -> Result<(), Refusal> {
+        let is_over = async || {
+            let last = self.archive.last_checkpoint(database).await.map_err(refusal::of)?;
+            let dropped = last.filter(|it| it.id == database).and_then(|it| it.dropped());
+            Ok::<_, Refusal>(dropped.is_some_and(|it| it.until <= self.archive.trusted_clock().now()))
+        };
+        if is_over().await? {
+            self.fence(database).await?;
+            // Its cluster may be alive, and have undone the drop just before the fence.
+            if is_over().await? {
+                self.archive.drop_lost(database).await.map_err(refusal::of)?;
+            }
+        }
+        Ok(())
     }
 
     /// Fences a lost id. If the pack store says that it is gone for good, no later step would free its name.
@@ -324,10 +361,18 @@ impl Node {
                 key.swap(Some(&ownership), Some(&ownership.with(OwnershipState::Discarded(dropped)))).await?;
             }
             (OwnershipState::Recovering, None) => {
-                if !self.take_name(&listing).await? {
+                // A server that is paused here must not name it again after another has, and it has been dropped.
+                let first = self.groups.first();
+                let named = Key::<()>::new(&first.records, format!("published/{database}"));
+                let unless_named = Some(named.change(None, None));
+                if !self.take_name(&listing, &unless_named).await? {
                     listing.name = spare_name(&listing);
-                    self.take_name(&listing).await?.then_some(()).ok_or_else(|| taken(&listing))?;
+                    self.take_name(&listing, &unless_named)
+                        .await?
+                        .then_some(())
+                        .ok_or_else(|| taken(&listing))?;
                 }
+                named.set(Some(&())).await?;
                 let published = OwnershipRecord {
                     listing: listing.clone(),
                     state: OwnershipState::Vacant { successor: None },
@@ -343,7 +388,7 @@ impl Node {
                 if is_named {
                     self.catalog.post(&listing.name, Some(database)).await;
                 } else if key.get().await?.is_some_and(|it| it.state.as_listed() == State::Live) {
-                    self.take_name(&listing).await?.then_some(()).ok_or_else(|| taken(&listing))?;
+                    self.take_name(&listing, &None).await?.then_some(()).ok_or_else(|| taken(&listing))?;
                 }
             }
             _ => {}
@@ -352,12 +397,12 @@ impl Node {
     }
 
     /// Registers a name, once any drop that it is waiting for has been completed.
-    async fn take_name(&self, listing: &Listing) -> Result<bool, Refusal> {
-        if self.catalog.register_again(listing).await? {
+    async fn take_name(&self, listing: &Listing, guard: &Option<Swap>) -> Result<bool, Refusal> {
+        if self.catalog.register_again(listing, guard).await? {
             return Ok(true);
         }
         let Some(named) = self.catalog.listed(&listing.name).await? else {
-            return self.catalog.register_again(listing).await;
+            return self.catalog.register_again(listing, guard).await;
         };
         // A catalog that has gone back has missed that drop.
         if examine(&self.groups, &self.archive, named).await? == Condition::Lost
@@ -366,11 +411,11 @@ impl Node {
         {
             self.fence_lost(named).await?;
             self.catalog.take_from_lost(&listing.name, Some(listing)).await?;
-            return self.catalog.register_again(listing).await;
+            return self.catalog.register_again(listing, guard).await;
         }
         Ok(OwnershipRecord::of(&self.groups, named).await?.is_some()
             && self.look_up(&listing.name).await?.is_none()
-            && self.catalog.register_again(listing).await?)
+            && self.catalog.register_again(listing, guard).await?)
     }
 
     async fn release_packs(&self, database: DatabaseId) -> Result<(), Refusal> {

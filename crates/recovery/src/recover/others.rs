@@ -1,0 +1,113 @@
+//! Taking databases from another cluster on the same pack store, which may be alive.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_protocol::recovery::{Answer, Request};
+
+use super::plan::Plan;
+use super::{Recovery, unexpected};
+use crate::Error;
+
+/// A server that is alive stores its watermarks several times in this while.
+const SILENCE_OF_THE_DEAD: Duration = Duration::from_secs(120);
+const MOST_NAMED: usize = 5;
+
+impl Recovery<'_> {
+    /// When another cluster last used an id in this pack store, by its own clock.
+    pub(super) fn used_elsewhere(&self, id: DatabaseId) -> Option<Timestamp> {
+        self.own.survey.last_use(id).filter(|_| !self.inventory.contains_key(&id))
+    }
+
+    /// How long ago that was, if it seems to be alive.
+    fn silence(&self, id: DatabaseId) -> Option<Duration> {
+        let seen = self.used_elsewhere(id)?;
+        Some(Duration::from_micros(self.now.earliest.0.saturating_sub(seen.0)))
+            .filter(|it| *it < SILENCE_OF_THE_DEAD)
+    }
+
+    /// The ids that are taken from a cluster that may be alive. A long silence proves nothing: either clock may be
+    /// wrong, and a database that has no owner may be opened at any moment.
+    pub(super) fn taken_from_others(&self, plans: &[Plan<'_>]) -> Vec<DatabaseId> {
+        let fenced = plans.iter().flat_map(|plan| &plan.to_fence).copied();
+        fenced.filter(|id| self.used_elsewhere(*id).is_some()).collect()
+    }
+
+    /// Fails unless the operator agrees. One who is at a terminal is asked if some of the databases were in use a moment
+    /// ago. If an old cluster can neither be reached nor shown to be down, nothing goes without their word.
+    pub(super) async fn confirm(&self, plans: &[Plan<'_>]) -> Result<(), Error> {
+        let needs_word = !self.options.is_agreed && !self.taken_from_others(plans).is_empty();
+        let doubt = if needs_word { self.call_others(Vec::new()).await? } else { None };
+        let question = match (self.use_of_late(plans), &doubt) {
+            (None, None) => return Ok(()),
+            (in_use, _) => in_use.into_iter().chain(doubt.clone()).collect::<Vec<_>>().join(" "),
+        };
+        if self.options.dry_run {
+            self.warn(question);
+        } else if let Some(confirm) = self.options.confirm {
+            self.progress.is_waiting.store(true, Relaxed);
+            let is_confirmed = tokio::task::spawn_blocking(move || confirm(&question)).await.unwrap_or(false);
+            self.progress.is_waiting.store(false, Relaxed);
+            is_confirmed.then_some(()).ok_or(Error::Refused("nothing was recovered".into()))?;
+        } else if let Some(doubt) = doubt {
+            return Err(Error::Refused(format!(
+                "nothing was recovered. {doubt} Then run this again with --yes."
+            )));
+        }
+        Ok(())
+    }
+
+    fn use_of_late(&self, plans: &[Plan<'_>]) -> Option<String> {
+        let is_unfenced = |id: &&DatabaseId| !self.own.survey.folder(**id).is_fenced();
+        let silence =
+            |plan: &Plan| plan.to_fence.iter().filter(is_unfenced).filter_map(|id| self.silence(*id)).min();
+        let in_use: Vec<_> =
+            plans.iter().filter_map(|it| Some((silence(it)?, &it.rescue.latest.label.name))).collect();
+        let (silence, name) = in_use.iter().min()?;
+        Some(format!(
+            "A cluster was using {name} in this pack store {} s ago. If that is another cluster and is alive, it loses \
+             {} of its databases.",
+            silence.as_secs(),
+            in_use.len()
+        ))
+    }
+
+    /// Tells the old cluster of the fences, in case it is cut off from the pack store.
+    pub(super) async fn tell_others(&self, fenced: Vec<DatabaseId>) -> Result<(), Error> {
+        if fenced.is_empty() {
+            return Ok(());
+        }
+        match self.call_others(fenced).await? {
+            Some(doubt) if self.options.is_agreed || self.options.confirm.is_some() => self.warn(doubt),
+            // It answered a moment ago.
+            Some(doubt) => self.note(doubt),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Says in words if another cluster may be running, and could not be told.
+    async fn call_others(&self, fenced: Vec<DatabaseId>) -> Result<Option<String>, Error> {
+        let servers = match self.cluster.step(Request::CallOthers(fenced)).await {
+            Ok(Answer::Unreached(servers)) => servers,
+            Ok(_) => return Err(unexpected()),
+            // A cell is down, or the server is of version 4 and makes no calls.
+            Err(error @ pagefold_client::Error::Unavailable(_)) => {
+                self.warn(format!(
+                    "the old cluster's servers were not called, so make sure that they are down: {error}"
+                ));
+                return Ok(None);
+            }
+            Err(error) => return Err(error.into()),
+        };
+        let more = if servers.len() > MOST_NAMED { " and others" } else { "" };
+        Ok((!servers.is_empty()).then(|| {
+            format!(
+                "The old cluster does not answer at {}{more}. If it is running and cut off from the pack store too, it \
+                 goes on taking commits that this one never gets, so make sure that it is down.",
+                servers[..servers.len().min(MOST_NAMED)].join(", ")
+            )
+        }))
+    }
+}

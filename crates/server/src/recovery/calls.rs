@@ -1,0 +1,256 @@
+//! Telling an old cluster of a recovery when the pack store can't.
+//!
+//! A cluster goes on committing while its pack store is down, and so can't see a fence there. So each server leaves a
+//! *contact* in the pack store, and a recovery *calls* the servers of every other cluster that it finds. One that
+//! answers is enough: see `suspensions`. The contact has its cluster's secret, so a call proves that the caller can
+//! read the pack store.
+//!
+//! A call is [`CALLING`], a `u16` of ids, the ids, and a keyed hash of them, with no TLS. The answer is one of three words.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pagefold_format::{DatabaseId, Locator};
+use pagefold_protocol::Refusal;
+use pagefold_store::{PackError, PackStore};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::packs::later;
+use crate::keys::Key;
+use crate::node::Node;
+use crate::server::host_name;
+
+/// The first byte of a call. No client starts with it, with TLS or without.
+pub const CALLING: u8 = b'!';
+pub(super) const FOLDER: &str = "servers";
+const DONE: &[u8] = b"\0done\n";
+const FAILED: &[u8] = b"\0failed\n";
+const STRANGER: &[u8] = b"\0stranger\n";
+const IDS_IN_A_CALL: usize = 1024;
+/// More than a greeting and a word.
+const LONGEST_ANSWER: u64 = 256;
+const TO_ANSWER_A_PROBE: Duration = Duration::from_secs(3);
+const TO_ANSWER: Duration = Duration::from_secs(12);
+const TO_LEAVE: Duration = Duration::from_secs(1);
+const AT_ONCE: usize = 128;
+/// A contact is put back this soon after its pack store has been replaced.
+const RENEW_EVERY: Duration = Duration::from_secs(60);
+const RETRY_EVERY: Duration = Duration::from_secs(2);
+
+type Secret = [u8; blake3::KEY_LEN];
+
+/// How to reach one server.
+#[derive(Serialize, Deserialize)]
+pub struct Contact {
+    host: String,
+    address: String,
+    secret: Secret,
+}
+
+/// What a call has shown.
+#[derive(PartialEq, Eq)]
+enum Outcome {
+    Done,
+    /// The server is not running. When it starts, it needs the pack store to open a database.
+    Gone,
+    Unknown,
+}
+
+/// This server's end of the calls.
+#[derive(Default)]
+pub struct Calls {
+    secret: Mutex<Option<Secret>>,
+    /// The name of its contact, once that is stored.
+    stored: Mutex<Option<String>>,
+}
+
+impl Contact {
+    /// Its folder, and the start of the names of all that were left by servers in the same place.
+    fn place(&self, group: u16) -> (String, String) {
+        let folder = format!("{FOLDER}/{}", Locator::start_of(group));
+        let start =
+            format!("{folder}/{:016x}-", xxh3_64(format!("{} {}", self.host, self.address).as_bytes()));
+        (folder, start)
+    }
+
+    async fn call(&self, ids: &[DatabaseId], limit: Duration) -> Outcome {
+        match timeout(limit, self.try_to_call(ids)).await {
+            Ok(Ok(outcome)) => outcome,
+            Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => Outcome::Gone,
+            _ => Outcome::Unknown,
+        }
+    }
+
+    async fn try_to_call(&self, ids: &[DatabaseId]) -> io::Result<Outcome> {
+        let addresses: Vec<SocketAddr> = lookup_host(&self.address).await?.collect();
+        if self.host != host_name() && addresses.iter().any(|it| it.ip().is_loopback()) {
+            return Ok(Outcome::Unknown);
+        }
+        let mut socket = TcpStream::connect(&addresses[..]).await?;
+        let body: Vec<_> = ids.iter().flat_map(|id| id.0.to_be_bytes()).collect();
+        let (count, proof) = ((ids.len() as u16).to_be_bytes(), blake3::keyed_hash(&self.secret, &body));
+        socket.write_all(&[&[CALLING][..], &count, &body, proof.as_bytes()].concat()).await?;
+        let (mut socket, mut answer) = (socket.take(LONGEST_ANSWER), Vec::new());
+        while socket.read_buf(&mut answer).await? > 0 && !answer.ends_with(FAILED) {
+            if answer.ends_with(DONE) {
+                return Ok(Outcome::Done);
+            } else if answer.ends_with(STRANGER) {
+                return Ok(Outcome::Gone);
+            }
+        }
+        Ok(Outcome::Unknown)
+    }
+
+    /// Sees quickly whether its server is there, and says how that went.
+    async fn probe(&self) -> (&Self, Outcome) {
+        (self, self.call(&[], TO_ANSWER_A_PROBE).await)
+    }
+}
+
+/// Calls one cluster's servers until one has taken all `ids`. If none does, returns those that may be running.
+async fn call_cluster<'a>(contacts: &[&'a Contact], ids: &[DatabaseId]) -> Vec<&'a Contact> {
+    let probes: Vec<_> = contacts.iter().map(|contact| contact.probe().boxed()).collect();
+    let (mut probes, mut unknown) = (stream::iter(probes).buffer_unordered(AT_ONCE), Vec::new());
+    while let Some((contact, mut outcome)) = probes.next().await {
+        for ids in ids.chunks(IDS_IN_A_CALL) {
+            if outcome == Outcome::Done {
+                outcome = contact.call(ids, TO_ANSWER).await;
+            }
+        }
+        match outcome {
+            Outcome::Done => return Vec::new(),
+            Outcome::Gone => {}
+            Outcome::Unknown => unknown.push(contact),
+        }
+    }
+    unknown
+}
+
+/// Every contact that can be read, with its object's name.
+async fn read_contacts(store: &dyn PackStore) -> Result<Vec<(String, Contact)>, PackError> {
+    let read = async |name: String| match store.get(&name).await {
+        Ok(bytes) => Ok(postcard::from_bytes(&bytes).ok().map(|contact| (name, contact))),
+        Err(PackError::Missing(_)) => Ok(None),
+        Err(error) => Err(error),
+    };
+    let listed = store.list(FOLDER).await?.into_iter().filter(|it| !it.is_unfinished());
+    let reads: Vec<_> = listed.map(|it| read(it.name).boxed()).collect();
+    let contacts: Vec<_> = stream::iter(reads).buffer_unordered(AT_ONCE).try_collect().await?;
+    Ok(contacts.into_iter().flatten().collect())
+}
+
+impl Node {
+    /// Keeps this server's contact in the pack store until it is cancelled.
+    pub async fn keep_contact(&self) {
+        loop {
+            let stored = self.store_contact().await;
+            sleep(if stored.is_ok() { RENEW_EVERY } else { RETRY_EVERY }).await;
+        }
+    }
+
+    /// Stores it, unless it is there, in place of any that an earlier server in the same place has left.
+    pub async fn store_contact(&self) -> Result<(), Refusal> {
+        let contact =
+            Contact { host: host_name(), address: self.address.clone(), secret: self.secret().await? };
+        let bytes = postcard::to_extend(&contact, Vec::new()).expect("our own types can be encoded");
+        let ((folder, start), store) = (contact.place(self.members.home.number), self.archive.pack_store());
+        let name = format!("{start}{}", &blake3::hash(&bytes).to_hex()[..16]);
+        if store.get(&name).await.is_err() {
+            store.put(&name, bytes.into()).await.map_err(later)?;
+            for earlier in store.list(&folder).await.map_err(later)? {
+                if earlier.name.starts_with(&start) && earlier.name != name {
+                    store.delete(&earlier.name).await.map_err(later)?;
+                }
+            }
+        }
+        *self.calls.stored.lock() = Some(name);
+        Ok(())
+    }
+
+    /// For a server that has stopped serving, so that no recovery need wonder about it.
+    pub async fn remove_contact(&self) {
+        let Some(name) = self.calls.stored.lock().take() else { return };
+        _ = timeout(TO_LEAVE, self.archive.pack_store().delete(&name)).await;
+    }
+
+    /// The cluster's secret. If the first group has lost it, the servers that still run put it back.
+    async fn secret(&self) -> Result<Secret, Refusal> {
+        let first = self.groups.first();
+        let key = Key::<Secret>::new(&first.records, "secret".into());
+        loop {
+            let stored = match key.get().await {
+                Err(Refusal::Damaged(_)) => key.set(None).await.map(|()| None),
+                stored => stored,
+            };
+            if let Some(secret) = stored? {
+                return Ok(*self.calls.secret.lock().insert(secret));
+            }
+            let mut fresh = Secret::default();
+            getrandom::fill(&mut fresh).map_err(|error| Refusal::Later(error.to_string()))?;
+            let secret = self.calls.secret.lock().unwrap_or(fresh);
+            key.swap(None, Some(&secret)).await?;
+        }
+    }
+
+    /// Tells the other clusters on this pack store that `ids` are fenced. Returns the addresses of the servers that may
+    /// be running, of each cluster that could not be told.
+    pub(super) async fn call_others(&self, ids: &[DatabaseId]) -> Result<Vec<String>, Refusal> {
+        let (others, mut clusters) = (self.other_contacts().await?, BTreeMap::<_, Vec<_>>::new());
+        others.iter().for_each(|(_, contact)| clusters.entry(contact.secret).or_default().push(contact));
+        let unknown = futures::future::join_all(clusters.values().map(|it| call_cluster(it, ids))).await;
+        Ok(unknown.concat().into_iter().map(|it| format!("{} on {}", it.address, it.host)).collect())
+    }
+
+    /// Deletes the other clusters' contacts. Any server that is running after all puts its own back.
+    pub(super) async fn forget_others(&self) -> Result<(), Refusal> {
+        for (name, _) in self.other_contacts().await? {
+            self.archive.pack_store().delete(&name).await.map_err(later)?;
+        }
+        Ok(())
+    }
+
+    async fn other_contacts(&self) -> Result<Vec<(String, Contact)>, Refusal> {
+        let own = self.secret().await?;
+        let mut contacts = read_contacts(self.archive.pack_store()).await.map_err(later)?;
+        contacts.retain(|(_, contact)| contact.secret != own);
+        Ok(contacts)
+    }
+
+    /// Reads a call from its first byte on, does what it says, and returns the answer.
+    pub async fn take_call(&self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<&'static [u8]> {
+        let (_, count) = (socket.read_u8().await?, usize::from(socket.read_u16().await?));
+        if count > IDS_IN_A_CALL {
+            return Err(io::Error::other("a call names too many databases"));
+        }
+        let (mut body, mut proof) = (vec![0; count * size_of::<u64>()], [0; blake3::OUT_LEN]);
+        socket.read_exact(&mut body).await?;
+        socket.read_exact(&mut proof).await?;
+        let Some(secret) = *self.calls.secret.lock() else { return Ok(FAILED) };
+        if blake3::keyed_hash(&secret, &body) != proof {
+            return Ok(STRANGER);
+        }
+        let ids = body.as_chunks().0.iter().map(|id| DatabaseId(u64::from_be_bytes(*id)));
+        Ok(match self.suspend(ids.collect()).await {
+            Ok(()) => DONE,
+            Err(refusal) => {
+                tracing::warn!(%refusal, "could not suspend the databases that another cluster is recovering");
+                FAILED
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+#[test]
+fn a_contact_keeps_its_bytes() {
+    let encode = |contact: &Contact| postcard::to_extend(contact, Vec::new()).unwrap();
+    pagefold_samples::check(5, "contact", encode, |bytes| postcard::from_bytes(bytes));
+}

@@ -1,0 +1,86 @@
+//! An old cluster that is alive, and can't see the fences in the pack store.
+
+use pagefold_tests::Sql;
+use rustix::process::Signal;
+
+use crate::*;
+
+const INSERT: &str = "INSERT INTO t VALUES (2)";
+
+/// Makes `shop`, and waits until the server has left its contact.
+fn with_shop(old: Pagefold, packs: impl Fn(&Pagefold) -> PathBuf) -> Pagefold {
+    old.open("shop").run("CREATE TABLE t AS SELECT 1");
+    old.command(&["gc", "shop"]);
+    eventually("it left its contact", || !files(&packs(&old).join("servers")).is_empty());
+    old
+}
+
+/// Moves a pack store, and leaves a file in its place.
+fn cut_off(packs: &Path, moved: &Path) {
+    fs::rename(packs, moved).unwrap();
+    // A running server may make the folder again at any moment.
+    eventually("a file was in its place", || {
+        fs::remove_dir_all(packs).ok();
+        fs::write(packs, "").is_ok()
+    });
+}
+
+#[test]
+fn an_old_server_that_is_cut_off_commits_until_the_recovery_and_no_longer() {
+    let old = with_shop(Pagefold::serve(), packs_of);
+    let db = old.open("shop");
+    cut_off(&packs_of(&old), &old.path("moved"));
+    db.run(INSERT);
+    let new = serve_on(&old.path("moved"));
+    recover(&new, &[]);
+    assert!(db.execute_batch(INSERT).is_err());
+    assert!(db.text("PRAGMA pagefold_error").contains("recovered elsewhere"));
+    assert_eq!(new.open("shop").number("SELECT count(*) FROM t"), 1);
+}
+
+#[test]
+fn one_server_that_answers_stops_the_owners_of_its_whole_cluster() {
+    let folder = tempfile::tempdir().unwrap();
+    let [packs, moved] = ["packs", "moved"].map(|name| folder.path().join(name));
+    fs::create_dir(&packs).unwrap();
+    let cluster = Pagefold::cluster(&["--servers", "2", "--groups", "1", "--packs", text(&packs)]);
+    let old = with_shop(cluster, |_| packs.clone());
+    let (db, owner) = (old.open("shop"), json(&old, &["info", "shop"])["owner"].as_str().unwrap().to_owned());
+    eventually("both left their contacts", || files(&packs.join("servers")).len() == 2);
+    cut_off(&packs, &moved);
+    let is_owners = |file: &PathBuf| String::from_utf8_lossy(&fs::read(file).unwrap()).contains(&owner);
+    fs::remove_file(files(&moved.join("servers")).into_iter().find(is_owners).unwrap()).unwrap();
+    db.run(INSERT);
+    recover(&serve_on(&moved), &[]);
+    assert!(db.execute_batch(INSERT).is_err());
+}
+
+#[test]
+fn an_old_server_that_neither_answers_nor_is_down_needs_the_operators_word() {
+    let old = with_shop(Pagefold::serve(), packs_of);
+    old.signal(Signal::STOP);
+    let (new, checkpoints) = (serve_on(&packs_of(&old)), packs_of(&old).join("checkpoints"));
+    let before = files(&checkpoints);
+    assert!(complaint(&new, &["recover"]).contains("--yes"));
+    assert_eq!(files(&checkpoints), before);
+    let (is_done, printed) = attempt(&new, &["recover", "--yes"]);
+    old.signal(Signal::CONT);
+    assert!(is_done && printed.contains("does not answer"), "{printed}");
+}
+
+#[test]
+fn a_recovery_in_a_copy_of_the_pack_store_stops_the_original_for_no_longer_than_an_outage() {
+    let old = with_shop(Pagefold::serve(), packs_of);
+    let copies = ["first", "second"].map(|name| old.path(name));
+    copies.iter().for_each(|copy| _ = output(Command::new("cp").arg("-aT").arg(packs_of(&old)).arg(copy)));
+    let db = old.open("shop");
+    recover(&serve_on(&copies[0]), &[]);
+    db.run(INSERT);
+
+    cut_off(&packs_of(&old), &old.path("moved"));
+    recover(&serve_on(&copies[1]), &[]);
+    fs::remove_file(packs_of(&old)).unwrap();
+    eventually("the store was back", || fs::rename(old.path("moved"), packs_of(&old)).is_ok());
+    eventually("it took commits again", || try_shell(&old, "shop", INSERT).is_ok());
+    assert_eq!(old.open("shop").number("SELECT count(*) FROM t"), 3);
+}
