@@ -1,0 +1,25 @@
+# A recovery calls the old cluster
+
+**The problem.** Commits go on while the pack store is down, and the pack store was the only way to tell an old cluster of a recovery. One that was cut off
+[went on acknowledging commits](bugs/old-cluster-commits-after-recovery.md) that the new one never had.
+
+| option | |
+| --- | --- |
+| A lease in the pack store. | Not built. It is safe, but every long outage stops all commits. |
+| The recovery writes to the old commit store. | Not built. It needs that store's keys, and a lone server's can't be reached. |
+| Call every old owner, which stops in memory. | Not built. It misses a paused owner, a standby, and a server that joined during the outage. |
+| **Call any one server, which tells its cluster through the commit store.** | Chosen. |
+
+Each server leaves its address and its cluster's secret under `servers/`, which no token can read. A server that is called notes the ids in their groups, and raises the epoch of those that it does not own, so that even a paused owner can't commit.
+Owners read those notes every 3 s, and at each takeover. A refused connection shows that a server is not running, and when it starts it needs the pack store to open a database. Silence shows nothing, so it needs the operator's word.
+
+**A call must do no lasting harm.** A copy of the pack store has the same addresses, and a rehearsal in it would have stopped production for good. So a call is only a reason to look for the fence. It counts as one
+while the cluster's own store can't be read, and is forgotten once that shows none.
+
+At first the address was stored in the background. The reproduction cut its server off within 100 ms of the start, and still showed the bug. A server now waits up to 2 s for it as it starts.
+
+**What nothing can do.** A cluster that reaches neither the pack store nor the new cluster sees just what it sees in an outage, and the new one sees just what it sees of dead machines.
+One of them must then wait for ever, or a person must decide. That is `--yes`.
+
+**Cost.** One object for each server, and a read of it and of the secret each minute. One scan of an empty range for each lease every 3 s, and one in each takeover, beside a read that was there already.
+A script that recovers in place after machines have died now needs `--yes`.

@@ -1,0 +1,43 @@
+# No name is created, and no pack store taken, on a guess
+
+## Names
+
+**The problem.** An old copy of the catalog lacks the names that were made since. Each server read the pack store's names once under each lease, but [went on without them](bugs/creation-fails-in-pack-outage.md) in an outage.
+An application then got an empty database in place of its own.
+
+| option | |
+| --- | --- |
+| Each server waits for the pack store after each of its starts. | Not built. One cell that is down would stop creation on every server that restarts. |
+| A record says that the names have been read. | An old copy has the record too. |
+| Read the cells that are up. | A fork is in its parent's cell, whatever its name. |
+| **A running server vouches for the group.** | Chosen: `seeding.rs`. |
+
+A *witness* has read the names, or heard another witness, and has looked at a count in the first group every 2 s since. Witnesses raise that count. A server that sees it rise needs no pack store.
+One that finds it lower, or has not read it for 15 s, is no witness. So only a cold start waits, and nothing can tell that from a copy being put back.
+The first group gets about one write every 2 s, and reads from its own pool and from servers that have created a name in the last ten minutes.
+
+At first a witness did not remember its own raise, and so raised only every second time. A test of a start in an outage found that.
+
+A bare mount point has no names, so it does not count as read. Two tests of missing mounts created a database on one after a restart. They now create it before, and one checks the refusal.
+A test that a creation goes on without the names is replaced by one that it goes on by a witness, and one that it waits without.
+
+**What is left.** A copy that is under 2 s old, and is put back within 15 s under running servers, goes unnoticed.
+
+## Pack stores
+
+Only the operator can tell a lost store from a missing mount, yet every `recover --from` replaced a missing mark. Requiring an option always would break the documented repair, and
+taking the real store back afterwards would still let commits be folded into the bare folder. So the repair goes on unasked only if the source has every folded commit, and otherwise needs `--new-pack-store`.
+
+- The new store says which mark it has replaced, so a cold copy finds it. The old store says nothing of the new, so the two don't pass for each other.
+- A lone server that has no database, name or logged action takes whichever store it starts with.
+- A group with no packs waits for any other that is down before it marks a store. It used to pass over those, and could mark a bare mount point.
+
+## Drops and late steps
+
+A recovery now leaves a tombstone for a drop whose time is up. The objection was an `undrop` that only the lost commit store knew of. But `undrop` succeeds only once the pack store knows, the checkpoint is read again after the fence, and the packs stay until they are released.
+
+A paused server could write a recovered database's name after another had, and after a drop, which undid the drop. That write is now guarded by a record that the first to finish leaves.
+The other steps are guarded already, or do what a second run does.
+
+Two recoveries of one backup under a date that is behind are still kept apart [by a random leap](bugs/second-recovery-reuses-versions.md). They share no store that either may write, and have the same checkpoint and perhaps
+the same date, so chance is all that can differ between them. Refusing such a date would stop a recovery of every backup that a fast clock has dated.
