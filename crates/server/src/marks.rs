@@ -127,9 +127,11 @@ impl Marked {
 
     /// The same after a look at every group's. One whose commit store is down can't say.
     pub async fn check_every_cell(&self) -> Result<(), Refusal> {
-        let groups = self.groups.all();
-        let findings = join_all(groups.iter().map(|group| self.check(group.number))).await;
-        let passed = findings.into_iter().flatten().try_for_each(|it| it.mark().map(drop));
+        let check = async |group: Arc<Group>| match key(&group).get().await {
+            Ok(_) => self.check(group.number).await?.mark().map(drop),
+            Err(_) => Ok(()),
+        };
+        let passed = try_join_all(self.groups.all().into_iter().map(check)).await.map(drop);
         passed.map_err(|error| Refusal::Unavailable(error.to_string()))
     }
 

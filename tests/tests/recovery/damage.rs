@@ -282,7 +282,8 @@ fn a_repair_names_a_database_whose_packs_and_checkpoints_neither_store_has() {
             fs::rename(&old, &packs).unwrap();
         }
         pagefold.start();
-        let complaint = complaint(&pagefold, &["recover", "--from", "backup", "--verify"]);
+        let complaint =
+            complaint(&pagefold, &["recover", "--from", "backup", "--verify", "--new-pack-store"]);
         assert!(
             complaint.contains("late is not repaired") && !complaint.contains("shop is not"),
             "{complaint}"
