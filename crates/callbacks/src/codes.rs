@@ -17,6 +17,7 @@ pub const FULL: c_int = 13;
 pub const CANTOPEN: c_int = 14;
 pub const SCHEMA: c_int = 17;
 pub const AUTH: c_int = 23;
+pub const RANGE: c_int = 25;
 pub const WARNING: c_int = 28;
 pub const ROW: c_int = 100;
 pub const DONE: c_int = 101;

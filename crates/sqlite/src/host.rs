@@ -104,6 +104,12 @@ impl Host {
         })
     }
 
+    /// Whether no statement or blob has been used on the connection since [`Statement::mark_connection`].
+    pub fn has_mark(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { self.api.errcode(self.db()) == ffi::RANGE }
+    }
+
     pub fn calculator(&self) -> Calculator {
         Calculator::new(self.api)
     }
@@ -308,9 +314,11 @@ impl Host {
     ///
     /// Returns SQLite's code. After `sqlite3_interrupt`, it prepares nothing while a statement is running.
     pub fn set_pragma(&self, pragma: &str) -> c_int {
+        let marked = self.has_mark().then(|| self.only_running()).flatten();
         let (statement, code) = self.prepare(|schema| format!("PRAGMA {schema}.{pragma}"));
         // SAFETY: the statement is ours alone, and SQLite takes a null one.
         unsafe { self.api.finalize(statement) };
+        marked.inspect(|it| it.mark_connection());
         code
     }
 
@@ -569,6 +577,12 @@ impl Statement<'_> {
     /// The statement must outlive the result.
     pub unsafe fn new(api: Api, raw: *mut ffi::Stmt) -> Self {
         Self { api, raw, _lifetime: PhantomData }
+    }
+
+    /// Gives its connection an error code, which any use of a statement or a blob replaces. So does the end of its own step.
+    pub fn mark_connection(self) {
+        // SAFETY: the statement exists, and a column that it does not have is only an error.
+        unsafe { self.api.column_int64(self.raw, -1) };
     }
 
     pub fn raw(self) -> *mut ffi::Stmt {

@@ -1,7 +1,7 @@
 //! An autocommit statement that meets a conflict is run again unseen, where that is safe.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use pagefold_tests::{Pagefold, Sql, code};
@@ -189,6 +189,27 @@ fn it_is_not_if_such_a_function_has_written_after_all() {
         );
         assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (10, 1), "{table}");
     }
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn nor_if_it_has_written_a_blob_of_which_no_callback_tells() {
+    let (_pagefold, db, calls) = spoiled(1);
+    db.run("CREATE TABLE files AS SELECT x'00' AS data");
+    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DETERMINISTIC;
+    let has_written = AtomicBool::new(false);
+    db.create_scalar_function("stored", 1, flags, move |call| {
+        if !has_written.swap(true, Ordering::Relaxed) {
+            // SAFETY: the connection is used only during the call.
+            unsafe { call.get_connection() }?
+                .blob_open("main", "files", "data", 1, false)?
+                .write_at(&[1], 0)?;
+        }
+        call.get::<i64>(0)
+    })
+    .unwrap();
+    assert_eq!(code(db.execute_batch(&format!("UPDATE counter SET n = stored({SPOILED}) + 1"))), SQLITE_BUSY);
+    assert_eq!((count(&db), calls.load(Ordering::Relaxed)), (10, 1));
 }
 
 #[test]

@@ -50,6 +50,8 @@ struct Beating {
     beat: Beat,
     /// Whether the next period is to send a message. Short transactions without a reservation never cost one.
     is_due: bool,
+    /// When it falls silent, if it is to.
+    until: Option<Instant>,
     kept_lock: Option<KeptLock>,
     /// Whether the application would hear if the commit under that lock failed.
     is_insisted_on: bool,
@@ -83,6 +85,7 @@ impl Heartbeat {
                 route: route.clone(),
                 beat,
                 is_due: beat == Beat::Renewal,
+                until: None,
                 kept_lock: None,
                 is_insisted_on: false,
                 confidence: Confidence::new(Instant::now()),
@@ -109,6 +112,10 @@ impl Heartbeat {
         lock(&self.0).connections.entry(handle).and_modify(|it| it.is_insisted_on = true);
     }
 
+    pub fn beat_until(&self, handle: Handle, time: Option<Instant>) {
+        lock(&self.0).connections.entry(handle).and_modify(|it| it.until = time);
+    }
+
     pub fn stop(&self, handle: Handle) {
         lock(&self.0).connections.remove(&handle);
     }
@@ -123,14 +130,16 @@ impl Heartbeat {
                 state.is_running = false;
                 return;
             }
-            for (handle, it) in &mut state.connections {
-                it.confidence.note_beat(Instant::now());
+            let (now, mut connections) = (Instant::now(), Vec::new());
+            for (handle, it) in
+                state.connections.iter_mut().filter(|(_, it)| it.until.is_none_or(|until| now < until))
+            {
+                it.confidence.note_beat(now);
                 self.start_reclaiming(*handle, it);
+                if std::mem::replace(&mut it.is_due, true) {
+                    connections.push((*handle, it.route.clone(), it.beat));
+                }
             }
-            let connections = state.connections.iter_mut().filter_map(|(handle, it)| {
-                std::mem::replace(&mut it.is_due, true).then(|| (*handle, it.route.clone(), it.beat))
-            });
-            let connections: Vec<_> = connections.collect();
             drop(state);
             let mut due: Vec<Message> = connections
                 .into_iter()

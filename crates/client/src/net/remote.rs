@@ -310,6 +310,11 @@ impl Remote {
         self.network.heartbeat.note_insistence(self.handle);
     }
 
+    /// Sets the time at which the lock that is being kept is left to lapse.
+    pub fn renew_until(&self, time: Option<Instant>) {
+        self.network.heartbeat.beat_until(self.handle, time);
+    }
+
     /// The holder of a predicate lock is about to commit.
     pub fn note_commit(&self) {
         self.network.heartbeat.note_commit(self.handle);

@@ -11,7 +11,7 @@ use pagefold_format::header;
 use super::{Database, MEASURES, TWO_DATABASES};
 use crate::host::{Host, Statement};
 use crate::leftover::Leftover;
-use crate::locking::{Named, READ_ONLY};
+use crate::locking::{LONGEST_RENEWAL, Named, READ_ONLY};
 use crate::tracker::StatementAccounts;
 use crate::{ffi, purpose};
 
@@ -94,6 +94,9 @@ impl Database {
         begun.map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
         if self.connection.take_doubt() {
             self.machine.doubt_schema(self.host.as_ref());
+        }
+        if self.named() == Named::Yielding {
+            self.connection.renew_lock_until(Some(Instant::now() + LONGEST_RENEWAL));
         }
         self.mailbox.set_padded(self.connection.is_padded());
         let writer = self.host.as_ref().filter(|_| purpose != Purpose::Read);
@@ -221,7 +224,24 @@ impl Database {
         }
     }
 
+    /// Has the open transaction take the lock and keep it, at once if it has a snapshot.
+    pub fn take_lock(&mut self) -> Result<(), Error> {
+        if self.named() == Named::ReadOnly {
+            return Ok(());
+        }
+        self.named = Named::Locked;
+        if !self.machine.is_locked() {
+            return Ok(());
+        }
+        self.machine.check()?;
+        self.connection.renew_lock_until(None);
+        self.connection.make_exclusive(false, &mut self.waiter)
+    }
+
     fn begin_write(&mut self) -> Result<(), Error> {
+        if self.named() == Named::Yielding {
+            self.connection.renew_lock_until(None);
+        }
         self.machine.check()?;
         self.leftover.check()?;
         self.apply_writer_rule();
