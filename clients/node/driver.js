@@ -2,14 +2,20 @@
 // event loop. So this wraps the methods of better-sqlite3 that run SQL, to know which transactions are open, and whose.
 
 const { AsyncLocalStorage } = require("node:async_hooks");
+const { clearTimeout, setTimeout } = require("node:timers");
 const Database = require("better-sqlite3");
+const { Beginning } = require("./places");
+const { watchTypeORM } = require("./typeorm");
 
 /**
  * @typedef {object} Transaction
  * @property {object | undefined} request The outermost function under `retry` that began it.
  * @property {boolean} mayAwait It was begun by a statement of the program's or of an ORM, and not by `db.transaction`.
  * @property {boolean} mayMakeWay It has only read, and has not asked for the lock.
+ * @property {boolean} isConcurrent
  * @property {number} began
+ * @property {boolean} [isAbandoned] Its request has failed with a busy error, and it is about to be rolled back.
+ * @property {Beginning | undefined} beginning It has one if it would be lost in a conflict, unless we see to the lock.
  */
 
 /**
@@ -17,11 +23,19 @@ const Database = require("better-sqlite3");
  * @typedef {{ request: object, line: Promise<unknown>, isOver: boolean }} Turn
  */
 
-const UNNAMED_BEGIN = /^\s*BEGIN(\s+(?:DEFERRED|IMMEDIATE))?(?:\s+TRANSACTION)?(?=\s*(;|$))(?![^]*\b(COMMIT|END)\b)/i;
+const UNNAMED_BEGIN = /^\s*BEGIN(\s+(?:DEFERRED|IMMEDIATE))?(?:\s+TRANSACTION)?(?=\s*(;|$))/i;
+const SAVEPOINT = /^\s*SAVEPOINT\b/i;
+const ENDING = /^\s*(COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT)\b[^;]*[;\s]*$/i;
 const PLAIN_BEGIN = /^\s*BEGIN(?!\s+(IMMEDIATE|EXCLUSIVE))[^;]*[;\s]*$/i;
+const BEGIN_CONCURRENT = "BEGIN IMMEDIATE TRANSACTION concurrent";
+const FIRST_OF_TYPEORM = "PRAGMA foreign_keys = ON";
 
 // For so long a transaction that only reads keeps other writers out, in a process that has not asked for the lock.
 const LONGEST_READ_MS = 1500;
+// A transaction can also end unseen, as when its connection is closed.
+const LONGEST_SLEEP_MS = 20;
+// better-sqlite3's busy timeout, and what takes its place where all writers stand in one line.
+const [USUAL_WAIT_MS, WAIT_IN_LINE_MS] = [5000, 30_000];
 
 /** @type {AsyncLocalStorage<Turn>} */
 const turns = new AsyncLocalStorage();
@@ -29,6 +43,10 @@ const turns = new AsyncLocalStorage();
 const open = new Map();
 /** @type {WeakSet<object>} */
 const programsStatements = new WeakSet();
+/** @type {WeakSet<Database.Database>} */
+const haveTheirWait = new WeakSet();
+/** @type {Set<() => void>} */
+const sleepers = new Set();
 const state = { isLocking: false, sharesTransactions: false };
 
 const { exec, prepare } = Database.prototype;
@@ -54,14 +72,38 @@ function currentRequest() {
 }
 
 /**
- * Others may write in a transaction while it awaits, and be told that that is saved. So it must not lose, even with no `retry`.
+ * A local file has no answer to that.
+ * @param {Database.Database} db
+ */
+const isPagefold = (db) => db.prepare("PRAGMA pagefold_database").reader;
+
+/**
  * @param {Database.Database} db
  * @param {string} sql
  */
-function nameLocked(db, sql) {
-  const canLose = process.env.PAGEFOLD_WRITERS === "many" && typeof sql === "string" && !isLent(db);
-  return canLose ? sql.replace(UNNAMED_BEGIN, "BEGIN$1 TRANSACTION locked") : sql;
+const lookForTypeORM = (db, sql) => sql === FIRST_OF_TYPEORM && isPagefold(db) && watchTypeORM(db);
+
+/** @param {Database.Database} db */
+function lengthenWait(db) {
+  if (haveTheirWait.has(db) || db.inTransaction) return;
+  const isUsual = isPagefold(db) && db.pragma("busy_timeout", { simple: true }) === USUAL_WAIT_MS;
+  haveTheirWait.add(db);
+  if (isUsual) db.prepare(`PRAGMA busy_timeout = ${WAIT_IN_LINE_MS}`);
 }
+
+/**
+ * Whether the program's SQL begins a transaction that others could join, and that takes no lock by itself.
+ * @param {Database.Database} db
+ * @param {string} sql
+ */
+const couldLoseOthers = (db, sql) =>
+  !state.isLocking && process.env.PAGEFOLD_WRITERS === "many" && !isLent(db) && (UNNAMED_BEGIN.test(sql) || SAVEPOINT.test(sql));
+
+/**
+ * It is busy if another writer has got ahead. It acts as it is prepared.
+ * @param {Database.Database} db
+ */
+const takeLock = (db) => db.prepare("PRAGMA pagefold_take_lock");
 
 /**
  * Gives up the lock of a transaction that has only read. It goes on, and is validated like any other if it writes after all.
@@ -72,7 +114,7 @@ function makeWay(db, transaction) {
   if (!transaction.mayMakeWay || transactions().get(db) !== transaction) return;
   try {
     // It acts as it is prepared.
-    prepare.call(db, "PRAGMA pagefold_release_lock");
+    db.prepare("PRAGMA pagefold_release_lock");
   } catch {
     // The connection is in the middle of a statement, and its next one will meet any other error.
   }
@@ -84,35 +126,60 @@ function makeWay(db, transaction) {
  * @param {Database.Database} db
  * @param {string} sql
  * @param {boolean} isPrograms
- * @param {() => R} run
+ * @param {(sql: string) => R} run
  */
 function watch(db, sql, isPrograms, run) {
   const request = currentRequest();
+  if (transactions().get(db)?.isAbandoned && !ENDING.test(sql)) db.exec("ROLLBACK");
   const transaction = transactions().get(db);
   if (transaction?.mayAwait && request && request !== transaction.request && !isLent(db)) {
     throw busy("the connection is in another request's transaction, which may yet be rolled back");
   }
+  if (state.isLocking) lengthenWait(db);
   if (transaction) transaction.mayMakeWay = false;
   for (const [other, its] of open) if (other !== db && other.name === db.name) makeWay(other, its);
+  // TypeORM would roll back the whole transaction if a SAVEPOINT were busy.
+  if (transaction?.beginning?.hasAwaited() && !ENDING.test(sql)) takeLock(db);
+  const beginning = transaction ? transaction.beginning : isPrograms && couldLoseOthers(db, sql) ? new Beginning() : undefined;
+  const takesLock = !transaction && beginning?.takesLock;
   try {
-    return run();
+    const result = run(takesLock ? sql.replace(UNNAMED_BEGIN, "BEGIN$1 TRANSACTION locked") : sql);
+    if (takesLock && SAVEPOINT.test(sql) && db.inTransaction) takeLock(db);
+    return result;
   } finally {
-    if (!transaction && db.inTransaction) noteBegin(db, sql, isPrograms, request);
-    else if (!db.inTransaction) open.delete(db);
+    if (!db.inTransaction) noteEnd(db, beginning);
+    else if (!transaction) noteBegin(db, sql, { request, mayAwait: isPrograms, beginning });
   }
 }
 
 /**
  * @param {Database.Database} db
  * @param {string} sql
- * @param {boolean} mayAwait
- * @param {object | undefined} request
+ * @param {Pick<Transaction, "request" | "mayAwait" | "beginning">} known
  */
-function noteBegin(db, sql, mayAwait, request) {
-  const transaction = { request, mayAwait, mayMakeWay: PLAIN_BEGIN.test(sql), began: performance.now() };
+function noteBegin(db, sql, known) {
+  const transaction = { ...known, mayMakeWay: PLAIN_BEGIN.test(sql), isConcurrent: sql === BEGIN_CONCURRENT, began: performance.now() };
   open.set(db, transaction);
-  state.sharesTransactions ||= mayAwait && !isLent(db);
-  if (mayAwait && transaction.mayMakeWay && !state.isLocking) setTimeout(makeWay, LONGEST_READ_MS, db, transaction).unref();
+  state.sharesTransactions ||= transaction.mayAwait && !isLent(db);
+  if (transaction.mayMakeWay && transaction.beginning?.takesLock) setTimeout(makeWay, LONGEST_READ_MS, db, transaction).unref();
+}
+
+/**
+ * @param {Database.Database} db
+ * @param {Beginning | undefined} beginning
+ */
+function noteEnd(db, beginning) {
+  beginning?.end();
+  if (open.delete(db)) for (const wake of sleepers) wake();
+}
+
+/** Comes as the next transaction ends, before another can begin, or soon in any case. */
+function nextEnd() {
+  return new Promise((resolve) => {
+    const wake = () => (clearTimeout(timer), sleepers.delete(wake), resolve(undefined));
+    const timer = setTimeout(wake, LONGEST_SLEEP_MS);
+    sleepers.add(wake);
+  });
 }
 
 // At once, since a program may bind a statement's methods long before its first `retry`.
@@ -126,8 +193,10 @@ for (const name of ["run", "get", "all", "iterate"]) {
    * @param {unknown[]} values
    */
   statements[name] = function (...values) {
+    const { database, source } = this;
+    lookForTypeORM(database, source);
     if (this.reader && this.readonly) return method.apply(this, values);
-    return watch(this.database, this.source, programsStatements.has(this), () => method.apply(this, values));
+    return watch(database, source, programsStatements.has(this), (sql) => method.apply(sql === source ? this : database.prepare(sql), values));
   };
 }
 
@@ -137,7 +206,7 @@ Object.assign(Database.prototype, {
    * @param {string} sql
    */
   prepare(sql) {
-    const statement = prepare.call(this, nameLocked(this, sql));
+    const statement = prepare.call(this, sql);
     programsStatements.add(statement);
     return statement;
   },
@@ -146,7 +215,8 @@ Object.assign(Database.prototype, {
    * @param {string} sql
    */
   exec(sql) {
-    return watch(this, sql, true, () => exec.call(this, nameLocked(this, sql)));
+    lookForTypeORM(this, sql);
+    return watch(this, sql, true, (sql) => exec.call(this, sql));
   },
 });
 
@@ -157,4 +227,4 @@ Object.assign(Database.prototype, {
  */
 const beginAlone = (db, sql) => watch(db, sql, false, () => exec.call(db, sql));
 
-module.exports = { beginAlone, busy, currentRequest, state, transactions, turns };
+module.exports = { BEGIN_CONCURRENT, beginAlone, busy, currentRequest, nextEnd, state, transactions, turns };

@@ -3,12 +3,12 @@
 const { AsyncLocalStorage } = require("node:async_hooks");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { isAsyncFunction, isGeneratorFunction } = require("node:util").types;
-const { beginAlone, busy, currentRequest, transactions } = require("./driver");
+const { BEGIN_CONCURRENT, beginAlone, busy, currentRequest, nextEnd, state, transactions } = require("./driver");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
  * @typedef {import("./index").Knex} Knex
- * @typedef {{ hasLock: boolean, needsLock: boolean, hasEffects: boolean }} Attempt
+ * @typedef {{ hasLock: boolean, needsLock: boolean, hasEffects: boolean, deadline: number }} Attempt
  */
 
 const LONGEST_PAUSE_MS = 100;
@@ -36,7 +36,19 @@ function noteEffects() {
 }
 
 /** @param {Attempt} attempt */
-const beginning = ({ hasLock }) => (hasLock ? "BEGIN EXCLUSIVE" : "BEGIN IMMEDIATE TRANSACTION concurrent");
+const beginning = ({ hasLock }) => (hasLock ? "BEGIN EXCLUSIVE" : BEGIN_CONCURRENT);
+
+/**
+ * Whether another request has the lock on another connection of the process. To wait for it in SQLite would stop it too.
+ * @param {Database} db
+ * @param {Attempt} attempt
+ */
+function mustWait(db, { deadline }) {
+  const request = currentRequest();
+  const isInTheWay = (/** @type {Database} */ other) => other !== db && other.name === db.name;
+  const holders = [...transactions()].filter(([other, its]) => isInTheWay(other) && !its.isConcurrent && !(request && its.request === request));
+  return state.isLocking && holders.length > 0 && performance.now() < deadline;
+}
 
 /**
  * @param {any} source A connection of better-sqlite3, Drizzle's round one, or Knex.
@@ -65,7 +77,7 @@ async function repeat(run, timeout) {
   let hasLock = false;
   for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, LONGEST_PAUSE_MS)) {
     /** @type {Attempt} */
-    const attempt = { hasLock, needsLock: false, hasEffects: false };
+    const attempt = { hasLock, needsLock: false, hasEffects: false, deadline };
     try {
       return await attempts.run(attempt, run, attempt);
     } catch (error) {
@@ -81,12 +93,13 @@ async function repeat(run, timeout) {
 }
 
 /**
- * It does not await, so no other request can see or join what it has not yet saved.
+ * It does not await once it has begun, so no other request can see or join what it has not yet saved.
  * @param {Database} db
  * @param {() => any} work
  * @param {Attempt} attempt
  */
-function atOnce(db, work, attempt) {
+async function atOnce(db, work, attempt) {
+  while (mustWait(db, attempt)) await nextEnd();
   if (db.inTransaction) throw busy("the connection is in another request's transaction");
   beginAlone(db, beginning(attempt));
   try {
@@ -115,8 +128,11 @@ async function inKnex(knex, work, attempt) {
   const container = async (trx) => {
     try {
       // Knex can only send a plain BEGIN, which has done nothing yet.
-      connection.exec("ROLLBACK").exec(beginning(attempt));
+      connection.exec("ROLLBACK");
+      while (mustWait(connection, attempt)) await nextEnd();
+      connection.exec(beginning(attempt));
       const result = await work(trx);
+      while (!attempt.hasLock && mustWait(connection, attempt)) await nextEnd();
       if (attempt.needsLock) throw busy(NEEDS_LOCK);
       return result;
     } catch (error) {

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""A Node handler under `retry` outlasts its turn, and then writes while a later one's transaction awaits on their connection.
+"""A Node handler under `retry` gives its turn up as a stream, and then writes while a later one's transaction awaits.
 
-It gets a busy error, and its write is not saved. The control's handler ends within its turn.
+It gets a busy error, and its write is not saved. That must be on the same connection, and no transaction may have
+awaited there before the stream began, or else it keeps its turn for its `timeout`. The control's handler writes at once.
 Cause: a statement can't wait for that transaction without stopping the event loop, and to join it could lose the write.
 """
 from lib import must, need, serve, verdict, with_node_package
@@ -11,7 +12,7 @@ PROGRAM = """
     load({ files: "shop.db=shop", writers: "many" });
     const db = new (require("better-sqlite3"))("shop.db").exec("CREATE TABLE IF NOT EXISTS t(a)");
     const slow = retry(async () => (await sleep(+pause), db.exec("INSERT INTO t VALUES (1)")));
-    slow().then(() => "saved", (error) => error.code).then(console.log);
+    slow({ headersSent: true }).then(() => "saved", (error) => error.code).then(console.log);
     retry(async () => (db.exec("BEGIN"), await sleep(2000), db.exec("COMMIT")))();
 """
 serve()

@@ -94,3 +94,45 @@ test("while that only reads, it makes way for the process's other connections, a
   await byHand(async () => (read(), await sleep(1600), assert.ok(rival(30_000))));
   assert.deepEqual(column("SELECT * FROM log"), [1]);
 });
+
+test("so does one that a savepoint begins, or a script that has the word END", async () => {
+  for (const [begin, end] of [["SAVEPOINT a", "RELEASE a"], ["BEGIN; SELECT CASE WHEN 1 THEN 1 END", "COMMIT"]]) {
+    await (begin.startsWith("BEGIN") ? Promise.resolve(begin).then((sql) => db.exec(sql)) : db.exec(begin));
+    await sleep(1), log(1);
+    assert.equal(rival(), false);
+    db.exec(end);
+  }
+});
+
+test("one that is begun by hand where none has ever awaited takes no lock, until one does", async () => {
+  const [begin, gotIn] = [db.prepare("BEGIN"), []];
+  for (const [awaits, waitMs] of [[false, 100], [false, 30_000], [false, 30_000], [true, 100], [false, 100]]) {
+    // The same calls lead here each time.
+    await null;
+    const stranger = awaits && Promise.resolve().then(() => (log("joined"), gotIn.push(rival(waitMs))));
+    begin.run();
+    if (stranger) await stranger;
+    else db.prepare("SELECT * FROM log").all(), gotIn.push(rival(waitMs));
+    db.exec("COMMIT");
+  }
+  assert.deepEqual([gotIn, column("SELECT * FROM log")], [[false, true, true, false, false], ["joined"]]);
+});
+
+test("if it awaits after all and has been overtaken, a write that would join it is refused", async () => {
+  for (const awaits of [false, true]) {
+    await null;
+    db.exec("BEGIN");
+    db.prepare("UPDATE stock SET n = n * 2").run();
+    if (awaits) assert.ok(rival(30_000)), await sleep(1), assert.throws(() => log("joined"), pagefold.isBusy);
+    db.exec("ROLLBACK");
+  }
+});
+
+test("TypeORM keeps count of transactions that begin at once, and its subscribers can save as one ends", async () => {
+  const source = await openTypeORM();
+  const save = () => source.transaction((it) => it.query("INSERT INTO log VALUES (1)"));
+  await Promise.all([save(), save(), save()]);
+  source.subscribers.push({ afterTransactionCommit: () => tally.calls++ || save() });
+  await save();
+  assert.equal(column("SELECT * FROM log").length, 5);
+});

@@ -8,6 +8,7 @@ const http2 = require("node:http2");
 const { text } = require("node:stream/consumers");
 const { test } = require("node:test");
 const { setTimeout: sleep } = require("node:timers/promises");
+const Database = require("better-sqlite3");
 const pagefold = require("pagefold");
 const { assertSoldOnce, byHand, column, connect, db, gate, log, openKnex, openTypeORM, race, sell, sellThroughKnex, tally } = require("./shop");
 
@@ -24,10 +25,20 @@ test("the first use says once what has changed", async () => {
   assert.match(notices[0], /For full speed/);
 });
 
-// It comes before any transaction that awaits.
-test("a handler that goes on for long, such as a stream of events, lets the next begin", async () => {
+// These two come before any transaction that awaits.
+test("a handler that has become a stream lets the next begin", async () => {
   const next = gate();
-  await Promise.all([retry(() => next)(), retry(next.open)()]);
+  await Promise.all([retry(() => next, { timeout: Infinity })({ headersSent: true }), retry(next.open)()]);
+});
+
+test("one that is only slow keeps its turn, so it meets no later one's transaction", async () => {
+  await Promise.all([retry(() => sleep(1200).then(() => log("slow")))(), retry(() => byHand(() => sleep(400)))()]);
+  assert.deepEqual(column("SELECT * FROM log"), ["slow"]);
+});
+
+test("a connection waits longer in the line for the lock, unless it has a timeout of its own", () => {
+  const waits = [5000, 700].map((it) => connect(it).exec("DELETE FROM log").pragma("busy_timeout", { simple: true }));
+  assert.deepEqual(waits, [30_000, 700]);
 });
 
 test("a request that has committed is not left half done, and has its effect once", async () => {
@@ -168,6 +179,14 @@ test("a busy error leaves no transaction open, whether or not the program rolls 
   assert.deepEqual(column("SELECT * FROM log"), ["timer", "timer", "timer"]);
 });
 
+test("a write that comes before that transaction has been rolled back is not lost with it", async () => {
+  const failure = new Database.SqliteError("database is locked", "SQLITE_BUSY");
+  await assert.rejects(retry(() => (db.exec("BEGIN"), log("lost"), Promise.reject(failure)))(), pagefold.isBusy);
+  log("kept");
+  await retry(() => {})();
+  assert.deepEqual(column("SELECT * FROM log"), ["kept"]);
+});
+
 test("a handler that has only read does not lock out its own second connection", async () => {
   await retry(() => byHand(() => (db.prepare("SELECT * FROM stock").all(), log(1, connect()))))();
   assert.deepEqual(column("SELECT * FROM log"), [1]);
@@ -177,6 +196,16 @@ test("a function still runs beside other writers", async () => {
   tally.expectedLosses = 1;
   await retry(() => pagefold.transaction(db, sell))();
   assertSoldOnce();
+});
+
+test("it waits for another request's lock on another connection, and neither takes that nor stops its holder", async (t) => {
+  const [knex, hasRead] = [openKnex(), gate()];
+  t.after(() => knex.destroy());
+  const sale = retry(() => knex.transaction(async (trx) => (await trx("stock"), hasRead.open(), await sleep(50), sellThroughKnex(trx))))();
+  await hasRead;
+  await Promise.all([sale, pagefold.transaction(db, () => db.exec("INSERT INTO log SELECT n FROM stock"))]);
+  assertSoldOnce();
+  assert.deepEqual(column("SELECT * FROM log"), [99]);
 });
 
 test("a job that schedules its own next run can go on for ever", async () => {
