@@ -47,10 +47,9 @@ class Attempt:
         """What begins its transaction on `db`."""
         self.db = db
         _locking.make_way(db)
-        if not self.has_lock:
-            return "BEGIN IMMEDIATE TRANSACTION concurrent"
-        _locking.note_holder(db)
-        return "BEGIN EXCLUSIVE"
+        if self.has_lock or _locking.is_on():
+            _locking.note_holder(db, has_lock=self.has_lock)
+        return "BEGIN EXCLUSIVE" if self.has_lock else "BEGIN IMMEDIATE TRANSACTION concurrent"
 
     def call(self, work: Callable[[], T]) -> T:
         """Calls the function. The commit must come next."""
@@ -88,7 +87,7 @@ class Attempt:
             self._is_over = True
             _under_way.discard(self)
             _lineage.reset(token)
-            if self.db is not None and self.has_lock:
+            if self.db is not None:
                 _locking.forget(self.db)
 
 
@@ -130,10 +129,12 @@ def code_of(error: BaseException | None) -> int:
 
 
 def note_effects() -> None:
-    """Comes before an effect outside the database, such as sending mail. Only a transaction's function needs it.
+    """Comes before an effect outside the database, such as sending mail.
 
-    There it does not return: the function begins again under the lock, and is then called no more.
+    In a transaction's function it does not return: the function begins again under the lock, and is then called no more.
+    Elsewhere it has a SQLAlchemy session that has only read keep its lock.
     """
+    _locking.keep_locks()
     attempts = _attempts()
     _lock(attempts)
     for attempt in attempts:

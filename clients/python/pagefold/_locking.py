@@ -10,10 +10,11 @@ import re
 import sqlite3
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from contextvars import ContextVar
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import IO
 
 from ._load import lock_unnamed_transactions
@@ -37,6 +38,11 @@ _NOTICE = (
 
 _BODY_BYTES_IN_MEMORY = 2 << 20
 
+# For how many seconds a connection waits at least, where all writers stand in one line.
+_WAIT_IN_LINE = 30.0
+# After so many the extension has given up the lock of a transaction that is named `yielding`, unless that has written.
+_YIELDED = 5.0
+
 _is_on = False
 _default_timeout = 5.0
 
@@ -51,7 +57,12 @@ class _Holder:
     """A transaction that has the lock by our choice, or will have."""
 
     owner: tuple[object, int]
+    #: One of `transaction` may lack it, and then only keeps other greenlets waiting.
+    has_lock: bool
     has_started: bool = False
+    until: float = math.inf
+    #: Greenlets share this, and differ in their owners.
+    thread: int = field(default_factory=threading.get_native_id)
 
 
 _holders: dict[sqlite3.Connection, _Holder] = {}
@@ -59,9 +70,13 @@ _holders: dict[sqlite3.Connection, _Holder] = {}
 
 def lock_transactions() -> None:
     """From now on every transaction of this process takes the lock and can't lose, apart from those of `transaction`."""
-    global _is_on
+    global _is_on, _default_timeout
     lock_unnamed_transactions()
-    _is_on = True
+    _is_on, _default_timeout = True, max(_default_timeout, _WAIT_IN_LINE)
+
+
+def is_on() -> bool:
+    return _is_on
 
 
 def lock_for(name: str, timeout: float) -> None:
@@ -108,21 +123,33 @@ def prepare(db: sqlite3.Connection, sql: str, may_only_read: bool = False) -> st
             return "BEGIN TRANSACTION concurrent"
         if _is_on:
             note_holder(db)
+        if _is_on and may_only_read:
+            _holders[db].until = time.monotonic() + _YIELDED
+            return "BEGIN TRANSACTION yielding"
         if _is_on and "IMMEDIATE" in sql.upper():
             make_way(db)
     elif _holders:
-        holder = _holders.get(db) if db.in_transaction else None
-        if is_write(sql) or holder and not holder.has_started or sql.upper().startswith("BEGIN EXCLUSIVE"):
+        holder, writes = _holders.get(db) if db.in_transaction else None, is_write(sql)
+        if writes or holder and holder.has_lock and not holder.has_started or sql.upper().startswith("BEGIN EXCLUSIVE"):
             make_way(db)
         if holder:
-            holder.has_started = True
+            holder.has_started, holder.until = True, math.inf if writes else holder.until
     return sql
 
 
-def note_holder(db: sqlite3.Connection) -> None:
+def note_holder(db: sqlite3.Connection, has_lock: bool = True) -> None:
+    _wait_for_greenlets(db)
     if _owner.get() is None:
         _owner.set(object())
-    _holders[db] = _Holder((_owner.get(), threading.get_ident()))
+    _holders[db] = _Holder((_owner.get(), threading.get_ident()), has_lock)
+
+
+def keep_locks() -> None:
+    """None of this code's transactions is to give its lock up for having only read."""
+    for db, holder in _holders.copy().items():
+        if holder.owner == (_owner.get(), threading.get_ident()) and time.monotonic() < holder.until < math.inf:
+            holder.until = math.inf
+            ask(db, "PRAGMA pagefold_take_lock")
 
 
 def forget(db: sqlite3.Connection) -> None:
@@ -132,13 +159,30 @@ def forget(db: sqlite3.Connection) -> None:
 
 def make_way(db: sqlite3.Connection) -> None:
     """Has this code's other transactions on the database give up the lock. They go on, and are validated like any other."""
+    if db not in _holders:
+        _wait_for_greenlets(db)
     for other in _own_holders(db):
         ask(other, "PRAGMA pagefold_release_lock = concurrent")
 
 
+def _wait_for_greenlets(db: sqlite3.Connection) -> None:
+    """SQLite's own wait would stop the one that has the lock. Where there are greenlets, `time.sleep` lets them run."""
+    thread, me, deadline = threading.get_native_id(), threading.get_ident(), time.monotonic() + default_timeout()
+
+    def is_in_the_way(holder: _Holder) -> bool:
+        return holder.thread == thread and holder.owner[1] != me and time.monotonic() < min(holder.until, deadline)
+
+    while _holders_beside(db, is_in_the_way):
+        time.sleep(0.002)
+
+
 def _own_holders(db: sqlite3.Connection) -> list[sqlite3.Connection]:
     owner = (_owner.get(), threading.get_ident())
-    others = [other for other, holder in _holders.copy().items() if holder.owner == owner and other is not db]
+    return _holders_beside(db, lambda holder: holder.has_lock and holder.owner == owner)
+
+
+def _holders_beside(db: sqlite3.Connection, is_wanted: Callable[[_Holder], bool]) -> list[sqlite3.Connection]:
+    others = [other for other, holder in _holders.copy().items() if other is not db and is_wanted(holder)]
     database = others and ask(db, "PRAGMA pagefold_database")
     return [other for other in others if database and ask(other, "PRAGMA pagefold_database") == database and other.in_transaction]
 

@@ -8,6 +8,7 @@ import sys
 import threading
 import time
 import unittest
+from contextlib import nullcontext
 from unittest.mock import patch
 
 import pagefold
@@ -27,7 +28,7 @@ from django.db.models import F
 from django.http import HttpResponse, StreamingHttpResponse
 from django.test import Client
 from django.utils.functional import SimpleLazyObject
-from sqlalchemy import text
+from sqlalchemy import orm, text
 
 settings.MIDDLEWARE.insert(0, "pagefold.django.middleware.RetryMiddleware")
 pagefold.lock_transactions()
@@ -128,17 +129,27 @@ class Django(Case):
         self.assert_sold_once(calls=1)
 
     def test_nor_is_one_that_saves_inside_an_iterator_while_others_write_elsewhere(self):
-        def view(_):
-            for sale in Sale.objects.iterator(chunk_size=2):
-                sale.buyer = "seen"
-                sale.save()
-                self.assertTrue(rival("INSERT INTO log VALUES (1)", PATIENT))
+        def save_each(block):
+            for sale in Sale.objects.order_by("id").iterator(chunk_size=2):
+                self.assertTrue(rival("INSERT INTO log VALUES (zeroblob(9000))", PATIENT))
+                sale.buyer += str(sale.pk)
+                with block():
+                    sale.save()
 
-        Sale.objects.bulk_create(Sale() for _ in range(6))
-        # With free pages it is still busy: tests/known-bugs/programs/save_inside_iterator_is_left_half_done.py.
-        execute("VACUUM")
-        serve(view)
-        self.assertEqual(column("SELECT buyer FROM sales"), ["seen"] * 6)
+        for block in nullcontext, transaction.atomic:
+            self.setUp()
+            Sale.objects.bulk_create(Sale() for _ in range(6))
+            serve(lambda _, block=block: save_each(block))
+            self.assertEqual(column("SELECT buyer FROM sales"), [f"me{n + 1}" for n in range(6)])
+
+    def test_a_cursor_whose_rows_were_put_aside_gives_each_once_and_can_be_used_again(self):
+        cursor = connection.cursor()
+        cursor.execute("WITH n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n LIMIT 2500) SELECT i FROM n, stock")
+        rows = [cursor.fetchone()]
+        Sale.objects.create()
+        rows += [cursor.fetchone(), *cursor.fetchmany(1500), next(cursor.cursor), *cursor.fetchall()]
+        self.assertEqual((rows, cursor.fetchone()), ([(n,) for n in range(2500)], None))
+        self.assertEqual(cursor.execute("SELECT 7").fetchall(), [(7,)])
 
     def test_nor_is_one_with_transactions_in_several_threads_at_once(self):
         @sync_to_async(thread_sensitive=False)
@@ -272,6 +283,46 @@ class SQLAlchemy(Case):
         self.assertEqual(under_middleware(body), b"paid")
         self.assert_sold_once(calls=1)
 
+    def test_a_session_that_has_only_read_and_is_left_open_lets_writers_in(self):
+        with sessions() as session:
+            stock = session.get(MappedStock, 1)
+            self.assertTrue(rival(wait_ms=PATIENT))
+            stock.n -= 1
+            self.assertRaisesRegex(sqlalchemy.exc.OperationalError, "locked", session.commit)
+        self.assertEqual(column("SELECT n FROM stock"), [50])
+
+    def test_but_not_one_that_has_written_is_a_block_or_has_said_that_an_effect_comes(self):
+        names = "written", "block", "effect"
+        written, block, effect = (orm.Session(sqlalchemy.create_engine("sqlite+pagefold:///" + it)) for it in names)
+        for name in names:
+            pagefold.connect(name).execute("CREATE TABLE t(n)")
+        with written, block, effect, block.begin():
+            effect.execute(text("SELECT * FROM t")).all(), pagefold.note_effects()
+            written.execute(text("SELECT * FROM t")).all(), written.execute(text("INSERT INTO t VALUES (1)"))
+            block.execute(text("SELECT * FROM t")).all()
+            time.sleep(5)
+            for name in names:
+                with self.assertRaisesRegex(sqlite3.OperationalError, "locked", msg=name):
+                    pagefold.connect(name, timeout=0.5).execute("BEGIN EXCLUSIVE")
+
+    def test_a_greenlet_that_waits_for_the_lock_lets_its_holder_run(self):
+        program = """if True:
+            from gevent import monkey, joinall, spawn, sleep
+            monkey.patch_all()
+            import pagefold.sqlalchemy, sqlalchemy
+            pagefold.lock_transactions()
+            engine = sqlalchemy.create_engine("sqlite+pagefold:///shop?timeout=3")
+            def sell(db):
+                n = db.exec_driver_sql("SELECT n FROM stock").scalar()
+                sleep(0.02)
+                db.exec_driver_sql(f"UPDATE stock SET n = {n - 1}")
+            def locked():
+                with engine.begin() as db: sell(db)
+            def concurrent(): pagefold.sqlalchemy.transaction(engine, sell)
+            joinall([spawn(it) for it in [concurrent, locked, locked] * 3], raise_error=True)"""
+        subprocess.run([sys.executable, "-c", program], check=True)
+        self.assertEqual(column("SELECT n FROM stock"), [91])
+
     def test_a_request_waits_for_another_threads_lock(self):
         with sessions() as first:
             stock = first.get(MappedStock, 1)
@@ -340,7 +391,7 @@ class AsOnALocalFile(Case):
                 yield first, second
                 first.close(), second.close()
 
-    def test_a_wait_for_the_lock_ends_with_the_timeout_as_it_does_for_a_greenlet_whose_sibling_has_it(self):
+    def test_a_wait_for_the_lock_ends_with_the_timeout(self):
         for first, second in self.each_place():
             second.execute("INSERT INTO t VALUES (4)")
             first.execute("BEGIN IMMEDIATE")
