@@ -48,15 +48,17 @@ to a second that writes, and keeps it beside one that only reads. Doing that in 
 gevent, a thread's other connection is another request. At first it took the lock again for its next write, which was busy 19 times in 40 with no other writer, since a holder's snapshot can't move once the file has grown. It now
 goes on as `concurrent`, and can lose (`programs/second_connection_costs_the_lock`). A cure needs the owner to let two connections share a lock.
 
-**Waits became errors sooner.** The middleware had gone on for 10 s and `retry` for 30 s, and a busy timeout is 5 s. Their `timeout` is now the default of new connections.
+**Waits became errors sooner.** The middleware had gone on for 10 s and `retry` for 30 s, and a busy timeout is 5 s. Making their `timeout` the default of new connections was not enough: with 200 Flask
+threads that each held the lock for 60 ms, 47 of 287 requests were busy after 10 s, as were 74 of 285 on 23cab19. With 30 s none of 288 was.
 
 **`transaction` no longer noticed a thread's commit,** so a payment that was made through a pool would have been repeated. `_threads.py` stays for that. It can only prevent a repeat.
 
 **Node's `retry` failed every waiter after 10 s,** so one stream of events would have stopped a server. A slow function now loses its turn instead. It may then meet another's transaction,
-and its write is refused (`programs/slow_handler_is_refused`). Making it wait inside TypeORM's query runner would not do: `save` sees another's transaction, begins none of its own, and is no longer atomic.
+and its write is refused (`programs/slow_handler_is_refused`). A turn of 1 s, until a transaction was seen to await, refused handlers that were only slow. A turn now lasts for the `timeout`, after which 23cab19 failed such a write too, and only a stream gives it up sooner. Making it wait inside TypeORM's query runner would not do: `save` sees another's transaction, begins none of its own, and is no longer atomic.
 
 **Without `retry`, TypeORM's transactions became optimistic,** and another request's acknowledged write could be lost with one. So `driver.js` still wraps better-sqlite3, and names such a
-transaction `locked`. It no longer learns, from stack traces, which of them never await.
+transaction `locked`. Locking every one that a statement begins was simpler, but took the parallelism from programs that never await, so `places.js` learns which those are.
+Leaving TypeORM unpatched made transactions that begin at once fail, so `typeorm.js` still has them begin and end in turn.
 
 **A listener for Django's `pre_delete` would have turned off fast deletes** for the whole process, so `Model.delete` is wrapped instead. `bulk_create` and a logout needed guards of their own.
 
@@ -64,7 +66,21 @@ transaction `locked`. It no longer learns, from stack traces, which of them neve
 
 A lone write that could call any function of the application's [was never run again](bugs/known-function-write-is-lost.md), so it was busy at its first conflict, though it had worked on
 0f4ad6b. It is now run again if all its functions are declared deterministic, its start was heard, and nothing was heard to write inside it. Any other takes the lock in a process that has asked for
-that, and is busy elsewhere, as before. A function that is declared deterministic, writes a blob, and remembers that it has, would still lose that write, since no callback tells of a blob.
+that, and is busy elsewhere, as before.
+
+No callback tells of a blob, so a function that wrote one, and remembered that it had, lost that write. But every use of a statement or a blob sets the connection's error code. So the extension sets
+that to `SQLITE_RANGE` as the statement begins, by asking for a column that it does not have, and runs it again only if the code is still there. Taking the lock for such statements would also have been safe, but would put them all in one line.
+
+## What an independent check under load found
+
+It ran Flask, Django (WSGI and ASGI) and Express with four processes on one hot row, killed the server, and compared what was acknowledged with what was saved. Nothing was lost or saved twice. These were errors:
+
+| what happened | the rule now |
+| --- | --- |
+| Under gevent, a greenlet's wait in SQLite stopped the one that had the lock. Flask served 5 of 16 requests in 30 s, and 8 of 20 on 23cab19. | A process's greenlets wait for each other in `time.sleep`. It served 443 of 443 in 6 s. Letting those of `transaction(fn)` overlap was tried, and they were busy until their timeout. |
+| A SQLAlchemy session that had read and was left open kept the lock for good. One that waited for its own pool's job was busy. On a local file it holds nothing. | Its transaction is named `yielding`: the extension stops renewing its lock after 2 s unless it has written, and the owner frees that 3 s later. A timer's thread in Python could deadlock with the interpreter's lock. Such a job still waits 5 s. |
+| In Node, `transaction(fn)` waited in SQLite for a lock that Knex held on another connection of the process, or took it away. 7 of 127 requests failed. | It awaits that transaction's end first. |
+| In Node, a timer's write could join a failed request's transaction just before that was rolled back, and was lost. | The rollback comes before such a write. |
 
 ## The 34 known issues
 
@@ -74,9 +90,9 @@ stream in the control, and two functions of `retry` that wait for each other.
 | | |
 | --- | --- |
 | `long_wait_leaves_request_half_done` | No bug. The same script on a local file with default settings is left half done too. |
-| `greenlets_stall` | No bug. On a local file the five transactions took 20 s, and four were busy. On Pagefold they took 21 s, and all committed. |
+| `greenlets_stall` | Fixed where transactions take the lock, as above. On a local file the five transactions took 20 s, and four were busy. |
 | `open_cursor_keeps_repeat_losing` | It stays. On a local file such a cursor makes the other writer busy instead. Python can't list a connection's cursors, and one that is reset behind its back starts again, and gives rows twice. |
-| `save_inside_iterator_is_left_half_done` | It stays, though its old script passes. A write beside a cursor now takes the lock, but the cursor's snapshot can't move to that if the file has free pages or has grown. On a local file the other writer is busy instead. |
+| `save_inside_iterator_is_left_half_done` | Fixed for Django, whose cursors put their remaining rows aside before a write. It stays for a bare connection. There the cursor's snapshot can't move to the lock if a page that it has read has changed, or the file has free pages or has grown. To take the lock for every query would stop all readers. On a local file the other writer is busy instead. |
 | `transaction_waits_for_its_own_job` | It stays. A queue's job can't be told from another request. |
 
 Two reproductions of bugs in 0f4ad6b have lost their set-up. `never_retry_is_ignored` needs an unmarked view to run twice, and `typeorm_stops_committing` needs a conflict under `retry`.
