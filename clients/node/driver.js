@@ -2,7 +2,6 @@
 // event loop. So this wraps the methods of better-sqlite3 that run SQL, to know which transactions are open, and whose.
 
 const { AsyncLocalStorage } = require("node:async_hooks");
-const { clearTimeout, setTimeout } = require("node:timers");
 const Database = require("better-sqlite3");
 const { Beginning } = require("./places");
 const { watchTypeORM } = require("./typeorm");
@@ -161,7 +160,7 @@ function noteBegin(db, sql, known) {
   const transaction = { ...known, mayMakeWay: PLAIN_BEGIN.test(sql), isConcurrent: sql === BEGIN_CONCURRENT, began: performance.now() };
   open.set(db, transaction);
   state.sharesTransactions ||= transaction.mayAwait && !isLent(db);
-  if (transaction.mayMakeWay && transaction.beginning?.takesLock) setTimeout(makeWay, LONGEST_READ_MS, db, transaction).unref();
+  if (transaction.mayMakeWay && transaction.beginning?.takesLock) setTimeout(() => makeWay(db, transaction), LONGEST_READ_MS).unref();
 }
 
 /**

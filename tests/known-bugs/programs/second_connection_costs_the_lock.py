@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Under the middleware, a transaction gives its lock up for a write on the request's own second connection, and can then lose.
 
-It gets a busy error, and nothing of it is saved. The control has no second connection. A second SQLAlchemy session that reads while
-the first has the lock, and then writes, can lose too, since a writer that was waiting gets the lock in between.
+It gets a busy error, and nothing of it is saved. The control has no second connection.
+A second SQLAlchemy session that reads while the first has the lock, and then writes, can lose too.
 Cause: a lock belongs to one connection, and can't be lent to another.
 """
 from lib import must, need, serve, verdict, with_python_package
