@@ -28,3 +28,5 @@ The client has one question of its own, whether a request carries the note. `may
 - The cost of a step is worked out before the token is checked. That takes time in proportion to its bytes, as decoding has.
 
 No gain in speed was expected, and none was measured.
+
+An independent check compared each arm with the functions of 23cab19, for access, expired tokens, memory, queues and the backlog. It found no other difference.

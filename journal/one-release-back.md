@@ -73,3 +73,22 @@ fallbacks is still parsed. The first is stored and hashed, and neither decides a
   as before that no record is in the first format, and also that all which version 4 needs are in one that it can't read.
 - Two tests ran version 3's `backup` and `recover` against this release, to see that they were refused. Both commands are now
   refused at their first request, which `a_client_of_version_3_is_refused_and_told_what_to_upgrade` checks.
+
+## An independent check
+
+**The simulation is as strict as it was.** Four faults were put into the rewriting of records, both in 23cab19 and here. These are the seeds, of 200, in which the simulated upgrade failed:
+
+| fault | 23cab19 | now |
+| --- | ---: | ---: |
+| names are not rewritten | 200 | 200 |
+| ownership records are not rewritten | 23 | 25 |
+| a write in the old format ignores the marker (a unit test fails for this) | 0 | 0 |
+| a batch is not read again after it has lost a race | 0 | 0 |
+
+Its seeds, timing and faults are unchanged. It no longer has clients at work on a store of version 2 or 3, since no server serves from one.
+
+**Real programs of 23cab19** were run on either side. The 19 tests of reclaiming a lock passed both ways, and so did three of a tenant without memory. A fourth speaks the protocol by hand,
+expects `NoRoom`, and so passes only with the new server. The lost pack store was only read.
+
+**Starting,** with two groups of etcd: a new cluster that lacks one gives up after 30 s, and names the member that it can't reach. 23cab19 started after 5 s. A cluster that has
+been up, under either release, starts with either group down.

@@ -59,3 +59,13 @@ used 654, 691 and 674 µs of the server's processor time for a commit. 23cab19, 
 The cycle of modules. The reader, tokens, tenants, throttles and the monitor have left it, but the new parts have joined it. It rests on
 `groups → log → owner → ownership → groups`: a group starts a log writer, which calls owners, which hold leases, which are stored in a group. To cut it, the log
 writer must take batches without knowing `Owner`, and leases must leave `ownership`.
+
+## An independent check
+
+It read these against 23cab19, and found no change that a client could see:
+
+- **The decisions,** arm by arm, with their delivery, and the reclaiming of locks.
+- **A reader's `Begin`.** The old lock ordered nothing for it: commits were already appended outside that lock. A commit's invalidations are added before its head is published,
+  and that before it is acknowledged. The lease is still checked after the snapshot is chosen. A note of a cache's progress that comes too late is only older than the truth.
+- **A follower's state.** Its only reader so far is its own step, which also replaces it. The part of the page cache is kept only if the two heads are the same commit.
+- **Appointments.** A starved standby is now replaced from the one sample that found a better server, where it took two.
