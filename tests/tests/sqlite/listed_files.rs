@@ -534,7 +534,21 @@ fn another_release_is_never_written_locally() {
         let mut program = shell(&pagefold, &files, &format!("cd {place}; {insert}"));
         program.arg(top.join(theirs)).current_dir(top.join(ours));
         assert!(complaint(&mut program).contains(&format!("/{theirs}/shop.db=DATABASE")), "{case}");
+        let content = |file| fs::read(top.join(file)).unwrap();
+        assert!(content(format!("{theirs}/shop.db")) == content("../shop.db.imported".into()), "{case}");
     }
+
+    // The link leads to the release for a while, and then leaves it.
+    let script = format!(
+        "mkdir -p green/app; ln -sfn green/app live; {insert}
+        ln -sfn blue/app live; cp shop.db.imported $0/shop.db; {insert}"
+    );
+    output(pagefold.client("sh").args(["-ec", "mkdir -p blue/app; ln -s blue/app live"]));
+    let files = format!("{}/shop.db=shop", pagefold.path("live").display());
+    let said = complaint(shell(&pagefold, &files, &script).arg("green/app"));
+    assert!(said.contains("/green/app/shop.db=DATABASE"), "{said}");
+    assert_eq!(rows(&pagefold, "shop"), 2);
+    assert_eq!(output(pagefold.client("sqlite3").args(["green/app/shop.db", "SELECT n FROM t"])), "1\n");
 }
 
 #[test]
