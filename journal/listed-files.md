@@ -45,8 +45,45 @@ and the supervisor needs the right to trace a worker that has changed its user, 
 - **The answer is a real note.** A made-up `stat` would leave `chmod`, `O_EXCL` and the size to be made up too. Only where the note can't be written does a file stand in for it.
   A stand-in under `/proc/self/fd` was the first idea for all calls, but `lstat` shows it as a link, and a program that resolves paths would follow that.
 - **In an outage the call waits.** An error is no refusal here, since `os.path.exists` and `test -e` turn it into "missing", and the cluster may be back for the next call. Saying "exists" would be a guess.
-- **A listing can't be answered.** To give it every database is what made each machine do every tenant's nightly job. So a process that has listed the folder gets the refusal.
-  Python lists the program's own folder at every start, so that one listing can't count. Nor do we know of a listing by another process. Both stay a known issue, which 23cab19 had only for databases made after the start.
+- **A listing can't be answered.** To give it every database is what made each machine do every tenant's nightly job. So a program that has listed the folder gets the refusal.
+
+## What an independent check found
+
+At first only the process that had listed the folder was refused, and Python's listing of the home never counted. Each of these then emptied a database on a new machine,
+where 23cab19's notes in advance had covered all databases that were older than the start:
+
+- `ls | grep -q ann.db || sqlite3 ann.db …`, and Python's own `os.listdir()` of the home;
+- a listing followed by any look, such as `realpath` or the `sqlite3` shell's own. The look left the note, and the note let the open in;
+- the C library's `glob`, which PHP uses, and its `nftw`, `fts_open`, `scandirat` and `getdents64`, none of which comes to our `opendir`;
+- `env -i test -e ann.db`, whose child has no server to ask;
+- `test -d /var/tenants ||` set everything up, since only a folder of one database was answered for;
+- a listing for a file that is named in full, and whose database was set up after the start.
+
+| option for a listing | result |
+| --- | --- |
+| Answer it with every database. | Nothing is refused, but each machine does every tenant's nightly job again. It is used only for what a pattern names in full. |
+| Share the doubt through an inherited descriptor, or through shared memory. | Python's `subprocess` closes the first, and `exec` drops the second. Neither was built. |
+| Keep one mark for each folder. | A nightly job's listing would shut out the web server beside it. It was not built. |
+| **An empty file for each `run` and path in doubt.** | Chosen. A `run` that never lists makes none. The cost is that a harmless `du` within a `run` asks for `pagefold link`. |
+
+While a file is in doubt, a look at it still gets the cluster's answer, from a stand-in, and leaves no note. Python is asked which module is running, by its stable interface,
+so that the listings of `importlib` and its kin can be left out. A missing folder costs a listing of the catalog from the folder's prefix. With a whole path and a `*`, on a busy machine:
+
+| `stat` of a missing path | before | after |
+| --- | ---: | ---: |
+| a whole path elsewhere | 2.7 µs | 2.3 µs |
+| a relative path elsewhere | 2.3 µs | 30 µs |
+| an unlisted name in the folder of the `*` | 3.1 µs | 570 µs |
+| a listed file whose database is missing | 600 µs | 1,300 µs |
+
+These were weighed and left as they are:
+
+- **The wait in an outage has no limit,** and a signal that the program handles does not end it. With a limit, `stat` would have to say "missing" of a database that exists.
+- **`syscall` stays replaced.** It now answers `newfstatat`, `faccessat` and `getdents64` too, and passes all others straight to the kernel.
+- **Looks that never come to us** are those outside `run`, those of a static or Go child, and raw system calls in other languages. Refusing after every such child would also refuse
+  whatever is started through a launcher in Go. Only seccomp would hear them.
+- **Another `run` can leave the note between a listing and its open.** The open can't tell that note from one by `pagefold link`, which must work for a running program.
+- **Without `run` nothing answers,** as on 23cab19.
 
 ## What nothing could do better
 
@@ -57,6 +94,9 @@ and the supervisor needs the right to trace a worker that has changed its user, 
   The records told the two apart only for one user on one machine, and are gone. A note that `--retire` left is still missed, by `FILE.imported` beside it. The script's other half, a replaced file on another machine, is now refused.
 
 The script `unknown_release_is_written_locally` lost its set-up too, since its first write is now refused for the local database in the release. Its layout is among the cases of `another_release_is_never_written_locally`.
+
+The independent check compared both scripts with those tests. The second test never moved the link to the release and back, and never looked at the local file, so it now does both.
+The first is stricter about the next open, but does not keep the script's control: a program outside `run` can write a named file of a new database until its first open, where 23cab19 gave it an error.
 
 ## What it costs
 

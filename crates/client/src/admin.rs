@@ -7,7 +7,7 @@ use pagefold_format::proof::Digest;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::fallbacks::ValidationReport;
-use pagefold_protocol::{Answer, DatabaseSettings, Request, Setting};
+use pagefold_protocol::{Answer, DatabaseSettings, Name, Request, Setting};
 
 use crate::net::{Deadline, LONGEST_WORK, Network, Outcome, Remote};
 use crate::{Activity, At, Client, Error, Info, Inspector, Listing, LogEntry, LogPart, NodeStatus, Status};
@@ -30,12 +30,18 @@ impl Admin {
     pub fn list(&self) -> Result<Vec<Listing>, Error> {
         let mut all: Vec<Listing> = Vec::new();
         loop {
-            let request = Cluster::List { after: all.last().map(|last| last.name.clone()) };
-            match self.client.process()?.network.ask_any(request)?? {
-                admin::Answer::Listed(more) if more.is_empty() => return Ok(all),
-                admin::Answer::Listed(more) => all.extend(more),
-                _ => return Err(Error::unexpected_answer()),
+            match self.list_after(all.last().map(|last| last.name.clone()))? {
+                more if more.is_empty() => return Ok(all),
+                more => all.extend(more),
             }
+        }
+    }
+
+    /// Some of the databases that follow a name, or none if there are no more.
+    pub(crate) fn list_after(&self, after: Option<Name>) -> Result<Vec<Listing>, Error> {
+        match self.client.process()?.network.ask_any(Cluster::List { after })?? {
+            admin::Answer::Listed(more) => Ok(more),
+            _ => Err(Error::unexpected_answer()),
         }
     }
 

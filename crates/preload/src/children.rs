@@ -107,22 +107,25 @@ impl<'a> Environment<'a> {
     }
 
     /// The variables of the guard that it needs and does not have.
-    fn missing(self, guard: &Guard) -> &[CString] {
+    fn missing(self, guard: &Guard) -> impl Iterator<Item = &CString> {
         let patterns = self.get("PAGEFOLD_FILES");
-        if patterns.is_empty() && self.get(GUARDED_FILES).is_empty() {
-            &guard.variables
+        let of_patterns = if patterns.is_empty() && self.get(GUARDED_FILES).is_empty() {
+            &guard.variables[..]
         } else if patterns == guard.patterns.as_encoded_bytes() && self.get(Files::HOME).is_empty() {
-            &guard.home_variables
+            &guard.home_variables[..]
         } else {
             &[]
-        }
+        };
+        of_patterns
+            .iter()
+            .chain(guard.doubts_variable.as_ref().filter(|_| self.get(Files::DOUBTS).is_empty()))
     }
 }
 
 unsafe fn lacks_guard(given: List) -> bool {
     // SAFETY: the list is as `execve` takes it.
     let given = unsafe { Environment::new(given) };
-    GUARD.get().is_some_and(|guard| !given.has_library() || !given.missing(guard).is_empty())
+    GUARD.get().is_some_and(|guard| !given.has_library() || given.missing(guard).next().is_some())
 }
 
 /// Gives `start` a command that sets what this process's environment lacks of the guard, and then runs this one in a new shell.
@@ -177,7 +180,7 @@ fn start_amended<T>(given: Environment<'_>, guard: &Guard, start: &dyn Fn(List) 
     }
 
     let kept = given.named(PRELOAD).filter(|(_, value)| value.is_none()).map(|(variable, _)| variable);
-    let patterns = given.missing(guard).iter().map(|it| it.as_ptr());
+    let patterns = given.missing(guard).map(|it| it.as_ptr());
     let mut list = [null(); MOST_VARIABLES + 1];
     for (at, variable) in kept.chain(patterns).chain([preload.as_ptr().cast()]).enumerate() {
         *list[..MOST_VARIABLES].get_mut(at)? = variable;

@@ -16,7 +16,12 @@ pub struct Entry<'a> {
     pub path: &'a CStr,
 }
 
-impl Entry<'_> {
+impl<'a> Entry<'a> {
+    /// A path from the working directory.
+    pub fn at(path: &'a CStr) -> Self {
+        Self { folder: libc::AT_FDCWD, path }
+    }
+
     /// The path must be a C string, or null. One that is empty names no entry.
     pub unsafe fn new(folder: c_int, path: Text) -> Option<Self> {
         // SAFETY: the caller's promise.

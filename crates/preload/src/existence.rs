@@ -4,19 +4,18 @@
 //! kernel answers that call and all later ones. Nothing is allocated unless the path is missing and may lead to a listed file.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
+use std::fs;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use pagefold_client::{Asker, Existence, Files, Place, Resolved, note};
+use pagefold_client::{Asker, Error, Existence, Files, Place, Resolved, note};
 use rustix::fs::AtFlags;
 use rustix::io::Errno;
 
+use crate::doubts;
 use crate::entry::Entry;
-use crate::hearing;
 use crate::setting::{FILES, GUARD};
 
 const BETWEEN_TRIES: Duration = Duration::from_millis(200);
@@ -26,13 +25,14 @@ thread_local! {
     static IS_ANSWERING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Leaves the note that this entry is, or that it is the folder of, if that is missing and its database has data.
+/// Leaves the note that this entry is, or makes the folder that it is, if that is missing and a database there has data.
 ///
-/// If the entry is due a note that can't be written, it returns the database. The caller must then answer for that note.
+/// If the entry is due a note that is not written, it returns the database. The caller must then answer for that note.
 pub fn prepare(entry: Entry<'_>) -> Option<String> {
-    let files = FILES.get()?;
-    let may_be_listed = files.may_list(entry.path.to_bytes());
-    if !(may_be_listed || files.ends_within_folder().next().is_some()) || IS_ANSWERING.get() {
+    let (files, path) = (FILES.get()?, entry.path.to_bytes());
+    let may_be_listed = files.may_list(path);
+    let may_be_folder = || files.ends_within_folder().next().is_some() || files.may_be_folder_of_star(path);
+    if !(may_be_listed || may_be_folder()) || IS_ANSWERING.get() {
         return None;
     }
     match entry.status(AtFlags::empty()) {
@@ -41,18 +41,24 @@ pub fn prepare(entry: Entry<'_>) -> Option<String> {
         _ => return None,
     }
     IS_ANSWERING.set(true);
-    let unwritten = leave_notes(files, &entry.absolute());
+    let unwritten = answer_for(files, &entry.absolute());
     IS_ANSWERING.set(false);
     unwritten
 }
 
 /// It takes much of the stack, so it is not to be part of its caller.
 #[inline(never)]
-fn leave_notes(files: &Files, path: &Path) -> Option<String> {
-    for end in files.ends_within_folder() {
-        leave_note(files, &path.join(end));
+fn answer_for(files: &Files, path: &Path) -> Option<String> {
+    for file in files.ends_within_folder().map(|end| path.join(end)) {
+        // Nothing stands in for a folder.
+        if leave_note(files, &file).is_some() {
+            doubts::raise(&Resolved::new(&file).path);
+        }
     }
-    leave_note(files, path)
+    leave_note(files, path).or_else(|| {
+        make_folder(files, path);
+        None
+    })
 }
 
 fn leave_note(files: &Files, path: &Path) -> Option<String> {
@@ -62,38 +68,56 @@ fn leave_note(files: &Files, path: &Path) -> Option<String> {
     }
     let Place::Pagefold(name) = files.place(path) else { return None };
     let file = Resolved::new(path).path;
-    // A note would hide from the next open that the program has been told otherwise, or that the file has been removed.
-    let is_wanted = note::is_missing(&file)
-        && !note::is_removed(&file)
-        && !files.is_journal_of_local(&file)
-        && has_answered(&file);
-    if !is_wanted {
+    // A note would hide from the next open that the file has been removed.
+    if !note::is_missing(&file) || note::is_removed(&file) || files.is_journal_of_local(&file) {
         return None;
     }
     match ask(&name) {
+        // It would also hide that the program may have been told otherwise.
+        Some(Existence::HasData) if !doubts::is_answered(&file) => Some(name),
         Some(Existence::HasData) => note::leave(&file, &name).is_err().then_some(name),
         Some(Existence::Missing | Existence::Empty) => None,
         None => {
-            unanswered().insert(file);
+            doubts::raise(&file);
             None
         }
     }
 }
 
+/// A program that finds no folder may well set up all the databases that belong there.
+fn make_folder(files: &Files, path: &Path) {
+    let folder = Resolved::new(path).path;
+    if rustix::fs::stat(&folder).is_ok() || note::owner_of_journal(&folder).is_some() {
+        return;
+    }
+    let is_within = |name: &str| files.files_for(name).any(|it| Resolved::new(&it).path.starts_with(&folder));
+    // So that no tenant can shut another out by the choice of a name.
+    let make = || !matches!(files.place(&folder), Place::Pagefold(_)) && fs::create_dir_all(&folder).is_ok();
+    for prefix in files.prefixes_within(&folder) {
+        let has_data = patiently(&folder.to_string_lossy(), |asker| asker.has_any_data(&prefix, is_within));
+        if has_data.is_none_or(|has_data| has_data && !make()) {
+            doubts::raise(&folder);
+        }
+    }
+}
+
 /// What the cluster has of this database, unless this process's settings don't let it ask.
-///
-/// It waits for an outage to end. Most programs take any error for a missing file, and the cluster could be back for their next call.
 pub fn ask(name: &str) -> Option<Existence> {
+    patiently(name, |asker| asker.existence(name))
+}
+
+/// It waits for an outage to end. Most programs take any error for a missing file, and the cluster could be back for their next call.
+fn patiently<T>(subject: &str, question: impl Fn(Asker) -> Result<T, Error>) -> Option<T> {
     if GUARD.get().is_some_and(|guard| guard.is_inherited) && !Asker::has_url() {
         return None;
     }
     let mut has_complained = false;
     loop {
-        match Asker::from_env().and_then(|asker| asker.existence(name)) {
+        match Asker::from_env().and_then(&question) {
             Err(error) if Asker::is_outage(&error) => {
                 if !std::mem::replace(&mut has_complained, true) {
                     crate::complain(&format!(
-                        "waiting for the cluster to say whether {name} exists: {error}"
+                        "waiting for the cluster to say whether {subject} exists: {error}"
                     ));
                 }
                 thread::sleep(BETWEEN_TRIES);
@@ -101,15 +125,4 @@ pub fn ask(name: &str) -> Option<Existence> {
             answer => return answer.ok(),
         }
     }
-}
-
-/// The resolved files that this process has been told are missing, without the cluster's word for it.
-fn unanswered() -> MutexGuard<'static, BTreeSet<PathBuf>> {
-    static UNANSWERED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
-    UNANSWERED.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
-/// Whether the cluster has answered each look that the program may have taken at this resolved file.
-pub fn has_answered(file: &Path) -> bool {
-    hearing::is_heard() && !unanswered().contains(file)
 }

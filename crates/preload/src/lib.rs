@@ -12,6 +12,7 @@
 mod children;
 #[cfg(target_arch = "x86_64")]
 mod deep_binding;
+mod doubts;
 mod entry;
 mod existence;
 mod hearing;
@@ -19,6 +20,7 @@ mod library;
 mod listings;
 mod local_files;
 mod looks;
+mod python;
 mod removal;
 mod setting;
 mod sqlite;
@@ -33,7 +35,7 @@ use std::path::Path;
 unsafe extern "C" fn pagefold_has_answered(file: *const u8, length: usize) -> bool {
     // SAFETY: the caller passes that many bytes.
     let file = Path::new(OsStr::from_bytes(unsafe { std::slice::from_raw_parts(file, length) }));
-    setting::FILES.get().is_some() && existence::has_answered(file) && !listings::may_have_missed(file)
+    setting::FILES.get().is_some() && doubts::is_answered(file)
 }
 
 /// Nothing else can tell the user, since the program knows nothing of us.

@@ -85,6 +85,8 @@ unsafe fn resolve(path: Text, found: *mut c_char, next: impl FnOnce() -> Text) -
 #[cfg(target_arch = "x86_64")]
 #[unsafe(no_mangle)]
 unsafe extern "C" fn syscall(number: i64, a: i64, b: i64, c: i64, d: i64, e: i64, f: i64) -> i64 {
+    use crate::listings::{Depth, HERE, listed};
+
     const ERRORS: std::ops::Range<i64> = -4095..0;
 
     let call = |b: i64| {
@@ -104,8 +106,12 @@ unsafe extern "C" fn syscall(number: i64, a: i64, b: i64, c: i64, d: i64, e: i64
         result
     };
     match number {
-        // SAFETY: its first arguments are a folder, and a C string or null.
-        libc::SYS_statx => unsafe { answered(a as c_int, b as Text, |path| call(path as i64)) },
+        // SAFETY: their first arguments are a folder, and a C string or null.
+        libc::SYS_statx | libc::SYS_newfstatat | libc::SYS_faccessat | libc::SYS_faccessat2 => unsafe {
+            answered(a as c_int, b as Text, |path| call(path as i64))
+        },
+        // SAFETY: that path is a C string.
+        libc::SYS_getdents64 => unsafe { listed(a as c_int, HERE, Depth::Folder, |_| call(b)) },
         _ => call(b),
     }
 }

@@ -90,8 +90,8 @@ fn why_note_is_needed(file: &Path, name: &str, uri: &dyn Parameters) -> Option<S
     let is_answered = || uri.text(c"url").is_none() && has_been_answered(file);
     (is_under_run() && !never_asks && !is_answered()).then(|| {
         format!(
-            "{name} has data, but {path} is missing, and the program may have taken it for new: it has listed the folder, \
-             or asks for files in a way that the cluster cannot answer, as Go does. Run `pagefold link` with the same \
+            "{name} has data, but {path} is missing, and the program may have taken it for new: one of its processes has listed \
+             the folder, or asks for files in a way that the cluster cannot answer, as Go does. Run `pagefold link` with the same \
              patterns, and start it again. If it never asks whether a file exists, use `pagefold run --never-asks`"
         )
     })

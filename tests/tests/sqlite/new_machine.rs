@@ -198,6 +198,106 @@ fn a_program_that_has_listed_the_folder_needs_a_note() {
 }
 
 #[test]
+fn a_listing_by_any_process_of_the_run_and_in_any_way_empties_no_database() {
+    let pagefold = Pagefold::serve();
+    set_up(&pagefold, &["t/ann"]);
+    let source = r#"#define _GNU_SOURCE
+        #include <dirent.h>
+        #include <fcntl.h>
+        #include <fts.h>
+        #include <ftw.h>
+        #include <glob.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int visit(const char *path, const struct stat *status, int kind, struct FTW *place) { return 0; }
+        int main(int count, char **words) {
+            char room[999], *above[] = {"..", 0};
+            struct dirent **entries;
+            glob_t found;
+            switch (*words[1]) {
+                case 'a': glob("*.db", 0, 0, &found); break;
+                case 'b': glob("../*/ann.db", 0, 0, &found); break;
+                case 'c': nftw("..", visit, 9, 0); break;
+                case 'd': fts_open(above, FTS_PHYSICAL, 0); break;
+                case 'e': scandirat(AT_FDCWD, ".", &entries, 0, 0); break;
+                case 'f': getdents64(open(".", O_RDONLY), room, sizeof room); break;
+            }
+            return 1;
+        }"#;
+    fs::write(pagefold.path("list.c"), source).unwrap();
+    output(pagefold.client("cc").args(["-o", "list", "list.c"]));
+    let python = |test: &str| format!("/usr/bin/python3 -c \"import glob, os; exit(not {test})\"");
+    let looks = [
+        "ls | grep -qx $0".into(),
+        "find . | grep -q $0".into(),
+        "test $(echo *.db) = $0".into(),
+        "env -i ls | grep -qx $0".into(),
+        // It has no server to ask.
+        "env -i test -e $0".into(),
+        python("'$0' in os.listdir()"),
+        python("glob.glob('*.db')"),
+        "node -e \"process.exitCode = +!fs.readdirSync('.').length\"".into(),
+    ];
+    for look in looks.into_iter().chain(('a'..='f').map(|how| format!("../list {how}"))) {
+        assert!(complaint(&mut order(&pagefold, "new", &look, "ann.db")).contains("pagefold link"), "{look}");
+        assert_eq!(rows(&pagefold, "t/ann"), 1, "{look}");
+    }
+    // A database that really is new needs no note, and another run has no share in those doubts.
+    output(&mut order(&pagefold, "new", "ls | grep -qx $0", "bob.db"));
+    output(&mut order(&pagefold, "new", "test -e $0", "ann.db"));
+    assert_eq!(["t/ann", "t/bob"].map(|name| rows(&pagefold, name)), [2, 2]);
+}
+
+#[test]
+fn python_may_search_its_folder_for_modules_but_its_own_listing_counts_whatever_follows() {
+    let pagefold = Pagefold::serve();
+    set_up(&pagefold, &["t/ann"]);
+    let python = |machine, is_new| {
+        let program = format!(
+            "import importlib.metadata, os, pkgutil, sqlite3
+list(importlib.metadata.distributions()), list(pkgutil.iter_modules())
+sql = os.environ['SET_UP'] * ({is_new}) + '; INSERT INTO t VALUES (2)'
+assert os.path.exists('ann.db')
+sqlite3.connect(os.path.realpath('ann.db')).executescript(sql)"
+        );
+        on(&pagefold, machine, &["/usr/bin/python3", "-c", &program])
+    };
+    output(&mut python("asks", "not os.path.exists('ann.db')"));
+    assert!(complaint(&mut python("lists", "'ann.db' not in os.listdir()")).contains("pagefold link"));
+    assert_eq!(rows(&pagefold, "t/ann"), 2);
+}
+
+#[test]
+fn a_listing_shows_a_file_that_is_named_in_full_and_was_set_up_after_the_start() {
+    let pagefold = Pagefold::serve();
+    let script = "echo; read go; ls | grep -qx app.db || sqlite3 app.db \"$0\"; sqlite3 app.db 'INSERT INTO t VALUES (2)'";
+    let mut late = shell(&pagefold, "app.db=shop", script);
+    let mut late = late.arg(SET_UP).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    BufReader::new(late.stdout.take().unwrap()).read_line(&mut String::new()).unwrap();
+    pagefold.open("shop").run("CREATE TABLE t AS VALUES (1), (1)");
+    writeln!(late.stdin.take().unwrap()).unwrap();
+    assert!(late.wait().unwrap().success());
+    assert_eq!(rows(&pagefold, "shop"), 3);
+}
+
+#[test]
+fn a_program_that_asks_for_a_folder_of_several_databases_finds_that_if_one_has_data() {
+    let pagefold = Pagefold::serve();
+    set_up(&pagefold, &["t", "t0", "t/acme-ltd/pay"]);
+    let script = "sh -c \"$2\" $0 || { mkdir -p $0/all/acme; sqlite3 $0/all/acme/pay.db \"$1\"; }
+        sqlite3 $0/all/acme/pay.db 'INSERT INTO t VALUES (2)'";
+    let looks =
+        ["test -d $0/all/acme", "test -d $0/all/acme", "test -d $PWD/$0/all", "test -d $0", "cd $0/all"];
+    for (case, look) in looks.iter().enumerate() {
+        let machine = format!("machine{case}");
+        let files = format!("{}/all/*.db=t/*", pagefold.path(&machine).display());
+        output(shell(&pagefold, &files, script).args([&machine, SET_UP, look]));
+        assert_eq!(rows(&pagefold, "t/acme/pay"), case as i64 + 2, "{look}");
+        assert_eq!(listing(&pagefold, &machine), "all/acme/pay.db\n");
+    }
+}
+
+#[test]
 fn a_program_that_asks_for_a_databases_own_folder_finds_that() {
     let pagefold = Pagefold::serve();
     let script = "test -d $0/ann || { mkdir -p $0/ann/data; sqlite3 $0/ann/data/app.db \"$1\"; }

@@ -12,6 +12,7 @@ use elf::ElfStream;
 use elf::abi::PT_INTERP;
 use elf::endian::AnyEndian;
 use pagefold_client::{Asker, Existence, Files, Place, Resolved, note};
+use rustix::fs::{Access, access};
 use rustix::process::geteuid;
 
 use super::link;
@@ -79,12 +80,23 @@ pub fn run(Args { files, never_asks, command }: Args) -> anyhow::Result<()> {
         .args(arguments)
         .envs([("PAGEFOLD_FILES", &files), (HOME_FOR, &files)])
         .env(Files::HOME, home)
+        .envs(place_for_doubts().map(|place| (Files::DOUBTS, place)))
         .envs(never_asks.then_some((Files::NEVER_ASKS, "1")))
         // Some releases of Node would look at files through io_uring, where the library cannot answer.
         .env("UV_USE_IO_URING", "0")
         .env("LD_PRELOAD", preload)
         .exec();
     Err(anyhow!(error).context(cannot_run()))
+}
+
+/// See [`Files::DOUBTS`]. Nothing is made there unless a process has a doubt. Without a place, every database needs its note.
+fn place_for_doubts() -> Option<PathBuf> {
+    env::var_os(Files::DOUBTS).map(PathBuf::from).or_else(|| {
+        // The program may go on as another user, who can't write this one's own temporary folder.
+        let folders = ["/tmp".into(), "/dev/shm".into(), env::temp_dir()];
+        let folder = folders.into_iter().find(|it| access(it, Access::WRITE_OK).is_ok())?;
+        Some(folder.join(format!("pagefold-doubt-{:032x}", fastrand::u128(..))))
+    })
 }
 
 /// Gives a missing file its note if its database has data, for a program that asks the kernel itself or lists the folder.

@@ -3,7 +3,7 @@
 use std::env;
 use std::time::Duration;
 
-use crate::{Admin, Client, Error, Settings};
+use crate::{Admin, Client, Error, Listing, Settings};
 
 /// What the cluster has of a listed file.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +34,28 @@ impl Asker {
             Ok(_) | Err(Error::Damaged(_)) => Ok(Existence::HasData),
             Err(Error::NotFound(_)) => Ok(Existence::Missing),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Whether any database has data whose name goes on from `prefix` and `is_wanted`.
+    pub fn has_any_data(&self, prefix: &str, is_wanted: impl Fn(&str) -> bool) -> Result<bool, Error> {
+        let mut after = prefix.parse().ok();
+        if after.is_none() && !prefix.is_empty() {
+            return Ok(false);
+        }
+        loop {
+            for Listing { name, .. } in self.0.list_after(after.take())? {
+                if !name.as_str().starts_with(prefix) {
+                    return Ok(false);
+                }
+                if is_wanted(name.as_str()) && self.existence(name.as_str())? == Existence::HasData {
+                    return Ok(true);
+                }
+                after = Some(name);
+            }
+            if after.is_none() {
+                return Ok(false);
+            }
         }
     }
 

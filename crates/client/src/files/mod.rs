@@ -12,6 +12,8 @@ mod resolved;
 mod rule;
 
 use std::env;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use pagefold_protocol::Name;
@@ -51,6 +53,10 @@ impl Files {
 
     /// The variable that `pagefold run --never-asks` sets.
     pub const NEVER_ASKS: &str = "PAGEFOLD_NEVER_ASKS";
+
+    /// The variable that gives the processes of one `pagefold run` the start of a path. By files there they tell each other
+    /// what they may have taken for missing.
+    pub const DOUBTS: &str = "PAGEFOLD_FILES_DOUBTS";
 
     /// Reads `PAGEFOLD_FILES`, if that is set.
     pub fn from_env() -> Result<Option<Self>, String> {
@@ -143,6 +149,27 @@ impl Files {
     /// The same for the patterns that have a `*`.
     pub fn folders_with_star(&self) -> impl Iterator<Item = &Path> {
         self.listing().filter(|rule| rule.only_file().is_none()).map(|rule| &*rule.folder)
+    }
+
+    /// Whether a listing of this resolved folder could show something that a `*` stands for.
+    pub fn has_star_in(&self, folder: &Path) -> bool {
+        self.listing().any(|rule| rule.has_star_in(folder))
+    }
+
+    /// What the names of the databases start with whose files a `*` would put within this resolved folder.
+    pub fn prefixes_within(&self, folder: &Path) -> impl Iterator<Item = String> {
+        let prefixes = self.listing().filter_map(|rule| rule.prefix_within(folder));
+        prefixes.filter(|_| self.first_match(folder) != Place::Local)
+    }
+
+    /// Whether there may be any for a path that is spelled so. It allocates nothing, so a signal handler may ask.
+    pub fn may_be_folder_of_star(&self, path: &[u8]) -> bool {
+        self.listing().any(|rule| rule.may_be_folder_of_star(OsStr::from_bytes(path).as_ref()))
+    }
+
+    /// What the patterns name in full, resolved: each one's file, or the folder of its `*`.
+    pub fn named_in_full(&self) -> impl Iterator<Item = &Path> {
+        self.listing().map(Rule::named_in_full)
     }
 
     /// Whether any pattern lists a file in the home.

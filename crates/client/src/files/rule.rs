@@ -1,6 +1,6 @@
 //! One `FILE=DATABASE` or `!FILE`.
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use pagefold_protocol::Name;
 
@@ -109,6 +109,45 @@ impl Rule {
     /// Where the pattern leads, if it has no `*`.
     pub fn only_file(&self) -> Option<PathBuf> {
         self.at_start.file.clone()
+    }
+
+    /// The resolved places of the pattern's folder, if it has a `*`.
+    fn folders_of_star(&self) -> impl Iterator<Item = PathBuf> {
+        let both = || [self.at_start.folder.clone(), Resolved::new(&self.folder).path];
+        self.at_start.file.is_none().then(both).into_iter().flatten()
+    }
+
+    /// Whether a listing of this resolved folder could show something that the `*` stands for.
+    pub fn has_star_in(&self, folder: &Path) -> bool {
+        self.folders_of_star()
+            .any(|own| if self.is_absolute() { folder.starts_with(own) } else { folder == own })
+    }
+
+    /// What the names of the databases start with whose files the `*` would put within this resolved folder.
+    pub fn prefix_within(&self, folder: &Path) -> Option<String> {
+        let (start, _) = self.database.as_deref().filter(|_| self.is_absolute())?.split_once('*')?;
+        let (before_star, _) = self.rest.split_once('*')?;
+        self.folders_of_star().find_map(|own| match own.starts_with(folder) {
+            true => Some(start.into()),
+            false => Some(format!(
+                "{start}{}/",
+                folder.strip_prefix(own).ok()?.to_str()?.strip_prefix(before_star)?
+            )),
+        })
+    }
+
+    /// Whether [`Self::prefix_within`] may have an answer for a path that is spelled so. It allocates nothing.
+    pub fn may_be_folder_of_star(&self, path: &Path) -> bool {
+        let is_near = |own: &Path| path.starts_with(own) || own.starts_with(path);
+        let is_roundabout = path.is_relative() || path.components().any(|it| it == Component::ParentDir);
+        self.is_absolute()
+            && self.at_start.file.is_none()
+            && (is_roundabout || is_near(&self.folder) || is_near(&self.at_start.folder))
+    }
+
+    /// What the pattern names in full, resolved: its file, or the folder of its `*`.
+    pub fn named_in_full(&self) -> &Path {
+        self.at_start.file.as_ref().unwrap_or(&self.at_start.folder)
     }
 
     /// Whether the path ends as one that matches would.
