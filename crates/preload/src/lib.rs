@@ -24,6 +24,8 @@ mod python;
 mod removal;
 mod setting;
 mod sqlite;
+#[cfg(target_arch = "x86_64")]
+mod syscall;
 
 use std::ffi::OsStr;
 use std::io::{self, Write};
