@@ -58,6 +58,21 @@ keep the old configuration until `status` succeeds: to them the newcomer is the 
 removed only by a supervisor whose three all take part, which an outdated one never sees. An etcd member takes another's place only if that one does not answer, so a
 retired machine that is switched on again can't oust its successor.
 
+## What an independent check found
+
+It read the three roles again with one question: which sound disk can still be erased? Two could, and both were reproduced.
+
+| disk | why it was erased | now |
+| --- | --- | --- |
+| one of another kind of node, as when two mounts of one machine are swapped | each role looked only for its own files, and took the folder for empty. A monitor or an OSD did not even wait for the others | a folder with `member`, `store.db` or `block` is used only by the role that makes that (`control::check_kind`) |
+| the monitor's disk of another cluster or cell | it can't listen at the address in its store, which is a crash between two controls that pass | the cluster's id is read from the store before each start |
+
+A label of our own in each folder would cover both, but folders of earlier releases have none. A store too damaged to give its id is still judged by its crashes.
+
+It found no fault in the count of voters, by reading. One sentence above is too strong: while the old machine still runs, an outdated supervisor does see its three take part, and removes a
+newcomer that is away just then. The three have everything, so nothing is lost. Also by reading: a monitor whose supervisor dies between `mon set-addrs` and `--inject-monmap` crashes at its old
+address, and is then refilled from the other two.
+
 ## Tests
 
 `rejoin/erasure.rs`, the tables in `erasure.rs`, `an_etcd_that_refuses_its_flags_or_is_of_an_unknown_release_costs_no_folder`,

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::erasure::{Erasure, Evidence, Failure, Failures, Trial};
 use crate::node::Node;
+use crate::plan::Role;
 use crate::process::Daemon;
 use crate::{files, process};
 
@@ -36,9 +37,30 @@ pub fn note_release(node: &Node) -> Result<()> {
     release.map_or(Ok(()), |release| files::write_checked(&release_note(node), &release))
 }
 
+/// Fails if a node that keeps data has been given the disk of another kind of node. It would take that for an empty one.
+pub fn check_kind(node: &Node) -> Result<()> {
+    let kinds = [("member", "an etcd member"), ("store.db", "a monitor"), ("block", "an OSD")];
+    let own = match node.me.role {
+        Role::Etcd { .. } => kinds[0],
+        Role::Mon => kinds[1],
+        Role::Osd => kinds[2],
+        Role::Server | Role::Mgr | Role::Gateway => return Ok(()),
+    };
+    match kinds.into_iter().find(|kind| *kind != own && node.folder().join(kind.0).exists()) {
+        Some((_, kind)) => {
+            bail!(
+                "its folder has the data of {kind}, and is kept as it is; mount the right disk there, or empty it"
+            )
+        }
+        None => Ok(()),
+    }
+}
+
 /// Empties a node's folder, for the installed release to fill.
 pub async fn erase(node: &Node, erasure: &Erasure) -> Result<()> {
     let release = process::release(node.me.role).await?;
+    // A disk may have been mounted since the start began.
+    check_kind(node)?;
     files::clear_folder(&node.folder(), erasure)?;
     node.state.send_modify(|state| state.release = release);
     note_release(node)

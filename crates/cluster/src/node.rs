@@ -351,7 +351,8 @@ impl Node {
         if let Some(fault) = self.links.reason_to_wait().filter(|_| self.withdraws()) {
             bail!("machine {} {fault}", self.machine().name);
         }
-        let written = self.home.prepare().and_then(|()| files::create_private_folder(&self.folder()));
+        let written = self.home.prepare().and_then(|()| control::check_kind(self));
+        let written = written.and_then(|()| files::create_private_folder(&self.folder()));
         let written = written.and_then(|()| self.service.check_writable(self));
         self.state.send_modify(|state| state.cannot_write = written.is_err());
         if let Err(why) = &written {

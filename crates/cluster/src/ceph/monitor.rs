@@ -43,6 +43,7 @@ impl Service for Monitor {
         // A change is committed only once every monitor in the quorum has accepted it.
         let change = format!("config-key set pagefold/proof {}", Uuid::new_v4());
         let admission = node.admission(|| async { tell(node, &change).await.map(drop) }).await?;
+        check_not_foreign(node).await?;
         if admission == Admission::Covered {
             announce_address(node).await?;
         }
@@ -182,6 +183,25 @@ fn is_empty(node: &Node) -> bool {
     !["kv_backend", "store.db/CURRENT"].iter().all(|file| node.folder().join(file).exists())
 }
 
+/// Fails if its store says that it is another cluster's. A monitor refuses that just as it does a damaged one.
+async fn check_not_foreign(node: &Node) -> Result<()> {
+    if is_empty(node) {
+        return Ok(());
+    }
+    let store = node.folder().join("store.db");
+    let copy = tokio::task::spawn_blocking(move || copy_store(&store)).await??;
+    let cluster = match value(node, copy.path(), "monitor", "cluster_uuid").await {
+        Err(why) if why.is::<ToolFailure>() => None,
+        read => read?.and_then(|text| Uuid::try_parse_ascii(text.trim_ascii()).ok()),
+    };
+    ensure!(
+        cluster.is_none_or(|id| id == node.cell().id()),
+        "its folder has the data of another cluster's monitor, or another cell's, and is kept as it is; \
+         mount the right disk there, or empty it"
+    );
+    Ok(())
+}
+
 /// Its machine, or the one that this replaces, may have had another address.
 async fn announce_address(node: &Node) -> Result<()> {
     let (name, address) = (&node.me.name, node.plan.address(&node.me));
@@ -281,12 +301,17 @@ fn copy_store(store: &Path) -> Result<tempfile::TempDir> {
 }
 
 async fn counter(node: &Node, store: &Path, name: &str) -> Result<u64> {
+    let Some(bytes) = value(node, store, "paxos", name).await? else { return Ok(0) };
+    Ok(u64::from_le_bytes(bytes.as_slice().try_into()?))
+}
+
+async fn value(node: &Node, store: &Path, prefix: &str, name: &str) -> Result<Option<Vec<u8>>> {
     let value = store.join(name);
     let mut read = program(node, "ceph-kvstore-tool");
-    read.arg("rocksdb").arg(store).args(["get", "paxos", name, "out"]).arg(&value);
+    read.arg("rocksdb").arg(store).args(["get", prefix, name, "out"]).arg(&value);
     match process::output(&mut read, ASK_LIMIT).await {
-        Ok(_) => Ok(u64::from_le_bytes(fs::read(value)?.as_slice().try_into()?)),
-        Err(why) if why.to_string().ends_with(&format!("{name}) does not exist")) => Ok(0),
+        Ok(_) => Ok(Some(fs::read(value)?)),
+        Err(why) if why.to_string().ends_with(&format!("{name}) does not exist")) => Ok(None),
         Err(why) => Err(why.context("its store cannot be read")),
     }
 }

@@ -107,3 +107,42 @@ async fn a_ceph_osd_keeps_the_disk_of_another() {
     rig.until_told("osd1", "mount the right disk there").await;
     assert!(rig.path("osd1/mark").exists());
 }
+
+/// Gives a node a sound disk that is not its own, and waits until it says so. The disk's mark must stay meanwhile.
+async fn keeps(rig: &Rig, name: &str, disk: &str, words: &str) {
+    fs::write(rig.path(disk).join("mark"), "").unwrap();
+    rig.signal(name, Signal::STOP);
+    rig.exchange_disks(name, disk);
+    rig.crash(&[name]).await;
+    until(async || {
+        assert!(rig.path(name).join("mark").exists(), "{name} has erased {disk}");
+        rig.trouble(name).await.filter(|it| it.contains(words)).ok_or("it does not say so")
+    })
+    .await;
+    rig.exchange_disks(name, disk);
+}
+
+#[tokio::test]
+async fn no_ceph_node_or_member_erases_a_disk_of_another_kind_of_node() {
+    let (ceph, group) = tokio::join!(Rig::start(false), Rig::start(true));
+    group.back_up("etcd0");
+    ceph.back_up("mon0");
+    let [members, monitors] =
+        [group.path("etcd0.backup"), ceph.path("mon0.backup")].map(|it| it.display().to_string());
+    keeps(&group, "etcd1", &monitors, "the data of a monitor").await;
+    group.until_well().await;
+    keeps(&ceph, "mon1", &members, "the data of an etcd member").await;
+    keeps(&ceph, "osd1", &members, "the data of an etcd member").await;
+}
+
+#[tokio::test]
+async fn a_ceph_monitor_keeps_a_disk_of_another_cluster() {
+    let mut other = Rig::start(false).await;
+    let port = other.port("mon1");
+    other.power_off().await;
+    // On another machine it could not listen at the address that its store has for it.
+    let _taken = until(async || TcpListener::bind(("127.0.0.1", port))).await;
+    let rig = Rig::start(false).await;
+    keeps(&rig, "mon1", &other.path("mon1").display().to_string(), "another cluster's monitor").await;
+    until(async || rig.trouble("mon1").await.map_or(Ok(()), Err)).await;
+}
