@@ -21,6 +21,10 @@ the monitors is enough, was wrong. With all three paused for 9 s, three times, t
 The test now reads the monitors' sessions through their sockets. An OSD must say that it waits, or else no session that may write may exist. With the guard's look at the sessions
 taken out, it fails at once with "osd1 relies on a guard that can still be taken down".
 
+**An independent check** agreed that the old test was wrong: a guard must go on once no session is left, and the test failed it for that. But the new one was less strict. It passed if Ceph ended the session,
+without ever seeing the guard wait, which the old one required. It now passes only on a round in which both OSDs have waited. A round that loses its session is checked as before, and is then
+set up again, three times at most. A failed assertion is never tried again.
+
 ## Permits, with a monitor absent: fixed in part
 
 A monitor that had been out of the quorum for ten seconds was taken to hold no command. But one that is frozen with a command in its socket may pass it on when it wakes, in any later outage.

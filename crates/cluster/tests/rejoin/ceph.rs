@@ -115,9 +115,20 @@ async fn has_writing_session(rig: &Rig, key: &str) -> bool {
 /// The test stands in for a supervisor that took out its permit, saw an outage end, and was paused.
 ///
 /// No OSD may be let in while that session lasts. Ceph itself ends it if the monitors stall for some seconds, and
-/// the guard then has nothing to wait for. So an OSD that does not wait must find the session gone.
+/// the guard then has nothing to wait for. So an OSD that does not wait must find the session gone. Such a round proves
+/// nothing about the guard, and the test passes only on one in which both OSDs have waited.
 #[tokio::test]
 async fn a_supervisor_that_wakes_in_the_next_outage_cannot_take_the_guard_down() {
+    for _ in 0..3 {
+        if wake_in_the_next_outage().await {
+            return;
+        }
+    }
+    panic!("no session lasted until the guard was asked for");
+}
+
+/// Says whether both OSDs waited for the session.
+async fn wake_in_the_next_outage() -> bool {
     let rig = Rig::start(false).await;
     let permit = rig.path("permit");
     let keyring =
@@ -138,12 +149,13 @@ async fn a_supervisor_that_wakes_in_the_next_outage_cannot_take_the_guard_down()
 
     hard_case(&rig, "late", true).await;
     rig.crash(&["osd1", "osd2"]).await;
+    let mut have_waited = true;
     for osd in ["osd1", "osd2"] {
-        until(async || match rig.trouble(osd).await.unwrap_or_default() {
-            trouble if trouble.contains("still ending the last outage") => Ok(()),
+        have_waited &= until(async || match rig.trouble(osd).await.unwrap_or_default() {
+            trouble if trouble.contains("still ending the last outage") => Ok(true),
             trouble if trouble.contains("all copies must be compared") => {
                 assert!(!is_open().await, "{osd} relies on a guard that can still be taken down");
-                Ok(())
+                Ok(false)
             }
             trouble => Err(trouble),
         })
@@ -158,6 +170,7 @@ async fn a_supervisor_that_wakes_in_the_next_outage_cannot_take_the_guard_down()
     rig.signal("osd0", Signal::CONT);
     rig.until_well().await;
     assert_eq!(count(&rig, "late").await, PACKS);
+    have_waited
 }
 
 #[tokio::test]
