@@ -6,6 +6,7 @@ mod faults;
 mod follower;
 mod forgery;
 mod log;
+mod mend;
 mod model;
 mod proof;
 mod time;
