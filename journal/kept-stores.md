@@ -34,4 +34,11 @@ suite has `lost_commits_come_back_from_a_replaced_store_by_themselves_or_on_requ
 - Only commits are put back. A manifest, a fence or a name can change or be deleted, so an old copy proves nothing about it. If all three members lose a name outside the first
   group, whoever opens it may still create an empty database.
 - A head names no version between a takeover and its first commit. If the last record vanishes from two members just then, nothing shows the gap.
-- Records are matched by their versions alone. A disk from a history that an operator gave up could fill a gap with the wrong commit, if the very same versions had also vanished from the new history.
+- A disk from a history that an operator gave up could fill a gap with the wrong commit, if the gap is in the middle of the log, and covers all that the disk has of that history.
+  To rule that out, the log would have to be replayed and its checksums compared.
+
+**An independent check** (`history/tests/promises/mend.rs`) found that records were matched by their versions alone, and got a commit of a history that had been given up put into the new one.
+A copy is now refused for a log if any record that both have differs, and for its end unless the copy has the same owner in its head. A folded or dropped log stayed gone. A commit that was fenced
+or never agreed on can't come back, since etcd's store has only what was applied and passed its guards. A search can be asked for only from one of the cluster's machines, and the caller supplies no data.
+
+`drop --forever` did not say that a kept store can have the database's last commits. It does now. To blank them there would gain little, since etcd's log and free pages have the same bytes for an unbounded time.

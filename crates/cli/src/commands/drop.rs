@@ -47,7 +47,9 @@ pub fn run(Args { name, forever, id, yes }: Args) -> Result<()> {
     let left = dropped_ids(&admin, &name).with_context(unknown)?;
     if left.is_empty() {
         return output::print(format!(
-            "Dropped {name} for good. Any forks and backups of it keep their copies."
+            "Dropped {name} for good. Any forks and backups of it keep their copies. Its last commits can also stay in \
+             the commit store's files until they are overwritten, and for a week in a store that an etcd member has \
+             replaced. No command brings it back from those."
         ));
     }
     let rest = format!(
