@@ -78,6 +78,17 @@ The server's version now comes with its identity. So the probe for that has gone
 - At first only the page cache was dropped when a commit had been collected. A connection then read a table of the new history under the name of a lost one, since both schemas had the same cookie.
 - The simulation's clients did not compare, and were refused for ever once a database came back to a server. They compare now, and assert that no owner lacks what they have seen.
 
+## What an independent check found
+
+- **An open transaction corrupted a copy that had collected its version.** The comparison could not be made, so the client dropped its cache and went on. But an owner checks commits against
+  what it has in memory, which outlasts collection. It saved a `CREATE INDEX` from the other history, and `integrity_check` then missed a row in the index. A transaction whose snapshot no owner has confirmed now
+  loses, as to a conflict. That also ends one that was merely open for longer than the window, across a new link.
+- **Connections with `staleness=` or `version=` went on reading a lost history** after their process had found out, since they need not ask the owner.
+- **Questions about the past were not compared,** so one `log` or `blame` could answer from two histories.
+
+It found no false alarm on a lone server. It kept connections to an empty database, forks, a restored, a vacuumed and an undropped one, and an open cursor, through kills, `gc`, `fork()` and a new server at the
+same address, with 23cab19 on either side and through an upgrade. By reading: an original of version 4 does not answer a copy that asks for its pack store, so an upgrade must not be rehearsed on the same `--packs`.
+
 ## What is left
 
 - **A copy of a whole cluster at an address that the original has given up.** It has the runs from before the copy, and so looks like the original after a restart. The comparison still stops a process that has seen

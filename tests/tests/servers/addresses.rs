@@ -11,7 +11,7 @@ use pagefold_client::{Admin, Client, Settings};
 use pagefold_server::StartError;
 use pagefold_tests::{Pagefold, Ports, Sql, connect};
 
-use crate::copies::{afresh, book, booked, copy_running, restart_on, with_ann};
+use crate::copies::{afresh, book, booked, collect, copy_running, restart_on, with_ann};
 use crate::rack::{Cable, Rack};
 use crate::{admin, eventually, uri};
 
@@ -172,4 +172,33 @@ fn status_fails_while_two_servers_have_one_address() {
         let nodes = admin(&balancer.address).status().unwrap().nodes;
         nodes.iter().any(|node| !node.healthy && node.detail.contains("--advertise"))
     });
+}
+
+#[test]
+fn an_open_transaction_is_not_saved_in_a_copy_that_has_collected_its_version() {
+    for work in
+        ["BEGIN; CREATE INDEX late ON t(who, id)", "BEGIN IMMEDIATE; INSERT INTO t(who) VALUES ('zed')"]
+    {
+        let [mut original, mut copy] = [(); 2].map(|()| Pagefold::serve());
+        with_ann(original.open("shop"));
+        copy_running(&original, &original.path("copy"));
+        restart_on(&mut copy, &original.path("copy"));
+        let tunnel = Tunnel::to(original.port());
+        let db = afresh(&tunnel.address);
+        book(&db, "bob");
+        let other = copy.open("shop");
+        book(&other, "evelyn");
+        other.run("INSERT INTO visits VALUES (1)");
+        collect(&copy.url, db.version());
+
+        db.run(work);
+        tunnel.port.store(copy.port(), SeqCst);
+        original.kill();
+        let refused = db.execute_batch("COMMIT").unwrap_err();
+        assert_eq!(refused.sqlite_error_code(), Some(rusqlite::ErrorCode::DatabaseBusy), "{work}");
+        other.check();
+        _ = db.execute_batch("ROLLBACK");
+        book(&db, "fay");
+        assert_eq!(booked(&other), "ann,evelyn,fay");
+    }
 }

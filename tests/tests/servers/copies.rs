@@ -236,7 +236,7 @@ fn add_prompt(rack: &mut Rack) {
     rack.add_with(Options { pin_grace: Duration::ZERO, ..Options::default() });
 }
 
-fn collect(url: &str, version: u64) {
+pub fn collect(url: &str, version: u64) {
     admin(url).set_retention("shop", Duration::from_secs(1)).unwrap();
     crate::eventually("the version was collected", || {
         admin(url).collect("shop").unwrap();
@@ -310,4 +310,30 @@ fn a_copy_leaves_the_pack_store_of_its_running_original_alone_and_a_moved_folder
     book(&afresh(&rehearsal.url), "bob");
     rehearsal.command(&["gc", "shop"]);
     assert!(status(&rehearsal).iter().all(|it| it.healthy));
+}
+
+#[test]
+fn a_connection_that_need_not_ask_the_owner_fails_too_once_its_process_knows() {
+    let mut pagefold = Pagefold::serve();
+    let (plain, quiet) = lose_commits(&mut pagefold, 3, |pagefold| {
+        let plain = warm(pagefold);
+        let quiet = ["staleness=1h".into(), format!("version={}", plain.version())]
+            .map(|how| connect(&format!("{}&{how}", pagefold.uri("shop"))).unwrap());
+        quiet.iter().for_each(|db| assert_eq!(booked(db), "ann,bob,cyd,dee"));
+        (plain, quiet)
+    });
+    assert_refused(&plain, "SELECT * FROM t");
+    quiet.iter().for_each(|db| assert_refused(db, "SELECT * FROM t"));
+}
+
+#[test]
+fn a_look_into_the_past_does_not_go_on_in_another_history() {
+    let mut pagefold = Pagefold::serve();
+    let (mut inspector, newest) = lose_commits(&mut pagefold, 3, |pagefold| {
+        let mut inspector = admin(&pagefold.url).inspect("shop").unwrap();
+        let newest = inspector.locate(At::Latest).unwrap().version;
+        (inspector, newest)
+    });
+    let refused = inspector.commit(newest).map(drop).unwrap_err().to_string();
+    assert!(refused.contains("put back from a copy"), "{refused}");
 }

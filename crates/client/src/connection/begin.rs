@@ -43,6 +43,8 @@ impl Connection {
         self.follow_fork()?;
         let opening = if let State::Idle(_, opening) = &mut self.state { opening.take() } else { None };
         self.end();
+        // Not every transaction asks the owner.
+        self.session.remote.lineage().check()?;
         if self.fixed {
             self.activate(Start::reader(self.latest()), TransactionAdvice::new(Purpose::Read, None, None));
             return Ok(());
@@ -94,6 +96,7 @@ impl Connection {
             && may_use_rows
             && matches!(&self.state, State::Active(active) if active.advice.turn.can_move())
         {
+            self.session.remote.pin_snapshot(None);
             self.deactivate();
             return self.begin(purpose, busy_handler);
         }

@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
-use pagefold_format::{DatabaseId, Version};
+use pagefold_format::{DatabaseId, PageNo, Version};
 use pagefold_protocol::identity::{Comparison, ServerId};
 use pagefold_protocol::transaction::Snapshot;
 
@@ -59,6 +59,16 @@ impl Lineage {
     /// Pages that were cached for a version below this are of a history that no owner could confirm.
     pub fn kept_from(&self) -> Version {
         Version(self.kept_from.load(SeqCst))
+    }
+
+    /// Fails for a snapshot of such a history. An owner can check a commit against a version that it has collected, and
+    /// would take that for its own.
+    pub(super) fn check_snapshot(&self, snapshot: Version) -> Result<(), Error> {
+        if snapshot >= self.kept_from() {
+            return Ok(());
+        }
+        let why = format!("the database no longer has version {snapshot}, at which this transaction began");
+        Err(Error::Conflict { page: PageNo::FIRST, why })
     }
 
     /// What the owner on `link` has to be shown before it is used. `None` if it has been.

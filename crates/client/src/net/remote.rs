@@ -85,6 +85,8 @@ pub struct Remote {
     network: Arc<Network>,
     route: Arc<Route>,
     handle: Handle,
+    /// The version that the open transaction reads.
+    snapshot: Option<Version>,
     reservation: Reservation,
     /// What to claim that by, and the link over which the owner last heard of it from this thread.
     claim: Option<(HeldLock, Weak<Link>)>,
@@ -116,6 +118,7 @@ impl Remote {
             network,
             route,
             handle,
+            snapshot: None,
             reservation: Reservation::None,
             claim: None,
         }
@@ -275,6 +278,7 @@ impl Remote {
 
     /// Keeps a snapshot pinned in the background, under any owner, until it is replaced or `None`.
     pub fn pin_snapshot(&mut self, snapshot: Option<Version>) {
+        self.snapshot = snapshot;
         if let Some(snapshot) = snapshot {
             self.network.open_snapshots.set(self.handle, &self.route, snapshot);
         } else if let Some(pin) = self.network.open_snapshots.end(self.handle) {
@@ -433,9 +437,14 @@ impl Remote {
         deadline: &mut Deadline,
     ) -> Result<Call, Error> {
         let link = match request {
+            // A commit's id means the same in every history.
+            Request::Transaction(.., transaction::Request::Resolve { .. }) => {
+                self.link_with_claim(deadline)?
+            }
+            Request::Manage(_, Manage::Inquire(_)) => self.link_for_snapshot(deadline)?,
             // It rests on nothing that has been seen, and may be for a database that can't be opened.
             Request::Manage(..) | Request::Counted(..) => self.route.link(&self.network, deadline)?,
-            _ => self.link_with_claim(deadline)?,
+            _ => self.link_for_snapshot(deadline)?,
         };
         if request.oldest_server() > link.version {
             return Err(Error::refused(link.too_old(), &self.route.name));
@@ -463,6 +472,12 @@ impl Remote {
         self.traffic.round_trips += 1;
         self.traffic.bytes_sent += call.length as u64;
         Ok(call)
+    }
+
+    /// As [`Remote::link_with_claim`], unless the open transaction may be of another history than the owner's.
+    fn link_for_snapshot(&mut self, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
+        let link = self.link_with_claim(deadline)?;
+        self.snapshot.map_or(Ok(()), |snapshot| self.lineage().check_snapshot(snapshot)).map(|()| link)
     }
 
     /// As [`Remote::proven_link`]. Over a new link the reservation is reclaimed first, or the request would wait for it.
