@@ -355,13 +355,16 @@ mod tests {
 
     #[test]
     fn an_introduction_is_no_request_and_to_version_4_it_is_one_that_does_nothing() {
-        let introduction = Introduction { known: vec![crate::identity::ServerId { position: 1, run: 2 }] };
+        let introduction = Introduction {
+            known: vec![crate::identity::ServerId { position: 1, run: 2 }],
+            ..Default::default()
+        };
         let (stream, mut decoder) = (greeting_with(&introduction), Decoder::default());
         decoder.extend(&stream);
         assert!(decoder.frame::<Request>().unwrap().is_none());
         assert_eq!(decoder.take_introduction(), Some(introduction));
         let (_, id, body) = split_header(&stream[GREETING.len()..]).unwrap();
-        assert_eq!(body, b"\x01\0\0\0meet\x01\x01\x02");
+        assert_eq!(body, [&b"\x01\0\0\0meet\x01\x01\x02"[..], &[0; 16]].concat());
         assert!(matches!((id, postcard::from_bytes::<Request>(body)), (ONE_WAY, Ok(Request::Pin(..)))));
     }
 

@@ -24,12 +24,18 @@ pub struct ServerId {
     pub run: u64,
 }
 
+/// One client process, on all of its links. It is random, and a forked child has its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessId(pub [u8; 16]);
+
 /// What a client says after its greeting. It sends nothing more, not even its token, until it has an [`Identity`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Introduction {
     /// Some servers of the cluster that it means.
     #[serde(deserialize_with = "crate::bounded::list")]
     pub known: Vec<ServerId>,
+    /// Who it is. Only the same process may take a reservation over to another link.
+    pub process: ProcessId,
 }
 
 /// A server's answer to an [`Introduction`].

@@ -196,7 +196,7 @@ pub struct LockName {
 pub enum HeldLock {
     /// The exclusive lock.
     Exclusive(LockName),
-    /// A predicate lock. Its holder is known by its handle.
+    /// A predicate lock. Its holder is known by its process and its handle.
     Predicate {
         /// For how long the holder has had no word of it.
         unconfirmed: Duration,

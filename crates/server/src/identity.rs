@@ -125,7 +125,7 @@ impl Run {
     }
 
     /// Tells a client who this is, and whether it is of the client's cluster.
-    pub async fn answer(&self, Introduction { mut known }: Introduction) -> Identity {
+    pub async fn answer(&self, Introduction { mut known, .. }: Introduction) -> Identity {
         known.truncate(MOST_KNOWN);
         Identity {
             server: self.id,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pagefold_access::Grant;
 use pagefold_format::Author;
 use pagefold_history::Reservation;
+use pagefold_protocol::identity::ProcessId;
 use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, version_4};
 
 use crate::budget::Charge;
@@ -41,6 +42,8 @@ pub struct Reply {
     pub throttle: Option<Arc<Throttle>>,
     /// If it is for a reservation, what must last until that has been used.
     pub grant: Option<Arc<Grant>>,
+    /// Whose step it is, if the client has said.
+    pub process: Option<ProcessId>,
     /// Who is asking, for the commit that the request may make.
     pub author: Author,
     /// And, for a commit, its room in the log.
@@ -61,6 +64,7 @@ impl Reply {
             permit: None,
             throttle: None,
             grant: None,
+            process: None,
             reservation: None,
             timer: StageTimer::start(),
             author: Author::default(),

@@ -6,7 +6,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use pagefold_format::tree::{Action, BTree, Change};
-use pagefold_format::{CommitId, DatabaseId, PageNo};
+use pagefold_format::{CommitId, DatabaseId, PageNo, Version};
+use pagefold_protocol::identity::ProcessId;
 use pagefold_protocol::rows::{Counter, MaxRowid, PredicateLock, Rows};
 use pagefold_protocol::transaction::{
     Answer as Reply, Commit, Footprint, HeldLock, LockName, Request as Step,
@@ -178,4 +179,23 @@ fn nothing_is_stored_for_each_lock_and_a_planned_stop_leaves_no_grace_period() {
     pagefold.start();
     // A grace period would refuse this.
     assert_ne!(Writer::connect(&pagefold).lock().generation, generation);
+}
+
+#[test]
+fn a_predicate_lock_is_moved_only_to_a_link_of_the_same_process() {
+    let pagefold = Pagefold::serve_with(&["--force-rows"]);
+    pagefold.open("db").run("CREATE TABLE t(a)");
+    let connect = |process| {
+        let mut client = Raw::connect_as(&pagefold, ProcessId([process; 16]));
+        let database = client.id_of("db");
+        move |step| client.ask(&Request::Transaction(database, Handle(Handle::LEAST_RANDOM), step)).unwrap()
+    };
+    let [mut holder, mut other, mut again] = [1, 2, 1].map(connect);
+    let wanted =
+        PredicateLock { snapshot: Version(1), reads: [1].into(), rows: Rows::default(), writes: Vec::new() };
+    let granted = holder(Step::PredicateLock(wanted.into()));
+    assert!(matches!(granted, Answer::Transaction(Reply::PredicateLocked)), "{granted:?}");
+    let is_held = |answer| matches!(answer, Answer::Transaction(Reply::Reserved(true)));
+    assert!(!is_held(other(Step::Reclaim(HeldLock::PREDICATE))));
+    assert!(is_held(again(Step::Reclaim(HeldLock::PREDICATE))));
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::frame::{self, Decoder};
+use pagefold_protocol::identity::{Introduction, ProcessId};
 use pagefold_protocol::{Answer, Request, Response, Token};
 use pagefold_tests::Pagefold;
 
@@ -18,6 +19,14 @@ pub struct Raw {
 impl Raw {
     pub fn connect(pagefold: &Pagefold, token: Option<&str>) -> Self {
         Self::connect_to(pagefold.url.rsplit('/').next().unwrap(), token)
+    }
+
+    pub fn connect_as(pagefold: &Pagefold, process: ProcessId) -> Self {
+        let mut raw = Self::connect(pagefold, None);
+        let greeting = frame::greeting_with(&Introduction { known: Vec::new(), process });
+        raw.socket.write_all(&greeting[frame::GREETING.len()..]).unwrap();
+        assert!(matches!(raw.receive_under(frame::ONE_WAY).unwrap(), Ok(Answer::Identity(_))));
+        raw
     }
 
     pub fn connect_to(address: &str, token: Option<&str>) -> Self {

@@ -6,10 +6,11 @@
 
 use std::collections::{HashMap, HashSet, VecDeque};
 
-use pagefold_protocol::identity::{Identity, Introduction, MOST_KNOWN, ServerId};
+use pagefold_protocol::identity::{Identity, Introduction, MOST_KNOWN, ProcessId, ServerId};
 
 /// What a process has found at the addresses that it has dialled.
 pub struct Acquaintance {
+    process: ProcessId,
     seeds: HashSet<String>,
     /// Some servers of the cluster, the last that was met first.
     known: VecDeque<ServerId>,
@@ -29,9 +30,17 @@ pub enum Admission {
     NewCluster,
 }
 
+/// With no source of randomness it is zeros, and the handles alone tell such processes apart.
+fn random_process() -> ProcessId {
+    let mut process = ProcessId::default();
+    _ = getrandom::fill(&mut process.0);
+    process
+}
+
 impl Acquaintance {
     pub fn new(seeds: impl IntoIterator<Item = String>) -> Self {
         Self {
+            process: random_process(),
             seeds: seeds.into_iter().collect(),
             known: VecDeque::new(),
             admits_nameless: true,
@@ -49,7 +58,7 @@ impl Acquaintance {
                 known.push(*server);
             }
         }
-        Introduction { known }
+        Introduction { known, process: self.process }
     }
 
     /// Judges the server at an address by what it has answered, which is nothing if it is too old. `None` if another was
@@ -74,7 +83,7 @@ impl Acquaintance {
         let admission = match (is_ours, is_seed) {
             (true, _) => Admission::SameCluster,
             (false, true) if self.is_replaced_at(address) => {
-                *self = Self::new(std::mem::take(&mut self.seeds));
+                *self = Self { process: self.process, ..Self::new(std::mem::take(&mut self.seeds)) };
                 Admission::NewCluster
             }
             (false, true) => {

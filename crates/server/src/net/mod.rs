@@ -371,6 +371,7 @@ impl Inbox<'_> {
         }
         slice.end().await;
         if let Some(introduction) = self.decoder.take_introduction() {
+            self.client_session.process = Some(introduction.process);
             // Its client sends nothing until it has the answer.
             send_unasked(self.outbox, true, &Ok(Answer::Identity(self.run.answer(introduction).await)));
         }

@@ -9,6 +9,7 @@ use futures::FutureExt;
 use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::frame::Frame;
+use pagefold_protocol::identity::ProcessId;
 use pagefold_protocol::{Answer, Change, Handle, ProtocolVersion, Refusal, Request, transaction, version_4};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -46,6 +47,8 @@ type OwnerEntries = BTreeMap<DatabaseId, Weak<OwnerEntry>>;
 pub struct ClientSession {
     node: Arc<Node>,
     id: PeerId,
+    /// A client of version 4 does not say.
+    pub process: Option<ProcessId>,
     pub authorization: Authorization,
     peer: Arc<dyn Peer>,
     admission_queue: Arc<AdmissionQueue>,
@@ -70,6 +73,7 @@ impl ClientSession {
             (PeerId(node.client_sessions.fetch_add(1, Relaxed)), Authorization::new(security, &node.tenants));
         Self {
             id,
+            process: None,
             authorization,
             node,
             peer,
@@ -172,6 +176,7 @@ impl ClientSession {
             return reply.refuse(refusal);
         }
         entry.count_request();
+        reply.process = self.process;
         if let Step::Commit(_) = step {
             reply.author.subject = self.authorization.subject.clone();
         }

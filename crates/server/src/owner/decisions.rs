@@ -10,6 +10,7 @@ use pagefold_protocol::transaction::{AbortReason, Answer, LockHints, Want};
 use pagefold_sequencer::{Acquisition, Answer as Decision, Position, Request};
 
 use super::delivery::Due;
+use super::holders::Holder;
 use super::turns::{InMemory, log_is_full, moving, now};
 use super::waiter::{Cargo, Waiter, WaitingStatement};
 use super::{Owner, State};
@@ -175,7 +176,7 @@ impl Decider<'_> {
 
     /// Notes who has been granted a reservation. Fails if its token would not last for that.
     fn admit_holder(&mut self, holder: &Waiter) -> Result<(), Refusal> {
-        self.state.holder_throttles.note(holder.caller, holder.reply.throttle.clone());
+        self.state.holders.note(holder.caller, Holder::asking(&holder.reply));
         holder.reply.grant.as_deref().map_or(Ok(()), allow_reservation)
     }
 

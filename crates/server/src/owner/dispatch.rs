@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pagefold_protocol::At;
 
 use super::Owner;
+use super::holders::Holder;
 use super::turns::now;
 use super::waiter::{Waiter, WaitingStatement};
 use crate::caller::Caller;
@@ -70,7 +71,7 @@ impl Owner {
             Turn::ConvertLock { seen } => self.convert_lock(caller, limits, seen, reply),
             Turn::Confirm => reply.send(self.confirm_reservation(caller)),
             Turn::Reclaim(claim) => {
-                let answer = self.reclaim_lock(caller, claim, reply.throttle.clone());
+                let answer = self.reclaim_lock(caller, claim, Holder::asking(&reply));
                 reply.send(answer)
             }
         }

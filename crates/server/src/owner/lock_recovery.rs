@@ -25,11 +25,11 @@ use pagefold_protocol::{Handle, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
 use super::delivery::MOST_LOADS;
+use super::holders::Holder;
 use super::past_rows::finds_use;
 use super::turns::{InMemory, moving, now};
 use super::{Owner, Phase, State};
 use crate::caller::Caller;
-use crate::throttle::Throttle;
 
 /// A holder may be silent for as long across a failover as under one owner.
 const GRACE_PERIOD: Duration = RESERVATION_TIMEOUT;
@@ -183,6 +183,7 @@ impl LockRecovery {
         caller: Caller,
         claim: HeldLock,
         sequencer: &Sequencer<T, C>,
+        is_of_its_process: impl Fn(WriterId) -> bool,
     ) -> Option<WriterId> {
         let (new, reservations) = (WriterId::from(caller), &sequencer.validator().reservations);
         let is_named = |old: WriterId| match claim {
@@ -193,9 +194,10 @@ impl LockRecovery {
                     && self.last_grant.and_then(|grant| grant.holder).map(WriterId::from) == Some(old)
             }
         };
-        // Only a random handle is proof enough while the older link still seems sound.
+        // Clients of version 4 all count as one process. Of those, only a random handle is proof enough while the older link still seems sound.
         let is_same = |old: WriterId| {
             old.handle == new.handle
+                && is_of_its_process(old)
                 && (old.handle >= Handle::LEAST_RANDOM || reservations.has_lost_link(old))
         };
         reservations.holders().find(|old| old.link < new.link && is_same(*old) && is_named(*old))
@@ -264,13 +266,13 @@ impl Owner {
         self: &Arc<Self>,
         caller: Caller,
         claim: HeldLock,
-        throttle: Option<Arc<Throttle>>,
+        holder: Holder,
     ) -> Result<Answer, Refusal> {
         let mut state = self.serving()?;
         let unconfirmed =
             if let HeldLock::Predicate { unconfirmed } = claim { Some(unconfirmed) } else { None };
-        let has_returned = self.give_back(&mut state, caller, claim)?;
-        let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *state;
+        let has_returned = self.give_back(&mut state, caller, &holder, claim)?;
+        let State { sequencer, lock_recovery, holders, .. } = &mut *state;
         let is_held = sequencer.has_reservation(caller.into());
         if !is_held
             && let Some(unconfirmed) = unconfirmed
@@ -286,7 +288,7 @@ impl Owner {
         }
         let may_be_displaced = is_held && unconfirmed.is_some() && lock_recovery.is_in_grace(now());
         if is_held {
-            holder_throttles.note(caller, throttle);
+            holders.note(caller, holder);
         }
         if has_returned {
             self.proceed(state);
@@ -306,9 +308,16 @@ impl Owner {
 
     /// Gives a caller what it had over an older link, or the exclusive lock that it had from the last owner. Says
     /// whether there was either.
-    fn give_back(&self, state: &mut State, caller: Caller, claim: HeldLock) -> Result<bool, Refusal> {
-        let (State { sequencer, lock_recovery, .. }, past) = (state, InMemory(self));
-        if let Some(old) = lock_recovery.earlier_self(caller, claim, sequencer) {
+    fn give_back(
+        &self,
+        state: &mut State,
+        caller: Caller,
+        holder: &Holder,
+        claim: HeldLock,
+    ) -> Result<bool, Refusal> {
+        let (State { sequencer, lock_recovery, holders, .. }, past) = (state, InMemory(self));
+        let is_own = |old| holders.process_of(old) == holder.process;
+        if let Some(old) = lock_recovery.earlier_self(caller, claim, sequencer, is_own) {
             sequencer.transfer_reservation(old, caller.into(), &past, now());
             if let Some(Grace { restored, .. }) = &mut lock_recovery.grace
                 && let Some(confirmed) = restored.remove(&old)
@@ -366,7 +375,7 @@ pub struct Restoration<'a> {
     pub owner: &'a Owner,
     pub caller: Caller,
     pub claim: EarlierLock,
-    pub throttle: Option<Arc<Throttle>>,
+    pub holder: Holder,
 }
 
 impl Restoration<'_> {
@@ -437,7 +446,7 @@ impl Restoration<'_> {
     }
 
     fn try_to_restore(&self, wanted: &PredicateLock) -> Result<Result<(), Rejection>, Refusal> {
-        let State { sequencer, lock_recovery, holder_throttles, .. } = &mut *self.owner.serving()?;
+        let State { sequencer, lock_recovery, holders, .. } = &mut *self.owner.serving()?;
         let is_in_grace = lock_recovery.is_in_grace(now());
         let Some(Grace { restored, .. }) = lock_recovery.grace.as_mut().filter(|_| is_in_grace) else {
             return Ok(Err(Rejection::Unreservable));
@@ -458,7 +467,7 @@ impl Restoration<'_> {
             }
         }
         restored.insert(self.caller.into(), self.claim.confirmed);
-        holder_throttles.note(self.caller, self.throttle.clone());
+        holders.note(self.caller, self.holder.clone());
         Ok(Ok(()))
     }
 }

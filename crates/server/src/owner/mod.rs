@@ -9,6 +9,7 @@ mod commit;
 mod decisions;
 mod delivery;
 mod dispatch;
+mod holders;
 mod kept;
 mod lock_recovery;
 mod older_changes;
@@ -41,11 +42,11 @@ use tokio::sync::Notify;
 
 use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
+use self::holders::Holders;
 use self::kept::KeptMemory;
 use self::lock_recovery::LockRecovery;
 use self::older_changes::OlderChanges;
 use self::progress::CacheProgress;
-use self::reservations::HolderThrottles;
 pub use self::reservations::Suspension;
 use self::settings::{LOOSE_IN_EVERY_TABLE, SettingsCache};
 use self::submissions::Submissions;
@@ -108,7 +109,7 @@ struct State {
     is_closing: bool,
     sequencer: Sequencer<Waiter, Cargo>,
     kept: KeptMemory,
-    holder_throttles: HolderThrottles,
+    holders: Holders,
     lock_recovery: LockRecovery,
     /// Whether a task is letting the sequencer's leases run out.
     is_ticking: bool,
@@ -175,7 +176,7 @@ impl Owner {
             is_closing: false,
             sequencer,
             kept: KeptMemory::default(),
-            holder_throttles: HolderThrottles::default(),
+            holders: Holders::default(),
             lock_recovery: LockRecovery::new(history.lock_generation(), head.version, now()),
             is_ticking: false,
             is_catching_up: false,
@@ -290,8 +291,8 @@ impl Owner {
         let mut state = self.state.lock();
         self.tick_lock_recovery(&mut state);
         state.unsaved_uploads.tick();
-        let State { uploads, sequencer, kept, holder_throttles, .. } = &mut *state;
-        holder_throttles.excuse(sequencer);
+        let State { uploads, sequencer, kept, holders, .. } = &mut *state;
+        holders.excuse(sequencer);
         let is_unread = self.reader.tick();
         // With nobody waiting, a writer's lease can run out late, and calls for no answers.
         if !sequencer.has_waiters() {

@@ -2,7 +2,6 @@
 //!
 //! Reservations are kept in memory alone, so the next owner knows nothing of them, but see `lock_recovery`.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +9,11 @@ use pagefold_format::Version;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::rows::{PredicateLock, ValidationMode};
 use pagefold_protocol::transaction::{AbortReason, Answer, Position, RESERVED_MARGIN_BYTES};
-use pagefold_sequencer::{Request, Sequencer, WriterId};
+use pagefold_sequencer::Request;
 
 use super::Owner;
 use super::admission::admit_commit;
+use super::holders::Holder;
 use super::lock_recovery::{Restoration, in_grace};
 use super::turns::now;
 use super::waiter::Waiter;
@@ -22,29 +22,8 @@ use crate::counters;
 use crate::limits::Limits;
 use crate::reader::snapshot_of;
 use crate::reply::Reply;
-use crate::throttle::Throttle;
 
 const POLL: Duration = Duration::from_millis(2);
-
-/// The throttles of the holders' tenants. While a tenant is held back, its sockets are not read, and so its silence
-/// says nothing.
-#[derive(Default)]
-pub struct HolderThrottles(HashMap<WriterId, Arc<Throttle>>);
-
-impl HolderThrottles {
-    /// A caller has been granted a reservation.
-    pub fn note(&mut self, caller: Caller, throttle: Option<Arc<Throttle>>) {
-        self.0.extend(throttle.map(|throttle| (caller.into(), throttle)));
-    }
-
-    /// Renews the reservations of those who can't be heard.
-    pub fn excuse<T, C>(&mut self, sequencer: &mut Sequencer<T, C>) {
-        self.0.retain(|holder, _| sequencer.has_reservation(*holder));
-        for (holder, _) in self.0.iter().filter(|(_, throttle)| throttle.delay().is_some()) {
-            sequencer.renew(*holder, now());
-        }
-    }
-}
 
 /// While this lives, an owner grants no reservations. All other writers go on as usual.
 pub struct Suspension<'a>(&'a Owner);
@@ -108,9 +87,9 @@ impl Owner {
     ) {
         let invitation = self.state.lock().lock_recovery.take_invitation(caller);
         if let Some(claim) = invitation {
-            let throttle = reply.throttle.clone();
+            let holder = Holder::asking(&reply);
             return self.later(reply, async move |owner| {
-                Restoration { owner: &owner, caller, claim, throttle }.run(wanted).await
+                Restoration { owner: &owner, caller, claim, holder }.run(wanted).await
             });
         }
         if let Err(refusal) = admit_commit(&self.history, limits) {
@@ -211,44 +190,5 @@ impl Owner {
             size_limit: limits.database_size,
             name,
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use pagefold_format::{Page, PageNo, PageSet, Shape};
-    use pagefold_sequencer::{Past, RESERVATION_TIMEOUT, Validator};
-
-    use super::*;
-
-    struct Empty;
-
-    impl Past for Empty {
-        fn page(&self, _: PageNo, _: Version) -> Option<Page> {
-            None
-        }
-
-        fn changed(&self, _: Version, _: Version) -> Option<PageSet> {
-            None
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_holder_whose_heartbeat_is_left_unread_keeps_its_lock() {
-        for is_held_back in [false, true] {
-            let validator = Validator::new(Version(0), Shape::default(), PageSet::new(), Default::default());
-            let mut sequencer = Sequencer::<()>::new(validator, Duration::ZERO);
-            let (holder, throttle) = (WriterId { link: 0, handle: 0 }, Arc::new(Throttle::default()));
-            sequencer.submit(holder, Request::Lock(None), (), &Empty, now());
-            sequencer.poll(&Empty, now()).unwrap();
-            throttle.charge(Duration::from_secs(if is_held_back { 1000 } else { 0 }));
-            let mut throttles = HolderThrottles([(holder, throttle)].into());
-            for _ in 0..=RESERVATION_TIMEOUT.as_secs() {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-                throttles.excuse(&mut sequencer);
-                sequencer.tick(now());
-            }
-            assert_eq!(sequencer.has_reservation(holder), is_held_back);
-        }
     }
 }
