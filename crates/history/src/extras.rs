@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::after;
 use crate::misdating::Misdated;
-use crate::{Error, History, Origin};
+use crate::{Error, History, LapseRecord, Origin};
 
 /// A database's settings, by name. The history keeps them, and does not look into them.
 pub type Settings = BTreeMap<String, String>;
@@ -40,6 +40,8 @@ pub(crate) struct Extras {
     /// Present while a writer may have an exclusive lock that it can reclaim from the next owner.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lock_generation: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lapses: Option<LapseRecord>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub backdated: Option<Backdated>,
     /// Oldest first.

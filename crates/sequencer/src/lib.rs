@@ -412,6 +412,11 @@ impl<T, C> Sequencer<T, C> {
         self.validator.reservations.excuse_all(now);
     }
 
+    /// The holders of the predicate locks that have timed out since the last call, and the ids that they counted on.
+    pub fn take_lapsed(&mut self) -> Vec<(WriterId, Vec<MaxRowid>)> {
+        self.validator.reservations.take_lapsed()
+    }
+
     /// Whether any writer has a reservation.
     pub fn has_reservations(&self) -> bool {
         !self.validator.reservations.is_empty()

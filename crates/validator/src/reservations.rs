@@ -53,6 +53,8 @@ pub struct Reservations {
     /// How many callers have asked that no more be granted.
     suspensions: usize,
     last_expiry: Option<Instant>,
+    /// The ids of the predicate locks that have timed out since [`Reservations::take_lapsed`].
+    lapsed: Vec<(WriterId, Vec<MaxRowid>)>,
 }
 
 impl Scope {
@@ -196,7 +198,16 @@ impl Reservations {
         self.last_expiry = Some(now);
         let has_lapsed =
             |it: &mut Reservation| now > it.heard + if it.has_link { timeout } else { RECONNECT_TIMEOUT };
-        self.granted.extract_if(.., has_lapsed).map(|it| it.holder).collect()
+        let note = |it: Reservation| {
+            self.lapsed.extend(it.scope.predicates().map(|own| (it.holder, own.max_rowids().to_vec())));
+            it.holder
+        };
+        self.granted.extract_if(.., has_lapsed).map(note).collect()
+    }
+
+    /// The holders of the predicate locks that have so ended since the last call, and the ids that they counted on.
+    pub fn take_lapsed(&mut self) -> Vec<(WriterId, Vec<MaxRowid>)> {
+        std::mem::take(&mut self.lapsed)
     }
 
     /// Grants none until there has been a [`Reservations::resume`] for each call of this.

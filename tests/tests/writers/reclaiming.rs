@@ -346,6 +346,58 @@ fn a_lapsed_predicate_lock_is_not_reclaimed_after_a_slow_clock_if_only_the_seque
     );
 }
 
+#[test]
+fn a_lapsed_predicate_lock_is_not_reclaimed_after_a_slow_clock_though_no_version_shows_its_id() {
+    lapsed_lock_is_not_reclaimed_after_a_slow_clock(WITHOUT_A_TRACE);
+}
+
+#[test]
+fn nor_is_one_that_has_missed_a_grace_period() {
+    let clock = WrongClock::right();
+    clock.set_ahead_by(-3600);
+    let mut shop = Shop::served_by("loose", |more| clock.serve(more));
+    let mut holder = shop.python(HOLDER, &["", "holder"]);
+    let id = next_line(&mut holder);
+    // It can't tell this cut from a slow failover, and so goes on claiming.
+    shop.pagefold.kill();
+    shop.relay.is_shut.store(true, SeqCst);
+    shop.relay.reset();
+    shop.pagefold.start();
+    let direct = format!("file:db?vfs=pagefold&url=pagefold://127.0.0.1:{}", shop.pagefold.port());
+    let rival = connect(&direct).unwrap();
+    retry(&rival, || rival.execute_batch(&WITHOUT_A_TRACE.replace("$id", &id)));
+    shop.pagefold.kill();
+    clock.set_ahead_by(0);
+    shop.relay.is_shut.store(false, SeqCst);
+    shop.restart();
+    assert!(holder.wait().unwrap().success());
+    assert_eq!(shop.open().number("SELECT count(*) FROM orders WHERE who = 'holder'"), 0);
+}
+
+#[test]
+fn a_true_holder_keeps_its_row_through_two_failovers_while_its_neighbours_lapse_and_commit() {
+    let mut shop = Shop::new("loose");
+    let (holder, neighbour) = (shop.practised(), shop.practised());
+    let mut dead = shop.python(HOLDER, &["", "dead"]);
+    next_line(&mut dead);
+    let mut insert = holder.prepare(INSERT).unwrap();
+    let mut rows = insert.query(["holder"]).unwrap();
+    rows.next().unwrap().unwrap();
+    dead.kill().and_then(|()| dead.wait()).unwrap();
+    thread::sleep(Duration::from_secs(3));
+    for _ in 0..2 {
+        retry(&neighbour, || neighbour.query_row(INSERT, ["neighbour"], |_| Ok(())));
+        shop.restart();
+    }
+    drop(rows);
+    assert_eq!(shop.open().number("SELECT count(*) FROM orders WHERE who = 'holder'"), 1);
+}
+
+/// A row has the holder's id within one transaction, which leaves the sequence higher still.
+const WITHOUT_A_TRACE: &str =
+    "BEGIN EXCLUSIVE; INSERT INTO orders VALUES ($id, 'rival'), ($id + 1000, 'rival');
+    DELETE FROM orders WHERE who = 'rival'; COMMIT";
+
 fn lapsed_lock_is_not_reclaimed_after_a_slow_clock(rivalry: &str) {
     let clock = WrongClock::right();
     clock.set_ahead_by(-3600);

@@ -97,6 +97,11 @@ impl PendingCommits {
         is_again
     }
 
+    /// The log writer has taken what it could, and has to be told of the rest.
+    pub fn note_taken(&mut self) {
+        (self.is_submitted, self.urgency) = (false, Urgency::Low);
+    }
+
     /// Whether the log writer should now be told of records.
     pub fn needs_submitting(&mut self) -> bool {
         !self.records.is_empty() && !std::mem::replace(&mut self.is_submitted, true)
@@ -144,6 +149,9 @@ impl Owner {
     /// All that has been ordered since the last batch, within reason.
     pub fn next_batch(self: Arc<Self>) -> Option<Batch> {
         let mut state = self.state.lock();
+        if self.awaits_lapses(&mut state) {
+            return None;
+        }
         let (mut records, mut images, mut bytes) = (Vec::new(), Vec::new(), 0);
         while bytes < MAX_WRITE_BYTES / 8
             && let Some((record, its_images)) = state.unsaved.records.pop_front()
@@ -155,7 +163,7 @@ impl Owner {
         let (left, taken_at) = (state.unsaved.records.len(), Instant::now());
         let taken = state.unsaved.receipts.iter_mut().rev().skip(left).take(records.len());
         taken.for_each(|receipt| receipt.enter(Stage::Write, taken_at));
-        (state.unsaved.is_submitted, state.unsaved.urgency) = (false, Urgency::Low);
+        state.unsaved.note_taken();
         self.proceed(state);
         (!records.is_empty()).then(|| Batch {
             write: self.history.log_write(&records),

@@ -12,21 +12,22 @@
 //! The holder of a predicate lock is asked to describe it, and it is checked anew. Nobody knows how many there are, so
 //! the grace period then runs its time. If two claims exclude each other, one lock had ended before the other was granted.
 //! The one that was confirmed later wins, whichever comes first, and so none is confirmed during the grace period.
+//! One whose ids may have been used since it lapsed is not given back at all: see `lapses`.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
-use pagefold_history::{Clock, SystemClock};
-use pagefold_protocol::rows::{MaxRowid, PredicateLock, RowidAllocation, Sequence};
+use pagefold_history::{Clock, IdLock, SystemClock};
+use pagefold_protocol::rows::PredicateLock;
 use pagefold_protocol::transaction::{AbortReason, Answer, HeldLock, LockName, SURELY_HELD};
-use pagefold_protocol::{Handle, Refusal};
+use pagefold_protocol::{Handle, ProtocolVersion, Refusal};
 use pagefold_sequencer::{LONGEST_GAP, RESERVATION_TIMEOUT, Rejection, Sequencer, WriterId};
 
 use super::delivery::MOST_LOADS;
 use super::holders::Holder;
-use super::past_rows::finds_use;
+use super::lapses::id_lock;
 use super::turns::{InMemory, moving, now};
 use super::{Owner, Phase, State};
 use crate::caller::Caller;
@@ -71,7 +72,7 @@ struct Grant {
 pub struct EarlierLock {
     /// When an owner last said that it was held, by this one's clock.
     confirmed: Instant,
-    /// Whether it may have lapsed before the last commit.
+    /// Whether it may have lapsed, before the last commit, under an owner that kept no record of that.
     may_be_overtaken: bool,
 }
 
@@ -83,10 +84,8 @@ struct Grace {
     stalls: usize,
     /// By how much claims may still lengthen it.
     time_for_claims: Duration,
-    /// When each predicate lock that has been given back was last confirmed.
-    restored: HashMap<WriterId, Instant>,
-    /// Whether the history has shown that a claim's ids have been used. One that is refused comes again and again.
-    searched: HashMap<Caller, bool>,
+    /// When each predicate lock that has been given back was last confirmed, and its name if it has one.
+    restored: HashMap<WriterId, (Instant, Option<IdLock>)>,
 }
 
 impl Grace {
@@ -97,7 +96,6 @@ impl Grace {
             stalls: 0,
             time_for_claims: MOST_TIME_FOR_CLAIMS,
             restored: HashMap::new(),
-            searched: HashMap::new(),
         }
     }
 
@@ -130,6 +128,11 @@ impl LockRecovery {
     /// Whether all writers are to be kept out for a holder who may yet come. Once it has said no, it always does.
     pub fn is_in_grace(&mut self, now: Instant) -> bool {
         self.grace.take_if(|grace| grace.is_over(now));
+        self.grace.is_some()
+    }
+
+    /// Whether it has yet to say no.
+    pub fn has_grace(&self) -> bool {
         self.grace.is_some()
     }
 
@@ -300,10 +303,10 @@ impl Owner {
     }
 
     /// Whether the last commit came so late that a reservation which has gone unconfirmed for so long may have lapsed by
-    /// then. That tells a holder who was cut off from one whose owner has failed.
+    /// then. An owner of version 4 records no lapses, so while there may be one, the time of day has to tell.
     fn may_have_overtaken(&self, unconfirmed: Duration) -> bool {
         let age = Duration::from_micros(SystemClock.wall().0.saturating_sub(self.history.head().time.0));
-        unconfirmed > age + SURELY_HELD
+        unconfirmed > age + SURELY_HELD && !self.upgrade.is_complete(ProtocolVersion::V5)
     }
 
     /// Gives a caller what it had over an older link, or the exclusive lock that it had from the last owner. Says
@@ -315,7 +318,7 @@ impl Owner {
         holder: &Holder,
         claim: HeldLock,
     ) -> Result<bool, Refusal> {
-        let (State { sequencer, lock_recovery, holders, .. }, past) = (state, InMemory(self));
+        let (State { sequencer, lock_recovery, holders, lapses, .. }, past) = (state, InMemory(self));
         let is_own = |old| holders.process_of(old) == holder.process;
         if let Some(old) = lock_recovery.earlier_self(caller, claim, sequencer, is_own) {
             sequencer.transfer_reservation(old, caller.into(), &past, now());
@@ -328,6 +331,7 @@ impl Owner {
             && lock_recovery.accepts(name, now())
         {
             sequencer.restore_lock(caller.into(), &past, now()).map_err(|_| moving())?;
+            lapses.forget_restored();
         } else {
             return Ok(false);
         }
@@ -358,10 +362,12 @@ impl Owner {
 
     /// Spares the next owner its grace period, if `is_safe`. A failure costs only that time.
     pub(super) async fn remove_lock_generation(&self, is_safe: impl FnOnce(&State) -> bool) {
+        // An owner with no grace period would not know that it has to record the earlier owners' locks as lapsed.
+        self.store_lapses().await;
         let _alone = self.storing_generation.lock().await;
         {
             let mut state = self.state.lock();
-            if self.history.lock_generation().is_none() || !is_safe(&state) {
+            if self.history.lock_generation().is_none() || !is_safe(&state) || state.has_unstored_lapses() {
                 return;
             }
             state.lock_recovery.generation = None;
@@ -381,7 +387,7 @@ pub struct Restoration<'a> {
 impl Restoration<'_> {
     /// Gives the lock back, if its statement is still valid.
     pub async fn run(&self, mut wanted: Box<PredicateLock>) -> Result<Answer, Refusal> {
-        if self.may_reuse_ids(&wanted).await {
+        if self.may_reuse_ids(&wanted) {
             return Ok(Answer::Lost(AbortReason::NoTurn));
         }
         // Nobody commits during the grace period.
@@ -407,46 +413,20 @@ impl Restoration<'_> {
         Ok(Answer::Lost(AbortReason::NoTurn))
     }
 
-    /// Whether a claim's loose `AUTOINCREMENT` ids may have been another row's. All else is checked anew, but one that has
-    /// been deleted leaves no trace in the newest version. The last owner's clock may have been wrong, and the history may
-    /// not show every such row, so both are asked.
-    async fn may_reuse_ids(&self, wanted: &PredicateLock) -> bool {
-        let must_be_unused = |it: &MaxRowid| match it {
-            MaxRowid::Loose(counter, ids) => Some((counter.sequence.clone()?, *ids)),
-            _ => None,
-        };
-        let allocations: Vec<_> = wanted.rows.max_rowids.iter().filter_map(must_be_unused).collect();
-        if allocations.is_empty() || self.owner.history.head().version <= wanted.snapshot {
-            return false;
-        }
-        self.claim.may_be_overtaken || self.search_history(&allocations, wanted.snapshot).await
-    }
-
-    /// Whether a use of one of those ids is found after `snapshot`. The search is made once for each caller.
-    async fn search_history(&self, allocations: &[(Sequence, RowidAllocation)], snapshot: Version) -> bool {
-        let known = self
-            .owner
-            .state
-            .lock()
-            .lock_recovery
-            .grace
-            .as_ref()
-            .and_then(|it| it.searched.get(&self.caller).copied());
-        if let Some(was_found) = known {
-            return was_found;
-        }
-        let leave_time = || self.owner.state.lock().lock_recovery.extend_grace_for_claim(now());
-        let is_found = finds_use(&self.owner.history, allocations, snapshot, leave_time).await;
-        if let Some(Grace { searched, .. }) = &mut self.owner.state.lock().lock_recovery.grace
-            && searched.len() < MOST_INVITED
-        {
-            searched.insert(self.caller, is_found);
-        }
-        is_found
+    /// Whether a claim's loose `AUTOINCREMENT` ids may have been another row's. All else is checked anew, but a row that
+    /// has been deleted leaves no trace.
+    fn may_reuse_ids(&self, wanted: &PredicateLock) -> bool {
+        let history = &self.owner.history;
+        history.head().version > wanted.snapshot
+            && id_lock(self.caller.into(), &wanted.rows.max_rowids)
+                .is_some_and(|lock| history.has_lapsed(lock) || self.claim.may_be_overtaken)
     }
 
     fn try_to_restore(&self, wanted: &PredicateLock) -> Result<Result<(), Rejection>, Refusal> {
-        let State { sequencer, lock_recovery, holders, .. } = &mut *self.owner.serving()?;
+        let mut state = self.owner.serving()?;
+        // Or a lock that has timed out in this grace period would be struck off after it has come back.
+        state.has_unstored_lapses();
+        let State { sequencer, lock_recovery, holders, lapses, .. } = &mut *state;
         let is_in_grace = lock_recovery.is_in_grace(now());
         let Some(Grace { restored, .. }) = lock_recovery.grace.as_mut().filter(|_| is_in_grace) else {
             return Ok(Err(Rejection::Unreservable));
@@ -458,15 +438,17 @@ impl Restoration<'_> {
                 Err(Rejection::Reserved(other))
                     if restored
                         .get(&other)
-                        .is_some_and(|theirs| *theirs + SURELY_HELD < self.claim.confirmed) =>
+                        .is_some_and(|(theirs, _)| *theirs + SURELY_HELD < self.claim.confirmed) =>
                 {
-                    restored.remove(&other);
+                    restored.remove(&other).and_then(|(_, lock)| lock).inspect(|it| lapses.note_lapsed(*it));
                     sequencer.end(other, None, now());
                 }
                 Err(rejection) => return Ok(Err(rejection)),
             }
         }
-        restored.insert(self.caller.into(), self.claim.confirmed);
+        let lock =
+            id_lock(self.caller.into(), &wanted.rows.max_rowids).inspect(|it| lapses.note_restored(*it));
+        restored.insert(self.caller.into(), (self.claim.confirmed, lock));
         holders.note(self.caller, self.holder.clone());
         Ok(Ok(()))
     }

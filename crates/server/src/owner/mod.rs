@@ -11,9 +11,9 @@ mod delivery;
 mod dispatch;
 mod holders;
 mod kept;
+mod lapses;
 mod lock_recovery;
 mod older_changes;
-mod past_rows;
 mod prepare;
 mod progress;
 mod reservations;
@@ -44,6 +44,7 @@ use self::commit::PendingCommits;
 pub use self::commit::{Acknowledgement, Batch};
 use self::holders::Holders;
 use self::kept::KeptMemory;
+use self::lapses::Lapses;
 use self::lock_recovery::LockRecovery;
 use self::older_changes::OlderChanges;
 use self::progress::CacheProgress;
@@ -55,6 +56,7 @@ pub use self::tenure::locate;
 use self::turns::now;
 use self::waiter::{Cargo, Waiter};
 use crate::caller::{Caller, PeerId};
+use crate::keys::Upgrade;
 use crate::log::Log;
 use crate::ownership::{Lease, OwnershipRecord};
 use crate::reader::{Reader, snapshot_of};
@@ -79,6 +81,7 @@ pub struct Owner {
     cache_progress: CacheProgress,
     lease: Arc<Lease>,
     log: Log,
+    upgrade: Upgrade,
     settings: SettingsCache,
     forces_rows: bool,
     state: SpinThenPark<Mutex<State>>,
@@ -89,7 +92,7 @@ pub struct Owner {
     settled: Notify,
     /// Requests that have waited for a page are judged again one at a time, so that other databases get a turn between.
     resubmitting: tokio::sync::Mutex<()>,
-    /// Held while the generation of locks is changed in the manifest.
+    /// Held while the generation of locks, or the record of their lapses, is changed in the manifest.
     storing_generation: tokio::sync::Mutex<()>,
     /// Held while an admin's change is made, so that changes take effect in the order of their counts.
     pub changing: tokio::sync::Mutex<()>,
@@ -111,6 +114,7 @@ struct State {
     kept: KeptMemory,
     holders: Holders,
     lock_recovery: LockRecovery,
+    lapses: Lapses,
     /// Whether a task is letting the sequencer's leases run out.
     is_ticking: bool,
     /// Whether a task is due to go on with requests that there was no time to judge.
@@ -154,6 +158,7 @@ impl Owner {
         free: PageSet,
         lease: Arc<Lease>,
         log: Log,
+        upgrade: Upgrade,
         turns: TurnSettings,
     ) -> Arc<Self> {
         let head = history.head();
@@ -178,6 +183,10 @@ impl Owner {
             kept: KeptMemory::default(),
             holders: Holders::default(),
             lock_recovery: LockRecovery::new(history.lock_generation(), head.version, now()),
+            lapses: Lapses::new(
+                pagefold_history::LapseRecord::new(ownership.listing.id, history.epoch()),
+                history.lock_generation().is_some(),
+            ),
             is_ticking: false,
             is_catching_up: false,
             throttle: None,
@@ -203,6 +212,7 @@ impl Owner {
             cache_progress: CacheProgress::default(),
             lease,
             log,
+            upgrade,
             settings,
             forces_rows: turns.forces_rows,
             state,

@@ -267,6 +267,7 @@ impl Node {
             Arc::unwrap_or_clone(free),
             lease,
             group.log(),
+            self.groups.upgrade(),
             self.turns,
         );
         let confirm = async {
