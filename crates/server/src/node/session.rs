@@ -437,7 +437,10 @@ impl ClientSession {
         self.charge(
             profile,
             length,
-            || writer.is_some_and(|(owner, caller)| owner.has_reservation(caller)),
+            || {
+                writer
+                    .is_some_and(|(owner, caller)| owner.has_reservation(caller) || owner.has_invited(caller))
+            },
             reply,
         )
     }
@@ -466,7 +469,8 @@ impl ClientSession {
             return Err(Refusal::Invalid("the transaction touches too many pages at once; split it".into()));
         }
         if bytes >= SMALL_BYTES {
-            reply.charge = Some(budget.charge_for(bytes, is_holder).ok_or(Refusal::NoRoom)?);
+            reply.charge =
+                Some(budget.charge_for(bytes, || profile.may_reclaim || is_holder()).ok_or(Refusal::NoRoom)?);
         }
         Ok(())
     }

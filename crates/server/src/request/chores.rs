@@ -57,7 +57,7 @@ impl Profile {
         match request {
             Open { name, .. } => (CHORE, Some(Sought::Name(name))),
             Route { database, suspects, .. } => (
-                Self { bytes: WAITING_BYTES + size_of_val(&suspects[..]), ..CHORE },
+                Self { bytes: WAITING_BYTES + size_of_val(&suspects[..]), may_reclaim: true, ..CHORE },
                 Some(Sought::Id(*database)),
             ),
             Actions { .. } | ActionLog { .. } | DigestActionLog => {

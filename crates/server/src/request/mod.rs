@@ -29,6 +29,8 @@ pub struct Profile {
     /// Whether it asks for a reservation, which the token must outlast.
     pub reserves: bool,
     pub owed: Owed,
+    /// Whether a holder needs it in order to reclaim its lock, so that it may draw on the memory that is kept for holders.
+    pub may_reclaim: bool,
     /// Whether it is held to the limit on gaps in files.
     pub may_grow_file: bool,
     /// The memory that it holds on top of its own bytes.
@@ -71,6 +73,7 @@ impl Profile {
         needs_the_present: false,
         reserves: false,
         owed: Owed::Never,
+        may_reclaim: false,
         may_grow_file: false,
         bytes: 0,
         answer_bytes: 0,

@@ -182,7 +182,9 @@ impl Step {
             Request::ConfirmReservation => {
                 (Self::Turn(Turn::Confirm), Profile { owed: Owed::ToAnyHolder, ..ABOUT_A_TURN })
             }
-            Request::Reclaim(claim) => (Self::Turn(Turn::Reclaim(claim)), ABOUT_A_TURN),
+            Request::Reclaim(claim) => {
+                (Self::Turn(Turn::Reclaim(claim)), Profile { may_reclaim: true, ..ABOUT_A_TURN })
+            }
             Request::ReclaimLock(name) => Self::of(Request::Reclaim(version_4::read_held_lock(name)), owner),
 
             Request::Stage(batch) => {
