@@ -12,6 +12,7 @@ use pagefold_protocol::frame::IDLE_BUFFER;
 use super::Inbox;
 use crate::budget::Charge;
 use crate::tenant::Tenant;
+use crate::throttle::measure;
 
 /// A turn that comes sooner than this is not worth decoding any request twice.
 const LONG_WAIT: Duration = Duration::from_millis(20);
@@ -47,7 +48,8 @@ impl Inbox<'_> {
     async fn take_claims(&mut self, claims: &Tenant) -> bool {
         let slice = claims.slice(self.reactor).await;
         let has_more = loop {
-            let Some(found) = self.decoder.look_ahead(|request| self.client_session.is_claim(request)) else {
+            let look = || self.decoder.look_ahead(|request| self.client_session.is_claim(request));
+            let Some(found) = measure(self.tenant.throttle.as_deref(), look) else {
                 break false;
             };
             if let Some((frame, version)) = found.zip(self.decoder.version()) {

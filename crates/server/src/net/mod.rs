@@ -302,8 +302,9 @@ impl Inbox<'_> {
         if self.decoder.version().is_none() && has_hung_up(&self.socket) {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        let opened = self.outbox.open(&ciphertext[..std::mem::take(&mut self.unopened)], &mut self.decoder);
-        opened?;
+        // Growing the buffer for large requests takes long, which must not hold claims back.
+        let unopened = &ciphertext[..std::mem::take(&mut self.unopened)];
+        measure(self.tenant.throttle.as_deref(), || self.outbox.open(unopened, &mut self.decoder))?;
         slice.end().await;
         Ok(())
     }
