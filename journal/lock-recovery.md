@@ -77,3 +77,5 @@ A process that dies with an answer unread resets its socket, and then keeps the 
 - A proxy that closes the server's side of a connection in good order can't be told from a death, unless the advertised address shows that there is one.
 - A holder that is cut off can't tell that from the death of its owner. If its predicate lock lapses, it hears nothing from that owner again, and the cut
   ends inside the next one's grace period, it [gets the lock back](bugs/lapsed-predicate-lock-is-reclaimed.md) as long as its statement is still valid, and no true holder claims the same rows.
+
+[A later change](holders.md) has closed both, as far as they could lose a row or use an id twice. No end of a link now counts as a death.

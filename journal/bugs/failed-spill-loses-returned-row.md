@@ -17,3 +17,5 @@ And a transaction that is too large for an unusable `TMPDIR` now fails at its ow
 **Test.** `a_row_that_has_been_returned_is_saved_though_its_last_pages_cannot_be_spilled`, and `…_though_its_journal_cannot_be_spilled`.
 
 **Cost.** Memory for what is written after the first row, when the file has failed. That is SQLite's cache, and any other write that joins the open statement. The journal takes as much again as the changed pages.
+
+**Since then** [a change of design](../holders.md) has replaced this fix, or settled what it left open.

@@ -40,3 +40,5 @@ A client that has a reservation as its token expires can keep it, and commit onc
 
 At first such a write asked for the lock after its snapshot at every try, and starved. Its second try now begins under the lock
 (`a_write_that_needs_the_lock_beside_an_attached_file_waits_for_it_once`).
+
+**Since then** [a change of design](../holders.md) has replaced this fix, or settled what it left open.

@@ -42,3 +42,5 @@ untested, for a bug that takes four faults at once. It is the way to a cure.
 **Cost.** A holder that is frozen for over 3 s across a failover loses its predicate lock, as it would under one owner. One with loose `AUTOINCREMENT` ids also loses it in a failover if it had
 had no answer for the second before the last commit, or if the last owner's clock was over a second ahead and the failover is slow.
 A claim with such ids can cost the new owner a second of reading. Not measured.
+
+**Since then** [a change of design](../holders.md) has replaced this fix, or settled what it left open.

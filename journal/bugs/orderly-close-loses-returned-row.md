@@ -15,3 +15,5 @@ The case `close` of `client/returning_row_is_lost` shows it.
 **Test.** `a_row_that_is_out_is_kept_for_a_short_time_though_its_link_is_closed_in_good_order`.
 
 **Cost.** If a process dies with a predicate lock, or its token is revoked, the commits that clash with that wait for 1.5 s.
+
+**Since then** [a change of design](../holders.md) has replaced this fix, or settled what it left open.

@@ -25,3 +25,5 @@ tells a proxy from a harmless translation of addresses.
 **Test.** `writers/reclaiming.rs`, those of `net/advertised.rs`, `a_write_that_hears_of_a_reset_closes_the_outbox`, and `a_holder_whose_link_breaks_keeps_the_lock_only_if_it_comes_back_soon` in the sequencer.
 
 **Cost.** A death that reaches the server as a reset, or through a proxy, a mapped port or a name for a translated address, frees the lock after 1.5 s instead of at once. Handles start at a random number, which adds up to four bytes to a request.
+
+**Since then** [a change of design](../holders.md) has replaced this fix, or settled what it left open.

@@ -19,3 +19,5 @@ The application's own limit is put back as soon as anything is heard after the f
 **Test.** `no_row_is_given_far_past_the_limit_though_the_cache_cannot_be_lowered` and `once_a_row_is_out_the_applications_own_limit_on_pages_holds_again`.
 
 **Cost.** One more write to SQLite's private memory. Speed was not measured.
+
+**Since then** [a change of design](../holders.md) has replaced this fix, or settled what it left open.

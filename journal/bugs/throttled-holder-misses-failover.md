@@ -29,3 +29,5 @@ of a server, and does nothing for a process that does both kinds of work. A cure
 **Test.** `short_requests_do_not_each_wait_behind_their_tenants_long_ones`.
 
 **Cost.** Not measured.
+
+**Since then** [a change of design](../holders.md) has replaced this fix, or settled what it left open.
