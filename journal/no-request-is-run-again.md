@@ -79,6 +79,7 @@ It ran Flask, Django (WSGI and ASGI) and Express with four processes on one hot 
 | --- | --- |
 | Under gevent, a greenlet's wait in SQLite stopped the one that had the lock. Flask served 5 of 16 requests in 30 s, and 8 of 20 on 23cab19. | A process's greenlets wait for each other in `time.sleep`. It served 443 of 443 in 6 s. Letting those of `transaction(fn)` overlap was tried, and they were busy until their timeout. |
 | A SQLAlchemy session that had read and was left open kept the lock for good. One that waited for its own pool's job was busy. On a local file it holds nothing. | Its transaction is named `yielding`: the extension stops renewing its lock after 2 s unless it has written, and the owner frees that 3 s later. A timer's thread in Python could deadlock with the interpreter's lock. Such a job still waits 5 s. |
+| A second SQLAlchemy session's first query had always led to a write, so it waited its turn behind its own request's lock. | It takes its snapshot with a pragma, which never waits. **If it then writes it can still lose:** 283 of 566 did on one hot row, and none of 534 on 23cab19. To hand it the lock at its first read only moves the loss to the first session. A cure is for the owner to move the lock from one connection to another, as it does after a reset. That has not been tried. |
 | In Node, `transaction(fn)` waited in SQLite for a lock that Knex held on another connection of the process, or took it away. 7 of 127 requests failed. | It awaits that transaction's end first. |
 | In Node, a timer's write could join a failed request's transaction just before that was rolled back, and was lost. | The rollback comes before such a write. |
 

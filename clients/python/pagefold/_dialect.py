@@ -42,7 +42,11 @@ def _prepare(db: sqlite3.Connection, sql: str) -> str:
             _commit(db)
         elif not (db.in_transaction or _STANDS_ALONE.match(sql)):
             may_only_read = not (transaction.is_block or _locking.is_write(sql))
-            sqlite3.Cursor(db).execute(_locking.prepare(db, "BEGIN", may_only_read))
+            begin = _locking.prepare(db, "BEGIN", may_only_read)
+            sqlite3.Cursor(db).execute(begin)
+            if begin == _locking.BEGIN_BESIDE_OWN_LOCK:
+                # A first query that has usually led to a write would wait its turn, behind that lock. This never waits.
+                _locking.ask(db, "PRAGMA schema_version")
         transaction.is_early = transaction.is_early and not _BEGINS_ON_A_FILE.match(sql)
     return _attempt.prepare(db, sql)
 

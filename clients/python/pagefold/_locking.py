@@ -20,6 +20,7 @@ from typing import IO
 from ._load import lock_unnamed_transactions
 
 COMMENTS = r"(?:\s|--[^\n]*\n|/\*(?:[^*]|\*(?!/))*\*/)*"
+BEGIN_BESIDE_OWN_LOCK = "BEGIN TRANSACTION concurrent"
 
 # A mistake here costs time or a busy error, and never an answer.
 _NO_WRITE = re.compile(
@@ -120,7 +121,7 @@ def prepare(db: sqlite3.Connection, sql: str, may_only_read: bool = False) -> st
         if _is_reading.get():
             return "BEGIN TRANSACTION readonly"
         if _is_on and may_only_read and _own_holders(db):
-            return "BEGIN TRANSACTION concurrent"
+            return BEGIN_BESIDE_OWN_LOCK
         if _is_on:
             note_holder(db)
         if _is_on and may_only_read:

@@ -24,7 +24,25 @@ PROGRAM = """
         print('saved')
     except sqlalchemy.exc.OperationalError as error: print(error.orig)
 """
+SECOND_SESSION = """
+    import threading, time, pagefold, pagefold.sqlalchemy, sqlalchemy
+    sqlalchemy.dialects.registry.register('sqlite.pagefold', 'pagefold.sqlalchemy', 'Dialect')
+    pagefold.lock_transactions()
+    engine = sqlalchemy.create_engine('sqlite+pagefold:///sessions')
+    rival = pagefold.connect('sessions', isolation_level=None, check_same_thread=False)
+    rival.executescript('CREATE TABLE stock AS SELECT 100 AS n')
+    try:
+        with engine.connect() as first, engine.connect() as second:
+            first.exec_driver_sql('SELECT n FROM stock').scalar()
+            n = second.exec_driver_sql('SELECT n FROM stock').scalar()
+            threading.Thread(target=rival.executescript, args=['BEGIN IMMEDIATE; UPDATE stock SET n = n / 2; COMMIT']).start()
+            time.sleep(0.5)
+            second.exec_driver_sql('UPDATE stock SET n = ?', (n - 1,)), second.commit()
+        print('saved')
+    except sqlalchemy.exc.OperationalError as error: print(error.orig)
+"""
 serve()
 need(must(with_python_package(PROGRAM, "control")) == "saved", "the control failed")
 outcome = must(with_python_package(PROGRAM, "shop"))
-verdict(outcome != "saved", "the first transaction ended with: " + outcome)
+second = must(with_python_package(SECOND_SESSION))
+verdict({outcome, second} != {"saved"}, f"the first transaction ended with: {outcome}; a second session with: {second}")

@@ -346,6 +346,15 @@ class SQLAlchemy(Case):
                 self.assertEqual(second.get(MappedStock, 1).n, 100)
             self.assertFalse(rival())
 
+    def test_even_with_a_query_that_has_always_led_to_a_write(self):
+        hasty = sqlalchemy.create_engine("sqlite+pagefold:///shop?timeout=1")
+        for _ in range(20):
+            with sessions() as session, hasty.connect() as second:
+                session.get(MappedSale, 1)
+                n = second.exec_driver_sql("SELECT n AS beside FROM stock").scalar()
+                second.exec_driver_sql(f"UPDATE stock SET n = {n - 1}"), second.commit()
+        self.assertEqual(column("SELECT n FROM stock"), [80])
+
     def test_one_that_writes_is_handed_the_lock(self):
         for write in [
             lambda: self.write(engine, "INSERT INTO log VALUES (1)"),
