@@ -43,6 +43,19 @@ A second connection for claims would have no such bound. It was not built, becau
 
 Claims also draw on the memory that is kept for holders, and the time that reading ahead takes counts as the tenant's ordinary work.
 
+**This has not cured `load/throttled_holder_misses_failover`.** A claim does pass the throttle, as `a_claim_passes_the_requests_that_are_held_back_on_its_connection` shows, so something else holds it up too.
+These are single runs, on a machine with four to eight times as many threads to run as cores. They can't rank the steps, and 23cab19 was not run beside them.
+
+| | commits lost |
+| --- | ---: |
+| claims pass the throttle | 24 |
+| and draw on the holders' memory | 9 |
+| and reading ahead is not charged to them | 10, 11 and 2 |
+| as in the first row, with the bulk writers in another scope | 0 |
+
+In the run with 11, every loser began its commit within 1.6 s of one kill, and failed 4 to 8 s later. The next suspect is the tenant's lines for finding and taking over databases (`chores.rs`), which a holder's request for the way
+shares with 800 writers. That was not tested.
+
 ## Whose predicate lock it is
 
 A reservation moved to any newer link that showed its handle, of which 31 bits are random. A client's introduction now has 128 random bits for its process, and both must match. Clients of version 4 say nothing, and are told from each other as before.

@@ -30,4 +30,4 @@ of a server, and does nothing for a process that does both kinds of work. A cure
 
 **Cost.** Not measured.
 
-**Since then** [a change of design](../holders.md) has replaced this fix, or settled what it left open.
+**Since then** [a change of design](../holders.md) lets claims pass the throttle. The script still shows the bug.
