@@ -70,7 +70,7 @@ and locks lost near a reset connection (X43). No run lost a commit, or gave a wr
    and `doctor` then held with the same seed, in a dev build (11,934 commits).
 7. A process was frozen for 4 s while it waited in `BEGIN EXCLUSIVE`. The lock came to it 0.8 s into the freeze, and lapsed 3 s later. It woke 0.18 s after that, read the old grant, and its `BEGIN EXCLUSIVE`
    succeeded while another held the lock. It read the version of its grant, its `COMMIT` was busy, and nothing of it was saved. The true holder kept the lock and committed.
-   That is the documented [loss of the lock by a frozen holder](../docs/clients.md), and the check excuses the frozen one. But it orders holders by when `BEGIN` returned, so it took this one for an intruder
+   That is the documented [loss of the lock by a frozen holder](../docs/transactions.md), and the check excuses the frozen one. But it orders holders by when `BEGIN` returned, so it took this one for an intruder
    on the true holder. It counted the loss under X43 because a reset, which was not the cause, overlapped the start of the wait. Staged, the same happens on fef59dd and on 0f4ad6b.
    The extension could ask again after such a freeze, but that would not help a process that is frozen just after `BEGIN` has returned. Nothing was changed, and the round was not run again.
 8. One of 57 spoiled records was missed. `doctor` sets an answer to 1, and this one was 1 already. With another value the same record is caught, under B2.

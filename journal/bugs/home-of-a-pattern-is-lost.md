@@ -15,7 +15,7 @@ The preloaded library gives both back to a child that has the same patterns, and
 
 Where nothing sets `$PWD`, a link of another name can't be known. Nor is a release known once the link has moved past it, while its workers still run. Both wrote the release's file locally
 (`programs/next_release_is_written_locally`). A whole path with the link in it missed such a worker too, as on 0f4ad6b. So the file is refused, with the pattern to write, in a folder that looks like
-another release: by its name, by the files in it, or by a link that has moved to it. [The docs](../../docs/clients.md) have the rule. To refuse the name everywhere outside the home was tried first,
+another release: by its name, by the files in it, or by a link that has moved to it. [The docs](../../docs/unchanged-programs.md) have the rule. To refuse the name everywhere outside the home was tried first,
 and broke backups and tests' folders. Releases need not lie side by side (`blue/app` and `green/app`), and names that any volume has, such as `lost+found`, are no sign. Nor are folders alone, for one that lies apart: a program in `/srv/app` was refused its local files because it and its volume of data both had `uploads`. A `current` in a folder that anybody may write is not followed, since whoever planted it could lead it to a backup.
 
 **Still open:** a release with none of those signs can't be told from a backup of the program's folder, which must stay local. That is one that the link has left, that does not lie beside the others, and whose program works
