@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use pagefold_protocol::frame;
+use pagefold_protocol::identity::{Introduction, ProcessId};
 use pagefold_tests::*;
 
 use crate::guarded::{Keys, attempt, eventually};
@@ -164,7 +165,8 @@ fn a_token_is_not_sent_in_the_clear_to_a_server_that_wants_tls() {
     let mut sent = Vec::new();
     let _ = socket.read_to_end(&mut sent);
     assert!(!list.wait().unwrap().success());
-    assert_eq!(sent, frame::greeting_with(&Default::default()));
+    let process = ProcessId(*sent.last_chunk().unwrap());
+    assert_eq!(sent, frame::greeting_with(&Introduction { known: Vec::new(), process }));
 }
 
 #[test]
