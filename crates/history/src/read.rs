@@ -120,14 +120,16 @@ impl Versions {
     }
 
     /// The last few contents that a page had up to a version, oldest first and with none left out between them.
-    /// They take about as long to read as the last alone. The page must be in use at that version.
+    /// They take about as long to read as the last alone. There are none unless it is in use at that version.
     pub async fn page_history(
         &self,
         page: PageNo,
         version: Version,
         most_bytes: usize,
     ) -> Result<Vec<Stored>, Error> {
-        let chain = self.chains(&self.archive.packs, &[page], version, u32::MAX).await?.pop();
+        // A page that was cut off the file still has its last content in the layers.
+        let page_count = self.commit_up_to(version).await?.map_or(0, |commit| commit.shape.page_count);
+        let chain = self.chains(&self.archive.packs, &[page], version, page_count).await?.pop();
         let mut contents = VecDeque::new();
         chain.unwrap_or((page, Chain::default())).1.replay(|stored| {
             if !contents.is_empty() && contents.len() * stored.page.len() >= most_bytes {
