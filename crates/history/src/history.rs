@@ -34,7 +34,7 @@ pub struct History {
     pub(crate) maintenance: Maintenance,
     /// A database without a name has no checkpoints.
     pub(crate) checkpointer: Option<Checkpointer>,
-    pub(crate) origins: Vec<crate::Origin>,
+    pub(crate) origins: crate::origins::Origins,
 }
 
 /// What a database takes up.

@@ -148,9 +148,14 @@ impl Action {
 
     /// The names of the databases in whose logs it belongs: its own, and the one that a fork may have made.
     pub fn databases(&self) -> impl Iterator<Item = &str> {
-        let may_have_forked = self.verb == "fork" && !matches!(self.outcome, Outcome::Refused(_));
-        let child = self.detail.strip_prefix("to ").and_then(|rest| Some(rest.split_once(',')?.0));
-        [self.database.as_str()].into_iter().chain(child.filter(|_| may_have_forked))
+        let may_have_forked = !matches!(self.outcome, Outcome::Refused(_));
+        [self.database.as_str()].into_iter().chain(self.fork_name().filter(|_| may_have_forked))
+    }
+
+    /// If it is a fork, the name that was asked for.
+    pub fn fork_name(&self) -> Option<&str> {
+        let detail = self.detail.strip_prefix("to ").filter(|_| self.verb == "fork")?;
+        Some(detail.split_once(',')?.0)
     }
 }
 

@@ -7,7 +7,7 @@
 use pagefold_access::Scope;
 use pagefold_format::{Version, words};
 use pagefold_history::{Error, History, Origin, Summary};
-use pagefold_protocol::audit::Action;
+use pagefold_protocol::audit::{Action, Outcome};
 use pagefold_protocol::{At, Refusal};
 
 /// One database's history, as the tokens of one scope may see it.
@@ -61,9 +61,12 @@ impl<'a> Sight<'a> {
 
 /// Takes out of a fork's entry in the cluster's log whichever of its two databases is outside the scope.
 pub fn censor_fork(action: &mut Action, scope: &Scope) {
-    let Some(child) = action.databases().nth(1) else { return };
+    let Some(child) = action.fork_name() else { return };
     if !scope.covers(child) {
         action.detail = "to a database outside the token's scope".into();
+        if let Outcome::Refused(why) = &mut action.outcome {
+            *why = "for a reason that may name that database".into();
+        }
     } else if let Some(child) = child.parse().ok().filter(|_| !scope.covers(action.database.as_str())) {
         (action.database, action.detail) = (child, "from a database outside the token's scope".into());
     }

@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use pagefold_format::collation::Encoding;
+use pagefold_format::collation::{Column, Encoding};
+use pagefold_format::search::Datum;
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::admin::Manage;
 use pagefold_protocol::audit::{Inquiry, Trace};
@@ -11,16 +12,21 @@ use pagefold_protocol::{Handle, Refusal, Request};
 use pagefold_tests::*;
 use serde_json::Value;
 
-use crate::guarded::Guarded;
+use crate::guarded::{Guarded, Keys};
 use crate::raw::Raw;
 
 /// The version at which `theirs/shop` has the secret. It is deleted in the next, which is the one that is forked.
 const SECRET: Version = Version(3);
 const REFUSED: &str = "from before this database was forked";
 
-/// `ours/copy` is a fork of `template`, which is one of `theirs/shop`. Returns the time of the secret, too.
 fn start() -> (Guarded, String) {
     let server = Guarded::start();
+    let time = fork_twice(&server);
+    (server, time)
+}
+
+/// Makes `ours/copy` a fork of `template`, which is one of `theirs/shop`. Returns the time of the secret.
+fn fork_twice(server: &Guarded) -> String {
     let token =
         server.keys.sign("first", &["--database", "theirs/*", "--access", "write", "--subject", "secret"]);
     let theirs = server.open("theirs/shop", &token).unwrap();
@@ -32,7 +38,7 @@ fn start() -> (Guarded, String) {
     server.command(&operator, "fork theirs/shop template").unwrap();
     server.command(&operator, "fork template ours/copy").unwrap();
     server.open("ours/copy", &operator).unwrap().run("UPDATE t SET a = 'own'");
-    (server, time)
+    time
 }
 
 fn logged(server: &Guarded, token: &str, name: &str) -> Vec<Value> {
@@ -156,4 +162,126 @@ fn a_fork_of_an_earlier_format_shows_its_parents_past_only_to_a_token_for_all() 
     server.pagefold.stop();
     server.pagefold.start();
     assert_eq!(logged(&server, &server.keys.token("fork", "read"), "fork").last(), seen.last());
+}
+
+#[test]
+fn no_request_reads_a_page_that_was_cut_off_the_file_before_the_fork() {
+    let server = Guarded::start();
+    let operator = server.keys.token("*", "admin");
+    let theirs = server.open("theirs/shop", &operator).unwrap();
+    theirs.run("CREATE TABLE spare(a); CREATE TABLE guests(name); INSERT INTO guests VALUES ('secret')");
+    let root = PageNo(
+        theirs
+            .text("SELECT format('%d', rootpage) FROM sqlite_schema WHERE name = 'guests'")
+            .parse()
+            .unwrap(),
+    );
+    let before = Version(theirs.text("PRAGMA pagefold_version").parse().unwrap());
+    // The first `VACUUM` moves the table, and cuts its old page off without freeing it.
+    theirs.run("DROP TABLE spare; VACUUM; PRAGMA secure_delete = ON; DELETE FROM guests; VACUUM");
+    let forked = Version(theirs.text("PRAGMA pagefold_version").parse().unwrap());
+    server.command(&operator, "fork theirs/shop ours/copy").unwrap();
+
+    let trace = |token: &str, version| {
+        let mut client = Raw::connect(&server.pagefold, Some(token));
+        let (key, encoding) = (vec![(Datum::Integer(1), Column::default())], Encoding::Utf8);
+        let trace =
+            Trace { root, key, table: None, encoding, reserved_bytes: 0, newest: version, oldest: version };
+        let database = client.id_of("ours/copy");
+        format!("{:?}", client.ask(&Request::Manage(database, Manage::Inquire(Inquiry::Trace(trace)))))
+    };
+    assert!(trace(&operator, before).contains("secret"));
+    let answer = trace(&server.keys.token("ours/*", "read"), forked);
+    assert!(!answer.contains("secret"), "{answer}");
+}
+
+#[test]
+fn a_refused_fork_does_not_name_a_database_outside_the_scope() {
+    let server = Guarded::start();
+    server.command(&server.keys.token("*", "admin"), "fork ours/shop theirs/shop").unwrap_err();
+    let log = server.command(&server.keys.token("ours/*", "admin"), "log --cluster --json").unwrap();
+    assert!(log.contains("fork") && !log.contains("theirs"), "{log}");
+}
+
+#[test]
+fn a_fork_hides_its_past_on_whichever_server_of_a_replicated_cluster_owns_it() {
+    let keys = Keys::new();
+    let operator = keys.token("*", "admin");
+    let server = Guarded::on(
+        Pagefold::cluster(&["--servers=2", "--packs=packs", &keys.option("--token-keys", "trusted")]),
+        keys,
+    );
+    let time = fork_twice(&server);
+    let status: Value = server.command(&operator, "status --json").unwrap().parse().unwrap();
+    let nodes = status.as_array().unwrap().iter().filter(|node| node["role"] == "server");
+    let addresses: Vec<_> = nodes.map(|node| node["name"].as_str().unwrap()).collect();
+    assert_eq!(addresses.len(), 2, "{status}");
+    for address in addresses {
+        server.command(&operator, &format!("move ours/copy {address}")).unwrap();
+        assert_hidden(&server, "ours/copy", &time);
+    }
+}
+
+pagefold_tests::test_previous_release!(
+    a_fork_of_the_previous_release_hides_its_past_after_an_upgrade,
+    a_fork_of_the_previous_release_hides_its_past_when_it_is_recovered_without_its_parent,
+    a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_even_after_a_recovery,
+);
+
+fn serve(release: &Release) -> Guarded {
+    let keys = Keys::new();
+    Guarded::on(Pagefold::serve_release(release, &[&keys.option("--token-keys", "trusted")]), keys)
+}
+
+fn upgrade(server: &mut Guarded) {
+    server.pagefold.stop();
+    server.pagefold.start_release(&Release::current());
+}
+
+/// Empties the server, and brings back from `backup` the fork alone.
+fn recover_fork(server: &mut Guarded) {
+    server.pagefold.stop();
+    fs::remove_dir_all(server.pagefold.data()).unwrap();
+    server.pagefold.start_release(&Release::current());
+    server.command(&server.keys.token("*", "admin"), "recover --from backup").unwrap();
+    let blame = server.command(&server.keys.token("ours/*", "read"), "blame ours/copy t 1").unwrap();
+    assert!(blame.contains("own") && !blame.contains("secret"), "{blame}");
+}
+
+fn back_up_without_parents(server: &Guarded) {
+    let commands =
+        ["drop theirs/shop --forever --yes", "drop template --forever --yes", "backup --to backup"];
+    commands.iter().for_each(|it| drop(server.command(&server.keys.token("*", "admin"), it).unwrap()));
+}
+
+fn a_fork_of_the_previous_release_hides_its_past_after_an_upgrade(old: Release) {
+    let mut server = serve(&old);
+    let time = fork_twice(&server);
+    upgrade(&mut server);
+    assert_hidden(&server, "ours/copy", &time);
+}
+
+fn a_fork_of_the_previous_release_hides_its_past_when_it_is_recovered_without_its_parent(old: Release) {
+    let mut server = serve(&old);
+    fork_twice(&server);
+    back_up_without_parents(&server);
+    recover_fork(&mut server);
+}
+
+fn a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_even_after_a_recovery(old: Release) {
+    let (clock, keys) = (WrongClock::right_for(&old), Keys::new());
+    let wrong = Release { binary: clock.program(), ..old };
+    let mut server =
+        Guarded::on(Pagefold::serve_release(&wrong, &[&keys.option("--token-keys", "trusted")]), keys);
+    let operator = server.keys.token("*", "admin");
+    clock.set_ahead_by(120);
+    server.open("theirs/shop", &operator).unwrap().run("UPDATE t SET a = 'secret'; UPDATE t SET a = 0");
+    clock.set_ahead_by(0);
+    for command in ["fork theirs/shop template", "fork template ours/copy"] {
+        server.command(&operator, command).unwrap();
+    }
+    upgrade(&mut server);
+    server.open("ours/copy", &operator).unwrap().run("UPDATE t SET a = 'own'");
+    back_up_without_parents(&server);
+    recover_fork(&mut server);
 }

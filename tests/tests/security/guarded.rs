@@ -59,7 +59,12 @@ impl Guarded {
     pub fn start_with(more: &[&str]) -> Self {
         let keys = Keys::new();
         let option = keys.option("--token-keys", "trusted");
-        let this = Self { pagefold: Pagefold::serve_with(&[&[&*option], more].concat()), keys };
+        Self::on(Pagefold::serve_with(&[&[&*option], more].concat()), keys)
+    }
+
+    /// The same, on servers that trust these keys already.
+    pub fn on(pagefold: Pagefold, keys: Keys) -> Self {
+        let this = Self { pagefold, keys };
         let token = this.keys.token("*", "write");
         for name in ["ours/shop", "theirs/shop"] {
             this.open(name, &token).unwrap().run("CREATE TABLE t(a); INSERT INTO t VALUES (1)");
