@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Epoch, Page, PageNo, Version};
-use pagefold_store::{CommitStore, space};
+use pagefold_store::{CommitStore, StoreError, space};
 use parking_lot::Mutex;
 
 use crate::checkpoint::Checkpointer;
@@ -100,12 +100,13 @@ impl History {
     }
 
     /// Fails if the commit store is on this machine's disk, and that is too full for commits of any size.
-    pub fn check_disk(&self) -> Result<(), String> {
+    pub fn check_disk(&self) -> Result<(), StoreError> {
         self.archive
             .options
             .commits_folder
             .as_deref()
             .map_or(Ok(()), |folder| space::check(folder, space::LEFT_BY_COMMITS))
+            .map_err(StoreError::Refused)
     }
 
     /// How long a version stays open to users after it has been superseded.
