@@ -45,6 +45,14 @@ impl Admin {
         }
     }
 
+    /// Whether a database has this name now.
+    pub fn exists(&self, name: &str) -> Result<bool, Error> {
+        match Remote::open_afresh(&self.client.process()?.network, &name.parse()?) {
+            Err(Error::NotFound(_)) => Ok(false),
+            opened => opened.map(|_| true),
+        }
+    }
+
     /// What a database's owner knows of it.
     pub fn info(&self, name: &str) -> Result<Info, Error> {
         match self.manage(name, Manage::Info)? {

@@ -87,6 +87,15 @@ impl Admin {
         self.ask(Cluster::Dropped(Dropped::Purge(database))).map(drop)
     }
 
+    /// Deletes the dropped databases of a name whose time is up. Says whether any deleted one has left packs, which a
+    /// recovery keeps until they are released.
+    pub fn clear(&self, name: &str) -> Result<bool, Error> {
+        match self.ask(Cluster::Dropped(Dropped::Clear(name.parse()?)))? {
+            Answer::Databases(unreleased, _) => Ok(!unreleased.is_empty()),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
     /// Drops a database for good that is lost. Its packs stay until they are released.
     pub fn forget_lost(&self, name: &str) -> Result<(), Error> {
         self.ask(Cluster::Dropped(Dropped::Forget(name.parse()?))).map(drop)

@@ -118,6 +118,18 @@ impl Archive {
         Ok(())
     }
 
+    /// Whether a database that has been destroyed has packs which wait for [`Self::release`], under any id that it has had.
+    pub async fn has_unreleased_packs(&self, id: DatabaseId) -> Result<bool, Error> {
+        let packs = &*self.packs.store;
+        let stored = Folder::list(packs, id).await?.read(packs).await?.checkpoints;
+        for home in stored.iter().flat_map(Checkpoint::ancestors).chain([&id]) {
+            if Folder::list(packs, *home).await?.is_fenced() && !self.stored_layers(*home).await?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Lets go of the packs of an id that a recovery has replaced, now that no other cluster can be using them.
     /// `stores` are all of this cluster's.
     pub async fn release(&self, home: DatabaseId, stores: &[Arc<dyn CommitStore>]) -> Result<(), Error> {

@@ -46,6 +46,9 @@ pub enum Dropped {
         /// The date of its drop.
         at: Timestamp,
     },
+    /// Deletes those of a name whose time is up. Lists those that can't be brought back, but whose packs have to stay until
+    /// they are released.
+    Clear(Name),
 }
 
 /// Reads a field at the very end of a frame or a record, where an earlier release's has ended already.
@@ -157,7 +160,7 @@ pub enum Request {
 pub enum Answer {
     /// There is nothing more to say.
     Done,
-    /// For `Inventory` and `List`, with where to go on unless that was all.
+    /// For `Inventory`, `List` and `Clear`, with where to go on unless that was all.
     Databases(Vec<(Listing, State)>, Option<DatabaseId>),
     /// For `ListPacks`: names, sizes and times, and whether there are more.
     Packs(Vec<(String, u64, SystemTime)>, bool),

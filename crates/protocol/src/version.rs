@@ -51,7 +51,10 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             )) => V5,
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
             Self::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) | Self::Compare(..) => V5,
-            Self::Counted(..) | Self::Cluster(Cluster::Dropped(recovery::Dropped::Order { .. })) => V5,
+            Self::Counted(..)
+            | Self::Cluster(Cluster::Dropped(
+                recovery::Dropped::Order { .. } | recovery::Dropped::Clear(_),
+            )) => V5,
             _ => V4,
         }
     }

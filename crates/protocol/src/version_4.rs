@@ -33,8 +33,8 @@ pub fn write_request<T: Borrow<transaction::Request>>(request: &Request<T>) -> O
             _ => None,
         },
         Request::Counted(_, change) => Some(change.uncounted()),
-        // It knows no order, and an empty list says as much.
-        Request::Cluster(Cluster::Dropped(recovery::Dropped::Order { .. })) => {
+        // It can tell neither, and answers this with an empty list.
+        Request::Cluster(Cluster::Dropped(recovery::Dropped::Order { .. } | recovery::Dropped::Clear(_))) => {
             let after = Some(DatabaseId(u64::MAX));
             Some(Request::Cluster(Cluster::Dropped(recovery::Dropped::List { after })))
         }

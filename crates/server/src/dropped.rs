@@ -11,6 +11,7 @@ use std::sync::Arc;
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Dropped, Error, Presence};
+use pagefold_protocol::admin::Listing;
 use pagefold_protocol::recovery::{self, Answer, State};
 use pagefold_protocol::{Name, Refusal};
 
@@ -53,6 +54,10 @@ impl Node {
         };
         let take_mandate = async |name: &Name| Mandate::take(&self.groups, requester.counting, name).await;
         match request {
+            recovery::Dropped::Clear(name) => {
+                allow(grant, &name, Access::Admin)?;
+                return Ok(Answer::Databases(self.clear(&name).await?, None));
+            }
             recovery::Dropped::Order { database, at } => {
                 let (_, ownership) = find(database).await?;
                 if let OwnershipState::Discarding(dropped) = ownership.state {
@@ -122,6 +127,45 @@ impl Node {
                 && matches!(state, State::Dropped { until, .. } if self.archive.trusted_clock().now() < Some(*until))
         });
         Ok(Answer::Databases(databases, next))
+    }
+
+    /// Does now what the orphan scan would for a name's dropped databases, and lists those that it can't delete whole.
+    async fn clear(&self, name: &Name) -> Result<Vec<(Listing, State)>, Refusal> {
+        let (mut left, mut after) = (Vec::new(), None);
+        loop {
+            let (databases, next) = self.inventory(after).await?;
+            for (listing, state) in databases.into_iter().filter(|(listing, _)| listing.name == *name) {
+                if self.clear_one(listing.id, state).await? {
+                    left.push((listing, state));
+                }
+            }
+            after = next;
+            if after.is_none() {
+                return Ok(left);
+            }
+        }
+    }
+
+    /// Says whether something stays of a database that can't be brought back.
+    async fn clear_one(&self, id: DatabaseId, state: State) -> Result<bool, Refusal> {
+        let group = self.groups.of(id).await?;
+        let key = OwnershipRecord::key(&group, id);
+        match (state, self.archive.trusted_clock().now()) {
+            (State::Dropped { until, .. }, Some(now)) if until <= now => {
+                let Some(ownership) = key.get().await? else { return Ok(false) };
+                self.tidy_dropped(&group, &self.settle_drop(&group, ownership).await?, now).await?;
+            }
+            (State::Destroyed, _) => {}
+            _ => return Ok(false),
+        }
+        match key.get().await? {
+            Some(OwnershipRecord { state: OwnershipState::Discarded(_), .. }) => return Ok(true),
+            Some(OwnershipRecord { state: OwnershipState::Dropping, listing }) => {
+                self.finish_drop(&listing).await?
+            }
+            _ => {}
+        }
+        self.archive.has_unreleased_packs(id).await.map_err(refusal::of)
     }
 
     /// Takes the steps of a drop that follow the first, and returns the ownership record as it then is.

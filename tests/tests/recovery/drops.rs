@@ -172,6 +172,58 @@ fn forever_fails_if_it_leaves_a_database_of_that_name_and_says_which() {
     complaint(&pagefold, &["undrop", "leaver"]);
 }
 
+/// Whether any pack has been stored under this id.
+fn has_packs(pagefold: &Pagefold, id: &str) -> bool {
+    pagefold.packs().iter().any(|pack| pack.to_string_lossy().contains(id))
+}
+
+#[test]
+fn forever_says_that_a_live_database_of_that_name_is_left() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("leaver").run("CREATE TABLE guests(email)");
+    let first = id_of(&pagefold, "leaver");
+    pagefold.command(&["drop", "leaver"]);
+    pagefold.open("leaver").run("CREATE TABLE guests(email)");
+    let said = pagefold.command(&["drop", "leaver", "--forever", "--yes", "--id", &first]);
+    assert!(said.contains("Another database has the name"), "{said}");
+    assert!(!pagefold.command(&["drop", "leaver", "--forever", "--yes"]).contains("Another"));
+}
+
+#[test]
+fn forever_leaves_no_drop_of_that_name_whose_time_is_up() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("leaver").run("CREATE TABLE guests(email)");
+    let first = id_of(&pagefold, "leaver");
+    pagefold.command(&["retention", "leaver", "1s"]);
+    pagefold.command(&["drop", "leaver"]);
+    pagefold.open("leaver").run("CREATE TABLE guests(email)");
+    eventually("its time was up", || names(&pagefold, &["--dropped"]).is_empty());
+    pagefold.command(&["drop", "leaver", "--forever", "--yes"]);
+    assert!(!has_packs(&pagefold, &first));
+}
+
+#[test]
+fn forever_says_that_packs_from_before_a_recovery_are_left_and_how_to_delete_them() {
+    let mut pagefold = Pagefold::serve();
+    let names = ["lost", "recovered"];
+    let ids = names.map(|name| {
+        pagefold.open(name).run("CREATE TABLE guests(email)");
+        pagefold.command(&["gc", name]);
+        id_of(&pagefold, name)
+    });
+    lose_commit_store(&mut pagefold);
+    // This has the catalog take the pack store's names.
+    pagefold.open("new").run("CREATE TABLE t(x)");
+    for (name, id) in names.into_iter().zip(&ids) {
+        let said = pagefold.command(&["drop", name, "--forever", "--yes"]);
+        assert!(has_packs(&pagefold, id) && said.contains("recover --release"), "{said}");
+        recover(&pagefold, &[]);
+    }
+    recover(&pagefold, &["--release"]);
+    assert!(!ids.iter().any(|id| has_packs(&pagefold, id)));
+    assert!(!pagefold.command(&["drop", "new", "--forever", "--yes"]).contains("--release"));
+}
+
 #[test]
 fn a_backup_does_not_fail_for_a_database_that_is_undropped_meanwhile() {
     for moment in 1.. {

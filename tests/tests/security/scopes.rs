@@ -100,8 +100,10 @@ fn recovery(database: DatabaseId) -> impl Iterator<Item = Request> {
     steps.into_iter().map(|step| Request::Cluster(Cluster::Recovery(step)))
 }
 
-fn about_the_dropped(database: DatabaseId) -> [Request; 4] {
+fn about_the_dropped(database: DatabaseId) -> [Request; 6] {
     [
+        Dropped::Order { database, at: Timestamp(0) },
+        Dropped::Clear(name("theirs/old")),
         Dropped::Settle(database),
         Dropped::Undo { database, at: None },
         Dropped::Purge(database),
@@ -169,7 +171,8 @@ fn a_fork_into_anothers_scope_is_at_no_time_in_their_log() {
     let (mut entries, mut after) = (Vec::new(), None);
     loop {
         let read = Request::Cluster(Cluster::ActionLog { since: Timestamp(0), after });
-        let Ok(Answer::Admin(admin::Answer::ActionLog(some, next))) = tenant.ask(&read) else { panic!() };
+        let answer = tenant.ask(&read);
+        let Ok(Answer::Admin(admin::Answer::ActionLog(some, next))) = answer else { panic!("{answer:?}") };
         entries.extend(some.iter().flat_map(|part| part.actions()).cloned());
         let Some(next) = next else { break };
         after = Some(next);

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use pagefold_client::{Admin, Error, Name};
 use pagefold_format::DatabaseId;
 
-use super::undrop::{SeveralDropped, find_dropped};
+use super::undrop::find_dropped;
 use crate::options::admin;
 use crate::output;
 
@@ -39,12 +39,22 @@ pub fn run(Args { name, forever, id, yes }: Args) -> Result<()> {
     if !yes {
         confirm(&name)?;
     }
-    match id {
-        Some(_) => admin.purge(find_dropped(&admin, &name, id)?.id)?,
+    let was_lost = match id {
+        Some(_) => admin.purge(find_dropped(&admin, &name, id)?.id).map(|()| false)?,
         None => delete(&admin, &name)?,
-    }
+    };
     let unknown = || format!("one database named {name} is deleted, but others of that name may be left");
     let left = dropped_ids(&admin, &name).with_context(unknown)?;
+    // In this order, one that expires or is brought back meanwhile is not missed.
+    if admin.clear(name.as_str()).with_context(unknown)? || was_lost {
+        output::print(format!(
+            "The pack store still has data of {name} from before a loss of the commit store. `pagefold recover --release` \
+             deletes that."
+        ))?;
+    }
+    if admin.exists(name.as_str()).with_context(unknown)? {
+        output::print(format!("Another database has the name {name} now, and was not dropped."))?;
+    }
     if left.is_empty() {
         return output::print(format!(
             "Dropped {name} for good. Any forks and backups of it keep their copies. Its last commits can also stay in \
@@ -69,18 +79,23 @@ fn dropped_ids(admin: &Admin, name: &Name) -> Result<Vec<String>> {
     Ok(all.iter().filter(|it| it.listing.name == *name).map(|it| it.listing.id.to_string()).collect())
 }
 
-fn delete(admin: &Admin, name: &Name) -> Result<()> {
+/// Says whether the database was a lost one.
+fn delete(admin: &Admin, name: &Name) -> Result<bool> {
     match admin.drop(name.as_str()) {
         Err(missing @ Error::NotFound(_)) => {
-            let last = find_dropped(admin, name, None)
-                .map_err(|error| if error.is::<SeveralDropped>() { error } else { missing.into() })?;
-            Ok(admin.purge(last.id)?)
+            // A group that is down may have it, which is another error than that none has.
+            if dropped_ids(admin, name)?.is_empty() {
+                admin.clear(name.as_str())?;
+                return Err(missing.into());
+            }
+            admin.purge(find_dropped(admin, name, None)?.id)?;
+            Ok(false)
         }
         Err(damage @ Error::Damaged(_)) => match admin.forget_lost(name.as_str()) {
             Err(why) => bail!("{damage}. It was not dropped: {why}"),
-            Ok(()) => Ok(()),
+            Ok(()) => Ok(true),
         },
-        outcome => Ok(outcome?),
+        outcome => Ok(outcome.map(|()| false)?),
     }
 }
 

@@ -48,7 +48,10 @@ pub fn run(Args { name, id, replace }: Args) -> Result<()> {
 pub fn find_dropped(admin: &Admin, name: &Name, id: Option<DatabaseId>) -> Result<Listing> {
     let all = admin.list_dropped()?.whole()?;
     let is_plain = id.is_some() || all.iter().filter(|it| it.listing.name == *name).count() <= 1;
-    ensure!(is_plain, SeveralDropped(name.clone()));
+    ensure!(
+        is_plain,
+        "several dropped databases are named {name}; choose one with --id, from `pagefold list --dropped`"
+    );
     Ok(choose(admin, all, name, id)?.listing)
 }
 
@@ -84,18 +87,4 @@ fn choose(
 fn has_come(admin: &Admin, date: Timestamp) -> bool {
     let is_by = |now: i64| i128::from(date.0) <= i128::from(now) + i128::from(SKEW);
     is_by(jiff::Timestamp::now().as_microsecond()) || admin.date().is_ok_and(|now| is_by(now.0 as i64))
-}
-
-/// A name alone does not say which dropped database is meant.
-#[derive(Debug)]
-pub struct SeveralDropped(Name);
-
-impl std::fmt::Display for SeveralDropped {
-    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(
-            f,
-            "several dropped databases are named {}; choose one with --id, from `pagefold list --dropped`",
-            self.0
-        )
-    }
 }
