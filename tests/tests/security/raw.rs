@@ -2,13 +2,13 @@
 
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::frame::{self, Decoder};
 use pagefold_protocol::identity::{Introduction, ProcessId};
-use pagefold_protocol::{Answer, Request, Response, Token};
+use pagefold_protocol::{Answer, Refusal, Request, Response, Token};
 use pagefold_tests::Pagefold;
 
 pub struct Raw {
@@ -45,8 +45,16 @@ impl Raw {
         self.socket.write_all(&frame::encode(id, request).unwrap())
     }
 
+    /// A server that is starved for a second and a half takes its commit store for silent. Like any client, this asks again.
     pub fn ask(&mut self, request: &Request) -> Response {
-        self.try_ask(request).unwrap()
+        let give_up = Instant::now() + Duration::from_secs(60);
+        loop {
+            match self.try_ask(request).unwrap() {
+                Err(Refusal::Later(why))
+                    if why.contains("commit store did not answer") && Instant::now() < give_up => {}
+                response => return response,
+            }
+        }
     }
 
     /// Passes over the answers to requests that were sent under other ids than 1.
