@@ -38,11 +38,24 @@ takeover, as the later of two signs:
 
 - The last commit that is dated before the database was created. It costs one read if a merge has joined the parent's last layer with the fork's
   first, and none otherwise.
-- The last layer that is still in another database's folder. That needs no clock, but merges remove it, and a recovery makes it true of every layer.
+- The last layer that another database has written. That needs no clock, but merges remove it, and so does a recovery from a backup.
 
-Two cases remain, and both need a wrong clock. If the parent's last commits were dated ahead of the fork's creation and the fork has since merged
-those layers or been recovered, those commits count as the fork's. And a recovered database whose first commits are dated before its own creation
+What is found goes into the next manifest, so that later merges and recoveries lose nothing.
+
+Two cases remain, and both need a wrong clock. If the parent's last commits were dated ahead of the fork's creation and the fork merged those
+layers or was recovered from a backup before this release first wrote its manifest, those commits count as the fork's. And a recovered database whose first commits are dated before its own creation
 hides them from scopes narrower than `*`.
+
+## What an independent check found
+
+| hole | cure |
+| --- | --- |
+| `Trace` read a page's last content whatever the file's length. A page that `VACUUM` has cut off is never marked free, so a read token for the fork got rows that were deleted, with `secure_delete`, before it was made. A first try with `DROP TABLE` showed nothing, since that frees the page. | A page's history ends at the file's length, as a read does. |
+| An old fork was known by its lenders. Recovered from a backup without its parent it has none, and showed all of the parent's past, under a right clock. | A recovered database is looked at too. |
+| A refused fork named its target, in its detail and its reason, to tokens that cover only the parent. | Both are taken out. |
+
+Nothing was found on a replicated cluster, or in a plain upgrade from format 4. A token can still learn the numbers of the pages that a hidden version
+changed, by naming it as the version that its cache has, and the size of the inherited packs.
 
 ## What a fork can't hide
 

@@ -35,6 +35,10 @@ Deleting every database of the name was the obvious cure. It is wrong for the op
 one, and it can't be undone. So the command deletes one, looks at what is left, and fails with the ids. It also fails if a group is down and it can't
 look.
 
+An independent check found three more things that it left without a word: a live database of the name after `--id`, a drop whose time was up and which was
+no longer listed, and the packs of a lost or recovered database, which stay until `recover --release`. It now deletes the second, and tells of the others.
+It still does not see a dropped database that was lost with the commit store and has not been recovered. Only reading every checkpoint would find that.
+
 ## S3
 
 `object_store` has two settings for the endpoint, and we set the weaker, so `AWS_ENDPOINT_URL_S3` overruled the URL. `store/src/s3.rs` now works out the
@@ -45,6 +49,11 @@ S3's answers reached tenants and the log whole, with a session token in one. The
 To keep the rest from tenants, a store's error could carry its details outside its text. That is the safer default. But these errors become strings in
 three crates before anyone knows who will read them, and `backup` needs the details of its own store through the same code. So a reply cuts a refusal at the
 words that introduce a store's error, unless its token is for `*`. Those words come from the error types themselves, and a test holds the two together.
+
+Two messages lacked those words: damage in the commit store, which the history rewords, and a full disk, which named its folder. Damage is now hidden by its
+kind, whatever it says, and the disk's error is a store's. Outages are still cut by words. To decide them by type, either every `Later` loses its text for
+tenants, and with it those about their own limits, or the stores are wrapped to give only a reference, which the log, `status` and a failed start must each
+look up. Neither was built.
 
 ## Tokens
 

@@ -1,4 +1,4 @@
-# A paused server carries out an `undrop` that another has refused (open)
+# A paused server carries out an `undrop` that another has refused
 
 **Found by** a tester, on 13c2a1c7. 0f4ad6b has it too.
 
@@ -7,6 +7,6 @@ The first server wakes, and brings the old one back. No data is lost.
 
 **Cause.** A refusal leaves no trace, so [the date in the request](paused-server-gives-name-back.md) still matches the drop.
 
-**Still open, rank 2.** No fix was tried. A refusal would have to change something that the request names, such as the count `undropped/<id>`, which the command would have to list and send.
+**Fix.** [A refusal raises the name's count](../name-counts.md), which the request gives.
 
-**Test.** `backups/refused_undrop_is_carried_out`, which is expected to fail.
+**Test.** `an_undrop_that_was_refused_is_not_carried_out_once_the_name_is_free`.
