@@ -7,16 +7,23 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [What independent checks found](audit.md)
 - [A backup that its source can't destroy](backup-only-adds.md)
 - [The baseline](baseline.md)
+- [Benchmark runs, up to 23cab19](benchmark-runs.md)
 - [How the benchmark is built](benchmark.md)
 - [Caches](caches.md)
+- [A recovery calls the old cluster](calling-the-old-cluster.md)
 - [Racks, cells and broken links](cells.md)
+- [What changed between 0f4ad6b and 23cab19](changes-in-23cab19.md)
+- [Classifying a request once](classifying-requests.md)
+- [No name is created, and no pack store taken, on a guess](cold-starts.md)
 - [Checking what commits, instead of inferring it](commit-check.md)
 - [Where a transaction commits, and how SQLite hears of a conflict](commit-point.md)
 - [The console](console.md)
 - [Telling damage from a conflict, and from an outage](damage.md)
 - [Damaged disks](damaged-disks.md)
 - [Rows from page versions: `diff` and `blame`](diff-and-blame.md)
+- [A doubtful time is refused](doubtful-times.md)
 - [The engines under the two stores](engines.md)
+- [When a node's folder may be erased](erasure.md)
 - [A commit happens exactly once](exactly-once.md)
 - [The exclusive lock, and reservations](exclusive-lock.md)
 - [Errors that SQLite or a driver does not pass on](failed-operations.md)
@@ -24,22 +31,33 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [The fault check: what it is built on, and what it found](fault-check.md)
 - [SQLite's file format, once](file-format.md)
 - [What a transaction costs in the fleet](fleet-cost.md)
+- [Runs on separate machines](fleet-runs.md)
 - [The fleet on separate machines](fleet.md)
+- [Who may read a fork's past](fork-past.md)
 - [How much of a real application is validated by rows](generality.md)
 - [Generated workloads](generated-workloads.md)
+- [Six doubts about the stores, and what came of them](guard-suspicions.md)
 - [Handing a hot page on](hand-over.md)
+- [Three heuristics, each tried without](heuristics-remeasured.md)
+- [Only the loss of its lock fails a holder's commit](holders.md)
 - [Large commits that left gigabytes of holes](holes.md)
 - [Servers that hang](hung-servers.md)
+- [Knowing whom a client talks to](identity.md)
 - [Ids that SQLite assigns](ids.md)
+- [A replaced etcd store is kept](kept-stores.md)
 - [Transactions of any size](large-transactions.md)
 - [How history is laid out, and collected](layers.md)
 - [A leader that can't reach one of its voters](leaders.md)
+- [Who says whether a listed file exists](listed-files.md)
 - [Waiting without thrashing](lock-manager.md)
 - [Keeping the lock through a failover](lock-recovery.md)
+- [The log says what to fold](log-scan.md)
 - [Loose rowids in any table](loose-rowids.md)
 - [A thousand servers](many-servers.md)
 - [Columns and merges](merges.md)
+- [No request is run again](no-request-is-run-again.md)
 - [Saying why a connection is slow, and what would help](obstacles.md)
+- [Working with one earlier release only](one-release-back.md)
 - [Overload](overload.md)
 - [Following the program that really runs](own-instructions.md)
 - [Making the busiest database faster](owner-lock.md)
@@ -50,6 +68,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Checking the promises](promise-check.md)
 - [Digests, authors and the cluster's log](proof.md)
 - [Where the busiest database's time goes](quayline-profile.md)
+- [SQLite does its own `auto_vacuum`](real-auto-vacuum.md)
 - [Recovery from the pack store, and backups](recovery.md)
 - [Replicas that come back](rejoin.md)
 - [The replay of rows](replay-of-rows.md)
@@ -57,14 +76,19 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Scheduling: concurrency limits, lock escalation and plain BEGIN](scheduling.md)
 - [Tokens, TLS and hostile clients](security.md)
 - [The serial replay](serial-replay.md)
+- [Taking reading, location and placement out of owning](server-parts.md)
 - [Simulating the servers](simulation.md)
 - [What a fault costs](stalls.md)
 - [The standard workloads, and a round trip that holds under load](standard-workloads.md)
 - [Keeping one tenant from taking the others down](tenants.md)
 - [Running the tests side by side](test-suite.md)
 - [Time that can be trusted, from clocks that cannot](time.md)
+- [Tools don't guess](tools-do-not-guess.md)
+- [A command's success is true](true-success.md)
 - [Auditing against writers and admins](trust.md)
 - [A trusted core that a reader can find](trusted-core.md)
+- [Beside another file, take the lock and commit last](two-files.md)
+- [A connection is heard, or it is refused](two-modes.md)
 - [Programs that nobody has changed](unchanged-programs.md)
 - [Upgrading without stopping](upgrades.md)
 - [Validation: strict snapshots, and new pages renumbered at commit](validation.md)
@@ -74,6 +98,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 Each says how the bug showed, its cause, its fix, its test and what the fix cost. A name such as `client/attach_leaks_token` is that of the reproduction with which it was
 reported. Those of the bugs that are [still open](../docs/known-issues.md) are in `tests/known-bugs`.
 An entry is marked "open" if nothing of it has been fixed, and "partly open" if a known issue is left of it.
+It is marked "since closed" if a later change of design, among the decisions above, has ended or replaced what the entry calls open.
 
 - [Adding a cell hid packs that had been recovered in place](bugs/added-cell-hides-recovered-packs.md)
 - [An admin can grow the log of actions without limit (open)](bugs/admin-grows-action-log.md)
@@ -84,14 +109,14 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A new table beside an attached database leaves free pages (partly open)](bugs/attached-schema-change-leaves-free-pages.md)
 - [A database that was attached to `:memory:` ignored its busy timeout](bugs/attached-to-memory-ignores-busy-timeout.md)
 - [A lost commit with nothing to save was interrupted in an attached database](bugs/attached-unchanged-write-is-interrupted.md)
-- [Ignoring `auto_vacuum` emptied a cache, and made a loop endless (partly open)](bugs/auto-vacuum-is-not-harmless.md)
+- [Ignoring `auto_vacuum` emptied a cache, and made a loop endless (since closed)](bugs/auto-vacuum-is-not-harmless.md)
 - [A transaction that had ended could be given the lock after a move](bugs/ended-transaction-gets-lock.md)
-- [`recover` leaves no tombstone for a drop whose time is up (open)](bugs/expired-drop-gets-no-tombstone.md)
+- [`recover` leaves no tombstone for a drop whose time is up (since closed)](bugs/expired-drop-gets-no-tombstone.md)
 - [`recover --release` printed no report if the release failed](bugs/failed-release-hides-report.md)
 - [`recover --release` fails for a dropped fork that it has itself passed over (open)](bugs/release-waits-for-expired-fork.md)
 - [A large commit makes the open transactions of other tables busy (open)](bugs/large-commit-makes-others-busy.md)
 - [Many large commits of one tenant undid each other for minutes](bugs/large-commits-undo-each-other.md)
-- [A returned row of just over 16 MiB was lost if `TMPDIR` was unusable (partly open)](bugs/failed-spill-loses-returned-row.md)
+- [A returned row of just over 16 MiB was lost if `TMPDIR` was unusable (since closed)](bugs/failed-spill-loses-returned-row.md)
 - [Large commits to a hung cell shut out the tenant's large commits in a healthy one (partly open)](bugs/hung-cell-takes-upload-memory.md)
 - [An insert of a row of over 4 MB was busy at once beside other writers](bugs/long-row-with-early-id-is-busy.md)
 - [Beside other writers, a transaction could not delete a row of over 4 MiB](bugs/long-row-cannot-be-deleted.md)
@@ -103,17 +128,17 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [After a restore, an open connection kept a setting of FTS5 that had been undone](bugs/restore-leaves-stale-fts5-setting.md)
 - [A log that was not being read stopped the server by halves](bugs/stalled-log-stops-server.md)
 - [A commit that was refused as overloaded ignored its busy timeout](bugs/paced-commit-ignores-busy-timeout.md)
-- [`PRAGMA "main".page_count` counts the free pages (open)](bugs/quoted-page-count.md)
-- [An open count made `sqlite3_serialize` give a short image (partly open)](bugs/open-count-shortens-image.md)
+- [`PRAGMA "main".page_count` counts the free pages (since closed)](bugs/quoted-page-count.md)
+- [An open count made `sqlite3_serialize` give a short image (since closed)](bugs/open-count-shortens-image.md)
 - [A backup through a server that had not heard of a cell left that cell out](bugs/backup-omits-added-cell.md)
 - [A server whose pack mount was missing folded into the bare mount point](bugs/bare-mount-swallows-commits.md)
 - [A group without packs marked a bare mount point](bugs/empty-group-marks-bare-mount.md)
 - [A cold copy from before the marks refused its own pack store](bugs/cold-copy-refuses-own-store.md)
-- [`recover --from` takes a bare mount point for a new pack store (open)](bugs/repair-marks-bare-mount.md)
-- [A cluster with no database refuses any pack store but its first (open)](bugs/first-start-fixes-the-store.md)
+- [`recover --from` takes a bare mount point for a new pack store (since closed)](bugs/repair-marks-bare-mount.md)
+- [A cluster with no database refuses any pack store but its first (since closed)](bugs/first-start-fixes-the-store.md)
 - [A backup passed over the log of a database that was dropped unopened](bugs/backup-omits-log-of-dropped.md)
 - [`blame` named an innocent commit across a lost interval](bugs/blame-names-wrong-author-after-gap.md)
-- [What a deterministic function read through a blob was not validated (partly open)](bugs/blob-in-function-not-validated.md)
+- [What a deterministic function read through a blob was not validated (since closed)](bugs/blob-in-function-not-validated.md)
 - [After a power loss, one broken link kept a group down for minutes](bugs/broken-link-stalls-restart.md)
 - [A statement that was busy halfway left a trace, and COMMIT succeeded](bugs/busy-alter-corrupts-index.md)
 - [A busy statement that was not reset spoiled what came after it](bugs/busy-commit-keeps-snapshot.md)
@@ -126,13 +151,13 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A closed output made a failure exit 0](bugs/closed-output-hides-failure.md)
 - [After a cold copy was put back, a parent deleted a later fork's packs](bugs/cold-copy-destroys-fork.md)
 - [After a cold copy was put back, an undropped database was destroyed, or opened empty](bugs/cold-copy-forgets-undrop.md)
-- [After a cold copy was put back, names were wrong before and after `recover` (partly open)](bugs/cold-copy-has-wrong-names.md)
+- [After a cold copy was put back, names were wrong before and after `recover` (since closed)](bugs/cold-copy-has-wrong-names.md)
 - [A server that was paused in an `undrop` or a `fork` wakes and undoes a later drop](bugs/paused-server-gives-name-back.md)
 - [A paused server creates a database late, after it has been dropped (open)](bugs/paused-server-creates-database.md)
 - [A paused server carries out an `undrop` that another has refused (open)](bugs/refused-undrop-is-carried-out.md)
 - [A drop that got the date of an earlier one was undone by the next open](bugs/drop-with-same-date-is-undone.md)
 - [After a cold copy of the first group and `recover`, `list` showed other groups' dropped databases](bugs/cold-catalog-lists-dropped.md)
-- [A cold copy from before a pack store was replaced refuses the new store (open)](bugs/cold-copy-misses-new-mark.md)
+- [A cold copy from before a pack store was replaced refuses the new store (since closed)](bugs/cold-copy-misses-new-mark.md)
 - [After two disasters, `recover` fails for a database that is not missing (open)](bugs/release-fails-for-ever.md)
 - [After a clock step, `undrop` took an earlier drop of a name for the last (partly open)](bugs/undrop-takes-earlier-drop.md)
 - [An `undrop` during a `backup` failed it with a false report of damage](bugs/undrop-fails-backup.md)
@@ -141,7 +166,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A server's first creation failed for one damaged name, and held up other opens](bugs/first-creation-reads-too-much.md)
 - [A server's first creation failed while the pack store was down](bugs/creation-fails-in-pack-outage.md)
 - [A commit was refused after another file had committed](bugs/commit-check-comes-too-late.md)
-- [A request was repeated after a thread or a queue had committed for it (partly open)](bugs/commit-for-a-request-is-repeated.md)
+- [A request was repeated after a thread or a queue had committed for it (since closed)](bugs/commit-for-a-request-is-repeated.md)
 - [A large commit ignored its busy timeout](bugs/commit-ignores-busy-timeout.md)
 - [A lone conditional insert that added no row was busy at once](bugs/conditional-insert-is-busy.md)
 - [A template that was copied to a new listed file was ignored](bugs/copied-template-is-ignored.md)
@@ -162,7 +187,7 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [`diff --sql` stored extreme reals one bit off](bugs/diff-sql-changes-reals.md)
 - [`drop --forever` said "Dropped for good" and deleted nothing](bugs/drop-forever-deletes-nothing.md)
 - [A dropped database came back live from a backup](bugs/dropped-comes-back-live.md)
-- [`diff` has to guess whether a column was renamed (partly open)](bugs/diff-wrong-around-added-columns.md)
+- [`diff` has to guess whether a column was renamed (since closed)](bugs/diff-wrong-around-added-columns.md)
 - [A power cut brought deleted packs back for good](bugs/dropped-fork-leaves-packs-for-ever.md)
 - [The embedded store hid a failing disk, and queued without bound for a stalled one](bugs/embedded-store-hides-failed-syncs.md)
 - [Huge empty files took a megabyte of memory each](bugs/empty-files-exhaust-server-memory.md)
@@ -185,42 +210,42 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A commit that finds the log full ignores its busy timeout (open)](bugs/full-log-ignores-busy-timeout.md)
 - [A lock that was dated ahead never ran out](bugs/future-lock-hangs-backup.md)
 - [A frozen waiter woke to a lock that it had already lost](bugs/grant-lapses-in-freeze.md)
-- [Under gevent, conflicting transactions stall their process (open)](bugs/greenlets-stall.md)
+- [Under gevent, conflicting transactions stall their process (since closed)](bugs/greenlets-stall.md)
 - [A sound schema was called corrupt after an outage](bugs/half-schema-is-called-corrupt.md)
 - [A database that was just over `--max-history-size` took no commit ever again](bugs/history-limit-never-lifts.md)
 - [`--history` turned off the check for missing commits](bugs/history-option-hides-missing-commits.md)
-- [A pattern with no folder missed the next release, and a child took a copy for the database (partly open)](bugs/home-of-a-pattern-is-lost.md)
+- [A pattern with no folder missed the next release, and a child took a copy for the database (since closed)](bugs/home-of-a-pattern-is-lost.md)
 - [One cell's hung pack store stopped the folds and commits of the others](bugs/hung-cell-stops-all-folds.md)
-- [`import` calls some sound files damaged (partly open)](bugs/import-calls-sound-files-damaged.md)
+- [`import` calls some sound files damaged (since closed)](bugs/import-calls-sound-files-damaged.md)
 - [`import` made a private file readable in `/tmp`](bugs/import-exposes-private-file.md)
 - [`import` gave new rowids to a file with `auto_vacuum`](bugs/import-renumbers-rowids.md)
 - [`import` failed for a UTF-16 file with `auto_vacuum`, and left a copy that anyone could read](bugs/import-utf16-leaks-copy.md)
-- [`integrity_check` reported a busy error as a finding (partly open)](bugs/integrity-check-gives-busy-as-row.md)
-- [After an interrupted reset, a driver's `commit()` succeeds with nothing saved (partly open)](bugs/interrupted-reset-loses-transaction.md)
+- [`integrity_check` reported a busy error as a finding (since closed)](bugs/integrity-check-gives-busy-as-row.md)
+- [After an interrupted reset, a driver's `commit()` succeeds with nothing saved (since closed)](bugs/interrupted-reset-loses-transaction.md)
 - [With `SQLITE_DEBUG`, SQLite 3.44 aborts if tracing is turned off beside an open statement (open)](bugs/known-debug-build-aborts-as-tracing-stops.md)
-- [A database that was attached to one in memory answered from the past (partly open)](bugs/known-exclusive-mode.md)
+- [A database that was attached to one in memory answered from the past (since closed)](bugs/known-exclusive-mode.md)
 - [After a busy inner `RELEASE`, the driver's `ROLLBACK TO` hides the real error (open)](bugs/known-failed-release-loses-savepoint.md)
 - [A statement was run again after code of the application had seen its first run](bugs/known-function-write-is-lost.md)
-- [A failed write to an R-tree kept its snapshot (partly open)](bugs/known-kept-snapshot.md)
+- [A failed write to an R-tree kept its snapshot (since closed)](bugs/known-kept-snapshot.md)
 - [A crash left an attached local file corrupt](bugs/known-local-file-traps.md)
-- [A row that RETURNING had given was lost while the owner was sound (partly open)](bugs/known-returning-row-is-lost.md)
+- [A row that RETURNING had given was lost while the owner was sound (since closed)](bugs/known-returning-row-is-lost.md)
 - [Rebalancing gave databases away while the pack store was down](bugs/rebalancing-in-pack-outage.md)
-- [A cache that could not be lowered let `RETURNING` give a row far past the size limit (partly open)](bugs/returning-row-passes-size-limit.md)
-- [A predicate lock that had lapsed was given back after a failover (partly open)](bugs/lapsed-predicate-lock-is-reclaimed.md)
+- [A cache that could not be lowered let `RETURNING` give a row far past the size limit (since closed)](bugs/returning-row-passes-size-limit.md)
+- [A predicate lock that had lapsed was given back after a failover (since closed)](bugs/lapsed-predicate-lock-is-reclaimed.md)
 - [A large commit took its tenant down](bugs/large-commit-takes-tenant-down.md)
 - [The report of a lost row went to a call that ignored it](bugs/late-report-is-swallowed.md)
 - [A line of losers overflowed the stack](bugs/line-of-losers-overflows-stack.md)
-- [A listed file was written locally on a machine that had no note (partly open)](bugs/listed-file-is-written-locally.md)
+- [A listed file was written locally on a machine that had no note (since closed)](bugs/listed-file-is-written-locally.md)
 - [Any local user could read Ceph's keys and every tenant's pages](bugs/local-user-reads-cluster-keys.md)
 - [A write to a local file committed alone after its transaction had failed](bugs/local-write-commits-alone.md)
-- [A log among databases could not be rotated (partly open)](bugs/log-among-databases-is-not-rotated.md)
+- [A log among databases could not be rotated (since closed)](bugs/log-among-databases-is-not-rotated.md)
 - [A cluster that had lost a group forgot that it was upgraded](bugs/lost-group-forgets-upgrade.md)
-- [A holder that had lost the lock and changed nothing was not told (partly open)](bugs/lost-mutex-commit-succeeds.md)
+- [A holder that had lost the lock and changed nothing was not told (since closed)](bugs/lost-mutex-commit-succeeds.md)
 - [A backup without its README was taken for a pack store](bugs/lost-readme-changes-history.md)
-- [A lost `RELEASE` costs a false I/O error later (partly open)](bugs/lost-release-fails-later-use.md)
+- [A lost `RELEASE` costs a false I/O error later (since closed)](bugs/lost-release-fails-later-use.md)
 - [Merges starved a slow writer that retried on new connections](bugs/merges-starve-reader.md)
 - [A backup that lacked a pack lost its later commits, though the pack store had those versions](bugs/missing-pack-is-not-rebuilt.md)
-- [After a change of the schema, a lone write to a virtual table was not run again (partly open)](bugs/module-write-after-schema-change.md)
+- [After a change of the schema, a lone write to a virtual table was not run again (since closed)](bugs/module-write-after-schema-change.md)
 - [A large statement stalled after many that went as rows](bugs/own-reads-stall-transaction.md)
 - [With a short timeout, a move failed a large commit](bugs/move-fails-large-commit.md)
 - [A thread could panic as a server ended](bugs/sigterm-panics.md)
@@ -231,16 +256,16 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A reader that is paused as it begins loses its snapshot after 8 s (open)](bugs/new-snapshot-lapses-early.md)
 - [`CREATE TABLE` was busy beside other writers, as if it were a rollback](bugs/new-table-is-taken-for-a-rollback.md)
 - [`pagefold.load` returned, and the program wrote a local file](bugs/node-load-writes-local-file.md)
-- [A Node request answered inside a transaction that then lost (partly open)](bugs/node-answer-before-lost-commit.md)
-- [A response that has begun through Koa's or Fastify's own object is repeated (open)](bugs/node-begun-response-is-repeated.md)
-- [A Node answer that is held can still go out, or be dropped for a request that succeeds (open)](bugs/node-held-answer-has-gaps.md)
-- [A script inside a Node transaction ruled out a repeat (open)](bugs/node-script-in-transaction.md)
+- [A Node request answered inside a transaction that then lost (since closed)](bugs/node-answer-before-lost-commit.md)
+- [A response that has begun through Koa's or Fastify's own object is repeated (since closed)](bugs/node-begun-response-is-repeated.md)
+- [A Node answer that is held can still go out, or be dropped for a request that succeeds (since closed)](bugs/node-held-answer-has-gaps.md)
+- [A script inside a Node transaction ruled out a repeat (since closed)](bugs/node-script-in-transaction.md)
 - [A Node request met another's transaction, with one writer or under Knex](bugs/node-request-meets-anothers-transaction.md)
 - [In Node, repeating one request erased another's write](bugs/node-retry-drops-other-request.md)
 - [In Node, what was left of a lost attempt wrote beside its repeat](bugs/node-retry-saves-twice.md)
 - [In Node, a job that scheduled its own next run grew slower each time](bugs/node-retry-slows-for-ever.md)
 - [`query_only=-1` left a connection read-only](bugs/odd-query-only-sticks.md)
-- [An old cluster went on taking commits after its database was recovered (partly open)](bugs/old-cluster-commits-after-recovery.md)
+- [An old cluster went on taking commits after its database was recovered (since closed)](bugs/old-cluster-commits-after-recovery.md)
 - [After a recovery from a live cluster, the time of a lost commit gave an older state](bugs/lost-times-answer-after-recovery.md)
 - [A newcomer stood in for the OSD that had the data](bugs/old-osd-wins-once-others-are-out.md)
 - [Version 3's `recover` took an abandoned history](bugs/old-recover-takes-wrong-history.md)
@@ -250,8 +275,8 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A link that was broken one way stopped the pack store](bugs/one-way-link-hangs-packs.md)
 - [A query hung beside an integrity check that was not reset](bugs/open-check-hangs-reads.md)
 - [The first time that an `INSERT … RETURNING` is left open, the next statements fail (partly open)](bugs/open-insert-fails-next-statement.md)
-- [A connection that was closed in good order lost a row that `RETURNING` had given (partly open)](bugs/orderly-close-loses-returned-row.md)
-- [An application that logged its SQL lost our safeguards (partly open)](bugs/own-trace-callback-deafens.md)
+- [A connection that was closed in good order lost a row that `RETURNING` had given (since closed)](bugs/orderly-close-loses-returned-row.md)
+- [An application that logged its SQL lost our safeguards (since closed)](bugs/own-trace-callback-deafens.md)
 - [What owners kept for a tenant was charged to nobody](bugs/owners-memory-is-uncharged.md)
 - [A padded file was measured and checked](bugs/padding-is-measured.md)
 - [Writers that are validated by pages can starve beside those of rows (partly open)](bugs/page-writers-starve.md)
@@ -276,41 +301,41 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A commit with an attached file failed once a working directory had been removed](bugs/removed-folder-fails-commit.md)
 - [A second server started on a folder whose lock file had been removed](bugs/removed-lock-file-admits-second-server.md)
 - [A repair did nothing if the checkpoints were lost too](bugs/repair-without-checkpoint-exits-0.md)
-- [Removing or replacing a listed file did nothing, and said nothing (partly open)](bugs/replaced-file-keeps-old-data.md)
-- [A request whose first effect came inside a transaction was left half done (partly open)](bugs/request-left-half-done.md)
+- [Removing or replacing a listed file did nothing, and said nothing (since closed)](bugs/replaced-file-keeps-old-data.md)
+- [A request whose first effect came inside a transaction was left half done (since closed)](bugs/request-left-half-done.md)
 - [A repeated function saved its object over the winner's row](bugs/repeat-keeps-lost-id.md)
 - [`pagefold.retry` failed beside an old Django or SQLAlchemy](bugs/retry-fails-beside-old-orm.md)
 - [`pagefold.transaction` could not win after a conflict (partly open)](bugs/transaction-helper-never-wins.md)
 - [Django kept the id of a content type that was never saved](bugs/repeat-keeps-lost-content-type.md)
-- [Django's repeat kept what the lost attempt had refreshed, and its parents (partly open)](bugs/repeat-keeps-refreshed-values.md)
-- [Django's repeat saved the lost attempt's `request.user` (partly open)](bugs/repeat-keeps-lost-user.md)
-- [A request in Node read, or joined, another's attempt (partly open)](bugs/request-meets-anothers-attempt.md)
-- [A failed transaction in Node outlasted its request (partly open)](bugs/failed-transaction-outlasts-request.md)
-- [A Node request that could not be repeated took no lock (open)](bugs/node-final-attempt-takes-no-lock.md)
+- [Django's repeat kept what the lost attempt had refreshed, and its parents (since closed)](bugs/repeat-keeps-refreshed-values.md)
+- [Django's repeat saved the lost attempt's `request.user` (since closed)](bugs/repeat-keeps-lost-user.md)
+- [A request in Node read, or joined, another's attempt (since closed)](bugs/request-meets-anothers-attempt.md)
+- [A failed transaction in Node outlasted its request (since closed)](bugs/failed-transaction-outlasts-request.md)
+- [A Node request that could not be repeated took no lock (since closed)](bugs/node-final-attempt-takes-no-lock.md)
 - [With a copy of `process.env`, Node wrote a local file](bugs/node-copied-env-writes-local-file.md)
-- [A second copy of the Node package fails in the same process (open)](bugs/node-package-loaded-twice.md)
-- [A view that gathered two transactions was left half done (partly open)](bugs/gathered-transactions-half-done.md)
-- [In Python, a streamed response's transactions take no lock (open)](bugs/streamed-response-takes-no-lock.md)
-- [A Django request was left half done by a write outside a transaction (partly open)](bugs/lone-write-left-half-done.md)
+- [A second copy of the Node package fails in the same process (since closed)](bugs/node-package-loaded-twice.md)
+- [A view that gathered two transactions was left half done (since closed)](bugs/gathered-transactions-half-done.md)
+- [In Python, a streamed response's transactions take no lock (since closed)](bugs/streamed-response-takes-no-lock.md)
+- [A Django request was left half done by a write outside a transaction (since closed)](bugs/lone-write-left-half-done.md)
 - [`save()` inside Django's `iterator()` is left half done (open)](bugs/save-inside-iterator.md)
 - [SQLAlchemy refused `BEGIN EXCLUSIVE` and `VACUUM`](bugs/sqlalchemy-refuses-begin.md)
-- [On a new machine a program took its database for new, and emptied it (partly open)](bugs/run-hides-existing-database.md)
-- [`run` gives each machine every tenant's file (open)](bugs/each-machine-gets-every-tenant.md)
+- [On a new machine a program took its database for new, and emptied it (since closed)](bugs/run-hides-existing-database.md)
+- [`run` gives each machine every tenant's file (since closed)](bugs/each-machine-gets-every-tenant.md)
 - [In an outage `run` did not count notes that were written by hand](bugs/handwritten-note-in-outage.md)
 - [After one boot in 1970, no drop ever ended (partly open)](bugs/reset-clock-keeps-drops-for-ever.md)
 - [After a reset, a holder's commit waited for its own lock](bugs/grant-on-replaced-link.md)
-- [A live holder lost its lock with its connection (partly open)](bugs/reset-connection-loses-lock.md)
+- [A live holder lost its lock with its connection (since closed)](bugs/reset-connection-loses-lock.md)
 - [In Python, work ran again though its thread had saved something, or would](bugs/restart-repeats-threads-commit.md)
 - [A server that had just started was not overruled when its date stepped (partly open)](bugs/restarted-server-not-overruled.md)
-- [A date that is a little ahead refuses the oldest part of the window (open)](bugs/fast-clock-refuses-window.md)
-- [With one of three dates behind, versions are refused seconds before the window ends (open)](bugs/slow-clock-refuses-window.md)
-- [After a restart with a date that is behind, a lone server refuses fresh versions (open)](bugs/restart-behind-refuses-window.md)
+- [A date that is a little ahead refuses the oldest part of the window (since closed)](bugs/fast-clock-refuses-window.md)
+- [With one of three dates behind, versions are refused seconds before the window ends (since closed)](bugs/slow-clock-refuses-window.md)
+- [After a restart with a date that is behind, a lone server refuses fresh versions (since closed)](bugs/restart-behind-refuses-window.md)
 - [A lone server that kept crashing never took a write](bugs/restarts-keep-writers-out.md)
 - [Pages that a file lost before a base were in no commit's list](bugs/restore-across-lost-interval-corrupts.md)
 - [`import --retire` left the old file usable, and trusted its folder](bugs/retire-loses-writes.md)
 - [A wrong pattern gave a retired file a new, empty database](bugs/retired-file-opens-empty-database.md)
 - [A file that was never imported opened as empty, with no warning](bugs/unimported-file-opens-empty-in-silence.md)
-- [A local file among databases could not be written (partly open)](bugs/local-file-among-databases-cannot-write.md)
+- [A local file among databases could not be written (since closed)](bugs/local-file-among-databases-cannot-write.md)
 - [A thread with a very small stack crashes as it opens a database (partly open)](bugs/small-stack-crashes.md)
 - [`@pagefold.retry` ran a function again after it had committed](bugs/retry-repeats-saved-transaction.md)
 - [A row that Django saved outside a transaction kept other requests from being served again](bugs/returning-keeps-other-requests-from-repeating.md)
@@ -319,13 +344,13 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A change that `ROLLBACK TO` had undone was committed](bugs/rolled-back-changes-commit.md)
 - [Statements with few rows and many pages took unbounded time and memory](bugs/rows-keep-every-page.md)
 - [`pagefold run` took minutes to start with hundreds of patterns](bugs/run-is-slow-with-many-patterns.md)
-- [A listed file's connection reports a name that can't be opened (open)](bugs/run-gives-unusable-filename.md)
+- [A listed file's connection reports a name that can't be opened (since closed)](bugs/run-gives-unusable-filename.md)
 - [`pagefold run` made an ignored SIGPIPE fatal](bugs/run-makes-sigpipe-fatal.md)
 - [What `pagefold run` needs and leaves got in the way](bugs/run-trips-over-its-own-signs.md)
 - [A write of what an old snapshot held succeeded, and was not saved](bugs/same-value-write-is-lost.md)
 - [A write beside slow changes of the schema waited many times its busy timeout (partly open)](bugs/schema-changes-outlast-busy-timeout.md)
 - [With a rack lost, the guard went up and stayed up](bugs/second-osd-restart-stops-cell.md)
-- [sqlite3_serialize gave zeros for a page (partly open)](bugs/serialize-leaves-out-pages.md)
+- [sqlite3_serialize gave zeros for a page (since closed)](bugs/serialize-leaves-out-pages.md)
 - [The server filled its own disk's reserve](bugs/server-eats-its-disk-reserve.md)
 - [Rows that share their overflow pages made `diff` take memory without bound](bugs/shared-overflow-swells-diff.md)
 - [Safeguards were off under a VFS shim, and in a build that locks exclusively](bugs/shim-disables-safeguards.md)
@@ -336,11 +361,11 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [A clock that had been behind made collection delete young versions](bugs/slow-clock-eats-the-window.md)
 - [One date could end a drop's window](bugs/slow-clock-makes-drop-final.md)
 - [A slow disk wedged a lone server that had many databases](bugs/slow-disk-wedges-lone-server.md)
-- [The last commits of a crashed server that owned few databases reached no pack for minutes (partly open)](bugs/small-dead-owner-goes-unnoticed.md)
+- [The last commits of a crashed server that owned few databases reached no pack for minutes (since closed)](bugs/small-dead-owner-goes-unnoticed.md)
 - [A conflict was an I/O error for a large blob behind a local file](bugs/spilling-blob-is-io-error.md)
 - [`pagefold sql` treated foreign keys otherwise than SQLite](bugs/sql-commits-broken-foreign-keys.md)
 - [`pagefold sql` reported a failure for a file that it had applied](bugs/sql-fails-though-applied.md)
-- [`pagefold sql` left indexes that were corrupt for the applications' SQLite (partly open)](bugs/sql-uses-another-sqlite.md)
+- [`pagefold sql` left indexes that were corrupt for the applications' SQLite (since closed)](bugs/sql-uses-another-sqlite.md)
 - [Under SQLAlchemy, `PRAGMA foreign_keys=OFF` was ignored](bugs/sqlalchemy-ignores-foreign-keys-off.md)
 - [Under SQLAlchemy, some queries took the lock, and some writers did not](bugs/sqlalchemy-locks-for-wrong-statements.md)
 - [A starved server was still given databases](bugs/starved-server-is-given-databases.md)
@@ -360,8 +385,8 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [What a trace callback did on its own connection went unseen](bugs/trace-callback-uses-connection.md)
 - [RETURNING under a trace callback held up every writer (partly open)](bugs/traced-returning-holds-up-writers.md)
 - [A Node transaction stalls while it awaits a job that is in `retry` (open)](bugs/transaction-waits-for-its-own-job.md)
-- [A transaction over a Pagefold database and a local file is saved by half (open)](bugs/two-files-commit-by-half.md)
-- [`ROLLBACK TO` after a lost commit over two files gives `SQLITE_DONE` (open)](bugs/rollback-to-gives-done.md)
+- [A transaction over a Pagefold database and a local file is saved by half (since closed)](bugs/two-files-commit-by-half.md)
+- [`ROLLBACK TO` after a lost commit over two files gives `SQLITE_DONE` (since closed)](bugs/rollback-to-gives-done.md)
 - [Two cells whose pack stores hang can have a healthy cell's commits refused (open)](bugs/two-hung-cells-refuse-a-third.md)
 - [The one writer was busy for the padding of its file (partly open)](bugs/one-writer-is-busy-for-padding.md)
 - [A forked child kept a dead holder's lock for 3 s](bugs/child-keeps-dead-holders-lock.md)
@@ -369,11 +394,11 @@ An entry is marked "open" if nothing of it has been fixed, and "partly open" if 
 - [TypeORM mixes up transactions that overlap (its own bug, partly worked round)](bugs/typeorm-mixes-up-transactions.md)
 - [A driver's ROLLBACK failed, and it never committed again (partly open)](bugs/typeorm-stops-committing.md)
 - [A conflict of a write that changed nothing gives `SQLITE_INTERRUPT`](bugs/unchanged-write-is-interrupted.md)
-- [A commit beside a second database is busy for an unrelated one (partly open)](bugs/unrelated-commit-makes-busy.md)
+- [A commit beside a second database is busy for an unrelated one (since closed)](bugs/unrelated-commit-makes-busy.md)
 - [Uploads and predicate locks passed the limits on size](bugs/upload-passes-size-limits.md)
 - [VACUUM failed after a recovery around a missing pack](bugs/vacuum-fails-after-salvage.md)
 - [A name that had vanished from one store and its copy was created anew](bugs/vanished-name-is-created-anew.md)
-- [A record that vanished from one store spread to a second, and the sound one was erased (partly open)](bugs/vanished-record-spreads.md)
+- [A record that vanished from one store spread to a second, and the sound one was erased (since closed)](bugs/vanished-record-spreads.md)
 - [Layers that overlapped, or a false count of free pages, passed `verify --all`](bugs/forged-manifest-passes-verify.md)
 - [`verify --all` failed on a busy database that was older than its window](bugs/verify-all-never-passes.md)
 - [`recover --verify` passed a database whose checkpoints were lost with its packs](bugs/verify-passes-lost-packs.md)

@@ -17,7 +17,7 @@ pub struct DatabaseSettings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Validation {
     // Saves the work on columns, for no clear gain: `hot` made 5,740 to 8,598 commits a second against 4,861
-    // to 8,362 (docs/benchmarks.md). Off because updates of one row then go one at a time. Turn it on to rule
+    // to 8,362 (journal/benchmark-runs.md). Off because updates of one row then go one at a time. Turn it on to rule
     // merges out. See journal/merges.md.
     /// Rows, wherever a transaction's statements are understood, and pages elsewhere.
     Rows,
@@ -46,7 +46,7 @@ pub enum Ids {
     /// They are unique, but may have gaps and commit out of order.
     Loose,
     // Gains the same for hidden rowids: `files` made 2,215 to 2,473 commits a second on 0f4ad6b, which had
-    // this, and 276 to 293 on 80a6aec, with exact ids (docs/benchmarks.md). Off because, as the default, it
+    // this, and 276 to 293 on 80a6aec, with exact ids (journal/benchmark-runs.md). Off because, as the default, it
     // hid about a third of the rows from a reader of `rowid > ?`. Turn it on where such inserts queue and
     // nothing polls by rowid. See journal/loose-rowids.md and
     // journal/bugs/default-ids-hide-rows-from-poller.md.

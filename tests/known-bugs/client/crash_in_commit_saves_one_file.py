@@ -1,19 +1,25 @@
 #!/usr/bin/python3
-"""A transaction that writes a Pagefold database and a local file is saved in the first alone, if its process dies while the cluster commits.
+"""A transaction that writes a Pagefold database and a local file is saved in the first alone, if its process dies while the
+cluster commits.
 
-The process and the server run in turns, until the server has the commit. The process is then killed, and in the control it goes on.
-Cause: the local file commits when its super-journal is deleted, and ours when the cluster has it. One must come first.
-"""
-from lib import *
+The process and the server run in turns, until the server has the commit. The process is then killed, and in the control it
+goes on. Cause: the local file commits when its super-journal is deleted, and ours when the cluster has it. One must come
+first."""
+
+import os
+import signal
+import time
+
+from lib import TMP, connect, elsewhere, local, need, python, serve, verdict
 
 server = serve()
 os.chdir(TMP)
-PROGRAM = '''
+PROGRAM = """
 db = connect(sys.argv[1])
 db.executescript("ATTACH './%s.db' AS aux; CREATE TABLE orders(n); CREATE TABLE aux.outbox(n)" % sys.argv[1])
 db.executescript('BEGIN; INSERT INTO orders VALUES (1); INSERT INTO outbox VALUES (1)')
 print(flush=True), input(), db.execute('COMMIT')
-'''
+"""
 
 
 def is_half_saved(name, is_killed):
@@ -22,12 +28,12 @@ def is_half_saved(name, is_killed):
     print(file=app.stdin, flush=True)
     for _ in range(10):
         time.sleep(0.2), app.send_signal(signal.SIGSTOP), server.send_signal(signal.SIGCONT), time.sleep(0.2)
-        if connect(name).execute('SELECT * FROM orders').fetchall():
+        if connect(name).execute("SELECT * FROM orders").fetchall():
             break
         server.send_signal(signal.SIGSTOP), app.send_signal(signal.SIGCONT)
     server.send_signal(signal.SIGCONT), app.send_signal(signal.SIGKILL if is_killed else signal.SIGCONT), app.wait(60)
-    return elsewhere(name, 'SELECT * FROM orders') != local(name, wal=False).execute('SELECT * FROM outbox').fetchall()
+    return elsewhere(name, "SELECT * FROM orders") != local(name, wal=False).execute("SELECT * FROM outbox").fetchall()
 
 
-need(not is_half_saved('control', False), 'the control failed')
-verdict(is_half_saved('killed', True), 'one file is saved without the other')
+need(not is_half_saved("control", False), "the control failed")
+verdict(is_half_saved("killed", True), "one file is saved without the other")
