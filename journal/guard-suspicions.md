@@ -23,7 +23,7 @@ taken out, it fails at once with "osd1 relies on a guard that can still be taken
 
 **An independent check** agreed that the old test was wrong: a guard must go on once no session is left, and the test failed it for that. But the new one was less strict. It passed if Ceph ended the session,
 without ever seeing the guard wait, which the old one required. It now passes only on a round in which both OSDs have waited. A round that loses its session is checked as before, and is then
-set up again, three times at most. A failed assertion is never tried again.
+set up again, three times at most. A failed assertion is never tried again. With the guard's look at the sessions taken out, it still fails with "osd1 relies on a guard that can still be taken down".
 
 ## Permits, with a monitor absent: fixed in part
 
