@@ -149,8 +149,8 @@ impl Pagefold {
     /// The packs in a single server's pack store, finished or not.
     pub fn packs(&self) -> Vec<PathBuf> {
         let mut files = files_in(&self.data().join("packs"));
-        let others =
-            ["actions", "checkpoints", "marks", "watermarks"].map(|it| self.data().join("packs").join(it));
+        let others = ["actions", "checkpoints", "marks", "servers", "watermarks"]
+            .map(|it| self.data().join("packs").join(it));
         files.retain(|file| !others.iter().any(|folder| file.starts_with(folder)));
         files
     }
