@@ -128,6 +128,8 @@ fn a_late_drop_does_not_undo_an_undrop() {
     let late = ask_twice(&pagefold, &["drop", "shop"], true);
     pagefold.command(&["undrop", "shop"]);
     late();
+    // The name alone would not show it, since a later step frees that.
+    assert!(names(&pagefold, &["--dropped"]).is_empty());
     assert_eq!(names(&pagefold, &[]), ["shop"]);
 }
 
