@@ -145,7 +145,10 @@ impl Seeder {
         let read = async {
             let (before, _) = self.read_count().await?;
             if let Err(why) = self.seed_from_own_store().await {
-                sleep_until(give_up).await;
+                // A lone server has no witness to wait for.
+                if !self.groups.first().records.is_exclusive() {
+                    sleep_until(give_up).await;
+                }
                 return Err(Refusal::Later(format!(
                     "no database can be created until all of the pack store has been read once since the commit \
                      store started, in case that has the name: {why}"
