@@ -40,11 +40,15 @@ impl History {
         }
         let last_sound = self.versions.last_commit(|_, at| at <= now).await?.unwrap_or_default();
         let first_made = self.first_dated_ahead().filter(|_| last_sound.version >= self.inherited);
-        // Commits that are dragged along lie a microsecond apart, so the margin spares a write for each.
-        let misdated = Misdated {
-            after: last_sound.time.max(first_made.unwrap_or_default().min(now)),
-            until: after(head, SKEW),
+        // A date that is back where it was before its jumps has been wrong ever since the first. The commits that it
+        // dated are then not sound, even if their dates have come.
+        let is_back = date <= after(self.archive.trusted_clock().date_before_jumps(), SMALL_STEP);
+        let start = match first_made {
+            Some(first_made) if is_back => first_made.min(now),
+            _ => last_sound.time.max(first_made.unwrap_or_default().min(now)),
         };
+        // Commits that are dragged along lie a microsecond apart, so the margin spares a write for each.
+        let misdated = Misdated { after: start, until: after(head, SKEW) };
         self.publish(|manifest| misdated.add_to(&mut manifest.extras.misdated)).await
     }
 

@@ -95,7 +95,7 @@ pub(crate) struct Timeline {
     dated: Count,
     /// The time up to which a backup answers, if that was not closed and no commit has followed.
     lent: Option<Timestamp>,
-    /// The earliest that this owner may have made the first commit which it dated well after that.
+    /// If this owner's last commits are all dated well ahead: the earliest that it may have made the first of them.
     first_dated_ahead: Option<Timestamp>,
 }
 
@@ -153,9 +153,8 @@ impl History {
             timeline.backdated_at = clock.steady();
         }
         let earliest = trusted_clock.date_before_jumps();
-        if timeline.spent > after(earliest, SMALL_STEP) {
-            timeline.first_dated_ahead.get_or_insert(earliest);
-        }
+        let is_ahead = timeline.spent > after(earliest, SMALL_STEP);
+        timeline.first_dated_ahead = is_ahead.then(|| timeline.first_dated_ahead.unwrap_or(earliest));
         timeline.spent
     }
 

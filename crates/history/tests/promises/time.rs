@@ -568,3 +568,30 @@ async fn what_a_slow_clock_dates_has_its_whole_window_though_the_others_word_is_
         }
     }
 }
+
+#[tokio::test]
+async fn all_the_times_at_which_the_date_was_ahead_are_refused_though_some_of_those_dates_have_come() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    let mut sound = Vec::new();
+    for _ in 0..2 {
+        world.clock.pass(3 * HOUR);
+        let commit = db.edit([1]).await;
+        sound.push((Timestamp(commit.time.0 + 1), commit));
+        world.clock.jump(HOUR_IN_MICROS);
+        let mut doubtful = Vec::new();
+        for _ in 0..4 {
+            world.clock.pass(HOUR);
+            db.edit([1]).await;
+            doubtful.push(Timestamp(world.clock.wall().0 - HOUR_IN_MICROS as u64 / 2));
+        }
+        world.clock.jump(-HOUR_IN_MICROS);
+        for time in doubtful {
+            assert!(is_unknown(db.history.version_at(time).await));
+        }
+    }
+    for (time, commit) in sound {
+        assert_eq!(db.history.version_at(time).await.unwrap(), commit);
+    }
+}
