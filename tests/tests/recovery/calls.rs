@@ -1,7 +1,7 @@
 //! An old cluster that is alive, and can't see the fences in the pack store.
 
 use pagefold_tests::Sql;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::*;
 
@@ -83,4 +83,35 @@ fn a_recovery_in_a_copy_of_the_pack_store_stops_the_original_for_no_longer_than_
     eventually("the store was back", || fs::rename(old.path("moved"), packs_of(&old)).is_ok());
     eventually("it took commits again", || try_shell(&old, "shop", INSERT).is_ok());
     assert_eq!(old.open("shop").number("SELECT count(*) FROM t"), 3);
+}
+
+#[test]
+fn a_group_that_is_down_does_not_keep_the_call_from_the_old_clusters_other_groups() {
+    let folder = tempfile::tempdir().unwrap();
+    let [packs, moved] = ["packs", "moved"].map(|name| folder.path().join(name));
+    fs::create_dir(&packs).unwrap();
+    let old = Pagefold::cluster(&["--servers", "1", "--groups", "2", "--packs", text(&packs)]);
+    let [_, db] = [0, 1].map(|group| {
+        let is_in_group = |name: &String| {
+            old.open(name).run("CREATE TABLE t AS SELECT 1");
+            old.command(&["gc", name]);
+            json(&old, &["info", name])["group"] == group
+        };
+        old.open(&(0..).map(|number| format!("shop{group}{number}")).find(is_in_group).unwrap())
+    });
+    eventually("it left its contact", || !files(&packs.join("servers")).is_empty());
+    let members: Vec<_> = old.nodes().into_iter().filter(|node| node["role"] == "etcd").collect();
+    let signal_first_group = |signal| {
+        old.signal(signal);
+        for member in &members[..3] {
+            kill_process(Pid::from_raw(member["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+        }
+    };
+    cut_off(&packs, &moved);
+    signal_first_group(Signal::STOP);
+    let before = db.execute_batch(INSERT);
+    let (is_done, printed) = attempt(&serve_on(&moved), &["recover", "--yes"]);
+    let after = db.execute_batch(INSERT);
+    signal_first_group(Signal::CONT);
+    assert!(before.is_ok() && is_done && after.is_err(), "{before:?} {after:?} {printed}");
 }

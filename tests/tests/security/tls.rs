@@ -208,3 +208,25 @@ list(ThreadPoolExecutor(8).map(read, range(8)))";
     }
     assert!(python.wait().unwrap().success() && is_alone);
 }
+
+#[test]
+fn a_recovery_stops_an_old_server_that_wants_tls_and_is_cut_off_from_the_pack_store() {
+    let keys = Keys::new();
+    let old = serve(&keys, "127.0.0.1");
+    let ask = |arguments: &str| client(&old, &keys, "server.pem", arguments);
+    fs::write(old.path("insert.sql"), "INSERT INTO t VALUES (2)").unwrap();
+    let insert = || ask("sql shop insert.sql").output().unwrap();
+    output(ask("run --files app.db=shop -- sqlite3 app.db").arg("CREATE TABLE t AS SELECT 1"));
+    output(&mut ask("gc shop"));
+    let (packs, moved) = (old.data().join("packs"), old.path("moved"));
+    eventually(|| packs.join("servers").exists());
+    fs::rename(&packs, &moved).unwrap();
+    eventually(|| {
+        fs::remove_dir_all(&packs).ok();
+        fs::write(&packs, "").is_ok()
+    });
+    assert!(insert().status.success());
+    Pagefold::serve_with(&["--packs", moved.to_str().unwrap()]).command(&["recover"]);
+    let refused = insert();
+    assert!(String::from_utf8_lossy(&refused.stdout).contains("recovered elsewhere"), "{refused:?}");
+}

@@ -12,6 +12,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, Locator};
 use pagefold_protocol::Refusal;
@@ -115,15 +116,27 @@ impl Contact {
     }
 }
 
-/// Calls one cluster's servers until one has taken all `ids`. If none does, returns those that may be running.
-async fn call_cluster<'a>(contacts: &[&'a Contact], ids: &[DatabaseId]) -> Vec<&'a Contact> {
+/// Names any number of databases to a server, until a call fails.
+async fn tell(contact: &Contact, ids: &[DatabaseId]) -> Outcome {
+    for ids in ids.chunks(IDS_IN_A_CALL) {
+        match contact.call(ids, TO_ANSWER).await {
+            Outcome::Done => {}
+            failed => return failed,
+        }
+    }
+    Outcome::Done
+}
+
+/// Calls one cluster's servers until one has taken all the ids. If none does, returns those that may be running.
+///
+/// Each group's ids go in calls of their own, so that a group which is down there keeps no other from being told.
+async fn call_cluster<'a>(contacts: &[&'a Contact], groups: &[Vec<DatabaseId>]) -> Vec<&'a Contact> {
     let probes: Vec<_> = contacts.iter().map(|contact| contact.probe().boxed()).collect();
     let (mut probes, mut unknown) = (stream::iter(probes).buffer_unordered(AT_ONCE), Vec::new());
     while let Some((contact, mut outcome)) = probes.next().await {
-        for ids in ids.chunks(IDS_IN_A_CALL) {
-            if outcome == Outcome::Done {
-                outcome = contact.call(ids, TO_ANSWER).await;
-            }
+        if outcome == Outcome::Done {
+            let outcomes = join_all(groups.iter().map(|ids| tell(contact, ids))).await;
+            outcome = outcomes.into_iter().find(|it| *it != Outcome::Done).unwrap_or(Outcome::Done);
         }
         match outcome {
             Outcome::Done => return Vec::new(),
@@ -205,7 +218,10 @@ impl Node {
     pub(super) async fn call_others(&self, ids: &[DatabaseId]) -> Result<Vec<String>, Refusal> {
         let (others, mut clusters) = (self.other_contacts().await?, BTreeMap::<_, Vec<_>>::new());
         others.iter().for_each(|(_, contact)| clusters.entry(contact.secret).or_default().push(contact));
-        let unknown = futures::future::join_all(clusters.values().map(|it| call_cluster(it, ids))).await;
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        ids.iter().for_each(|id| groups.entry(self.groups.number_of(*id)).or_default().push(*id));
+        let groups: Vec<_> = groups.into_values().collect();
+        let unknown = join_all(clusters.values().map(|it| call_cluster(it, &groups))).await;
         Ok(unknown.concat().into_iter().map(|it| format!("{} on {}", it.address, it.host)).collect())
     }
 
