@@ -282,8 +282,9 @@ fn a_repair_names_a_database_whose_packs_and_checkpoints_neither_store_has() {
             fs::rename(&old, &packs).unwrap();
         }
         pagefold.start();
-        let complaint =
-            complaint(&pagefold, &["recover", "--from", "backup", "--verify", "--new-pack-store"]);
+        // A store that has only gone back still has its mark.
+        let word: &[_] = if has_gone_back { &[] } else { &["--new-pack-store"] };
+        let complaint = complaint(&pagefold, &[&["recover", "--from", "backup", "--verify"], word].concat());
         assert!(
             complaint.contains("late is not repaired") && !complaint.contains("shop is not"),
             "{complaint}"

@@ -2,6 +2,7 @@
 
 use pagefold_store::{CommitStore, Embedded, Etcd, Op, Write};
 use pagefold_tests::Sql;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::*;
 
@@ -78,6 +79,15 @@ fn a_bare_mount_point_does_not_get_the_first_mark_of_a_cluster_that_has_packs() 
 
 #[test]
 fn a_group_without_packs_does_not_mark_a_bare_mount_point() {
+    upgrade_on_a_bare_mount_point(false);
+}
+
+#[test]
+fn nor_does_it_while_the_group_with_packs_is_down() {
+    upgrade_on_a_bare_mount_point(true);
+}
+
+fn upgrade_on_a_bare_mount_point(is_other_down: bool) {
     let folder = tempfile::tempdir().unwrap();
     let (packs, real) = (folder.path().join("packs"), folder.path().join("real"));
     fs::create_dir(&packs).unwrap();
@@ -96,6 +106,20 @@ fn a_group_without_packs_does_not_mark_a_bare_mount_point() {
         let url = format!("http://{}", members[3 * group]["address"].as_str().unwrap());
         let forget = async || Etcd::new(&url).unwrap().write(forget_mark()).await;
         eventually("the group forgot its mark", || runtime.block_on(forget()).is_ok());
+        if is_other_down && group == used {
+            // Or the supervisor would start them again.
+            pagefold.signal(Signal::STOP);
+            for member in &members[3 * used..][..3] {
+                let pid = Pid::from_raw(member["pid"].as_i64().unwrap() as i32).unwrap();
+                kill_process(pid, Signal::KILL).unwrap();
+            }
+        }
+    }
+    if is_other_down {
+        // The server looks for its marks every 3 s, and must give up on the other group twice.
+        sleep(Duration::from_secs(25));
+        pagefold.signal(Signal::CONT);
+        assert_eq!(files(&packs), Vec::<PathBuf>::new());
     }
     pagefold.stop();
     pagefold.start();
