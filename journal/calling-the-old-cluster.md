@@ -23,3 +23,11 @@ One of them must then wait for ever, or a person must decide. That is `--yes`.
 
 **Cost.** One object for each server, and a read of it and of the secret each minute. One scan of an empty range for each lease every 3 s, and one in each takeover, beside a read that was there already.
 A script that recovers in place after machines have died now needs `--yes`.
+
+## An independent check
+
+- **A group that was down kept the call from the others.** The old server went through the groups in order, and waited for the first. After `recover --yes`, a database in the second still took commits. Each group's ids now go in calls of their own, side by side.
+- A server with TLS and tokens takes a call as it should, and now has a test.
+- A server that is down during the recovery, and starts on a bare mount point, sees no fence. In two attempts, with warm caches too, it committed nothing all the same, since it had to read a pack. A database that has no pack yet was not tried.
+- A recovery in an old copy of a commit store calls nobody for the databases that the copy has, since it takes them for its own. An original that was cut off from the pack store went on committing.
+  Calling the servers that have the same secret and do not report here did not help by itself. So such a copy must be stopped before it uses the pack store.

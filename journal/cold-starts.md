@@ -41,3 +41,11 @@ The other steps are guarded already, or do what a second run does.
 
 Two recoveries of one backup under a date that is behind are still kept apart [by a random leap](bugs/second-recovery-reuses-versions.md). They share no store that either may write, and have the same checkpoint and perhaps
 the same date, so chance is all that can differ between them. Refusing such a date would stop a recovery of every backup that a fast clock has dated.
+
+## An independent check
+
+- A lone server waited 5 s for a witness before it gave its pack store's error, so a client with a short timeout never heard that. It has no witness to wait for, and now answers at once.
+- The two tests of missing mounts assert all that they did, and the two tests of creation in an outage assert more than the one that they replace.
+  The test of a repair gave `--new-pack-store` in both of its cases. A store that has only gone back needs none, and is tested without it again.
+- That a group waits for one that is down before it marks a store now has a test, which 23cab19 fails.
+- From reading alone: the count does not say which history it belongs to. If a group is swapped within 15 s, under running servers, for a copy with a higher count, witnesses do not notice.

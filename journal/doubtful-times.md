@@ -27,6 +27,10 @@ A rule with no stored note was the first idea: refuse while a commit is dated in
 **Not cured:** `copy_answers_by_wrong_date`. A backup of a lone server that restarted with its date a year ahead, made by a machine with that date too, has the very bytes of
 a backup after a year's downtime. A copy that refused the times in one would refuse them in the other, which is every backup of an idle database after a night's shutdown.
 
+**An independent check found a wrong answer that was left.** A date was an hour ahead for four hours. When it was put right, the dates of the first three hours' commits had come, so those
+passed for sound, and `at=` gave a state that was an hour old. If the date is back where it was before its jumps, the interval now starts where the owner saw the first of them.
+An owner that did not see the jump, as after a restart, has only the dates to go by, and still answers by those.
+
 ## The false refusals
 
 The plan was to refuse a time as expired only by collection's clock. That was not built. On one machine that clock loses every downtime, and up to 10 s at each restart of a
@@ -41,4 +45,4 @@ Instead a server keeps one more fact: its date at its start, counted on by the s
 `slow_clock_refuses_window` refused a version after 35.2 to 38.5 s of a window of 40, and now does after 40.0. A server that *starts* with a date that is ahead still refuses up to
 five minutes of the oldest part until two other machines overrule it or it is put right, since that looks just like downtime. Nothing is deleted.
 
-The tests are the last six in `crates/history/tests/promises/time.rs`.
+The tests are the last seven in `crates/history/tests/promises/time.rs`.

@@ -31,3 +31,5 @@ What that costs a real etcd in a large cluster was not measured.
 And an idle owner that can't fold lets its lease lapse, which would have cost it the database in the middle of an outage. It now renews while it is behind.
 
 **Result.** The guest's 10 rows of 10 come back, and the healthy cell's commits are packed after 40 s, where the test's limit was 80 s.
+
+An independent reading of the shares, the ages of entries and the retries found no fault. It ran no experiment of its own.
