@@ -211,7 +211,7 @@ def a_failed_flush_never_lets_the_commit_succeed():
     """A cursor on a table keeps the snapshot through SQLite's rollback, which the trials' cursor doesn't."""
     template = SCENARIOS["flushes"]().template
     queries, followers = (ALL_ORDERS, "VALUES (1), (2), (3)"), (None, HALVES, FIRST_HALF)
-    for kind, query, following in itertools.product((Kind.PLAIN, Kind.TRACED), queries, followers):
+    for kind, query, following in itertools.product((Kind.PLAIN, Kind.LOGGED, Kind.TRACED), queries, followers):
         for k in every_k():
             with clients(template, kind) as (db, other), closing(db.execute(query)):
                 assert failure_of(db, "BEGIN", FIRST_HALF) == 0
@@ -517,6 +517,8 @@ def a_failed_write_leaves_no_stale_answer_if_the_application_has_taken_the_trace
 
     for ways in itertools.product(([], ["BEGIN"]), (NOTHING, "VALUES (1), (2), (3)"), (False, True)):
         check_nothing_is_left(lambda *it: fail(*it, *ways), Kind.TRACED, [COUNT], may_be_busy=True)
+    # With no cursor, not even one attempt is lost.
+    check_nothing_is_left(lambda db, _: break_zone(db), Kind.TRACED, [COUNT])
     with clients(scenarios.in_memory(LEFTOVERS), Kind.TRACED) as (db, _):
         break_zone(db)
         assert failure_of(db, "BEGIN IMMEDIATE") == 0
