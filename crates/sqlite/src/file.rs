@@ -214,7 +214,12 @@ fn look_for_blank(cell: &Mutex<Database>, host: &Host, commit: Statement<'_>) ->
         && host.others().any(|other| other.is_pagefold() && other.is_writing())
         && ["schema_version", "user_version", "application_id"]
             .iter()
-            .all(|it| host.pragma_number(it) == Some(0));
+            .all(|it| host.pragma_number(it) == Some(0))
+        // That one is above zero once it has been set. A build may leave it out.
+        && host.pragma_number("default_cache_size").is_none_or(|size| size <= 0)
+        // The schema's version can be set back, and a write to its table leaves that as it was.
+        && host.run(|schema| format!("SELECT 1 FROM {schema}.sqlite_master")) == ffi::DONE
+        && host.pragma_number("page_count") == Some(1);
     cell.try_lock().ok()?.blank_at = is_blank.then(|| commit.id());
     Some(())
 }

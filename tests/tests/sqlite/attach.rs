@@ -157,9 +157,16 @@ fn a_database_that_is_still_empty_is_no_second_one_written() {
             pagefold.uri(names[1]),
             pagefold.uri("new")
         ));
-        for change in
-            ["CREATE TABLE new.u(n)", "PRAGMA new.user_version = 1", "PRAGMA new.application_id = 1"]
-        {
+        for change in [
+            "CREATE TABLE new.u(n)",
+            "PRAGMA new.user_version = 1",
+            "PRAGMA new.application_id = 1",
+            "PRAGMA new.default_cache_size = 77",
+            "CREATE TABLE new.u(n); PRAGMA new.schema_version = 0",
+            "CREATE TABLE new.u(n); DROP TABLE u; PRAGMA new.schema_version = 0",
+            "PRAGMA writable_schema = ON;
+             INSERT INTO new.sqlite_master VALUES ('view', 'v', 'v', 0, 'CREATE VIEW v AS SELECT 1')",
+        ] {
             db.run(&format!("BEGIN IMMEDIATE; INSERT INTO t VALUES (1); SAVEPOINT s; RELEASE s; {change}"));
             assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_ERROR, "{change}");
         }
