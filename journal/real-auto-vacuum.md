@@ -32,3 +32,9 @@ We don't vacuum it unasked, because that gives new rowids to some tables. Answer
 
 Writers of such a database commit one at a time. A commit that shortens the file is staged, like any that drops pages: 200 deletes of a row of 9 KB took 7.7 ms and 7.6 round trips each, against 1.2 ms and 2 without the mode
 (one run, a debug build, `pagefold serve` on a busy machine). Sending small ones whole is left to the work on speed.
+
+## An independent check
+
+It found no fault. About 2,000 random statements on SQLite 3.40 and 3.55 gave the rows, errors and counts of a local file. They had savepoints, `DROP TABLE`, `incremental_vacuum`, `VACUUM`, new page sizes, a cache of two pages
+and a killed server, and were followed by `diff`, `fork`, `restore` and `verify`. Then the mode was changed 22 times by `VACUUM` beside six writing processes, two of them with the extension of 23cab19, and the server was killed three times.
+All 1,750 acknowledged commits were there, none that had failed was, and every integrity check passed.

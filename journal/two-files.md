@@ -14,6 +14,15 @@ so that the error can still be a busy one. A build with `SQLITE_DEBUG` asserts t
 The lock also ended two false errors: a commit that was busy for another's unrelated growth of the file, and `SQLITE_DONE` from `ROLLBACK TO` after such a conflict. The rivals in their scripts now wait for the lock.
 It deleted the guessing of when to take the lock early. Its cost is that such connections commit one at a time, unless they attach with `mode=ro`.
 
+## With no super-journal
+
+SQLite makes one only if two files have a journal on disk and are synced. So `synchronous=OFF` or `journal_mode=MEMORY` on Pagefold's file, which otherwise change nothing, brought the half-saved transaction back.
+An independent check found that by filling the disk under 12 settings and 6 kinds of transaction, with and without a cursor. Two local files with those settings saved nothing.
+
+SQLite then still writes every file before any second phase, and the main database's comes first. So the commit waits for that. A failure there is always an I/O error, since our journal is gone by then
+and nothing else makes SQLite drop its cache. An attached database doesn't wait, because the main one would have committed before it.
+The first version asked again at the second phase whether another Pagefold database was written, and took its own closed journal for a yes. Random transactions showed that.
+
 ## What no order can cure
 
 The local file has committed once a file on this machine is gone, and any SQLite that opens it next goes by that alone. Ours has committed once a majority has it. A process that dies between the two leaves one saved
@@ -38,3 +47,8 @@ In plain mode, a callback that is set just before that `COMMIT` still lets it su
 
 `BEGIN IMMEDIATE` makes page 1 in each empty database, which counted as a second one written. During the commit, what another file has in SQLite's cache can't be asked about, since a query would commit in turn.
 So an empty database is asked as `COMMIT` starts whether it still has no schema, `user_version` or `application_id`. If so its page is dropped.
+
+Those three numbers were not enough. A table made before `PRAGMA schema_version = 0`, a row put into `sqlite_master`, and `default_cache_size` were each dropped while `COMMIT` succeeded.
+Beside an open cursor the first also damaged the file. Now the schema's table must be empty, the file must have one page, and the cache's size must be unset.
+
+A `COMMIT` that goes unheard can't ask, and so is refused as one that writes two databases. Nothing is saved. The lowered lock showed no fault in some 55,000 random statements on two files, held against two local ones.

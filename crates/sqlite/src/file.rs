@@ -435,7 +435,7 @@ unsafe extern "C" fn file_control(file: *mut ffi::File, operation: c_int, argume
             return code;
         }
         if operation == ffi::FCNTL_SYNC {
-            let waits = || optional(argument.cast()).is_some_and(|name| super_journal::wait_for(name, file));
+            let waits = optional(argument.cast()).map(|name| || super_journal::wait_for(name, file));
             return match enter::<Database>(file, on_panic, |database| database.sync(waits)) {
                 ffi::BUSY => enter(file, on_panic, Database::after_busy_commit),
                 code => code,

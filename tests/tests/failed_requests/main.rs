@@ -210,6 +210,7 @@ cases! {
     a_local_file_recovers_from_a_crash_in_its_commit_wherever_it_is_opened_next,
     a_local_file_that_cannot_be_written_fails_the_whole_commit,
     a_commit_that_fails_after_a_local_file_was_written_saves_neither,
+    a_commit_with_no_super_journal_is_not_saved_by_half,
     a_holder_that_has_lost_its_lock_is_told_by_a_commit_that_goes_unheard_beside_another_file,
     a_lost_commit_is_undone_in_the_attached_files_that_it_has_written,
     a_failed_write_inside_a_function_leaves_no_snapshot,
@@ -223,6 +224,7 @@ fn a_commit_of_two_files_that_fails_does_not_abort_a_sqlite_with_assertions() {
         case,
         "a_commit_of_two_files_is_busy_though_pages_were_written_before_the_second_joined",
         "a_lost_commit_behind_a_database_in_memory_can_be_repeated",
+        "a_commit_with_no_super_journal_is_not_saved_by_half",
     ] {
         run_on([Some(&library)], "refusals.py", case);
     }

@@ -1071,6 +1071,37 @@ def a_commit_that_fails_after_a_local_file_was_written_saves_neither():
             assert [it for it in os.listdir() if "-mj" in it] == []
 
 
+def a_commit_with_no_super_journal_is_not_saved_by_half():
+    """These settings of Pagefold's file alone keep SQLite from making one."""
+    settings = "synchronous = OFF", "journal_mode = MEMORY", "journal_mode = OFF"
+    works, faults = (("BEGIN", "COMMIT"), ("SAVEPOINT s", "RELEASE s")), (None, lambda: cases.DENIED, Fault.CONFLICT)
+    for setting, (begin, commit), fault, query in itertools.product(settings, works, faults, (cases.NOTHING, OPEN_QUERY)):
+        name, usual = new_database(LOG), resource.getrlimit(resource.RLIMIT_FSIZE)
+        with closing(local(name)), closing(connect(name, cases.VICTIM)) as db, closing(connect(name, "other")) as other:
+            work = begin, ADD, "INSERT INTO outbox VALUES (zeroblob(200000))", commit
+            assert failure_of(db, f"ATTACH './{name}.db' AS aux", f"PRAGMA main.{setting}", *work, *work[:-1]) == 0
+            with closing(db.execute(query)):
+                cases.proxy.arm(fault, 0) if fault else resource.setrlimit(resource.RLIMIT_FSIZE, (300000, usual[1]))
+                code = failure_of(db, commit)
+                cases.proxy.disarm(), resource.setrlimit(resource.RLIMIT_FSIZE, usual)
+                case = setting, begin, fault, query, code
+                assert code and (code & 0xFF != SQLITE_BUSY or db.in_transaction), case
+                # With two local files too, a second `RELEASE` succeeds after the disk has failed the first.
+                assert failure_of(db, commit) or (fault, commit) == (None, "RELEASE s"), case
+                db.rollback()
+                assert failure_of(db, OPEN_QUERY) or added(db) == 1, case
+            assert saved_in_both(name) == (1, 1), case
+            # The next version has the change counter that the lost one would have had.
+            assert failure_of(other, FIRST_HALF) == 0 and cases.succeeds_soon(db, HALVES), case
+            assert (added(db), db.execute(HALVES).fetchall()) == (1, [(1, 0)]), case
+            assert failure_of(db, *work) == 0 and saved_in_both(name) == (2, 2), case
+            if setting != "journal_mode = OFF":
+                # One that is only opened for writing is no second database.
+                idle = f"ATTACH '{uri(new_database(LOG))}' AS idle", "PRAGMA idle.synchronous = OFF"
+                assert failure_of(db, *idle, "BEGIN IMMEDIATE", *work[1:-1], "COMMIT") == 0, case
+                assert saved_in_both(name) == (3, 3), case
+
+
 def a_holder_that_has_lost_its_lock_is_told_by_a_commit_that_goes_unheard_beside_another_file():
     name = new_database(LOG)
     program = f"""if True:

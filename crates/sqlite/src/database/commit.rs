@@ -97,9 +97,12 @@ impl Database {
         Err(self.note_unsaved(failure))
     }
 
-    /// SQLite has written all that it has, for a commit or for a rollback. `waits` puts the commit off until the other files
-    /// have been written, if it can.
-    pub fn sync(&mut self, waits: impl FnOnce() -> bool) -> Result<(), Failure> {
+    /// SQLite has written all that it has, for a commit or for a rollback. If there is a super-journal, `waits` puts the
+    /// commit off until its deletion, if it can.
+    ///
+    /// SQLite makes none if this file has `synchronous=OFF`, or no journal of its own. It then writes all files, and goes
+    /// through their second phases in order. So the main database can wait for its own, which is the first.
+    pub fn sync(&mut self, waits: Option<impl FnOnce() -> bool>) -> Result<(), Failure> {
         let Some(header) = self.machine.sync()? else { return Ok(()) };
         if self.is_blank() {
             self.connection.rollback();
@@ -113,9 +116,12 @@ impl Database {
             && self.machine.check().is_ok()
             && !self.another_is_written()
             && self.connection.check_lock().is_ok()
-            && waits()
         {
-            return Ok(());
+            let is_main = |host: Host| host.schemas().next().is_some_and(|main| main.is_this_file());
+            self.waits_for_second_phase = waits.is_none() && self.host.is_some_and(is_main);
+            if waits.map_or(self.waits_for_second_phase, |waits| waits()) {
+                return Ok(());
+            }
         }
         let behind = self.host.filter(|host| self.is_behind_changes(host));
         if behind.is_some() {
@@ -145,8 +151,11 @@ impl Database {
         self.commit(header).map_err(|failure| {
             let failure = match failure.code {
                 ffi::BUSY if is_half_saved => self.machine.end_at_commit(&host, ffi::IOERR_WRITE, HALF_SAVED),
-                // With `SQLITE_DEBUG`, SQLite asserts that a deletion fails in no other way.
-                code if code & 0xff != ffi::IOERR && host.forbids_busy_sync() => {
+                // With `SQLITE_DEBUG`, SQLite asserts that a deletion fails in no other way. At the second phase it has no
+                // journal left, and only an I/O error makes it drop the pages that were not saved.
+                code if code & 0xff != ffi::IOERR
+                    && (host.forbids_busy_sync() || self.waits_for_second_phase) =>
+                {
                     self.machine.end_at_commit(&host, ffi::IOERR_WRITE, NOT_KEPT_OPEN)
                 }
                 ffi::BUSY => {
@@ -176,6 +185,9 @@ impl Database {
 
     /// SQLite is about to tell the application that it has committed.
     pub fn confirm(&mut self) -> Result<(), Failure> {
+        if self.waits_for_second_phase {
+            self.commit_last()?;
+        }
         // Another database may have been saved by now, and then it is too late to say that nothing was.
         let is_alone = self.host.is_none_or(|host| host.is_alone());
         let mut needs_pages = false;
@@ -253,7 +265,8 @@ impl Database {
         if self.host.as_ref().is_some_and(may_have_missed_wal) {
             return Err(Failure::new(ffi::ERROR, NO_JOURNAL));
         }
-        if self.another_is_written() {
+        // One that has waited for the second phase was checked at its sync, while it still had its journal.
+        if !self.waits_for_second_phase && self.another_is_written() {
             return Err(Failure::new(ffi::ERROR, TWO_DATABASES));
         }
         // SQLite shortens a file only after its commit point.

@@ -328,7 +328,7 @@ impl Database {
             self.leftover.note_write_end(&host, self.machine.stepping());
         }
         (self.unanswered, self.is_joined, self.image) = (None, false, None);
-        self.first_refused = None;
+        (self.first_refused, self.waits_for_second_phase) = (None, false);
         self.needs_every_read |= self.machine.note_unlock(level, is_mixed) && !self.hears_every_read;
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();

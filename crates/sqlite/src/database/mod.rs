@@ -56,6 +56,8 @@ pub struct Database {
     mailbox: Mailbox,
     /// The `COMMIT` that has begun with this database still empty, beside another of Pagefold's.
     pub blank_at: Option<usize>,
+    /// Whether SQLite has synced this write, and its commit has been put off until the second phase.
+    waits_for_second_phase: bool,
     /// Whether the last commit's transaction had a new trace callback.
     was_relayed_late: bool,
     /// Whether a second statement has started since the snapshot was taken.
@@ -112,6 +114,7 @@ impl Database {
             hearing: Hearing::default(),
             mailbox: Mailbox::default(),
             blank_at: None,
+            waits_for_second_phase: false,
             was_relayed_late: false,
             is_shared: false,
             is_joined: false,
