@@ -32,6 +32,14 @@ The tests that kept the relay away now set their callback around each statement,
 - An unheard `COMMIT` of the empty transaction that stands in for a failed one succeeded, and nothing told of it. Now the next use fails.
 - In plain mode, our interruption of `sqlite3_serialize` beside a cursor stopped `ROLLBACK`, and the next `COMMIT` saved a local file's half.
 
+An independent check compared the tests that changed with what they had been:
+
+- `a_failed_flush_never_lets_the_commit_succeed` had become weaker. It lets an unheard `COMMIT` of the empty transaction succeed if the next use fails, and so no longer held any traced connection to its name.
+  Now it also runs with a callback that is set once, as the old test's was, and there the `COMMIT` must fail. The allowance is left only to a callback that is set again just before that `COMMIT`.
+- `a_failed_write_leaves_no_stale_answer_if_the_application_has_taken_the_trace_callback` expected a busy error and now expects success, but did not look at what that transaction sees. Now it must see the newest commit at once.
+- `a_snapshot_that_is_kept_unseen…` is stricter. Both of its old forms must now give a fresh answer, in a test of their own, and it pins the narrower form that is left.
+- A callback that is set around each statement keeps every start and reset unheard, as `pagefold_stay_deaf` did. A connection that stays unheard no longer exists.
+
 ## Attached to `:memory:`
 
 There no file can refuse `locking_mode=EXCLUSIVE`. Unheard statements can set it, commit and set it back, and nothing then shows that SQLite has kept its snapshot. Refusing the attachment would cure that, but it is ordinary use.
@@ -47,6 +55,7 @@ An update hook or a progress handler can open a blob for writing in the middle o
 is now validated by pages. That also ends the worry that a hook might set a pre-update hook and clear it again, or replace the trace callback: no statement under a hook goes by rows. A trace callback that sets a hook spoils its statement's account.
 
 The serial replay watches its rows through an update hook, and would have tested nothing but pages. It says `PRAGMA pagefold_trust_hooks`.
+It can't do without, and nor can the tests that use a hook to get inside a statement. But the pragma takes a safeguard away, so only a debug build has it, and `scripts/replay` now uses that build.
 
 Between two rows of a query, SQLite's count of cache hits is still the only sign of such a blob. An application that resets the count and makes up the very same number hides it (`client/reset_counts_hide_blob`).
 The only cure that we know is to validate every query by pages.

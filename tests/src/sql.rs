@@ -23,7 +23,7 @@ pub trait Sql {
     fn value<T: FromSql>(&self, sql: &str) -> T;
     /// Takes the extension's trace callback away, until it next finds out. This can be done while a statement is open.
     fn clear_trace_callback(&self);
-    /// Keeps validation by rows, though the connection has a hook.
+    /// Keeps validation by rows, though the connection has a hook. Only a debug build of the extension can.
     fn trust_hooks(&self);
 
     /// That value, as a number.
