@@ -287,7 +287,8 @@ fn requests_that_wait_for_a_lock_are_charged_for_their_lists_as_they_are_in_memo
         let request = Request::Transaction(attacker.database, Handle(handle), step.clone());
         attacker.client.socket.write_all(&frame::encode(2, &request).unwrap()).unwrap();
     }
-    let outcome = attacker.ask(step);
+    // It must be one that has to wait. The lock's holder need not, so there may be room for its request.
+    let outcome = attacker.client.ask(&Request::Transaction(attacker.database, Handle(301), step));
     assert!(matches!(outcome, Err(Refusal::NoRoom)), "{outcome:?}");
     attacker.server.check_neighbour();
 }
