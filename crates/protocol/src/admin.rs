@@ -69,6 +69,16 @@ pub enum Cluster {
     },
     /// Puts every entry so far into the chain of the cluster's log, and gives its digest.
     DigestActionLog,
+    /// As `Route`, from a process that has a reservation in the database. It waits only behind others like it.
+    RouteHolder {
+        /// Which database.
+        database: DatabaseId,
+        /// Servers that have just failed this client.
+        #[serde(deserialize_with = "crate::bounded::list")]
+        suspects: Vec<String>,
+        /// Whether this server was named as the [`Destination::Candidate`].
+        chosen: bool,
+    },
 }
 
 impl Cluster {

@@ -49,6 +49,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 | recovery::Request::ForgetOthers
                 | recovery::Request::Expire(_),
             )) => V5,
+            Self::Cluster(Cluster::RouteHolder { .. }) => V5,
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
             Self::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) | Self::Compare(..) => V5,
             Self::Counted(..)

@@ -33,6 +33,10 @@ pub fn write_request<T: Borrow<transaction::Request>>(request: &Request<T>) -> O
             _ => None,
         },
         Request::Counted(_, change) => Some(change.uncounted()),
+        Request::Cluster(Cluster::RouteHolder { database, suspects, chosen }) => {
+            let (database, suspects, chosen) = (*database, suspects.clone(), *chosen);
+            Some(Request::Cluster(Cluster::Route { database, suspects, chosen }))
+        }
         // It can tell neither, and answers this with an empty list.
         Request::Cluster(Cluster::Dropped(recovery::Dropped::Order { .. } | recovery::Dropped::Clear(_))) => {
             let after = Some(DatabaseId(u64::MAX));

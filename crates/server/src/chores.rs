@@ -29,6 +29,9 @@ tokio::task_local! {
 pub enum Kind {
     /// Opening a name, or asking for the way to a database.
     Finding,
+    /// The same for the holder of a reservation. A new owner waits only 3 s for it, and after a failover the line of all
+    /// the other clients can be longer than that.
+    FindingForHolder,
     TakingOver,
     Other,
 }
@@ -62,7 +65,9 @@ impl Chores {
         let (room, places) = self.join(line)?;
         let place = (room, take(places).await);
         match line {
-            (Kind::Finding, _) => FINDER.scope((self, Some(place).into()), work).await,
+            (Kind::Finding | Kind::FindingForHolder, _) => {
+                FINDER.scope((self, Some(place).into()), work).await
+            }
             _ => work.await,
         }
     }

@@ -55,7 +55,8 @@ impl Node {
                     is_recalled,
                 }
             }
-            Cluster::Route { database, suspects, chosen } => {
+            Cluster::Route { database, suspects, chosen }
+            | Cluster::RouteHolder { database, suspects, chosen } => {
                 let route = async {
                     if !grant.databases.is_everything() {
                         allow(grant, &self.catalog.name_of(database).await?, Access::Read)?;

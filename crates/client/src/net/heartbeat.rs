@@ -103,6 +103,11 @@ impl Heartbeat {
         }
     }
 
+    /// Whether a connection would reclaim a lock from a database's new owner.
+    pub fn keeps_lock_in(&self, database: DatabaseId) -> bool {
+        lock(&self.0).connections.values().any(|it| it.route.id == database && it.kept_lock.is_some())
+    }
+
     /// A connection is about to send a commit, which ends its reservation before it is saved.
     pub fn note_commit(&self, handle: Handle) {
         lock(&self.0).connections.entry(handle).and_modify(|it| it.confidence.note_commit());
@@ -249,7 +254,7 @@ mod tests {
     use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
 
-    use pagefold_protocol::admin::Destination;
+    use pagefold_protocol::admin::{Cluster, Destination};
 
     use super::*;
     use crate::Settings;
@@ -275,6 +280,44 @@ mod tests {
         let socket = server.join().unwrap().unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         (route.into(), socket)
+    }
+
+    #[test]
+    fn a_process_asks_for_the_way_as_a_holder_only_where_it_has_a_lock() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let credentials = Credentials::new(&Settings::new(&address)).unwrap();
+        let network = Network::new(vec![address.clone()], credentials, Duration::from_secs(120));
+        let [held, other] = [1, 2].map(|id| {
+            let (lineage, candidate) =
+                (network.lineage(DatabaseId(id)), Destination::Candidate(address.clone()));
+            Arc::new(Route::new("shop".parse().unwrap(), lineage, true, candidate))
+        });
+        network.heartbeat.start(Handle(1), &held, Beat::Renewal).unwrap();
+        let claim = HeldLock::Predicate { unconfirmed: Duration::ZERO };
+        let kept_lock = KeptLock { network: Arc::downgrade(&network), claim, description: None };
+        network.heartbeat.watch(Handle(1), kept_lock);
+        let asker = network.clone();
+        thread::spawn(move || drop(other.link(&asker, &mut asker.deadline())));
+
+        let (mut socket, _) = listener.accept().unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        socket.write_all(&crate::net::meeting::welcome()).unwrap();
+        let (mut decoder, mut is_holder) = (frame::Decoder::default(), HashMap::new());
+        while is_holder.len() < 2 {
+            let count = socket.read(decoder.space()).unwrap();
+            assert_ne!(count, 0);
+            decoder.filled(count);
+            while let Some(frame) = decoder.frame::<Request>().unwrap() {
+                is_holder.extend(match frame.message {
+                    Request::Cluster(Cluster::RouteHolder { database, .. }) => Some((database.0, true)),
+                    Request::Cluster(Cluster::Route { database, .. }) => Some((database.0, false)),
+                    _ => None,
+                });
+            }
+        }
+        network.heartbeat.stop(Handle(1));
+        assert_eq!(is_holder, [(1, true), (2, false)].into());
     }
 
     #[test]

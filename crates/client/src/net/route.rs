@@ -127,7 +127,12 @@ impl Route {
         deadline: &mut Deadline,
         meanwhile: impl Fn(),
     ) -> Result<Result<Destination, String>, Error> {
-        let request = Cluster::Route { database: self.id, suspects: network.suspects(), chosen };
+        let (database, suspects) = (self.id, network.suspects());
+        let request = if network.heartbeat.keeps_lock_in(database) {
+            Cluster::RouteHolder { database, suspects, chosen }
+        } else {
+            Cluster::Route { database, suspects, chosen }
+        };
         match network.ask_at_while(server, &Request::Cluster(request), deadline, meanwhile) {
             Ok(Ok(Answer::Admin(admin::Answer::Routed(directions)))) => {
                 network.learn(directions.others);

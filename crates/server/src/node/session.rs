@@ -133,7 +133,9 @@ impl ClientSession {
     pub fn is_claim(&mut self, request: &Request) -> bool {
         use transaction::Request::{ConfirmReservation, PredicateLock, Reclaim, ReclaimLock, Renew};
         match request {
-            Request::Cluster(Cluster::Route { .. }) | Request::Compare(..) | Request::Probe(_) => true,
+            Request::Cluster(Cluster::Route { .. } | Cluster::RouteHolder { .. })
+            | Request::Compare(..)
+            | Request::Probe(_) => true,
             Request::Transaction(_, _, Reclaim(_) | ReclaimLock(_) | Renew | ConfirmReservation) => true,
             Request::Transaction(database, handle, PredicateLock(_)) => {
                 let caller = Caller { peer: self.id, handle: *handle };
@@ -299,6 +301,7 @@ impl ClientSession {
         let line = match sought {
             Some(Sought::Name(name)) => (Kind::Finding, Some(self.node.likely_group(name))),
             Some(Sought::Id(database)) => (Kind::Finding, self.group_of(database)),
+            Some(Sought::Held(database)) => (Kind::FindingForHolder, self.group_of(database)),
             None => (Kind::Other, None),
         };
         self.start_chore(line, reply, async move |node, requester| {

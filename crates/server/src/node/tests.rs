@@ -499,6 +499,27 @@ async fn opens_that_wait_for_the_pack_store_keep_none_of_their_tenants_other_dat
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_holder_is_shown_the_way_while_its_tenants_other_clients_wait_in_line() {
+    let node = start().await;
+    let tenant = node.tenants.of(&Scope("acme/*".into()));
+    let [mut other, mut holder] = [(); 2].map(|()| {
+        let mut client = Client::connect(&node, Arc::default()).joining(&node, "acme/*");
+        client.session.authorization.tenant = tenant.clone();
+        client
+    });
+    let database = holder.create("acme/shop").await;
+    for _ in 0..800 {
+        let slow = std::future::pending::<Result<(), Refusal>>();
+        tokio::spawn(tenant.chores.clone().unwrap().run((crate::chores::Kind::Finding, Some(0)), slow));
+    }
+    sleep(Duration::from_millis(100)).await;
+    other.send(Request::Cluster(Cluster::Route { database, suspects: Vec::new(), chosen: false }));
+    timeout(Duration::from_secs(1), other.receive()).await.expect_err("the line was not full");
+    holder.send(Request::Cluster(Cluster::RouteHolder { database, suspects: Vec::new(), chosen: false }));
+    timeout(Duration::from_secs(1), holder.receive()).await.expect("it had to wait").unwrap();
+}
+
 /// A commit that reads these pages, and rewrites the last of them.
 fn rewrite(snapshot: u64, epoch: u64, reads: &[u32], before: u8, after: u8) -> Commit {
     let mut commit = resize(snapshot, 6);

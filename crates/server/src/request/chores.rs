@@ -14,6 +14,8 @@ use crate::{actions, inquiry};
 pub enum Sought<'a> {
     Name(&'a Name),
     Id(DatabaseId),
+    /// One in which the client has a reservation.
+    Held(DatabaseId),
 }
 
 /// It can wait for its turn long after its connection has closed.
@@ -56,9 +58,13 @@ impl Profile {
         use Cluster::*;
         match request {
             Open { name, .. } => (CHORE, Some(Sought::Name(name))),
-            Route { database, suspects, .. } => (
+            Route { database, suspects, .. } | RouteHolder { database, suspects, .. } => (
                 Self { bytes: WAITING_BYTES + size_of_val(&suspects[..]), may_reclaim: true, ..CHORE },
-                Some(Sought::Id(*database)),
+                Some(if matches!(request, Route { .. }) {
+                    Sought::Id(*database)
+                } else {
+                    Sought::Held(*database)
+                }),
             ),
             Actions { .. } | ActionLog { .. } | DigestActionLog => {
                 (Self { bytes: actions::READING_BYTES, ..CHORE }, None)
