@@ -377,7 +377,7 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [A tenant's admin could take the loans that are meant for backups](bugs/tenant-takes-backups-loans.md)
 - [A blocked signal killed the program](bugs/thread-takes-blocked-signal.md)
 - [In Python, threads that wrote for one request locked each other out](bugs/threads-of-one-request-lock-each-other-out.md)
-- [A holder whose tenant is held back can miss the grace period of a failover (partly open)](bugs/throttled-holder-misses-failover.md)
+- [A holder whose tenant is held back can miss the grace period of a failover](bugs/throttled-holder-misses-failover.md)
 - [In Python, a query that failed gave its first rows and no error](bugs/timer-hides-query-error.md)
 - [A timer's signals defeated the timeouts](bugs/timer-signal-hangs-commit.md)
 - [A storm of TLS handshakes never ended](bugs/tls-reconnect-storm-never-ends.md)

@@ -43,7 +43,7 @@ A second connection for claims would have no such bound. It was not built, becau
 
 Claims also draw on the memory that is kept for holders, and the time that reading ahead takes counts as the tenant's ordinary work.
 
-**This has not cured `load/throttled_holder_misses_failover`.** A claim does pass the throttle, as `a_claim_passes_the_requests_that_are_held_back_on_its_connection` shows, so something else holds it up too.
+**This alone did not cure `load/throttled_holder_misses_failover`.** A claim does pass the throttle, as `a_claim_passes_the_requests_that_are_held_back_on_its_connection` shows, so something else held it up too.
 These are single runs, on a machine with four to eight times as many threads to run as cores. They can't rank the steps, and 23cab19 was not run beside them.
 
 | | commits lost |
@@ -53,8 +53,24 @@ These are single runs, on a machine with four to eight times as many threads to 
 | and reading ahead is not charged to them | 10, 11 and 2 |
 | as in the first row, with the bulk writers in another scope | 0 |
 
-In the run with 11, every loser began its commit within 1.6 s of one kill, and failed 4 to 8 s later. The next suspect is the tenant's lines for finding and taking over databases (`chores.rs`), which a holder's request for the way
-shares with 800 writers. That was not tested.
+In the run with 11, every loser began its commit within 1.6 s of one kill, and failed 4 to 8 s later.
+
+## A holder's line for the way
+
+A trace of each step in the clients and the servers showed the rest. The losers' claims were answered within half a second, but their requests for the way took up to 7.8 s, even at a server that had owned the database for six of those.
+Such a request reads the commit store several times, and waited in the tenant's line for finding databases (`chores.rs`), 64 at a time, with those of 800 writers and their retries. The grace period had begun with another client's request.
+
+| option | |
+| --- | --- |
+| Answer at once if the database is served here | It does nothing for a holder that asks a third server, or that is in line already. Not built. |
+| Lengthen the grace period while the line is long | The new owner can't see the other servers' lines, and all writers would wait. Not built. |
+| **A line for holders** | A process that has a lock in the database sends `RouteHolder`, which waits only behind others like it. |
+
+Without it the script lost 16 and 19 commits, in a build that also wrote the trace. With it, it lost none in five runs. The machine had three to five times as many threads to run as cores.
+The tests are `a_holder_is_shown_the_way_while_its_tenants_other_clients_wait_in_line` and `a_process_asks_for_the_way_as_a_holder_only_where_it_has_a_lock`.
+
+**The cost.** The server takes the client's word, so a tenant can have 128 such requests under way in a group where it had 64. A false claim delays only its own tenant's holders.
+An extension of version 4 still waits in the common line, as does anyone at a server of version 4. A holder must still reach its owner within the grace period, so a commit store that takes seconds for each read can cost it the lock.
 
 ## Whose predicate lock it is
 

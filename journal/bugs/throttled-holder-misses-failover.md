@@ -2,11 +2,9 @@
 
 **Found by** someone during the work on this release. The finder was not recorded.
 
-This is partly fixed.
-
 **How it showed.** 800 writers of one scope made commits of 1,800 pages each, on three servers, which therefore held the scope back. Beside them 140 connections of the same
 scope took the exclusive lock or used `RETURNING`, in other databases. Through three failovers, 3 of 485 holders lost their lock or their row, with `SQLITE_BUSY`.
-`load/throttled_holder_misses_failover` makes the same kind of load.
+`load/throttled_holder_misses_failover`, which is in commit a27292ae, makes the same kind of load.
 
 **Cause.** A connection got one request in each of its turns at its tenant's time. A process with twenty holders sends hundreds of renewals in a second, so it fell ever further
 behind, and its claims with it. And a new owner waits 3 s for claims, though it may itself be leaving them unread.
@@ -30,4 +28,4 @@ of a server, and does nothing for a process that does both kinds of work. A cure
 
 **Cost.** Not measured.
 
-**Since then** [a change of design](../holders.md) lets claims pass the throttle. The script still shows the bug.
+**Since then** [a change of design](../holders.md) lets claims pass the throttle, and gives holders a line of their own in which to ask for the way. The script no longer showed the bug, and was removed.
