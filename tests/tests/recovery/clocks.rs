@@ -359,6 +359,11 @@ fn a_drop_that_is_dated_ahead_is_not_taken_for_the_last_of_its_name() {
     let new = serve_on(&packs_of(pagefold));
     recover(&new, &[]);
     assert!(complaint(&new, &["undrop", "shop"]).contains("--id"));
+    assert_eq!(names(&new, &["--dropped"]).len(), 3);
+    let dropped = admin(&new).list_dropped().unwrap().whole().unwrap();
+    let last = dropped.iter().min_by_key(|it| it.at).unwrap().listing.id.to_string();
+    new.command(&["undrop", "shop", "--id", &last]);
+    assert_eq!(id_of(&new, "shop"), last);
 }
 
 #[test]

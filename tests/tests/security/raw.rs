@@ -45,11 +45,16 @@ impl Raw {
         self.socket.write_all(&frame::encode(id, request).unwrap())
     }
 
-    /// A server that is starved for a second and a half takes its commit store for silent. Like any client, this asks again.
     pub fn ask(&mut self, request: &Request) -> Response {
+        self.try_ask(request).unwrap()
+    }
+
+    /// A server that is starved for a second and a half takes its commit store for silent. Like any client, this asks again.
+    /// It would hide a stall that another tenant has caused, so it is only for tests of what an answer says.
+    pub fn ask_patiently(&mut self, request: &Request) -> Response {
         let give_up = Instant::now() + Duration::from_secs(60);
         loop {
-            match self.try_ask(request).unwrap() {
+            match self.ask(request) {
                 Err(Refusal::Later(why))
                     if why.contains("commit store did not answer") && Instant::now() < give_up => {}
                 response => return response,

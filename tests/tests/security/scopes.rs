@@ -171,7 +171,7 @@ fn a_fork_into_anothers_scope_is_at_no_time_in_their_log() {
     let (mut entries, mut after) = (Vec::new(), None);
     loop {
         let read = Request::Cluster(Cluster::ActionLog { since: Timestamp(0), after });
-        let answer = tenant.ask(&read);
+        let answer = tenant.ask_patiently(&read);
         let Ok(Answer::Admin(admin::Answer::ActionLog(some, next))) = answer else { panic!("{answer:?}") };
         entries.extend(some.iter().flat_map(|part| part.actions()).cloned());
         let Some(next) = next else { break };
