@@ -226,9 +226,10 @@ impl Admin {
     ) -> Result<(DatabaseId, Answer), Error> {
         let network = &self.client.process()?.network;
         let ask = |mut remote: Remote| {
-            let (mut retries, mut lost) = (network.deadline(), false);
+            let (mut retries, mut count, mut lost) = (network.deadline(), None, false);
             loop {
-                let outcome = remote.manage(request.clone(), &mut retries, Deadline::after(LONGEST_WORK));
+                let outcome =
+                    remote.manage(request.clone(), &mut count, &mut retries, Deadline::after(LONGEST_WORK));
                 match (outcome, &request) {
                     (Outcome::Answered(answer), _) => return Ok((remote.database(), answer)),
                     (Outcome::Failed(Error::NotFound(_)), Manage::Drop | Manage::Discard) if lost => {

@@ -201,7 +201,7 @@ impl Drop for Inspector {
 fn ask(network: &Network, remote: &mut Remote, request: Manage) -> Result<admin::Answer, Error> {
     let mut retries = network.deadline();
     loop {
-        match remote.manage(request.clone(), &mut retries, network.deadline()) {
+        match remote.manage(request.clone(), &mut None, &mut retries, network.deadline()) {
             Outcome::Answered(Answer::Admin(answer)) => return Ok(answer),
             Outcome::Answered(_) => return Err(Error::unexpected_answer()),
             Outcome::Failed(error) => return Err(error),

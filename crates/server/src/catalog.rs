@@ -169,6 +169,13 @@ impl Catalog {
         Ok(unnamed(&self.groups.first(), id, at).get().await?.and_then(|freed| freed.count))
     }
 
+    /// Whether a database has been dropped since its name had this count. Only its first thousand drops are read.
+    pub async fn was_dropped_since(&self, id: DatabaseId, count: u64) -> Result<bool, Refusal> {
+        let first = self.groups.first();
+        let prefix = Key::<Freed>::new(&first.records, format!("unnamed/{id}/"));
+        Ok(prefix.following_within(&prefix, 1000).await?.iter().any(|freed| freed.count > Some(count)))
+    }
+
     /// Frees a name if it still stands for this id.
     pub async fn free_name_of(&self, name: &Name, id: DatabaseId) -> Result<(), Refusal> {
         let first = self.groups.first();

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Dropped, Error, Presence};
-use pagefold_protocol::admin::Listing;
+use pagefold_protocol::admin::{Listing, Manage};
 use pagefold_protocol::recovery::{self, Answer, State};
 use pagefold_protocol::{Name, Refusal};
 
 use crate::authorization::{Requester, allow};
-use crate::counts::Mandate;
+use crate::counts::{Counting, Mandate};
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::node::Node;
@@ -32,6 +32,25 @@ impl Node {
             owner.history().unless_held(self.handovers.release(owner, state)).await.map_err(refusal::of)?;
         // A write that timed out may have marked the ownership record all the same.
         released.map_err(|_| Refusal::Abandoned)?.then_some(()).ok_or(Refusal::NotOwner)
+    }
+
+    /// Raises the count for a change to a database, and says whether the change is still to be made.
+    ///
+    /// A drop whose answer is lost comes again with the count that it gave. If it has been made and undone, it stays undone.
+    pub async fn begin_change(
+        &self,
+        requester: &Requester,
+        listing: &Listing,
+        change: &Manage,
+    ) -> Result<bool, Refusal> {
+        let mandate = Mandate::take(&self.groups, requester.counting, &listing.name).await;
+        if let (Err(Refusal::Recount(_)), Manage::Discard, Counting::Given(Some(given))) =
+            (&mandate, change, requester.counting)
+            && self.catalog.was_dropped_since(listing.id, given).await?
+        {
+            return Ok(false);
+        }
+        mandate?.spend().await.map(|()| true)
     }
 
     /// Drops a database so that it can be brought back.

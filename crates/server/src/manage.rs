@@ -130,7 +130,9 @@ impl Node {
             Manage::Fork { .. } => (None, None),
             change if change.needs_count() => {
                 let changing = owner.changing.lock().await;
-                Mandate::take(&self.groups, counting, name).await?.spend().await?;
+                if !self.begin_change(requester, &owner.ownership().listing, change).await? {
+                    return Ok(Answer::Done);
+                }
                 // From here on only this owner's epoch lets the change through. A hold may wait long for the pack store,
                 // and needs no order, since it only ever grows.
                 (None, (!matches!(change, Manage::Hold(_))).then_some(changing))

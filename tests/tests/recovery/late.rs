@@ -2,8 +2,8 @@
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::mpsc::{Sender, channel};
+use std::sync::Mutex;
+use std::sync::mpsc::channel;
 use std::thread;
 
 use pagefold_protocol::Request;
@@ -25,21 +25,23 @@ fn is_change(request: &Request) -> bool {
     }
 }
 
-/// Passes on a connection. It keeps back the first change of all, and cuts that client off.
-fn relay(near: TcpStream, far: TcpStream, is_kept: &AtomicBool, kept: &Sender<Late>) {
+/// Passes on a connection. It keeps back the first change of all, and cuts that client off. Nothing passes while
+/// `keep` has its turn.
+fn relay(near: TcpStream, far: TcpStream, keep: &Mutex<Option<impl FnOnce(Late)>>) {
     let (mut from, mut to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
     let answers = thread::spawn(move || io::copy(&mut from, &mut to));
     let (mut decoder, mut bytes) = (Decoder::default(), [0; 4096]);
     while let Ok(count @ 1..) = (&near).read(&mut bytes) {
         decoder.extend(&bytes[..count]);
         while let Some(frame) = decoder.frame::<Request>().unwrap() {
-            if is_change(&frame.message) && !is_kept.swap(true, Relaxed) {
+            let mut turn = keep.lock().unwrap();
+            if let Some(keep) = turn.take_if(|_| is_change(&frame.message)) {
                 near.shutdown(Shutdown::Both).unwrap();
                 let deliver = move || {
                     (&far).write_all(&bytes[..count]).unwrap();
                     answers.join().unwrap().expect_err("the answer finds no client");
                 };
-                return kept.send(Box::new(deliver)).unwrap();
+                return keep(Box::new(deliver));
             }
         }
         _ = (&far).write_all(&bytes[..count]);
@@ -48,26 +50,31 @@ fn relay(near: TcpStream, far: TcpStream, is_kept: &AtomicBool, kept: &Sender<La
 }
 
 /// Runs a command whose first change is kept back, so that it asks again. Says whether it succeeded.
-fn run_twice(pagefold: &Pagefold, mut command: Command) -> (bool, Late) {
-    let (listener, is_kept, (sender, kept)) =
-        (TcpListener::bind("127.0.0.1:0").unwrap(), AtomicBool::new(false), channel());
+fn run_twice(pagefold: &Pagefold, command: Command) -> (bool, Late) {
+    let (sender, kept) = channel();
+    let has_succeeded = run_cut_off(pagefold, command, move |late| sender.send(late).unwrap());
+    (has_succeeded, kept.try_recv().expect("the command asked for a change"))
+}
+
+/// The same, and `keep` gets that change before the command can ask again.
+fn run_cut_off(pagefold: &Pagefold, mut command: Command, keep: impl FnOnce(Late) + Send) -> bool {
+    let (listener, keep) = (TcpListener::bind("127.0.0.1:0").unwrap(), Mutex::new(Some(keep)));
     listener.set_nonblocking(true).unwrap();
     command.env("PAGEFOLD_URL", format!("pagefold://{}", listener.local_addr().unwrap()));
-    let has_succeeded = thread::scope(|scope| {
+    thread::scope(|scope| {
         let command = scope.spawn(|| command.output().unwrap().status.success());
         while !command.is_finished() {
             let far = || TcpStream::connect(("127.0.0.1", pagefold.port())).unwrap();
             match listener.accept() {
                 Ok((near, _)) => {
-                    let (far, is_kept, sender) = (far(), &is_kept, &sender);
-                    scope.spawn(move || relay(near, far, is_kept, sender));
+                    let (far, keep) = (far(), &keep);
+                    scope.spawn(move || relay(near, far, keep));
                 }
                 Err(_) => sleep(Duration::from_millis(5)),
             }
         }
         command.join().unwrap()
-    });
-    (has_succeeded, kept.try_recv().expect("the command asked for a change"))
+    })
 }
 
 #[track_caller]
@@ -131,6 +138,29 @@ fn a_late_drop_does_not_undo_an_undrop() {
     // The name alone would not show it, since a later step frees that.
     assert!(names(&pagefold, &["--dropped"]).is_empty());
     assert_eq!(names(&pagefold, &[]), ["shop"]);
+}
+
+#[test]
+fn a_drop_whose_answer_is_lost_is_not_made_again_after_an_undrop() {
+    let pagefold = with_databases(&["shop"]);
+    let mut command = pagefold.client(binary());
+    command.args(["drop", "shop"]);
+    let mut undrop = pagefold.client(binary());
+    undrop.args(["undrop", "shop"]);
+    let mut was_undone = false;
+    assert!(run_cut_off(&pagefold, command, |drop| {
+        drop();
+        was_undone = undrop.output().unwrap().status.success();
+    }));
+    assert!(was_undone);
+    assert_eq!(names(&pagefold, &[]), ["shop"]);
+
+    // That drop does not pass for a later one, whose count has been moved by something else.
+    let (mut command, mut other) = (pagefold.client(binary()), pagefold.client(binary()));
+    command.args(["drop", "shop"]);
+    other.args(["retention", "shop", "2h"]);
+    assert!(run_cut_off(&pagefold, command, |_| assert!(other.output().unwrap().status.success())));
+    assert!(names(&pagefold, &[]).is_empty());
 }
 
 #[test]

@@ -265,13 +265,22 @@ impl Remote {
     }
 
     /// Has the owner look after the database, with one deadline for finding it and one for the work.
-    pub fn manage(&mut self, request: Manage, finding: &mut Deadline, mut work: Deadline) -> Outcome<Answer> {
-        let (change, mut count) = (Change::Manage(self.route.id, request), None);
+    /// All tries of one command share `count`, by which a server can tell that an earlier one was carried out.
+    pub fn manage(
+        &mut self,
+        request: Manage,
+        count: &mut Option<u64>,
+        finding: &mut Deadline,
+        mut work: Deadline,
+    ) -> Outcome<Answer> {
+        let (change, mut was_recounted) = (Change::Manage(self.route.id, request), false);
         loop {
-            let call = self.send_any(&change.request(count), finding);
-            match self.finish(call, &mut work) {
-                Outcome::Again(Retry::Recount(due)) if count.is_none() => count = Some(due),
-                outcome => return outcome,
+            let call = self.send_any(&change.request(*count), finding);
+            let outcome = self.finish(call, &mut work);
+            let Outcome::Again(Retry::Recount(due)) = outcome else { return outcome };
+            *count = Some(due);
+            if std::mem::replace(&mut was_recounted, true) {
+                return outcome;
             }
         }
     }

@@ -19,7 +19,6 @@ use super::standby::Standby;
 use super::{LeaseId, release_requests};
 use crate::authorization::{Requester, allow};
 use crate::chores::AwaitingTakeover;
-use crate::counts::Mandate;
 use crate::groups::{Group, Groups};
 use crate::keys::Key;
 use crate::node::Node;
@@ -340,7 +339,9 @@ impl Node {
         };
         let (ownership, group) = (&unopened.ownership, self.groups.of(database).await?);
         allow(grant, &ownership.listing.name, Profile::of_chore(request).access)?;
-        Mandate::take(&self.groups, requester.counting, &ownership.listing.name).await?.spend().await?;
+        if !self.begin_change(requester, &ownership.listing, request).await? {
+            return Ok(Answer::Done);
+        }
         let drop = async {
             let dropped = self.archive.drop_unopened(database).await.map_err(refusal::of)?;
             let state = match request {
