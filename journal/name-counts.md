@@ -48,3 +48,26 @@ They differ in what they allow, so none was timed. Only the chosen ones were bui
 A repeated `fork` knows its work by the new id, which is a hash of the request's nonce and the cluster's secret. Version 4 used 0 for the secret until its upgrade was complete, and version 3
 no hash at all. So an attempt before a restart that completed the upgrade and one after it drew different ids. This release always uses the secret, and runs only beside servers that do.
 `a_fork_that_is_asked_for_again_after_a_restart_knows_its_own_work` holds it to that. The cause is from reading the code, and the old fault was not reproduced.
+
+## What an independent check found
+
+**A drop could happen twice.** If its answer was lost and the database was undropped before the client asked again, the client took a new count and dropped it again.
+All tries of a command now share a count. A count that has moved proves nothing, since names share them, so the server looks for a drop of that database which noted a
+higher count than the request gives. That needs no new record. It reads a database's first thousand drops, and a server of version 4 does not look.
+The test is `a_drop_whose_answer_is_lost_is_not_made_again_after_an_undrop`.
+
+**`drop --forever` slows down if one name is created and deleted in a loop.** It asks the pack store about each deleted database of the name, whose record stays for at least
+ten minutes. In a debug build on a busy machine it took 0.04 s at first and 0.14 s after 200 rounds. That is left as it is.
+
+These showed nothing, on a lone server:
+
+- 200 processes that open one new name, with both releases' extensions, and 2,000 names that 40 processes create side by side.
+- 30 forks of one parent at once, 20 forks to one name, of which one succeeded, and 40 changes of one window.
+- The same forks and changes, and drops and undrops, with the previous release as the server or as the command.
+
+`Dropped::Clear` was only read. It checks the token's scope, and then deletes through the orphan scan's own functions and by its clock. That one tenant can't starve another was
+not tried. It rests on the secret in the hash.
+
+Two changed tests had become weaker, and were put right. Every raw request of the security tests was repeated if the commit store was silent, which would hide a stall that a
+tenant causes. Now only one read of the log is. The test of a drop that is dated ahead no longer ran `undrop --id` where it is advised. The failing proxy, the test of a token
+without TLS and the simulation's clients are as strict as they were. The simulation gives no counts.
