@@ -10,6 +10,7 @@ mod budget;
 mod caller;
 mod catalog;
 mod chores;
+mod contact;
 mod counters;
 mod counts;
 mod creation;

@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::authorization::Security;
+use crate::contact::host_name;
 use crate::groups::{CommitStores, Groups, Host};
 use crate::marks::Marked;
 use crate::node::Node;
@@ -190,10 +191,6 @@ fn own_address(listener: &TcpListener) -> io::Result<String> {
         return Ok(address.to_string());
     }
     Ok(format!("{}:{}", host_name(), address.port()))
-}
-
-pub(crate) fn host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into()
 }
 
 #[cfg(test)]

@@ -4,66 +4,31 @@
 //! *contact* in the pack store, and a recovery *calls* the servers of every other cluster that it finds. One that
 //! answers is enough: see `suspensions`. The contact has its cluster's secret, so a call proves that the caller can
 //! read the pack store.
-//!
-//! A call is [`CALLING`], a `u16` of ids, the ids, and a keyed hash of them, with no TLS. The answer is one of three words.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagefold_format::{DatabaseId, Locator};
+use futures::{FutureExt, StreamExt, stream};
+use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
-use pagefold_store::{PackError, PackStore};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{sleep, timeout};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::packs::later;
+use crate::contact::{
+    AT_ONCE, Contact, DONE, FAILED, FOLDER, IDS_IN_A_CALL, Outcome, STRANGER, Secret, read_contacts,
+};
 use crate::keys::Key;
 use crate::node::Node;
-use crate::server::host_name;
 
-/// The first byte of a call. No client starts with it, with TLS or without.
-pub const CALLING: u8 = b'!';
-pub(super) const FOLDER: &str = "servers";
-const DONE: &[u8] = b"\0done\n";
-const FAILED: &[u8] = b"\0failed\n";
-const STRANGER: &[u8] = b"\0stranger\n";
-const IDS_IN_A_CALL: usize = 1024;
-/// More than a greeting and a word.
-const LONGEST_ANSWER: u64 = 256;
-const TO_ANSWER_A_PROBE: Duration = Duration::from_secs(3);
 const TO_ANSWER: Duration = Duration::from_secs(12);
 const TO_LEAVE: Duration = Duration::from_secs(1);
-const AT_ONCE: usize = 128;
 /// A contact is put back this soon after its pack store has been replaced.
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
-
-type Secret = [u8; blake3::KEY_LEN];
-
-/// How to reach one server.
-#[derive(Serialize, Deserialize)]
-pub struct Contact {
-    host: String,
-    address: String,
-    secret: Secret,
-}
-
-/// What a call has shown.
-#[derive(PartialEq, Eq)]
-enum Outcome {
-    Done,
-    /// The server is not running. When it starts, it needs the pack store to open a database.
-    Gone,
-    Unknown,
-}
 
 /// This server's end of the calls.
 #[derive(Default)]
@@ -71,49 +36,6 @@ pub struct Calls {
     secret: Mutex<Option<Secret>>,
     /// The name of its contact, once that is stored.
     stored: Mutex<Option<String>>,
-}
-
-impl Contact {
-    /// Its folder, and the start of the names of all that were left by servers in the same place.
-    fn place(&self, group: u16) -> (String, String) {
-        let folder = format!("{FOLDER}/{}", Locator::start_of(group));
-        let start =
-            format!("{folder}/{:016x}-", xxh3_64(format!("{} {}", self.host, self.address).as_bytes()));
-        (folder, start)
-    }
-
-    async fn call(&self, ids: &[DatabaseId], limit: Duration) -> Outcome {
-        match timeout(limit, self.try_to_call(ids)).await {
-            Ok(Ok(outcome)) => outcome,
-            Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => Outcome::Gone,
-            _ => Outcome::Unknown,
-        }
-    }
-
-    async fn try_to_call(&self, ids: &[DatabaseId]) -> io::Result<Outcome> {
-        let addresses: Vec<SocketAddr> = lookup_host(&self.address).await?.collect();
-        if self.host != host_name() && addresses.iter().any(|it| it.ip().is_loopback()) {
-            return Ok(Outcome::Unknown);
-        }
-        let mut socket = TcpStream::connect(&addresses[..]).await?;
-        let body: Vec<_> = ids.iter().flat_map(|id| id.0.to_be_bytes()).collect();
-        let (count, proof) = ((ids.len() as u16).to_be_bytes(), blake3::keyed_hash(&self.secret, &body));
-        socket.write_all(&[&[CALLING][..], &count, &body, proof.as_bytes()].concat()).await?;
-        let (mut socket, mut answer) = (socket.take(LONGEST_ANSWER), Vec::new());
-        while socket.read_buf(&mut answer).await? > 0 && !answer.ends_with(FAILED) {
-            if answer.ends_with(DONE) {
-                return Ok(Outcome::Done);
-            } else if answer.ends_with(STRANGER) {
-                return Ok(Outcome::Gone);
-            }
-        }
-        Ok(Outcome::Unknown)
-    }
-
-    /// Sees quickly whether its server is there, and says how that went.
-    async fn probe(&self) -> (&Self, Outcome) {
-        (self, self.call(&[], TO_ANSWER_A_PROBE).await)
-    }
 }
 
 /// Names any number of databases to a server, until a call fails.
@@ -147,19 +69,6 @@ async fn call_cluster<'a>(contacts: &[&'a Contact], groups: &[Vec<DatabaseId>]) 
     unknown
 }
 
-/// Every contact that can be read, with its object's name.
-async fn read_contacts(store: &dyn PackStore) -> Result<Vec<(String, Contact)>, PackError> {
-    let read = async |name: String| match store.get(&name).await {
-        Ok(bytes) => Ok(postcard::from_bytes(&bytes).ok().map(|contact| (name, contact))),
-        Err(PackError::Missing(_)) => Ok(None),
-        Err(error) => Err(error),
-    };
-    let listed = store.list(FOLDER).await?.into_iter().filter(|it| !it.is_unfinished());
-    let reads: Vec<_> = listed.map(|it| read(it.name).boxed()).collect();
-    let contacts: Vec<_> = stream::iter(reads).buffer_unordered(AT_ONCE).try_collect().await?;
-    Ok(contacts.into_iter().flatten().collect())
-}
-
 impl Node {
     /// Keeps this server's contact in the pack store until it is cancelled.
     pub async fn keep_contact(&self) {
@@ -171,8 +80,7 @@ impl Node {
 
     /// Stores it, unless it is there, in place of any that an earlier server in the same place has left.
     pub async fn store_contact(&self) -> Result<(), Refusal> {
-        let contact =
-            Contact { host: host_name(), address: self.address.clone(), secret: self.secret().await? };
+        let contact = Contact::new(self.address.clone(), self.secret().await?);
         let bytes = postcard::to_extend(&contact, Vec::new()).expect("our own types can be encoded");
         let ((folder, start), store) = (contact.place(self.members.home.number), self.archive.pack_store());
         let name = format!("{start}{}", &blake3::hash(&bytes).to_hex()[..16]);
@@ -235,7 +143,7 @@ impl Node {
 
     async fn other_contacts(&self) -> Result<Vec<(String, Contact)>, Refusal> {
         let own = self.secret().await?;
-        let mut contacts = read_contacts(self.archive.pack_store()).await.map_err(later)?;
+        let mut contacts = read_contacts(self.archive.pack_store(), FOLDER).await.map_err(later)?;
         contacts.retain(|(_, contact)| contact.secret != own);
         Ok(contacts)
     }
@@ -262,11 +170,4 @@ impl Node {
             }
         })
     }
-}
-
-#[cfg(test)]
-#[test]
-fn a_contact_keeps_its_bytes() {
-    let encode = |contact: &Contact| postcard::to_extend(contact, Vec::new()).unwrap();
-    pagefold_samples::check(5, "contact", encode, |bytes| postcard::from_bytes(bytes));
 }

@@ -21,7 +21,7 @@ use pagefold_protocol::{Name, Refusal, version_4};
 
 pub use self::backups::Backups;
 pub use self::borrowers::Borrowers;
-pub use self::calls::{CALLING, Calls};
+pub use self::calls::Calls;
 use self::lock::Lock;
 #[cfg(test)]
 pub use self::suspensions::Suspension;

@@ -78,7 +78,7 @@ fn checked(name: &str) -> Result<&str, Refusal> {
     };
     // A contact has its cluster's secret.
     let is_valid =
-        name.len() <= 200 && name.split('/').all(is_plain) && !name.starts_with(super::calls::FOLDER);
+        name.len() <= 200 && name.split('/').all(is_plain) && !name.starts_with(crate::contact::FOLDER);
     is_valid.then_some(name).ok_or_else(|| Refusal::Invalid("that is not the name of a pack".into()))
 }
 
