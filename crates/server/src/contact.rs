@@ -1,6 +1,7 @@
 //! A *contact* says how to reach one server. Each leaves its own in the pack store, and whoever reads it may *call* it.
 //!
-//! A call is [`CALLING`], a `u16` of ids, the ids, and a keyed hash of them, with no TLS. The answer is one of three words.
+//! A call is [`CALLING`], a `u16` of ids, the ids, and a keyed hash of them, with no TLS. The answer is one of four words.
+//! A [`Question`] has [`ASKING`] in place of the count, and four numbers in place of the ids.
 
 use std::io;
 use std::net::SocketAddr;
@@ -21,6 +22,8 @@ pub const FOLDER: &str = "servers";
 pub const DONE: &[u8] = b"\0done\n";
 pub const FAILED: &[u8] = b"\0failed\n";
 pub const STRANGER: &[u8] = b"\0stranger\n";
+pub const ORIGINAL: &[u8] = b"\0original\n";
+pub const ASKING: u16 = u16::MAX;
 pub const IDS_IN_A_CALL: usize = 1024;
 /// More than a greeting and a word.
 const LONGEST_ANSWER: u64 = 256;
@@ -35,6 +38,25 @@ pub struct Contact {
     pub host: String,
     pub address: String,
     pub secret: Secret,
+    /// The start of the server that left it.
+    run: u64,
+    /// Its machine's boot and its network namespace, if it could read them.
+    network: Option<String>,
+}
+
+/// What a server has just noted in its commit store, so that others can tell whether they have the same store.
+#[derive(Clone, Copy)]
+pub struct Question {
+    /// The hash of its address.
+    pub position: u64,
+    pub nonce: u64,
+}
+
+impl Question {
+    /// The numbers of a call that puts this to one run of a server, which must be using a mark.
+    pub fn to_numbers(self, run: u64, mark: &str) -> [u64; 4] {
+        [self.position, self.nonce, run, xxh3_64(mark.as_bytes())]
+    }
 }
 
 /// What a call has shown.
@@ -43,43 +65,67 @@ pub enum Outcome {
     Done,
     /// The server is not running. When it starts, it needs the pack store to open a database.
     Gone,
+    /// It lacks the question, and so the caller's commit store is a copy of its own.
+    Original,
     Unknown,
 }
 
 impl Contact {
-    pub fn new(address: String, secret: Secret) -> Self {
-        Self { host: host_name(), address, secret }
+    pub fn new(address: String, secret: Secret, run: u64) -> Self {
+        Self { host: host_name(), address, secret, run, network: network() }
+    }
+
+    /// Where those of a group's server pool are.
+    pub fn folder(group: u16) -> String {
+        format!("{FOLDER}/{}", Locator::start_of(group))
+    }
+
+    /// Whether its address surely means here what it meant to its server.
+    pub fn is_in_this_network(&self) -> bool {
+        self.network.is_some() && self.network == network()
     }
 
     /// Its folder, and the start of the names of all that were left by servers in the same place.
     pub fn place(&self, group: u16) -> (String, String) {
-        let folder = format!("{FOLDER}/{}", Locator::start_of(group));
+        let folder = Self::folder(group);
         let start =
             format!("{folder}/{:016x}-", xxh3_64(format!("{} {}", self.host, self.address).as_bytes()));
         (folder, start)
     }
 
     pub async fn call(&self, ids: &[DatabaseId], limit: Duration) -> Outcome {
-        match timeout(limit, self.try_to_call(ids)).await {
+        let numbers: Vec<_> = ids.iter().map(|id| id.0).collect();
+        self.send(ids.len() as u16, &numbers, limit).await
+    }
+
+    /// [`Outcome::Done`] if its server finds the question in its own commit store.
+    pub async fn ask(&self, question: Question, mark: &str) -> Outcome {
+        self.send(ASKING, &question.to_numbers(self.run, mark), TO_ANSWER_A_PROBE).await
+    }
+
+    async fn send(&self, count: u16, numbers: &[u64], limit: Duration) -> Outcome {
+        match timeout(limit, self.try_to_call(count, numbers)).await {
             Ok(Ok(outcome)) => outcome,
             Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => Outcome::Gone,
             _ => Outcome::Unknown,
         }
     }
 
-    async fn try_to_call(&self, ids: &[DatabaseId]) -> io::Result<Outcome> {
+    async fn try_to_call(&self, count: u16, numbers: &[u64]) -> io::Result<Outcome> {
         let addresses: Vec<SocketAddr> = lookup_host(&self.address).await?.collect();
         if self.host != host_name() && addresses.iter().any(|it| it.ip().is_loopback()) {
             return Ok(Outcome::Unknown);
         }
         let mut socket = TcpStream::connect(&addresses[..]).await?;
-        let body: Vec<_> = ids.iter().flat_map(|id| id.0.to_be_bytes()).collect();
-        let (count, proof) = ((ids.len() as u16).to_be_bytes(), blake3::keyed_hash(&self.secret, &body));
+        let body: Vec<_> = numbers.iter().flat_map(|it| it.to_be_bytes()).collect();
+        let (count, proof) = (count.to_be_bytes(), blake3::keyed_hash(&self.secret, &body));
         socket.write_all(&[&[CALLING][..], &count, &body, proof.as_bytes()].concat()).await?;
         let (mut socket, mut answer) = (socket.take(LONGEST_ANSWER), Vec::new());
         while socket.read_buf(&mut answer).await? > 0 && !answer.ends_with(FAILED) {
             if answer.ends_with(DONE) {
                 return Ok(Outcome::Done);
+            } else if answer.ends_with(ORIGINAL) {
+                return Ok(Outcome::Original);
             } else if answer.ends_with(STRANGER) {
                 return Ok(Outcome::Gone);
             }
@@ -108,6 +154,11 @@ pub async fn read_contacts(store: &dyn PackStore, folder: &str) -> Result<Vec<(S
 
 pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into()
+}
+
+fn network() -> Option<String> {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    Some(format!("{} {}", boot.trim(), std::fs::read_link("/proc/self/ns/net").ok()?.display()))
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ use futures::future::{join_all, select_ok};
 use futures::{FutureExt, StreamExt, stream};
 use pagefold_protocol::identity::{Identity, Introduction, MOST_KNOWN, ServerId};
 use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_store::{Op, Write};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -112,6 +113,26 @@ impl Run {
             due.push(self.home.clone());
             sleep(LOOK_EVERY).await;
         }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.id.run
+    }
+
+    /// For a server on a copy of a running cluster's stores: forgets the runs that were copied, so that the original's
+    /// clients take the copy for a stranger. The copy's other servers note theirs again.
+    pub async fn forget_copied(&self, place: &str) {
+        tracing::warn!("the commit store is a copy of a running cluster's, whose clients will not be served");
+        let forget = async |group: Arc<Group>| {
+            let all = Write { guards: Vec::new(), ops: vec![Op::Delete("run/".into().."run0".into())] };
+            while group.store.write(vec![all.clone()]).await.is_err()
+                || self.note_in(&group, place).await.is_err()
+            {
+                sleep(LOOK_EVERY).await;
+            }
+            self.peers.clear();
+        };
+        join_all(self.groups.all().into_iter().map(forget)).await;
     }
 
     /// Fails while another server advertises this one's address. Two can, if they started at once or one was paused.

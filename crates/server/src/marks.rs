@@ -65,7 +65,7 @@ pub struct Marked {
     store: Arc<dyn PackStore>,
     groups: Arc<Groups>,
     home: u16,
-    sole_use: Option<SoleUse>,
+    sole_use: Option<Arc<SoleUse>>,
     /// The last for each group.
     findings: Mutex<BTreeMap<u16, Finding>>,
     checks: SingleFlight<u16, Result<Finding, PackError>>,
@@ -76,7 +76,7 @@ impl Marked {
         store: Arc<dyn PackStore>,
         groups: Arc<Groups>,
         home: u16,
-        sole_use: Option<SoleUse>,
+        sole_use: Option<Arc<SoleUse>>,
     ) -> Arc<Self> {
         Arc::new(Self {
             store,
@@ -106,12 +106,16 @@ impl Marked {
         }
     }
 
-    /// For a lone server: tells its copies that the pack store is in use.
+    /// The mark of this server's home, while it is using that.
+    pub fn home_mark(&self) -> Option<String> {
+        self.findings.lock().get(&self.home)?.clone().mark().ok()
+    }
+
+    /// Tells this server's copies that the pack store is in use.
     pub async fn keep_answering_copies(self: Arc<Self>) {
         loop {
-            let finding = self.findings.lock().get(&self.home).cloned();
-            if let Some(Finding::Present(mark)) = finding
-                && let Err(error) = sole_use::answer(&*self.store, &mark).await
+            if let Some((home, mark)) = self.groups.numbered(self.home).zip(self.home_mark())
+                && let Err(error) = sole_use::answer(&home, &*self.store, &mark).await
             {
                 tracing::debug!(%error, "could not look for a copy's question");
             }
@@ -409,7 +413,7 @@ impl Finding {
             Self::Present(mark) => Ok(mark),
             Self::Absent(mark) => Err(wrong_store(&mark)),
             Self::Taken => Err(unavailable(
-                "another server is using it, and one of the two has a copy of the other's --data. Restart this one \
+                "another server is using it, and one of the two has a copy of the other's --data or etcd. Restart this one \
                  with --packs at a copy of the pack store",
             )),
         }

@@ -100,8 +100,10 @@ impl Server {
         let turns = TurnSettings { lease: turn_lease, forces_rows, schedules_at_random };
         // Supervisors give all their servers one bucket, and that of their own Ceph may be founded anew.
         let may_be_wrong = supervisor.is_none() || packs.may_be_unmounted();
-        let sole_use = config.folder_id.map(SoleUse::new);
-        let marked = may_be_wrong.then(|| Marked::new(packs.clone(), groups.clone(), home.number, sole_use));
+        let may_be_shared = config.folder_id.is_some() || !home.records.is_exclusive();
+        let sole_use = may_be_shared.then(|| Arc::new(SoleUse::new(address.clone(), config.folder_id)));
+        let marked =
+            may_be_wrong.then(|| Marked::new(packs.clone(), groups.clone(), home.number, sole_use.clone()));
         let packs = marked.clone().map_or(packs, |marked| marked as _);
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
@@ -127,12 +129,17 @@ impl Server {
             sleep(Duration::from_millis(100)).await;
         }
         let mut tasks = JoinSet::new();
+        if let Some(sole_use) = sole_use {
+            let (node, place) = (node.clone(), place.clone());
+            tasks.spawn(async move {
+                sole_use.met_original.notified().await;
+                node.run.forget_copied(&place).await;
+            });
+        }
         let mut has_packs = true;
         if let Some(marked) = marked {
             has_packs = timeout(FIRST_CHECK_OF_PACKS, marked.check_all()).await.is_ok();
-            if node.members.home.records.is_exclusive() {
-                tasks.spawn(marked.clone().keep_answering_copies());
-            }
+            tasks.spawn(marked.clone().keep_answering_copies());
             tasks.spawn(node.marked.get_or_init(|| marked).clone().keep_checking());
         }
         if has_packs {

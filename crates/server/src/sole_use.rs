@@ -1,42 +1,89 @@
-//! Keeping a copy of a lone server out of its original's pack store.
+//! Keeping a copy out of its original's pack store.
 //!
-//! A copy of the folder that is started with the same `--packs` finds its [mark](crate::marks) there, and would delete packs
-//! that the original needs. So a server whose folder is not the one that last used the pack store first *asks*: it puts an
-//! object beside the mark, which a server that is using that mark soon deletes. If none does, the folder has only moved.
+//! A server on a copy of the commit store finds its [mark](crate::marks) there, and would delete packs that the original
+//! needs. So a server first notes a *question* in its commit store, and shows it to the others that use the mark. One
+//! that does not find it in its own commit store is the original.
+//!
+//! It shows it in a call to their [contacts](crate::contact), which takes a moment. Unless that finds a peer, or proves that none
+//! is running, it also puts it beside the mark, where an original soon deletes it. If none does, the stores have only
+//! moved or restarted. A lone server skips all this while its folder is the one that last used the pack store.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::{FutureExt, StreamExt, stream};
+use pagefold_protocol::Refusal;
 use pagefold_store::{PackError, PackStore};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use crate::contact::{AT_ONCE, Contact, Outcome, Question, read_contacts};
 use crate::groups::Group;
 use crate::keys::Key;
+use crate::members;
 
 /// How often a server looks for a question.
 pub const LISTEN_EVERY: Duration = Duration::from_secs(2);
 const TO_ANSWER: Duration = Duration::from_secs(7);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-/// A lone server's claim to a pack store outside its folder.
+/// A server's claim to a pack store outside its folder.
 pub struct SoleUse {
-    /// See [`Config::folder_id`](crate::Config::folder_id).
-    folder_id: String,
-    /// It stays so when the original stops, which still needs its packs.
-    is_copy: AtomicBool,
+    /// A lone server has one. See [`Config::folder_id`](crate::Config::folder_id).
+    folder_id: Option<String>,
+    address: String,
+    question: Question,
+    /// Whether it may use each group's. A no stands when the original stops, which still needs its packs.
+    verdicts: Mutex<BTreeMap<u16, bool>>,
+    /// Is told when a call finds the original, whichever pack store that has.
+    pub met_original: Notify,
 }
 
-fn key(group: &Group) -> Key<'_, String> {
+/// What the calls to the other users of a mark have shown.
+enum Calls {
+    NoOriginal,
+    /// With the names of the contacts whose servers are the original's.
+    Ask(Vec<String>),
+}
+
+fn folder_key(group: &Group) -> Key<'_, String> {
     Key::new(&group.records, "folder".into())
 }
 
-fn question(mark: &str) -> String {
+fn question_key(group: &Group, question: Question) -> Key<'_, u64> {
+    Key::new(&group.records, format!("question/{:016x}", question.position))
+}
+
+fn questions(mark: &str) -> String {
     format!("{mark}.asked")
 }
 
-/// Tells whoever asks that this server is using a mark.
-pub async fn answer(store: &dyn PackStore, mark: &str) -> Result<(), PackError> {
-    if has(store, &question(mark)).await? { store.delete(&question(mark)).await } else { Ok(()) }
+fn parse_question(name: &str) -> Option<Question> {
+    let (position, nonce) = name.rsplit('/').next()?.split_once('-')?;
+    let number = |digits| u64::from_str_radix(digits, 16).ok();
+    Some(Question { position: number(position)?, nonce: number(nonce)? })
+}
+
+fn unavailable(why: impl ToString) -> PackError {
+    PackError::Unavailable(why.to_string())
+}
+
+/// Whether the server that asks has this very commit store.
+pub async fn is_from_peer(group: &Group, question: Question) -> Result<bool, Refusal> {
+    Ok(question_key(group, question).get().await? == Some(question.nonce))
+}
+
+/// Tells each copy that asks that this server is using a group's mark.
+pub async fn answer(group: &Group, store: &dyn PackStore, mark: &str) -> Result<(), PackError> {
+    for object in store.list(&questions(mark)).await? {
+        if let Some(question) = parse_question(&object.name)
+            && !is_from_peer(group, question).await.map_err(unavailable)?
+        {
+            store.delete(&object.name).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Whether there is an object.
@@ -48,34 +95,97 @@ pub async fn has(store: &dyn PackStore, name: &str) -> Result<bool, PackError> {
 }
 
 impl SoleUse {
-    pub fn new(folder_id: String) -> Self {
-        Self { folder_id, is_copy: false.into() }
+    pub fn new(address: String, folder_id: Option<String>) -> Self {
+        let question = Question { position: members::position(&address), nonce: fastrand::u64(..) };
+        Self { folder_id, address, question, verdicts: Mutex::default(), met_original: Notify::new() }
     }
 
-    /// Notes that this folder is the one which uses the pack store.
+    /// Notes that this server's commit store is the one which uses the pack store.
     pub async fn take(&self, group: &Group) -> Result<(), PackError> {
-        key(group).set(Some(&self.folder_id)).await.map_err(|why| PackError::Unavailable(why.to_string()))
+        if let Some(folder_id) = &self.folder_id {
+            folder_key(group).set(Some(folder_id)).await.map_err(unavailable)?;
+        }
+        self.verdicts.lock().insert(group.number, true);
+        Ok(())
     }
 
-    /// The same, unless another server is using the mark. Says whether none is.
+    /// The same, unless a server with another commit store is using the mark. Says whether none is.
     pub async fn claim(&self, group: &Group, store: &dyn PackStore, mark: &str) -> Result<bool, PackError> {
-        if self.is_copy.load(Relaxed) {
-            return Ok(false);
-        } else if key(group).get().await.is_ok_and(|last| last.as_ref() == Some(&self.folder_id)) {
-            return Ok(true);
+        if let Some(verdict) = self.verdicts.lock().get(&group.number) {
+            return Ok(*verdict);
         }
-        store.put(&question(mark), "A Pagefold server asks whether another is using this.\n".into()).await?;
+        let calls = match &self.folder_id {
+            Some(own) if folder_key(group).get().await.is_ok_and(|last| last.as_ref() == Some(own)) => {
+                return Ok(true);
+            }
+            Some(_) => Calls::Ask(Vec::new()),
+            None => self.call(group, store, mark).await?,
+        };
+        if let Calls::Ask(originals) = calls {
+            if self.is_answered(group, store, mark).await? {
+                self.verdicts.lock().insert(group.number, false);
+                return Ok(false);
+            }
+            // The pack store is a copy too. Without these, later starts take the cluster for one in its own right.
+            for name in originals {
+                store.delete(&name).await?;
+            }
+        }
+        self.take(group).await.map(|()| true)
+    }
+
+    async fn note_question(&self, group: &Group) -> Result<(), PackError> {
+        question_key(group, self.question).set(Some(&self.question.nonce)).await.map_err(unavailable)
+    }
+
+    /// Calls the servers that are at home in a group, until one is a peer. That one has made its own claim.
+    async fn call(&self, group: &Group, store: &dyn PackStore, mark: &str) -> Result<Calls, PackError> {
+        let mut contacts = read_contacts(store, &Contact::folder(group.number)).await?;
+        contacts.retain(|(_, contact)| !(contact.is_in_this_network() && contact.address == self.address));
+        if !contacts.is_empty() {
+            self.note_question(group).await?;
+        }
+        let call = async |(name, contact): (String, Contact)| match contact.ask(self.question, mark).await {
+            // A copy of a whole machine or network has the original's names and addresses.
+            Outcome::Gone if !contact.is_in_this_network() => (name, Outcome::Unknown),
+            outcome => (name, outcome),
+        };
+        let calls: Vec<_> = contacts.into_iter().map(|it| call(it).boxed()).collect();
+        let mut calls = stream::iter(calls).buffer_unordered(AT_ONCE);
+        let (mut originals, mut is_in_doubt) = (Vec::new(), false);
+        while let Some((name, outcome)) = calls.next().await {
+            match outcome {
+                Outcome::Done => return Ok(Calls::NoOriginal),
+                Outcome::Original => originals.push(name),
+                Outcome::Unknown => is_in_doubt = true,
+                Outcome::Gone => {}
+            }
+        }
+        if !originals.is_empty() {
+            self.met_original.notify_one();
+        }
+        Ok(if is_in_doubt || !originals.is_empty() { Calls::Ask(originals) } else { Calls::NoOriginal })
+    }
+
+    /// Puts the question beside the mark, and says whether an original has deleted it in time.
+    async fn is_answered(&self, group: &Group, store: &dyn PackStore, mark: &str) -> Result<bool, PackError> {
+        self.note_question(group).await?;
+        let name =
+            format!("{}/{:016x}-{:016x}", questions(mark), self.question.position, self.question.nonce);
+        store.put(&name, "A Pagefold server asks whether another is using this.\n".into()).await?;
         let asked = Instant::now();
         while asked.elapsed() < TO_ANSWER {
             sleep(LOOK_EVERY).await;
-            if !has(store, &question(mark)).await? {
+            if !has(store, &name).await? {
                 // A mount that has gone takes both with it.
-                store.get(mark).await.map_err(|error| PackError::Unavailable(error.to_string()))?;
-                self.is_copy.store(true, Relaxed);
-                return Ok(false);
+                store.get(mark).await.map_err(unavailable)?;
+                // A commit store that has just been put back has lost the question, and so peers delete it too.
+                return match is_from_peer(group, self.question).await.map_err(unavailable)? {
+                    true => Ok(true),
+                    false => Err(unavailable("the commit store has gone back")),
+                };
             }
         }
-        store.delete(&question(mark)).await?;
-        self.take(group).await.map(|()| true)
+        store.delete(&name).await.map(|()| false)
     }
 }

@@ -1,20 +1,21 @@
 //! A copy of a store has all of its original's ids, and gives the same versions and epochs out again. Nothing mixes the two.
 
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::executor::block_on;
-use pagefold_client::{At, Client, Connection as Line, Settings, Target};
+use pagefold_client::{Admin, At, Client, Connection as Line, Settings, Target};
 use pagefold_format::Version;
-use pagefold_server::Options;
+use pagefold_server::{Config, Options};
 use pagefold_store::{CommitStore, Entries, Op, Write};
-use pagefold_tests::{Pagefold, Sql, WrongClock, binary, connect, extension, output};
+use pagefold_tests::{Pagefold, Ports, Sql, WrongClock, binary, connect, extension, output};
 use rusqlite::Connection;
 use rustix::process::Signal;
 
-use crate::rack::Rack;
+use crate::rack::{Cable, Rack};
 use crate::{admin, uri};
 
 const SCHEMA: &str =
@@ -336,4 +337,69 @@ fn a_look_into_the_past_does_not_go_on_in_another_history() {
     });
     let refused = inspector.commit(newest).map(drop).unwrap_err().to_string();
     assert!(refused.contains("put back from a copy"), "{refused}");
+}
+
+fn objects(rack: &Rack, folder: &str) -> Vec<String> {
+    block_on(rack.packs.list(folder)).unwrap().into_iter().map(|it| it.name).collect()
+}
+
+#[test]
+fn a_copy_of_a_cluster_leaves_its_originals_pack_store_alone_even_if_it_cannot_reach_the_original() {
+    for is_reachable in [true, false] {
+        let (ports, mut original, mut rehearsal) = (Ports::claim(), Rack::of(0), Rack::of(0));
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("127.0.0.1:{}", ports.first);
+        let advertise = (!is_reachable).then(|| silent.local_addr().unwrap().to_string());
+        let configure = |it: &mut Config| (it.listen, it.advertise) = (url.parse().unwrap(), advertise);
+        original.try_to_add(Cable::default(), configure).unwrap();
+        with_ann(afresh(&url));
+        admin(&url).collect("shop").unwrap();
+        crate::eventually("it left its contact", || !objects(&original, "servers").is_empty());
+        let packs: Vec<_> = objects(&original, "").into_iter().filter(|it| it.ends_with(".pack")).collect();
+        assert!(!packs.is_empty());
+
+        put_back(&rehearsal, entries(&original));
+        rehearsal.packs = original.packs.clone();
+        rehearsal.add();
+        let mut drop = Command::new(binary());
+        drop.args(["drop", "shop", "--forever", "--yes"]).env("PAGEFOLD_URL", rehearsal.address(0));
+        drop.env("PAGEFOLD_TIMEOUT", "8s").output().unwrap();
+        let left = objects(&original, "");
+        assert!(packs.iter().all(|it| left.contains(it)), "{packs:?} {left:?}");
+        crate::eventually("status told of it", || {
+            let nodes = admin(rehearsal.address(0)).status().map(|it| it.nodes).unwrap_or_default();
+            nodes.iter().any(|it| !it.healthy && it.detail.contains("another server is using it"))
+        });
+        book(&afresh(&url), "bob");
+        admin(&url).collect("shop").unwrap();
+    }
+}
+
+#[test]
+fn a_copy_of_a_running_cluster_is_a_stranger_at_an_address_that_the_original_has_given_up() {
+    let (ports, mut original, mut rehearsal) = (Ports::claim(), Rack::of(1), Rack::of(0));
+    let at_port = |config: &mut Config| config.listen.set_port(ports.first);
+    original.try_to_add(Cable::default(), at_port).unwrap();
+    with_ann(afresh(original.address(0)));
+    let settings = Settings { timeout: Duration::from_secs(3), ..Settings::new(original.address(0)) };
+    let client = Admin::new(Client::new(settings).unwrap());
+    crate::eventually("it met both", || client.move_to("shop", original.address(1)).is_ok());
+    assert!(client.status().unwrap().nodes.iter().any(|node| node.name == original.address(1)));
+    crate::eventually("both left their contacts", || objects(&original, "servers").len() == 2);
+    original.servers.pop();
+
+    put_back(&rehearsal, entries(&original));
+    for name in objects(&original, "") {
+        if let Ok(content) = block_on(original.packs.get(&name)) {
+            block_on(rehearsal.packs.put(&name, content)).unwrap();
+        }
+    }
+    crate::eventually("the copy started", || rehearsal.try_to_add(Cable::default(), at_port).is_ok());
+    // It has a pack store of its own, and may write there.
+    book(&afresh(rehearsal.address(0)), "copy");
+    admin(rehearsal.address(0)).collect("shop").unwrap();
+
+    original.servers.clear();
+    assert!((0..2).all(|_| client.drop("shop").is_err()));
+    assert_eq!(booked(&afresh(rehearsal.address(0))), "ann,copy");
 }

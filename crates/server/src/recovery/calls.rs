@@ -19,10 +19,12 @@ use tokio::time::{sleep, timeout};
 
 use super::packs::later;
 use crate::contact::{
-    AT_ONCE, Contact, DONE, FAILED, FOLDER, IDS_IN_A_CALL, Outcome, STRANGER, Secret, read_contacts,
+    ASKING, AT_ONCE, Contact, DONE, FAILED, FOLDER, IDS_IN_A_CALL, ORIGINAL, Outcome, Question, STRANGER,
+    Secret, read_contacts,
 };
 use crate::keys::Key;
 use crate::node::Node;
+use crate::sole_use;
 
 const TO_ANSWER: Duration = Duration::from_secs(12);
 const TO_LEAVE: Duration = Duration::from_secs(1);
@@ -63,7 +65,7 @@ async fn call_cluster<'a>(contacts: &[&'a Contact], groups: &[Vec<DatabaseId>]) 
         match outcome {
             Outcome::Done => return Vec::new(),
             Outcome::Gone => {}
-            Outcome::Unknown => unknown.push(contact),
+            Outcome::Unknown | Outcome::Original => unknown.push(contact),
         }
     }
     unknown
@@ -80,7 +82,7 @@ impl Node {
 
     /// Stores it, unless it is there, in place of any that an earlier server in the same place has left.
     pub async fn store_contact(&self) -> Result<(), Refusal> {
-        let contact = Contact::new(self.address.clone(), self.secret().await?);
+        let contact = Contact::new(self.address.clone(), self.secret().await?, self.run.number());
         let bytes = postcard::to_extend(&contact, Vec::new()).expect("our own types can be encoded");
         let ((folder, start), store) = (contact.place(self.members.home.number), self.archive.pack_store());
         let name = format!("{start}{}", &blake3::hash(&bytes).to_hex()[..16]);
@@ -148,9 +150,24 @@ impl Node {
         Ok(contacts)
     }
 
+    /// Only the very run that left the contact answers, since a copy may listen where that once did.
+    async fn take_question(&self, numbers: &[u64]) -> &'static [u8] {
+        let question = Question { position: numbers[0], nonce: numbers[1] };
+        let mark = self.marked.get().and_then(|marked| marked.home_mark());
+        if mark.is_none_or(|mark| question.to_numbers(self.run.number(), &mark) != numbers) {
+            return STRANGER;
+        }
+        match sole_use::is_from_peer(&self.members.home, question).await {
+            Ok(true) => DONE,
+            Ok(false) => ORIGINAL,
+            Err(_) => FAILED,
+        }
+    }
+
     /// Reads a call from its first byte on, does what it says, and returns the answer.
     pub async fn take_call(&self, socket: &mut (impl AsyncRead + Unpin)) -> io::Result<&'static [u8]> {
-        let (_, count) = (socket.read_u8().await?, usize::from(socket.read_u16().await?));
+        let (_, kind) = (socket.read_u8().await?, socket.read_u16().await?);
+        let count = if kind == ASKING { 4 } else { usize::from(kind) };
         if count > IDS_IN_A_CALL {
             return Err(io::Error::other("a call names too many databases"));
         }
@@ -161,7 +178,11 @@ impl Node {
         if blake3::keyed_hash(&secret, &body) != proof {
             return Ok(STRANGER);
         }
-        let ids = body.as_chunks().0.iter().map(|id| DatabaseId(u64::from_be_bytes(*id)));
+        let numbers: Vec<_> = body.as_chunks().0.iter().map(|it| u64::from_be_bytes(*it)).collect();
+        if kind == ASKING {
+            return Ok(self.take_question(&numbers).await);
+        }
+        let ids = numbers.into_iter().map(DatabaseId);
         Ok(match self.suspend(ids.collect()).await {
             Ok(()) => DONE,
             Err(refusal) => {
