@@ -91,7 +91,5 @@ same address, with 23cab19 on either side and through an upgrade. By reading: an
 
 ## What is left
 
-- **A copy of a whole cluster at an address that the original has given up.** It has the runs from before the copy, and so looks like the original after a restart. The comparison still stops a process that has seen
-  a later commit of that database. To refuse every server that no live one vouches for would close this, and would also strand each process whose URL names only servers that are down.
-- **A copy that is started on its original's pack store while that is stopped or paused** can't be told from a folder that has moved. Copies of a cluster do not ask at all.
+- **A copy that starts while its original is stopped or paused** can't be told from stores that have moved. [A copy of a cluster](copies-of-a-cluster.md) says what is done otherwise.
 - **An extension of version 4** compares nothing. If it first comes to an owner with a version that this owner has made, its cache is emptied, unless it is at the newest. Its schema and its open transactions are not protected.
