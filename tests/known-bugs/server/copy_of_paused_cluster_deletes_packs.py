@@ -3,8 +3,12 @@
 
 Cause: only a running original answers (server/src/sole_use.rs). Silence is also what a cold copy that is put back meets.
 """
-from lib import *
 import glob
+import os
+import signal
+import subprocess
+
+from lib import TMP, connect, etcd, need, pf, serve, verdict
 
 store, url = etcd(7710)
 first = serve(7701, '--etcd', url, '--packs', TMP + '/packs', data=TMP + '/first')

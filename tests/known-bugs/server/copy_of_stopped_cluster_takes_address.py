@@ -1,9 +1,15 @@
 #!/usr/bin/python3
-"""A server on a copy of a cluster's etcd takes commits at an address that the original has given up, if it starts while that is down.
+"""A server on a copy of a cluster's etcd takes commits at an address that a stopped original has given up.
 
-Cause: only a running original tells it that it is a copy (server/src/sole_use.rs). Otherwise it looks like the original after a restart.
+Cause: only a running original tells it that it is a copy (server/src/sole_use.rs).
+Otherwise it looks like the original after a restart.
 """
-from lib import *
+import os
+import signal
+import sqlite3
+import subprocess
+
+from lib import TMP, connect, etcd, serve, verdict, why
 
 os.environ['PAGEFOLD_TIMEOUT'] = '5s'
 store, url = etcd(7710)
