@@ -9,6 +9,7 @@ pub mod audit;
 mod bounded;
 pub mod fallbacks;
 pub mod frame;
+mod handle;
 pub mod identity;
 mod message;
 mod name;
@@ -21,7 +22,8 @@ mod version;
 pub mod version_4;
 
 pub use at::At;
-pub use message::{Answer, Change, Handle, Refusal, Request, Response, Token};
+pub use handle::Handle;
+pub use message::{Answer, Change, Refusal, Request, Response, Token};
 pub use name::{BadName, Name};
 pub use settings::{BadSetting, DatabaseSettings, Ids, Setting, Validation};
 pub use version::ProtocolVersion;
