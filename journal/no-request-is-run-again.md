@@ -79,9 +79,36 @@ It ran Flask, Django (WSGI and ASGI) and Express with four processes on one hot 
 | --- | --- |
 | Under gevent, a greenlet's wait in SQLite stopped the one that had the lock. Flask served 5 of 16 requests in 30 s, and 8 of 20 on 23cab19. | A process's greenlets wait for each other in `time.sleep`. It served 443 of 443 in 6 s. Letting those of `transaction(fn)` overlap was tried, and they were busy until their timeout. |
 | A SQLAlchemy session that had read and was left open kept the lock for good. One that waited for its own pool's job was busy. On a local file it holds nothing. | Its transaction is named `yielding`: the extension stops renewing its lock after 2 s unless it has written, and the owner frees that 3 s later. A timer's thread in Python could deadlock with the interpreter's lock. Such a job still waits 5 s. |
-| A second SQLAlchemy session's first query had always led to a write, so it waited its turn behind its own request's lock. | It takes its snapshot with a pragma, which never waits. **If it then writes it can still lose:** 283 of 566 did on one hot row, and none of 534 on 23cab19. To hand it the lock at its first read only moves the loss to the first session. A cure is for the owner to move the lock from one connection to another, as it does after a reset. That has not been tried. |
+| A second SQLAlchemy session's first query had always led to a write, so it waited its turn behind its own request's lock. | It takes its snapshot with a pragma, which never waits. When it then wrote it could lose: 283 of 566 did on one hot row, and none of 534 on 23cab19. It is now [handed the lock](#handing-the-lock-to-a-second-session). |
 | In Node, `transaction(fn)` waited in SQLite for a lock that Knex held on another connection of the process, or took it away. 7 of 127 requests failed. | It awaits that transaction's end first. |
 | In Node, a timer's write could join a failed request's transaction just before that was rolled back, and was lost. | The rollback comes before such a write. |
+
+## Handing the lock to a second session
+
+A second session that reads beside its request's lock has the newest snapshot for as long as that lock is held. It lost only because others got in between the first session's release and its own write.
+So it is enough that it is the next holder. At its first write, the first session sends `PassLock` with the second's handle. The owner ends the lock and lets that handle be alone, as it does for a large transaction, and the second then asks for
+the lock in the usual way. The validator grants and checks that as ever, so the message is only advice. A successor that says nothing holds others up for 500 ms. A commit ends the lock, so a process
+that passes it round gains nothing over one that keeps it.
+
+Four processes of four threads each added to one row in a second session for 8 s, on a debug build and a loaded machine, one run each. In each run the row ended at the number of acknowledged commits.
+
+| | saved | busy |
+| --- | --- | --- |
+| before | 1,262 | 1,329 |
+| with the hand-over | 1,237 | 0 |
+| the same package, with a server of 23cab19, which is not sent the message | 1,139 | 1,241 |
+
+Two things had to follow. A first session that had written would have waited at its commit for the second's lock, so the second gives way then. And a session that had given its lock up still counted as its
+holder, so the request's next session began beside a lock that was not there. That one now takes the lock itself.
+
+These were considered, and not built:
+
+- **Handing it over at the second's first read** only moves the loss to the first session.
+- **Moving the reservation itself,** as after a reset, would have the successor hold a lock that it was never granted, with no name or heartbeat for it.
+- **Leaving the successor alone without the lock** would let it lose after any pause of 500 ms.
+- **Handing the lock back.** The second's commit ends it and makes the first's snapshot old, and a holder's snapshot can't move once the file has grown. The first still goes on as `concurrent`.
+
+A second session that writes only after the first has ended has nothing to inherit, and can still lose. Both cases are in `programs/second_connection_costs_the_lock`.
 
 ## The 34 known issues
 

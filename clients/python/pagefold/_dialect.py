@@ -145,6 +145,7 @@ class Dialect(SQLiteDialect_pysqlite):
         cursor.executemany(_before(cursor, statement, context), parameters)
 
     def do_commit(self, dbapi_connection: Any) -> None:
+        _locking.before_commit(unwrap(dbapi_connection))
         _end(unwrap(dbapi_connection))
         _commit(unwrap(dbapi_connection))
 

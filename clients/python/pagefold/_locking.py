@@ -58,9 +58,10 @@ class _Holder:
     """A transaction that has the lock by our choice, or will have."""
 
     owner: tuple[object, int]
-    #: One of `transaction` may lack it, and then only keeps other greenlets waiting.
+    #: One of `transaction` may lack it, as does one that has given it up. It then only keeps other greenlets waiting.
     has_lock: bool
     has_started: bool = False
+    has_written: bool = False
     until: float = math.inf
     #: Greenlets share this, and differ in their owners.
     thread: int = field(default_factory=threading.get_native_id)
@@ -131,10 +132,13 @@ def prepare(db: sqlite3.Connection, sql: str, may_only_read: bool = False) -> st
             make_way(db)
     elif _holders:
         holder, writes = _holders.get(db) if db.in_transaction else None, is_write(sql)
+        if writes and db.in_transaction and not holder:
+            holder = _inherit_lock(db)
         if writes or holder and holder.has_lock and not holder.has_started or sql.upper().startswith("BEGIN EXCLUSIVE"):
             make_way(db)
         if holder:
             holder.has_started, holder.until = True, math.inf if writes else holder.until
+            holder.has_written |= writes
     return sql
 
 
@@ -149,7 +153,9 @@ def keep_locks() -> None:
     """None of this code's transactions is to give its lock up for having only read."""
     for db, holder in _holders.copy().items():
         if holder.owner == (_owner.get(), threading.get_ident()) and time.monotonic() < holder.until < math.inf:
-            holder.until = math.inf
+            if not holder.has_lock and _own_holders(db):
+                continue
+            holder.has_lock, holder.until = True, math.inf
             ask(db, "PRAGMA pagefold_take_lock")
 
 
@@ -158,12 +164,31 @@ def forget(db: sqlite3.Connection) -> None:
     _holders.pop(db, None)
 
 
+def before_commit(db: sqlite3.Connection) -> None:
+    """One that has written, and then given its lock up, would wait for whichever of this code's has it now."""
+    if (holder := _holders.get(db)) and holder.has_written:
+        make_way(db)
+
+
+def _inherit_lock(db: sqlite3.Connection) -> _Holder | None:
+    """Moves this code's lock to a transaction that has read beside it. Nobody gets in between, so its reads stay true."""
+    for other in _own_holders(db):
+        successor = time.monotonic() < _holders[other].until and ask(db, "PRAGMA pagefold_successor")
+        if successor and ask(other, f"PRAGMA pagefold_pass_lock = '{successor}'"):
+            _holders[other].has_lock = False
+            _holders[db] = _Holder(_holders[other].owner, has_lock=True)
+            ask(db, "PRAGMA pagefold_take_lock")
+            break
+    return _holders.get(db)
+
+
 def make_way(db: sqlite3.Connection) -> None:
     """Has this code's other transactions on the database give up the lock. They go on, and are validated like any other."""
     if db not in _holders:
         _wait_for_greenlets(db)
     for other in _own_holders(db):
-        ask(other, "PRAGMA pagefold_release_lock = concurrent")
+        if ask(other, "PRAGMA pagefold_release_lock = concurrent"):
+            _holders[other].has_lock = False
 
 
 def _wait_for_greenlets(db: sqlite3.Connection) -> None:

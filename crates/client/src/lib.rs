@@ -40,7 +40,7 @@ pub use pagefold_protocol::fallbacks::{Fallback, LONGEST_STATEMENT, ValidationRe
 pub use pagefold_protocol::obstacle::Obstacle;
 pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::{Snapshot, TreeReport};
-pub use pagefold_protocol::{At, DatabaseSettings, Ids, Name, ProtocolVersion, Setting, Validation};
+pub use pagefold_protocol::{At, DatabaseSettings, Handle, Ids, Name, ProtocolVersion, Setting, Validation};
 pub use pagefold_transaction::{Error, FallbackReason, StatementInfo};
 pub use recovery::{DroppedDatabase, Partial};
 pub use session::{BusyHandler, Writers};

@@ -8,8 +8,8 @@ use pagefold_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::At;
 use crate::rows::{Acquire, GrantedLocks, Needs, PredicateLock, Rows, ValidationMode};
+use crate::{At, Handle};
 
 /// The most bytes of pages in one message. A commit of more is staged.
 pub const BATCH_BYTES: usize = 896 << 10;
@@ -146,6 +146,9 @@ pub enum Request {
     /// link, or from the last owner. A new owner answers [`Answer::NotSaved`] for a predicate lock, of which it has no
     /// record, and then takes the caller's next [`Request::PredicateLock`] for a description of it.
     Reclaim(HeldLock),
+    /// Gives the exclusive lock up, and names a connection on the same link that is about to ask for it. Others are kept
+    /// waiting a moment for that one. It is advice, and needs no answer.
+    PassLock(Handle),
 }
 
 impl Request {
@@ -168,7 +171,7 @@ impl Request {
             | Lock { .. }
             | ConvertLock { .. } => false,
             ConfirmReservation | ReclaimLock(_) | Reclaim(_) => false,
-            Renew | Heartbeat | GiveUp | End { .. } | Report(_) => false,
+            Renew | Heartbeat | GiveUp | End { .. } | Report(_) | PassLock(_) => false,
         }
     }
 }

@@ -69,7 +69,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
 impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
         match self {
-            Self::Reclaim(_) => V5,
+            Self::Reclaim(_) | Self::PassLock(_) => V5,
             _ => V4,
         }
     }

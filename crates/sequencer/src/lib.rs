@@ -407,6 +407,20 @@ impl<T, C> Sequencer<T, C> {
         }
     }
 
+    /// The holder of the exclusive lock gives it up, and `successor` is the next to get it if its running transaction asks
+    /// soon. From any other writer this is ignored.
+    ///
+    /// A commit ends the lock, so writers that pass it round keep others out only as one that keeps it does.
+    pub fn pass_lock(&mut self, holder: WriterId, successor: WriterId, now: Instant) {
+        if !self.has_reservation(holder) || !self.scheduler.is_sole(holder) {
+            return;
+        }
+        self.end(holder, None, now);
+        if !self.waiting.contains_key(&successor) {
+            self.scheduler.protect_successor(successor, now);
+        }
+    }
+
     /// Counts nobody's silence so far, for an owner that its clients may have left for a while.
     pub fn excuse_holders(&mut self, now: Instant) {
         self.validator.reservations.excuse_all(now);

@@ -2,8 +2,8 @@
 """Under the middleware, a transaction gives its lock up for a write on the request's own second connection, and can then lose.
 
 It gets a busy error, and nothing of it is saved. The control has no second connection.
-A second SQLAlchemy session that reads while the first has the lock, and then writes, can lose too.
-Cause: a lock belongs to one connection, and can't be lent to another.
+A second SQLAlchemy session that reads while the first has the lock, and writes after the first has ended, can lose too.
+Cause: a lock belongs to one connection. It is handed on only for a write, and a commit ends it, so it is never handed back.
 """
 from lib import must, need, serve, verdict, with_python_package
 
@@ -35,6 +35,7 @@ SECOND_SESSION = """
         with engine.connect() as first, engine.connect() as second:
             first.exec_driver_sql('SELECT n FROM stock').scalar()
             n = second.exec_driver_sql('SELECT n FROM stock').scalar()
+            first.commit()
             threading.Thread(target=rival.executescript, args=['BEGIN IMMEDIATE; UPDATE stock SET n = n / 2; COMMIT']).start()
             time.sleep(0.5)
             second.exec_driver_sql('UPDATE stock SET n = ?', (n - 1,)), second.commit()

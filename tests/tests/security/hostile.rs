@@ -78,6 +78,7 @@ fn changing(database: DatabaseId) -> Vec<Request> {
         Step::Resolve { id, snapshot: SNAPSHOT, epoch },
         Step::Renew,
         Step::Heartbeat,
+        Step::PassLock(pagefold_protocol::Handle(1)),
     ];
     let fork = Manage::Fork { name: "ours/loot".parse().unwrap(), at: At::Latest, nonce: 1 };
     let chores = [

@@ -181,6 +181,10 @@ impl Remote {
         self.route.id
     }
 
+    pub fn handle(&self) -> Handle {
+        self.handle
+    }
+
     pub fn lineage(&self) -> &Lineage {
         &self.route.lineage
     }

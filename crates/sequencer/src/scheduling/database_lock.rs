@@ -165,6 +165,18 @@ impl Scheduler {
         self.join_entry_queue(id, Entry::Upgrade, losses, now);
     }
 
+    /// The same for one to whom the exclusive lock has just been left. It is alone, on the usual lease and budget, until it
+    /// asks for the lock.
+    pub fn protect_successor(&mut self, id: WriterId, now: Instant) {
+        if self.reserved.is_empty() && self.exclusive_budget.permits(now) {
+            self.writer(id, 0, now);
+            self.renew(id, now);
+            self.sole = Some(id);
+            self.locks.grant(id, &ALONE);
+            self.exclusive_budget.begin_turn(now);
+        }
+    }
+
     /// A writer wants to commit.
     pub fn ask_to_commit(&mut self, id: WriterId, now: Instant) {
         let rank = self.locks.next_rank(Duration::ZERO, now);

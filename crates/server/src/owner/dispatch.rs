@@ -105,6 +105,11 @@ impl Owner {
                 state.sequencer.give_up(caller.into(), now());
                 self.proceed(state);
             }
+            Notice::PassLock(handle) => {
+                let mut state = self.state_after_request_of(caller);
+                state.sequencer.pass_lock(caller.into(), Caller { handle, ..caller }.into(), now());
+                self.proceed(state);
+            }
             Notice::End { blamed } => {
                 self.withdraw_deferred(caller);
                 let mut state = self.state_after_request_of(caller);

@@ -8,7 +8,7 @@ use pagefold_protocol::rows::{Acquire, Needs, PredicateLock, Rows};
 use pagefold_protocol::transaction::{
     AdvisoryLock, Batch, Commit, Footprint, HeldLock, Lookup, PREFETCH_BYTES, Position, Request, WriterHints,
 };
-use pagefold_protocol::{At, version_4};
+use pagefold_protocol::{At, Handle, version_4};
 
 use super::cost::{
     BROWSING_BYTES, NEWEST, Prices, opening, size_in_log, size_of_batch, size_of_needs, size_of_rows,
@@ -69,6 +69,7 @@ pub enum Notice {
     Renew,
     Heartbeat,
     GiveUp,
+    PassLock(Handle),
     End { blamed: Option<PageNo> },
     Report(StatementCounts),
 }
@@ -208,6 +209,9 @@ impl Step {
             Request::Renew => (Self::Notice(Notice::Renew), Profile { owed: Owed::ToAnyHolder, ..NOTICE }),
             Request::Heartbeat => (Self::Notice(Notice::Heartbeat), NOTICE),
             Request::GiveUp => (Self::Notice(Notice::GiveUp), NOTICE),
+            Request::PassLock(successor) => {
+                (Self::Notice(Notice::PassLock(successor)), Profile { owed: Owed::ToAnyHolder, ..NOTICE })
+            }
             Request::End { blamed } => {
                 let access = if blamed.is_some() { Access::Write } else { Access::Read };
                 (Self::Notice(Notice::End { blamed }), Profile { access, owed: Owed::ToAnyHolder, ..NOTICE })

@@ -355,6 +355,44 @@ class SQLAlchemy(Case):
                 second.exec_driver_sql(f"UPDATE stock SET n = {n - 1}"), second.commit()
         self.assertEqual(column("SELECT n FROM stock"), [80])
 
+    def test_one_that_has_read_and_then_writes_goes_before_those_who_wait(self):
+        for first_writes in False, True:
+            self.setUp()
+            waiter = threading.Thread(target=rival, kwargs={"sql": "UPDATE stock SET n = n / 2", "wait_ms": PATIENT})
+            with sessions() as first, sessions() as second:
+                first.get(MappedSale, 1)
+                first_writes and first.execute(text("INSERT INTO log VALUES (1)"))
+                stock = second.get(MappedStock, 1)
+                waiter.start(), waiter.join(0.5)
+                stock.n -= 1
+                second.flush(), waiter.join(1), second.commit()
+                waiter.join(), first.commit()
+            self.assertEqual((column("SELECT n FROM stock"), column("SELECT * FROM log")), ([49], [1] * first_writes))
+
+    def test_and_the_next_session_takes_the_lock_that_the_first_has_given_up(self):
+        for write in lambda: self.write(engine, "INSERT INTO log VALUES (1)"), self.sell_in_a_session:
+            with sessions() as first:
+                first.get(MappedStock, 1), write(), self.setUp(), self.sell_in_a_session()
+            self.assert_sold_once(calls=1)
+
+    def sell_in_a_session(self):
+        with sessions() as session:
+            self.sell(lambda sql: session.execute(text(sql))), session.commit()
+
+    def test_the_first_does_not_wait_for_the_second_as_it_writes_or_commits(self):
+        hasty = sqlalchemy.create_engine("sqlite+pagefold:///shop?timeout=2")
+        for first_writes_first in False, True:
+            self.setUp()
+            with hasty.connect() as first, hasty.connect() as second:
+                first.exec_driver_sql("SELECT * FROM sales").all()
+                first_writes_first and first.exec_driver_sql("INSERT INTO log VALUES (1)")
+                n = second.exec_driver_sql("SELECT n FROM stock").scalar()
+                second.exec_driver_sql(f"UPDATE stock SET n = {n - 1}")
+                pagefold.note_effects()
+                first_writes_first or first.exec_driver_sql("INSERT INTO log VALUES (1)")
+                first.commit(), second.commit()
+            self.assertEqual((column("SELECT n FROM stock"), column("SELECT * FROM log")), ([99], [1]))
+
     def test_one_that_writes_is_handed_the_lock(self):
         for write in [
             lambda: self.write(engine, "INSERT INTO log VALUES (1)"),

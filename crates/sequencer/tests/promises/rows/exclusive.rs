@@ -55,6 +55,39 @@ fn a_holder_that_falls_silent_or_goes_away_loses_it() {
 }
 
 #[test]
+fn a_holders_successor_goes_first_if_it_asks_soon() {
+    for is_prompt in [true, false] {
+        let mut db = locked();
+        assert_eq!([db.lock_database(2), db.commit_pages(3, 3)], [Waiting; 2]);
+        db.sequencer.pass_lock(id(1), id(4), db.now);
+        db.poll();
+        assert!(!db.sequencer.has_reservations());
+        assert_eq!([db.outcome(2), db.outcome(3)], [Waiting; 2]);
+        if is_prompt {
+            let position = Position { snapshot: db.saved(), reads: PageSet::new(), ceiling: 0, losses: 0 };
+            assert_eq!(db.ask(4, Request::Lock(Some(position))), Locked);
+            db.roll_back(4);
+        } else {
+            db.silent.insert(4);
+            db.pass(SECOND);
+        }
+        db.flush();
+        assert_eq!([db.outcome(2), db.outcome(3)], [Locked, Committed]);
+    }
+}
+
+#[test]
+fn only_the_holder_has_a_successor_and_one_that_is_in_line_keeps_its_place() {
+    let mut db = locked();
+    assert_eq!([2, 3].map(|writer| db.lock_database(writer)), [Waiting; 2]);
+    db.sequencer.pass_lock(id(2), id(4), db.now);
+    assert_eq!(db.lock_database(4), Waiting);
+    db.sequencer.pass_lock(id(1), id(3), db.now);
+    db.poll();
+    assert_eq!([2, 3, 4].map(|writer| db.outcome(writer)), [Locked, Waiting, Waiting]);
+}
+
+#[test]
 fn waiters_that_have_fallen_silent_are_passed_over() {
     let mut db = locked();
     assert_eq!([2, 3, 4].map(|writer| db.lock_database(writer)), [Waiting; 3]);
