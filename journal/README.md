@@ -18,6 +18,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Checking what commits, instead of inferring it](commit-check.md)
 - [Where a transaction commits, and how SQLite hears of a conflict](commit-point.md)
 - [The console](console.md)
+- [A copy of a cluster finds its original](copies-of-a-cluster.md)
 - [Telling damage from a conflict, and from an outage](damage.md)
 - [Damaged disks](damaged-disks.md)
 - [Rows from page versions: `diff` and `blame`](diff-and-blame.md)
@@ -55,6 +56,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Loose rowids in any table](loose-rowids.md)
 - [A thousand servers](many-servers.md)
 - [Columns and merges](merges.md)
+- [Order comes from counts](name-counts.md)
 - [No request is run again](no-request-is-run-again.md)
 - [Saying why a connection is slow, and what would help](obstacles.md)
 - [Working with one earlier release only](one-release-back.md)
@@ -153,13 +155,13 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [After a cold copy was put back, an undropped database was destroyed, or opened empty](bugs/cold-copy-forgets-undrop.md)
 - [After a cold copy was put back, names were wrong before and after `recover` (since closed)](bugs/cold-copy-has-wrong-names.md)
 - [A server that was paused in an `undrop` or a `fork` wakes and undoes a later drop](bugs/paused-server-gives-name-back.md)
-- [A paused server creates a database late, after it has been dropped (open)](bugs/paused-server-creates-database.md)
-- [A paused server carries out an `undrop` that another has refused (open)](bugs/refused-undrop-is-carried-out.md)
+- [A paused server creates a database late, after it has been dropped (since closed)](bugs/paused-server-creates-database.md)
+- [A paused server carries out an `undrop` that another has refused (since closed)](bugs/refused-undrop-is-carried-out.md)
 - [A drop that got the date of an earlier one was undone by the next open](bugs/drop-with-same-date-is-undone.md)
 - [After a cold copy of the first group and `recover`, `list` showed other groups' dropped databases](bugs/cold-catalog-lists-dropped.md)
 - [A cold copy from before a pack store was replaced refuses the new store (since closed)](bugs/cold-copy-misses-new-mark.md)
 - [After two disasters, `recover` fails for a database that is not missing (open)](bugs/release-fails-for-ever.md)
-- [After a clock step, `undrop` took an earlier drop of a name for the last (partly open)](bugs/undrop-takes-earlier-drop.md)
+- [After a clock step, `undrop` took an earlier drop of a name for the last (since closed)](bugs/undrop-takes-earlier-drop.md)
 - [An `undrop` during a `backup` failed it with a false report of damage](bugs/undrop-fails-backup.md)
 - [A recovery under a date that was behind the last commit used version numbers twice](bugs/second-recovery-reuses-versions.md)
 - [A new process gave up after 2 s if the first server that it tried was down](bugs/first-contact-cuts-timeout.md)
