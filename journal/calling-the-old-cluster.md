@@ -29,5 +29,5 @@ A script that recovers in place after machines have died now needs `--yes`.
 - **A group that was down kept the call from the others.** The old server went through the groups in order, and waited for the first. After `recover --yes`, a database in the second still took commits. Each group's ids now go in calls of their own, side by side.
 - A server with TLS and tokens takes a call as it should, and now has a test.
 - A server that is down during the recovery, and starts on a bare mount point, sees no fence. In two attempts, with warm caches too, it committed nothing all the same, since it had to read a pack. A database that has no pack yet was not tried.
-- A recovery in an old copy of a commit store calls nobody for the databases that the copy has, since it takes them for its own. An original that was cut off from the pack store went on committing.
-  Calling the servers that have the same secret and do not report here did not help by itself. So such a copy must be stopped before it uses the pack store.
+- **A recovery in an old copy of a commit store called nobody,** so an original that was cut off went on committing. The copy has the original's databases and its secret, and took both for its own.
+  Mending only the secret did not help. It now calls about every id that it fences, and takes a server for its own only if that has reported to it in the last minute. So a cluster's copy that is younger than that still calls nobody.

@@ -115,3 +115,23 @@ fn a_group_that_is_down_does_not_keep_the_call_from_the_old_clusters_other_group
     signal_first_group(Signal::CONT);
     assert!(before.is_ok() && is_done && after.is_err(), "{before:?} {after:?} {printed}");
 }
+
+#[test]
+fn a_recovery_in_an_old_copy_of_the_commit_store_calls_the_original() {
+    let (mut old, mut new) = (Pagefold::serve(), Pagefold::serve());
+    old.open("shop").run("CREATE TABLE t AS SELECT 1");
+    old.stop();
+    new.stop();
+    fs::remove_dir_all(new.data()).unwrap();
+    output(Command::new("cp").arg("-aT").arg(old.data()).arg(new.data()));
+    fs::remove_dir_all(packs_of(&new)).unwrap();
+    old.start();
+    let db = old.open("shop");
+    db.run(INSERT);
+    old.command(&["gc", "shop"]);
+    eventually("it left its contact", || !files(&packs_of(&old).join("servers")).is_empty());
+    cut_off(&packs_of(&old), &packs_of(&new));
+    new.start();
+    assert!(recover(&new, &[]).contains_key("shop"));
+    assert!(db.execute_batch(INSERT).is_err());
+}

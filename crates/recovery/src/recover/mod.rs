@@ -425,8 +425,7 @@ impl Recovery<'_> {
             return Ok(());
         }
         self.confirm(&plans).await?;
-        let taken = self.taken_from_others(&plans);
-        let has_rival = !taken.is_empty();
+        let (taken, has_rival) = (self.to_call_about(&plans), !self.taken_from_others(&plans).is_empty());
         let clear = async |plan: &Plan| self.attempt(&plan.rescue.latest.label.name, self.clear(plan)).await;
         let cleared: Vec<_> = stream::iter(&plans).map(clear).buffered(PARALLEL_DATABASES).collect().await;
         let rescues: Vec<_> =

@@ -34,10 +34,16 @@ impl Recovery<'_> {
         fenced.filter(|id| self.used_elsewhere(*id).is_some()).collect()
     }
 
+    /// Those, and the ids that this cluster has too. Its commit store may be an old copy of one that is running.
+    pub(super) fn to_call_about(&self, plans: &[Plan<'_>]) -> Vec<DatabaseId> {
+        let fenced = plans.iter().flat_map(|plan| &plan.to_fence).copied();
+        fenced.filter(|id| self.own.survey.last_use(*id).is_some()).collect()
+    }
+
     /// Fails unless the operator agrees. One who is at a terminal is asked if some of the databases were in use a moment
     /// ago. If an old cluster can neither be reached nor shown to be down, nothing goes without their word.
     pub(super) async fn confirm(&self, plans: &[Plan<'_>]) -> Result<(), Error> {
-        let needs_word = !self.options.is_agreed && !self.taken_from_others(plans).is_empty();
+        let needs_word = !self.options.is_agreed && !self.to_call_about(plans).is_empty();
         let doubt = if needs_word { self.call_others(Vec::new()).await? } else { None };
         let question = match (self.use_of_late(plans), &doubt) {
             (None, None) => return Ok(()),

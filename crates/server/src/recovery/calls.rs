@@ -18,6 +18,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{sleep, timeout};
 
 use super::packs::later;
+use crate::contact::host_name;
 use crate::contact::{
     ASKING, AT_ONCE, Contact, DONE, FAILED, FOLDER, IDS_IN_A_CALL, ORIGINAL, Outcome, Question, STRANGER,
     Secret, read_contacts,
@@ -31,6 +32,9 @@ const TO_LEAVE: Duration = Duration::from_secs(1);
 /// A contact is put back this soon after its pack store has been replaced.
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
+const TO_READ_A_POOL: Duration = Duration::from_secs(3);
+/// A server that has not reported here for this long may be running on the original of this commit store.
+const LATEST_REPORT: Duration = Duration::from_secs(60);
 
 /// This server's end of the calls.
 #[derive(Default)]
@@ -143,10 +147,24 @@ impl Node {
         Ok(())
     }
 
+    /// The contacts of all servers but this cluster's. A copy of a commit store has the original's secret, so a server
+    /// with the same secret is this cluster's only if it reports here, or if its group is down and can't say.
     async fn other_contacts(&self) -> Result<Vec<(String, Contact)>, Refusal> {
-        let own = self.secret().await?;
+        let (own, host, groups) = (self.secret().await?, host_name(), self.groups.all());
+        let read = |group| timeout(TO_READ_A_POOL, self.members.heard_within(group, LATEST_REPORT));
+        let pools = join_all(groups.iter().map(|group| read(&**group))).await;
+        let is_member = |name: &str, contact: &Contact| {
+            // Lone servers on two machines may have the same address.
+            if contact.address == self.address {
+                return contact.host == host;
+            }
+            groups.iter().zip(&pools).any(|(group, pool)| match pool {
+                Ok(Ok(pool)) => pool.iter().any(|member| member.address == contact.address),
+                _ => name.starts_with(&Contact::folder(group.number)),
+            })
+        };
         let mut contacts = read_contacts(self.archive.pack_store(), FOLDER).await.map_err(later)?;
-        contacts.retain(|(_, contact)| contact.secret != own);
+        contacts.retain(|(name, contact)| contact.secret != own || !is_member(name, contact));
         Ok(contacts)
     }
 
