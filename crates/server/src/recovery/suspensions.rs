@@ -77,7 +77,9 @@ impl Node {
         loop {
             sleep(LOOK_EVERY).await;
             let mut groups = self.groups.all();
-            groups.retain(|group| group.leases.own().is_some());
+            // An idle lease costs no traffic. Its owners can't commit past a suspension, since that has deposed them.
+            let has_fenced = !super::superseded(&self.owners).is_empty();
+            groups.retain(|group| group.leases.own().is_some_and(|lease| has_fenced || lease.is_in_term()));
             let found = join_all(groups.iter().map(|group| self.review(group, &fenced))).await;
             fenced.extend(found.into_iter().flatten().flatten());
         }
