@@ -49,3 +49,5 @@ the same date, so chance is all that can differ between them. Refusing such a da
   The test of a repair gave `--new-pack-store` in both of its cases. A store that has only gone back needs none, and is tested without it again.
 - That a group waits for one that is down before it marks a store now has a test, which 23cab19 fails.
 - From reading alone: the count does not say which history it belongs to. If a group is swapped within 15 s, under running servers, for a copy with a higher count, witnesses do not notice.
+- The test that idle databases cost no traffic failed, since it took the witnesses' count for a database's key. It now leaves that one key out, as it does the servers' reports.
+  The scan for suspensions did make idle databases cost traffic, and now stops while a lease is idle.

@@ -38,7 +38,7 @@ pub struct Cable {
 
 impl Cable {
     async fn carry(&self, key: &[u8]) {
-        if !key.starts_with(b"member/") && !key.starts_with(b"group/") {
+        if !key.starts_with(b"member/") && !key.starts_with(b"group/") && key != b"witnessed" {
             self.database_calls.fetch_add(1, SeqCst);
         }
         while self.cut.load(SeqCst) {
