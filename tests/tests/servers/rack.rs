@@ -38,7 +38,9 @@ pub struct Cable {
 
 impl Cable {
     async fn carry(&self, key: &[u8]) {
-        if !key.starts_with(b"member/") && !key.starts_with(b"group/") && key != b"witnessed" {
+        // A server keeps these whether or not there are databases.
+        let servers_own: [&[u8]; 4] = [b"member/", b"group/", b"run/", b"witnessed"];
+        if !servers_own.iter().any(|own| key.starts_with(own)) {
             self.database_calls.fetch_add(1, SeqCst);
         }
         while self.cut.load(SeqCst) {
