@@ -6,7 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::process::Stdio;
 
 use pagefold_tests::*;
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde_json::{Value, json};
 
 /// Applies a script to `shop`, and returns its entry in the report.
@@ -54,6 +54,29 @@ fn an_interrupted_run_names_every_database_that_it_began() {
         assert_eq!(all.map(|db| db.number("SELECT count(*) FROM t")), [1, (!is_abandoned).into(), 0]);
         assert_eq!(result.status.code(), Some(1));
     }
+}
+
+#[test]
+fn a_signal_that_reaches_a_databases_own_process_does_not_end_it() {
+    let pagefold = Pagefold::serve();
+    let db = connect(&format!("{}&writers=one", pagefold.uri("shop"))).unwrap();
+    db.run("CREATE TABLE t(x); BEGIN IMMEDIATE");
+    fs::write(pagefold.path("up.sql"), "INSERT INTO t VALUES (1)").unwrap();
+    let mut parent = pagefold.client(binary()).args(["sql", "shop", "up.sql"]).spawn().unwrap();
+    let child = loop {
+        assert!(parent.try_wait().unwrap().is_none(), "it has ended without the lock");
+        let threads = fs::read_dir(format!("/proc/{}/task", parent.id())).unwrap().flatten();
+        let mut children = threads.flat_map(|it| fs::read_to_string(it.path().join("children")));
+        if let Some(pid) = children.find_map(|it| it.trim().parse().ok()) {
+            break Pid::from_raw(pid).unwrap();
+        }
+    };
+    for signal in [Signal::HUP, Signal::INT, Signal::TERM] {
+        kill_process(child, signal).unwrap();
+    }
+    db.run("COMMIT");
+    assert!(parent.wait().unwrap().success());
+    assert_eq!(db.number("SELECT count(*) FROM t"), 1);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, Stdio};
 
 use anyhow::anyhow;
+use nix::sys::signal::{SIGHUP, SIGINT, SIGTERM, SigSet};
 use pagefold_client::{At, Client, Connection, Settings, Target};
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit};
 use serde::{Deserialize, Serialize};
@@ -39,14 +40,16 @@ enum Report {
     },
 }
 
-/// Runs this command again for one database, and returns what it says of that.
+/// Runs this command again for one database, and returns what it says of that. It needs a thread of its own.
 pub fn apply(name: &str, script: &str) -> anyhow::Result<Done> {
     // The file may have been replaced by an upgrade since this started.
     let mut command = Command::new("/proc/self/exe");
     command.args(["sql", &format!("--only={name}")]).args(env::args_os().skip(2));
     // The allocator would otherwise reserve all that the child may have before it has used any.
     command.env("MIMALLOC_ARENA_RESERVE", "64MiB");
-    // Ctrl-C is for the parent, which lets this one finish.
+    // Ctrl-C is for the parent, which lets this one finish. The child inherits this thread's mask, and so is safe even
+    // from a signal that comes while it is being made.
+    SigSet::from_iter([SIGHUP, SIGINT, SIGTERM]).thread_block()?;
     command.process_group(0);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
     // If it has died, its status says more than this error.
