@@ -1,6 +1,77 @@
-# Benchmark runs, up to 23cab19
+# Benchmark runs, release by release
 
-This was the manual's page of figures. [docs/benchmarks.md](../docs/benchmarks.md) has the current ones.
+[docs/benchmarks.md](../docs/benchmarks.md) has the current figures. This page has the comparisons between commits, newest first.
+
+## What has changed since 23cab19
+
+Two comparisons asked whether the changes of design since 23cab19 cost speed. Each alternated the two commits on a virtual machine with 32 AMD EPYC cores
+that ran nothing else. Its host had other tenants, so each table starts with how long the machine's processors waited for the host's, summed over the whole
+run of all the table's rows. Every run is shown, in order.
+
+### a27292ae
+
+The commands are those of [docs/benchmarks.md](../docs/benchmarks.md). A run took about three minutes on 23cab19, and four on a27292ae, which has more rows.
+A dash is a part that was left out because its run had used up its time. No run had an I/O error or a wrong answer. Commits after a27292ae were not measured.
+
+| | 23cab19 | a27292ae |
+| --- | --- | --- |
+| waits for the host, s | 269, 24, 178 | 72, 14, 202 |
+| `hot` with 1 ms on every link, commits/s | 4,394, 7,947, 7,548 | 6,582, 7,540, 5,787 |
+| its aborts, % | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 |
+| its p99, ms | 82, 44, 46 | 54, 46, 62 |
+| PostgreSQL beside it, `READ COMMITTED` | 6,715, 12,524, 10,758 | 10,712, 11,148, 9,203 |
+| PostgreSQL beside it, `SERIALIZABLE` | 5,732, 8,960, 9,419 | 8,942, 9,674, 5,872 |
+| `hot` ÷ `READ COMMITTED` | 0.65, 0.63, 0.70 | 0.61, 0.68, 0.63 |
+| `hot` ÷ `SERIALIZABLE` | 0.77, 0.89, 0.80 | 0.74, 0.78, 0.99 |
+| `fleet`, carried of 19,200 a second | 15,186, 18,917, 18,125 | 18,904, 18,847, 19,939 |
+| its p99 of reads, ms | 9,568, 78, 5,112 | 2,146, 10, 4,391 |
+| its p99 of writes, ms | 9,634, 167, 5,177 | 2,212, 52, 4,489 |
+| its aborts, % | 0.26, 0.04, 0.22 | 0.18, 0.02, 0.16 |
+| its servers' CPU, µs | 536, 514, 461 | 482, 534, 460 |
+| its clients' CPU, µs | 1,126, 749, 876 | 873, 762, 855 |
+| Django, loose ids: orders/s (aborts, %) | 1,357, 1,579, 1,155 (0, 0, 0.01) | 1,550, 1,539, 1,169 (0, 0, 0.07) |
+| SQLAlchemy, loose ids | –, 1,539, 1,181 (–, 0.03, 0.01) | 1,569, 1,545, 1,072 (0, 0, 0.48) |
+| Django, exact ids | not run | 33, 75, 47 (69, 41, 58) |
+| SQLAlchemy, exact ids | not run | 88, 46, – (51, 64, –) |
+| Django, the middleware | no such option | 88, 86, 74 (0, 0, 0) |
+| SQLAlchemy, the middleware | no such option | 90, 78, 83 (0, 0, 0) |
+
+- **These runs show neither a gain nor a loss.** The median of `hot` is 13% lower, and in the quietest pair of runs it is 5% lower. Both lie inside
+  23cab19's own range, and the ratios to PostgreSQL overlap. A loss of that size is not ruled out.
+- The fleet's p99 was lower in each pair, but on both commits it rises with the host's waits, so we claim nothing for it.
+- Exact ids still collapse on orders. With Django, `transaction(fn)` was slower than the middleware in every run.
+
+### 03e92635
+
+This earlier comparison ran `scripts/bench-orders ORM --ids IDS --seconds 6`, and `pagefold bench hot --mb 50 --packs DIR --seconds 5` with no added delay. In both
+comparisons, 23cab19 retries orders in the benchmark's own loop, and the later commit uses `transaction(fn)`.
+
+| | 23cab19 | 03e92635 |
+| --- | --- | --- |
+| waits for the host, s | 316, 217, 86 | 239, 114, 55 |
+| Django, exact ids: orders/s (aborts, %) | 10, 43, 27 (73, 55, 68) | 37, 20, 39 (58, 66, 56) |
+| Django, loose ids | 700, 701, 826 (0.6, 0.9, 0.6) | 718, 871, 1,132 (0.1, 0, 0) |
+| SQLAlchemy, exact ids | 10, 8, 15 (86, 87, 76) | 42, 31, 46 (46, 52, 46) |
+| SQLAlchemy, loose ids | 570, 700, 957 (0.1, 0.8, 0.2) | 691, 889, 928 (1.2, 0.8, 0.6) |
+| `hot`: commits/s (aborts, %) | 3,466, 4,104, 4,872 (0.0) | 4,667, 4,323, 5,181 (0.0) |
+
+The host was short of processors throughout, and more so for 23cab19 in each pair, which flatters 03e92635. Only SQLAlchemy with exact ids
+differs by more than the spread, and it has collapsed on both.
+
+### 23cab19 on the standard workloads
+
+These have not been run since. They are from another such machine, with `scripts/bench-standard WORKLOAD --rounds 1 --seconds 5 --warmup 4 --trial 1`.
+
+| commits a second | 23cab19 | aborts | PostgreSQL, `READ COMMITTED` | `SERIALIZABLE` |
+| --- | --- | --- | --- | --- |
+| `tpcc-rowids` | 27, 21, 31 | 46 to 63% | 948, 969, 943 | 695, 734, 666 |
+| `saas` | 1,082, 1,052, 972 | 0% | 5,787, 5,606, 5,556 | 2,079, 2,195, 2,115 |
+| `sysbench` | 112, 135, 131 | 26% | 4,218, 4,254, 4,103 | 220, 240, 175 |
+| `smallbank` | 11,328, 11,602, 11,644 | 0% | 12,599, 12,615, 12,432 | 8,357, 8,374, 8,136 |
+
+## Up to 23cab19
+
+The rest of this page was the manual's page of figures.
 
 ![Commits a second with 200 writers, on the first release](hot.svg)
 
@@ -8,7 +79,7 @@ These are the figures from one machine. [fleet.md](fleet-runs.md) has those from
 [workload.md](../docs/workload.md) defines the scenarios. The machines are shared virtual ones, on which the same build varies by
 15% or more between runs, so every run is shown, in order.
 
-**Except in the first two sections and under [Hot rows](#hot-rows), every figure on this page is the first release's,** and so is the plot. Since then, validation by rows has doubled `hot` with a round trip, and made assigned ids as fast as
+**Except in the next two sections and under [Hot rows](#hot-rows), every figure from here on is the first release's,** and so is the plot. Since then, validation by rows has doubled `hot` with a round trip, and made assigned ids as fast as
 random ones. [journal/rows.md](rows.md#where-it-stands) has those runs, beside PostgreSQL's. They kept packs in a folder and not in Ceph, so
 compare them with the first release's runs beside them, and not with this page.
 
