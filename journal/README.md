@@ -54,6 +54,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Keeping the lock through a failover](lock-recovery.md)
 - [The log says what to fold](log-scan.md)
 - [Loose rowids in any table](loose-rowids.md)
+- [A manual of today's product](manual.md)
 - [A thousand servers](many-servers.md)
 - [Columns and merges](merges.md)
 - [Order comes from counts](name-counts.md)

@@ -70,3 +70,35 @@ In the slowest quick run, `rows_under_locks_and_rowid_allocations_match_a_serial
 now repeated at the end of a run. Some 700 more rounds of that seed, some with the server or the clients paused, found nothing. Delaying `fsync` by up to 15 s does make rounds
 fail, with `SQLITE_IOERR_LOCK`, but all that are running at once, and here the two beside it passed. Its threads are not seeded, so it may be one of the rare failures that
 [replay-of-rows.md](replay-of-rows.md) lists.
+
+## From 32 minutes to under 15
+
+On 23cab19 a run in a new clone took 32 minutes: 262 s for packages and the first build, 195 s for building again, 1,007 s for the tests, and some seven minutes for five steps after them.
+Each test's time and processor time were taken again, by running it under `time`. All 1,828 then in the suite used 10,600 s of processor time, which is 5.5 minutes of 32 cores. So the time
+went on waiting, and on doing things in turn.
+
+| change | what it ends |
+| --- | --- |
+| The programs and the tests are built side by side, in two folders. | The server was compiled three times in a row, with different features. One folder for both was rejected: the programs under test would have the features of test dependencies. |
+| The replay on the system's SQLite is a test target of its own, and `scripts/test-program` always selects the whole workspace. | `cargo rustc -p` and `cargo test -p` gave dependencies other features, and compiled everything once more. |
+| Clippy, the linters, documentation tests, other SQLites and valgrind run beside the tests, at a lower priority. | They ran in turn, before or after. All are now done 300 s into the tests. |
+| Only 23cab19 is built as an earlier release, and dependencies have no debug information. | |
+| Expected failures run on request. | Their outcome could not fail CI. |
+| `failed_requests` keeps its data in memory, and compiles its SQLite once. | Its trials took 3,265 s of processor time, and now some 2,700 s. |
+| There are three slots for every two cores, Ceph may have 30, and weights follow the measured use. | The 97 short cases of `failed_requests` took four slots each for little over one core. |
+
+The changes were not timed one by one. Making those steps into nextest's own tests was considered, and dropped: under nextest Cargo sees variables that rerun build scripts.
+
+On 3467d10f a new clone took **811 s** on a quiet machine that had Debian's packages: 233 s to build, and 566 s for 1,888 tests. Beside other work, at a load of 70 to 140, an earlier commit took 1,667 s.
+The longest path is now Ceph's group, most of whose processor time goes to the `ceph` command that the rigs poll with.
+
+| a test that failed in those runs | cause | cure |
+| --- | --- | --- |
+| `an_interrupted_run_names_every_database_that_it_began` | A signal to the group reached a database's process before that had left the group. | in `sql`: the child starts with those signals blocked |
+| `idle_databases_cost_no_traffic_and_wake_when_asked` | It waits for 4 quiet seconds. A new scan for suspensions ran every 3 s, and the counter also took two new records of the server's own, `run/` and `witnessed`, for databases' keys. | The scan stops while a lease is idle. The counter leaves out those two, as it does `member/`; neither grows with the databases. |
+| `requests_that_wait_for_a_lock_are_charged…` | The test was wrong: its last request came from the lock's holder, who need not wait. | It comes from a writer that must. |
+| `only_the_operator_hears_a_stores_error…` | A lone server waited 5 s for a witness that it can't have. | in the server |
+
+[guard-suspicions.md](guard-suspicions.md) has the test of the guard.
+
+`scripts/count-core` crashed because it named a module that had gone. CI now runs it.
