@@ -7,7 +7,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [What independent checks found](audit.md)
 - [A backup that its source can't destroy](backup-only-adds.md)
 - [The baseline](baseline.md)
-- [Benchmark runs, up to 23cab19](benchmark-runs.md)
+- [Benchmark runs, release by release](benchmark-runs.md)
 - [How the benchmark is built](benchmark.md)
 - [Caches](caches.md)
 - [A recovery calls the old cluster](calling-the-old-cluster.md)

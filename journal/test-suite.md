@@ -84,7 +84,7 @@ went on waiting, and on doing things in turn.
 | Clippy, the linters, documentation tests, other SQLites and valgrind run beside the tests, at a lower priority. | They ran in turn, before or after. All are now done 300 s into the tests. |
 | Only 23cab19 is built as an earlier release, and dependencies have no debug information. | |
 | Expected failures run on request. | Their outcome could not fail CI. |
-| `failed_requests` keeps its data in memory, and compiles its SQLite once. | Its trials took 3,265 s of processor time, and now some 2,700 s. |
+| `failed_requests` keeps its data in memory, and compiles its SQLite once. | Its trials took 3,265 s of processor time, and now 2,884 s. |
 | There are three slots for every two cores, Ceph may have 30, and weights follow the measured use. | The 97 short cases of `failed_requests` took four slots each for little over one core. |
 
 The changes were not timed one by one. Making those steps into nextest's own tests was considered, and dropped: under nextest Cargo sees variables that rerun build scripts.
