@@ -368,3 +368,27 @@ In 24 more runs it passed 21 times and missed its set-up 3 times, against 22 and
 
 On a release build of ce20b3f, 137 passed, and all 58. `client/known_returning_row_is_lost` still shows for the frozen process, and the same three can't reach their faults.
 So it was on 5e22fbc and on 634d205.
+
+## After the changes of design for protocol version 5
+
+The independent check, on release builds, with a rolling upgrade from 23cab19 under its extensions:
+
+| commit | seed | faults | commits | verdict |
+| --- | --- | --- | --- | --- |
+| e2bee3f1, rounds at 0.6 of their length | 421817 | 237 | 137,333 | Every promise that was tested held. |
+| 3467d10f, on SQLite 3.40 and 3.55 | 700204 | 385 | 184,703 | No promise was violated, but **the harness failed** in its test of itself. |
+
+That test spoils an answer in a sound record, and expects a checker to notice. It wrote `1` over the answer to `SELECT sum(up) FROM oncall`, which the kept record shows was `1`. The run was not repeated.
+Neither run had the 3 GB index, or a read beside a long hold of the lock. The only change to the programs after 3467d10f is to the signals of `sql`'s child processes.
+
+An earlier, shorter round failed with 3,474 violations, all of one kind: with `PAGEFOLD_SQLITE_INTERNALS=off`, a connection with its own trace callback was refused. That led to `off` and `never`
+([two-modes.md](two-modes.md)).
+
+| reproductions | on | result |
+| --- | --- | --- |
+| the 14 of rank 1 for 23cab19 | e2bee3f1 | all fixed |
+| the 141 for 0f4ad6b | e2bee3f1; those of clusters and load on 3467d10f | 136 fixed. `known_returning_row_is_lost` shows for the frozen process alone, as before. Four can't reach their faults: `late_report_is_swallowed`, `commit_check_comes_too_late` and `never_retry_is_ignored`, as before, and `typeorm_stops_committing`, since nothing conflicts under `retry` now. |
+| the 58 for 9bf803e | e2bee3f1 | all fixed |
+| `tests/programs/run` | 3467d10f | 12 of 12 passed |
+
+Not run: the project's own long fault check, power cuts, the TCL and Django suites, and the mutations of `break-rules`, whose patterns still apply.
