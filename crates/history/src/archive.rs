@@ -26,6 +26,8 @@ use crate::{Clock, DatabaseLabel, DiskCache, Error, Follower, History, SystemClo
 
 /// The longest that one commit is held back before commits are refused altogether.
 const LONGEST_DELAY: Duration = Duration::from_millis(200);
+/// A listing that takes longer is most likely waiting for a machine that is lost.
+const PROMPT_LISTING: Duration = Duration::from_millis(150);
 /// These bound the memory and the cores that background work takes for one cell, however many databases it has.
 const CONCURRENT_FOLDS: usize = 8;
 const CONCURRENT_REWRITES: usize = 2;
@@ -186,6 +188,11 @@ impl Archive {
         &*self.packs.store
     }
 
+    /// The room for data that is to be read without the pack store: on the disk, or else in memory.
+    pub fn cache_bytes(&self) -> u64 {
+        self.options.disk.as_ref().map_or(0, |disk| disk.capacity()).max(self.options.cache_bytes)
+    }
+
     /// What lets collection count the time for which a database had no owner, or was idle under another.
     pub fn trusted_clock(&self) -> &TrustedClock {
         &self.trusted_clock
@@ -268,14 +275,20 @@ impl Archive {
     async fn open(
         self: &Arc<Self>,
         store: Arc<dyn CommitStore>,
-        Follower { id, mut replayed, .. }: Follower,
+        Follower { id, mut replayed, was_served_lately, .. }: Follower,
         epoch: Epoch,
         label: Option<DatabaseLabel>,
     ) -> Result<History, Error> {
         let keys = Keys::of(id);
         // The successor of an owner that was at work a moment ago does not wait for the pack store.
         let folder = match &label {
-            Some(label) if replayed.is_none() => self.checkpoints_to_go_on_from(id, epoch, label).await?,
+            Some(label) if replayed.is_none() => {
+                let listing = self.checkpoints_to_go_on_from(id, epoch, label);
+                match was_served_lately {
+                    true => tokio::time::timeout(PROMPT_LISTING, listing).await.unwrap_or(Ok(None))?,
+                    false => listing.await?,
+                }
+            }
             _ => None,
         };
         Replayed::catch_up(&mut replayed, self, &*store, &keys, Log::Fenced).await?;
