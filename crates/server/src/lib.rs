@@ -54,6 +54,7 @@ mod trusted_clock;
 mod upgrade;
 mod uploads;
 mod visitors;
+mod work_time;
 
 pub use authorization::Security;
 pub use groups::CommitStores;

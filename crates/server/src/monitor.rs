@@ -4,6 +4,7 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
@@ -78,6 +79,13 @@ const SCHEDULER: [Figure<Gauges>; 6] = [
         it.lowest_concurrency_limit as f64
     }),
 ];
+
+const WORK: [Figure<Duration>; 1] = [(
+    "work_seconds",
+    MetricType::Counter,
+    "Time spent on its requests, under this owner",
+    Duration::as_secs_f64,
+)];
 
 /// Answers until it is cancelled.
 pub async fn serve(listener: TcpListener, node: Arc<Node>) {
@@ -167,6 +175,7 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     registry.register_collector(Box::new(Databases::of(&databases, &ACTIVITY, Owner::totals)));
     registry.register_collector(Box::new(Databases::of(&databases, &VALIDATION, Owner::validation)));
     registry.register_collector(Box::new(Databases::of(&databases, &SCHEDULER, Owner::gauges)));
+    registry.register_collector(Box::new(Databases::of(&databases, &WORK, |it| it.work_time.total())));
     registry.register_collector(Box::new(Obstacles::of(&databases)));
     registry.register_collector(Box::new(StageMetrics));
     let mut body = String::new();

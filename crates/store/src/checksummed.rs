@@ -152,6 +152,10 @@ impl CommitStore for Checksummed {
         self.inner.is_exclusive()
     }
 
+    fn leader(&self) -> Option<&str> {
+        self.inner.leader()
+    }
+
     async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
         let only = key.clone()..[&key[..], &[0]].concat().into();
         let mut entries = match self.inner.get(key.clone()).await? {

@@ -17,12 +17,12 @@ use crate::stages::Path;
 impl Owner {
     /// Carries out a step, or starts to. It does not wait.
     pub fn handle(self: &Arc<Self>, caller: Caller, limits: Limits, step: Step, reply: Reply) {
-        match step {
+        self.work_time.count(|| match step {
             Step::Read(read) => self.handle_read(caller, read, reply),
             Step::Turn(turn) => self.handle_turn(caller, limits, turn, reply),
             Step::Commit(step) => self.handle_commit(caller, limits, step, reply),
             Step::Notice(notice) => self.handle_notice(caller, notice),
-        }
+        });
     }
 
     fn handle_read(self: &Arc<Self>, caller: Caller, read: Read, mut reply: Reply) {

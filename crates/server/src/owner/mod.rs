@@ -63,6 +63,7 @@ use crate::reader::{Reader, snapshot_of};
 use crate::reply::Reply;
 use crate::sizes::Sizes;
 use crate::throttle::{Throttle, measure_task};
+use crate::work_time::WorkTime;
 
 /// How long an owner that is leaving waits for the writers under way.
 const LAST_CALL: Duration = Duration::from_millis(500);
@@ -96,6 +97,7 @@ pub struct Owner {
     storing_generation: tokio::sync::Mutex<()>,
     /// Held while an admin's change is made, so that changes take effect in the order of their counts.
     pub changing: tokio::sync::Mutex<()>,
+    pub work_time: WorkTime,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -222,6 +224,7 @@ impl Owner {
             resubmitting: Default::default(),
             storing_generation: Default::default(),
             changing: Default::default(),
+            work_time: WorkTime::default(),
         })
     }
 
@@ -436,7 +439,7 @@ impl Owner {
     ) {
         let throttle = reply.throttle.clone();
         let answer = async { reply.send(work.await.inspect_err(|refusal| self.heed(refusal))) };
-        measure_task(throttle.as_deref(), answer).await;
+        measure_task(throttle.as_deref(), self.work_time.count_task(std::pin::pin!(answer))).await;
     }
 }
 

@@ -54,7 +54,7 @@ impl From<Failure> for StoreError {
 /// A connection that is made when first needed, and again after it breaks.
 pub struct Channel {
     /// `HOST:PORT`.
-    address: String,
+    pub address: String,
     tls: Option<(TlsConnector, ServerName<'static>)>,
     connection: Mutex<Option<SendRequest<Bytes>>>,
 }

@@ -86,6 +86,11 @@ impl Leader {
         }
     }
 
+    /// Where the leader was last found.
+    pub fn address(&self) -> Option<&str> {
+        self.route().filter(|route| route.direct).map(|route| &*self.members[route.member].address)
+    }
+
     /// A connection to each member, whether it leads or not.
     pub fn members(&self) -> &[Arc<Channel>] {
         &self.members

@@ -100,6 +100,10 @@ impl Etcd {
 
 #[async_trait]
 impl CommitStore for Etcd {
+    fn leader(&self) -> Option<&str> {
+        self.leader.address()
+    }
+
     async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
         Ok(self.read(RangeRequest { key, ..Default::default() }).await?.pop().map(|found| found.value))
     }
