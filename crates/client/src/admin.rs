@@ -7,7 +7,7 @@ use pagefold_format::proof::Digest;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::fallbacks::ValidationReport;
-use pagefold_protocol::{Answer, DatabaseSettings, Name, Request, Setting};
+use pagefold_protocol::{Answer, DatabaseSettings, Name, Request, Setting, feed};
 
 use crate::net::{Deadline, LONGEST_WORK, Network, Outcome, Remote};
 use crate::{Activity, At, Client, Error, Info, Inspector, Listing, LogEntry, LogPart, NodeStatus, Status};
@@ -28,12 +28,30 @@ impl Admin {
 
     /// Every database, in order of name.
     pub fn list(&self) -> Result<Vec<Listing>, Error> {
-        let mut all: Vec<Listing> = Vec::new();
+        self.list_under("")
+    }
+
+    /// Those whose names start with `prefix`.
+    pub fn list_under(&self, prefix: &str) -> Result<Vec<Listing>, Error> {
+        let just_before = prefix.get(..prefix.len().saturating_sub(1));
+        let (mut all, mut after) = (Vec::new(), just_before.and_then(|name| name.parse().ok()));
         loop {
-            match self.list_after(all.last().map(|last| last.name.clone()))? {
-                more if more.is_empty() => return Ok(all),
-                more => all.extend(more),
+            let more = self.list_after(after)?;
+            let may_go_on = |last: &Name| last.as_str() < prefix || last.as_str().starts_with(prefix);
+            after = more.last().map(|last| last.name.clone()).filter(may_go_on);
+            all.extend(more.into_iter().filter(|listing| listing.name.as_str().starts_with(prefix)));
+            if after.is_none() {
+                return Ok(all);
             }
+        }
+    }
+
+    /// Waits for a moment for commits in the databases that one server owns.
+    pub fn watch(&self, server: &str, watch: feed::Watch) -> Result<feed::Heads, Error> {
+        let (network, request) = (&self.client.process()?.network, Request::Cluster(Cluster::Watch(watch)));
+        match network.ask_at(server, &request, &mut network.deadline()).map_err(Error::Unavailable)?? {
+            Answer::Admin(admin::Answer::Heads(heads)) => Ok(heads),
+            _ => Err(Error::unexpected_answer()),
         }
     }
 

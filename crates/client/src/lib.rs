@@ -37,6 +37,7 @@ pub use net::take_inherited_sockets;
 pub use pagefold_protocol::admin::{Activity, Info, Listing, LogEntry, NodeStatus, Status};
 pub use pagefold_protocol::audit::{Action, Attested, Gap, LogPart, Outcome, Trace};
 pub use pagefold_protocol::fallbacks::{Fallback, LONGEST_STATEMENT, ValidationReport};
+pub use pagefold_protocol::feed;
 pub use pagefold_protocol::obstacle::Obstacle;
 pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::{Snapshot, TreeReport};

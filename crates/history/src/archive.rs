@@ -299,6 +299,7 @@ impl Archive {
 
         self.recount(id, 0, state.unfolded);
         Ok(History {
+            is_closed: Default::default(),
             archive: self.clone(),
             store,
             id,

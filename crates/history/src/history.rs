@@ -35,6 +35,8 @@ pub struct History {
     /// A database without a name has no checkpoints.
     pub(crate) checkpointer: Option<Checkpointer>,
     pub(crate) origins: crate::origins::Origins,
+    /// Whether it has been closed. Those who wait for that are also woken by each commit.
+    pub(crate) is_closed: tokio::sync::watch::Sender<bool>,
 }
 
 /// What a database takes up.
@@ -84,6 +86,16 @@ impl History {
         }
         drop(state);
         self.maintenance.prove_soon();
+        if self.is_closed.receiver_count() > 0 {
+            self.is_closed.send_modify(|_| ());
+        }
+    }
+
+    /// Returns once the head is past a version, or the history is closed.
+    pub async fn moved_from(&self, version: Version) {
+        // The state's lock sees to it that a commit which this misses finds the receiver.
+        let has_moved = |is_closed: &bool| *is_closed || self.versions.state.read().head.version > version;
+        _ = self.is_closed.subscribe().wait_for(has_moved).await;
     }
 
     /// How to treat the next commit.
@@ -128,6 +140,7 @@ impl History {
     /// Stops the background work.
     pub fn close(&self) {
         self.maintenance.stop();
+        self.is_closed.send_replace(true);
     }
 
     pub(crate) fn manifest(&self) -> Arc<Manifest> {

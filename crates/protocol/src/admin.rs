@@ -10,7 +10,7 @@ pub use crate::audit::LogEntry;
 use crate::audit::{Action, Bookmark, Finding, Inquiry, LogPart};
 pub use crate::name::Listing;
 use crate::transaction::TreeReport;
-use crate::{At, DatabaseSettings, Name, Setting, recovery};
+use crate::{At, DatabaseSettings, Name, Setting, feed, recovery};
 
 /// The most entries in one answer to [`Cluster::List`] or [`Manage::Log`].
 pub const MAX_ENTRIES: usize = 1000;
@@ -79,6 +79,8 @@ pub enum Cluster {
         /// Whether this server was named as the [`Destination::Candidate`].
         chosen: bool,
     },
+    /// Waits for commits in the databases that this one server owns, as far as they are in the token's scope.
+    Watch(feed::Watch),
 }
 
 impl Cluster {
@@ -152,6 +154,8 @@ pub enum Manage {
     Validation,
     /// Reads its whole history, and checks the indexes, which no digest covers.
     VerifyIndexes,
+    /// Gives its next commits to the consumer of a change feed.
+    Feed(feed::Read),
 }
 
 impl Manage {
@@ -163,7 +167,7 @@ impl Manage {
             // The server does these unasked too.
             Collect(_) | Move(_) | Lend | RenewLoan { .. } => false,
             Info | Log { .. } | Differences { .. } | Verify(_) | VerifyIndexes | Inquire(_) => false,
-            Activity | Settings | Validation | Hold(None) => false,
+            Activity | Settings | Validation | Hold(None) | Feed(_) => false,
         }
     }
 }
@@ -214,6 +218,10 @@ pub enum Answer {
     ActionLog(Vec<LogPart>, Option<Bookmark>),
     /// For `DigestActionLog`.
     Digest(Digest),
+    /// For `Watch`.
+    Heads(feed::Heads),
+    /// For `Feed`.
+    Fed(Result<feed::Commits, feed::Break>),
 }
 
 /// Where a client should go.

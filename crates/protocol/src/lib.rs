@@ -8,6 +8,7 @@ mod at;
 pub mod audit;
 mod bounded;
 pub mod fallbacks;
+pub mod feed;
 pub mod frame;
 mod handle;
 pub mod identity;

@@ -7,6 +7,7 @@
 mod actions;
 mod authorization;
 mod budget;
+mod bulletin;
 mod caller;
 mod catalog;
 mod chores;

@@ -11,6 +11,7 @@ use pagefold_history::{Commit, History};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
 use pagefold_protocol::admin::{NodeStatus, Status};
 use pagefold_protocol::audit::Action;
+use pagefold_protocol::feed::{Heads, Mark, Watch};
 use pagefold_protocol::{Answer, At, Name, Refusal, recovery};
 use pagefold_store::{PackError, PackStore};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -74,6 +75,7 @@ impl Node {
             Cluster::Status | Cluster::Describe | Cluster::Activity if !grant.databases.is_everything() => {
                 return Err(denied("the cluster's status needs a token for all databases, *"));
             }
+            Cluster::Watch(watch) => admin::Answer::Heads(self.watch(grant, watch).await?),
             Cluster::Status => self.status().await,
             Cluster::Activity => {
                 let reports =
@@ -208,6 +210,10 @@ impl Node {
                 admin::Answer::Pages(inquiry::changed(history, from, to).await?).into()
             }
             Manage::Inquire(inquiry) => admin::Answer::Finding(inquiry::answer(sight, inquiry).await?).into(),
+            Manage::Feed(read) => {
+                let commits = inquiry::feed::read(sight, listing.created, &self.address, read).await;
+                admin::Answer::Fed(commits.map_err(|error| owner.reader().refusal(error))?).into()
+            }
             Manage::Verify(at) => {
                 let commit = history.verify(locate(history, at).await?.version).await.map_err(refusal::of)?;
                 admin::Answer::Commit(describe(history, commit).await?).into()
@@ -300,6 +306,20 @@ impl Node {
         Ok(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }
 
+    async fn watch(&self, grant: &Grant, Watch { prefix, after }: Watch) -> Result<Heads, Refusal> {
+        // A server that has lost its databases unawares would say for ever that they have no commits.
+        for lease in self.groups.all().iter().filter_map(|group| group.leases.own()) {
+            lease.note_watcher();
+            lease.health()?;
+        }
+        let run = self.run.number();
+        let after = after.filter(|mark| mark.run == run).map_or(0, |mark| mark.sequence);
+        let is_wanted =
+            |name: &Name| name.as_str().starts_with(&prefix) && grant.databases.covers(name.as_str());
+        let (heads, sequence) = self.owners.bulletin.wait(after, is_wanted).await;
+        Ok(Heads { mark: Mark { run, sequence }, heads })
+    }
+
     fn directions(&self, destination: Destination) -> Directions {
         Directions { destination, others: self.members.addresses() }
     }
@@ -365,6 +385,7 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
         | Manage::Settings
         | Manage::Validation
         | Manage::Hold(None)
+        | Manage::Feed(_)
         | Manage::Lend
         | Manage::RenewLoan { .. }
         | Manage::Inquire(_) => {

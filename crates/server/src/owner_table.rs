@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::bulletin::Bulletin;
 use crate::members::HEARTBEAT;
 use crate::overload::{Backlog, DatabaseQuota};
 use crate::owner::Owner;
@@ -24,6 +25,7 @@ pub struct OwnerTable {
     /// Tells of a new entry in the table.
     pub gained: Notify,
     leaving: AtomicBool,
+    pub bulletin: Arc<Bulletin>,
 }
 
 #[derive(Default)]
@@ -70,7 +72,7 @@ impl OwnerTable {
     /// An empty one, for the server at this address.
     pub fn new(address: String) -> Self {
         let (backlog, table, gained, leaving) = Default::default();
-        Self { address, backlog, table, gained, leaving }
+        Self { address, backlog, table, gained, leaving, bulletin: Arc::default() }
     }
 
     /// A database's owner, if it is here and serving.
@@ -109,6 +111,7 @@ impl OwnerTable {
         let mut table = self.table.lock();
         let accepted = self.accepting().is_ok();
         if accepted {
+            self.bulletin.add(&owner);
             table.former.remove(&owner.ownership().listing.id);
             let (share, (was_asked, requests, load)) = (DatabaseQuota::of(&self.backlog), Default::default());
             let received = was_received.then(Instant::now);

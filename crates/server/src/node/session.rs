@@ -302,6 +302,7 @@ impl ClientSession {
             Some(Sought::Name(name)) => (Kind::Finding, Some(self.node.likely_group(name))),
             Some(Sought::Id(database)) => (Kind::Finding, self.group_of(database)),
             Some(Sought::Held(database)) => (Kind::FindingForHolder, self.group_of(database)),
+            Some(Sought::News) => (Kind::Watching, None),
             None => (Kind::Other, None),
         };
         self.start_chore(line, reply, async move |node, requester| {

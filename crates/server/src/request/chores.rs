@@ -16,6 +16,8 @@ pub enum Sought<'a> {
     Id(DatabaseId),
     /// One in which the client has a reservation.
     Held(DatabaseId),
+    /// Whichever has the next commit.
+    News,
 }
 
 /// It can wait for its turn long after its connection has closed.
@@ -44,6 +46,8 @@ impl Profile {
             Inquire(Inquiry::Changed { from, to }) => INQUIRE.at(*from.min(to)),
             Inquire(Inquiry::Writers(_, version)) => INQUIRE.at(*version),
             Inquire(Inquiry::Trace(trace)) => INQUIRE.at(trace.oldest),
+            // It starts no earlier than the token's sight does.
+            Feed(_) => Self { bytes: inquiry::feed::BYTES, needs_the_present: true, ..CHORE },
             Fork { at, .. } => Self { reads: *at, ..ADMINISTER },
             Differences { from, to } => ADMINISTER.at(*from.min(to)),
             Drop | Discard | Hold(Some(_)) | Retain(_) | Collect(_) | Set(_) | Move(_) => ADMINISTER,
@@ -72,6 +76,7 @@ impl Profile {
             Recovery(recovery::Request::ReadPack { .. }) => {
                 (Self { bytes: recovery::READ_BYTES as usize, ..CHORE }, None)
             }
+            Watch(_) => (BROWSE, Some(Sought::News)),
             List { .. } | Status | Describe | Activity | Dropped(_) | Recovery(_) => (CHORE, None),
         }
     }
