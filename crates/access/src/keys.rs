@@ -1,13 +1,15 @@
-//! Making tokens and checking them. Keys are lines of text, each with a prefix that says what it is.
+//! Making tokens and checking them. Keys are lines of text, each with a prefix that says what it is, or PEM.
 
 use std::fmt;
 use std::str::FromStr;
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use aws_lc_rs::signature::{self, Ed25519KeyPair, KeyPair, ParsedPublicKey, VerificationAlgorithm};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, EncodingKey, Header, Validation};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{PrivatePkcs8KeyDer, SubjectPublicKeyInfoDer};
 
 use crate::Grant;
 
@@ -23,8 +25,11 @@ const CLOCK_SKEW: u64 = 60;
 
 /// Text that is not the key that was wanted. It never repeats the text, which may be a secret.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("expected a line that starts with {0}, as `pagefold token keygen` makes")]
-pub struct BadKey(&'static str);
+#[error("expected a line that starts with {0}, as `pagefold token keygen` makes, or {1} in PEM")]
+pub struct BadKey(&'static str, &'static str);
+
+const NO_SECRET: BadKey = BadKey(SECRET, "an Ed25519 private key");
+const NO_PUBLIC: BadKey = BadKey(PUBLIC, "an Ed25519, P-256, P-384 or RSA public key");
 
 /// Why a token proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,7 +41,7 @@ pub enum BadToken {
     #[error("the token is not signed by a key that the server trusts; ask for a new one")]
     Untrusted,
     /// Its header names another algorithm.
-    #[error("the token must be signed with EdDSA")]
+    #[error("the token is signed with an algorithm for which the server has no key")]
     Algorithm,
     /// Its `nbf` has not come.
     #[error("the token is not valid yet, by its claim nbf")]
@@ -58,7 +63,8 @@ pub struct SigningKey {
 impl SigningKey {
     /// A new key, or `None` if the system has no random numbers.
     pub fn generate() -> Option<Self> {
-        let pkcs8 = Ed25519KeyPair::generate_pkcs8(&aws_lc_rs::rand::SystemRandom::new()).ok()?;
+        // OpenSSL 3.0 can't read version 2.
+        let pkcs8 = Ed25519KeyPair::generate_pkcs8v1(&aws_lc_rs::rand::SystemRandom::new()).ok()?;
         Self::from_pkcs8(pkcs8.as_ref().into())
     }
 
@@ -88,7 +94,9 @@ impl FromStr for SigningKey {
     type Err = BadKey;
 
     fn from_str(text: &str) -> Result<Self, BadKey> {
-        decode(text, SECRET).and_then(Self::from_pkcs8).ok_or(BadKey(SECRET))
+        let pem =
+            || Some(PrivatePkcs8KeyDer::from_pem_slice(text.as_bytes()).ok()?.secret_pkcs8_der().into());
+        decode(text, SECRET).or_else(pem).and_then(Self::from_pkcs8).ok_or(NO_SECRET)
     }
 }
 
@@ -106,7 +114,7 @@ impl FromStr for PublicKey {
     type Err = BadKey;
 
     fn from_str(text: &str) -> Result<Self, BadKey> {
-        decode(text, PUBLIC).and_then(|bytes| bytes.try_into().ok()).map(Self).ok_or(BadKey(PUBLIC))
+        decode(text, PUBLIC).and_then(|bytes| bytes.try_into().ok()).map(Self).ok_or(NO_PUBLIC)
     }
 }
 
@@ -114,21 +122,51 @@ fn decode(text: &str, prefix: &str) -> Option<Vec<u8>> {
     BASE64.decode(text.trim().strip_prefix(prefix)?).ok()
 }
 
-/// The keys that a server trusts: one on each line, with comments after `#`.
+/// A public key, and the algorithms that it goes with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct TrustedKey(Vec<u8>, &'static [Algorithm]);
+
+impl TrustedKey {
+    fn from_pem(text: &str) -> Option<Self> {
+        let der = SubjectPublicKeyInfoDer::from_pem_slice(text.as_bytes()).ok()?.to_vec();
+        let kinds: [(&dyn VerificationAlgorithm, &[Algorithm]); _] = [
+            (&signature::ED25519, &[Algorithm::EdDSA]),
+            (&signature::ECDSA_P256_SHA256_FIXED, &[Algorithm::ES256]),
+            (&signature::ECDSA_P384_SHA384_FIXED, &[Algorithm::ES384]),
+            (&signature::RSA_PKCS1_2048_8192_SHA256, AlgorithmFamily::Rsa.algorithms()),
+        ];
+        let (_, algorithms) =
+            kinds.into_iter().find(|(kind, _)| ParsedPublicKey::new(*kind, &der).is_ok())?;
+        Some(Self(der, algorithms))
+    }
+
+    fn decoding(&self, algorithm: Algorithm) -> Option<DecodingKey> {
+        match self.1.iter().find(|own| **own == algorithm)?.family() {
+            AlgorithmFamily::Rsa => Some(DecodingKey::from_rsa_der(&self.0)),
+            AlgorithmFamily::Ec => Some(DecodingKey::from_ec_der(&self.0)),
+            _ => Some(DecodingKey::from_ed_der(&self.0)),
+        }
+    }
+}
+
+/// The keys that a server trusts: each a line or a block of PEM, with comments after `#`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Keyring(Vec<PublicKey>);
+pub struct Keyring(Vec<TrustedKey>);
 
 impl Keyring {
     /// What a token grants, if its time has begun. The caller holds its end against the clock, at every use.
     pub fn verify(&self, token: &str) -> Result<Grant, BadToken> {
-        if token.len() > MAX_TOKEN_BYTES || jsonwebtoken::decode_header(token).is_err() {
-            return Err(BadToken::Malformed);
+        let header = (token.len() <= MAX_TOKEN_BYTES).then(|| jsonwebtoken::decode_header(token).ok());
+        let algorithm = header.flatten().ok_or(BadToken::Malformed)?.alg;
+        let mut keys = self.0.iter().filter_map(|key| key.decoding(algorithm)).peekable();
+        if keys.peek().is_none() && algorithm != Algorithm::EdDSA {
+            return Err(BadToken::Algorithm);
         }
-        let mut validation = Validation::new(Algorithm::EdDSA);
+        let mut validation = Validation::new(algorithm);
         (validation.validate_exp, validation.validate_nbf, validation.leeway) = (false, true, CLOCK_SKEW);
         validation.set_audience(&[AUDIENCE]);
-        for key in &self.0 {
-            let error = match jsonwebtoken::decode(token, &DecodingKey::from_ed_der(&key.0), &validation) {
+        for key in keys {
+            let error = match jsonwebtoken::decode(token, &key, &validation) {
                 Ok(token) => return Ok(token.claims),
                 Err(error) => error,
             };
@@ -149,9 +187,18 @@ impl FromStr for Keyring {
     type Err = BadKey;
 
     fn from_str(text: &str) -> Result<Self, BadKey> {
-        let keys =
-            text.lines().filter_map(|line| line.split('#').next()).filter(|key| !key.trim().is_empty());
-        keys.map(str::parse).collect::<Result<_, _>>().map(Self)
+        let (mut keys, mut pem) = (Vec::new(), String::new());
+        for line in text.lines().filter_map(|line| line.split('#').next()).map(str::trim) {
+            if !pem.is_empty() || line.starts_with("-----BEGIN") {
+                pem.extend([line, "\n"]);
+            } else if !line.is_empty() {
+                keys.push(TrustedKey(line.parse::<PublicKey>()?.0.into(), &[Algorithm::EdDSA]));
+            }
+            if line.starts_with("-----END") {
+                keys.push(TrustedKey::from_pem(&std::mem::take(&mut pem)).ok_or(NO_PUBLIC)?);
+            }
+        }
+        if pem.is_empty() { Ok(Self(keys)) } else { Err(NO_PUBLIC) }
     }
 }
 

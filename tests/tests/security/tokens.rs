@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::process::Command;
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, SystemTime};
 use std::{fs, thread};
@@ -307,4 +308,38 @@ fn a_transaction_under_the_lock_ends_with_its_token() {
     next.run("BEGIN EXCLUSIVE; COMMIT");
     assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_AUTH);
     assert_eq!(next.number(COUNT), 1);
+}
+
+#[test]
+fn keys_and_tokens_that_other_tools_make_are_accepted_and_they_can_read_ours() {
+    let folder = tempfile::tempdir().unwrap();
+    let ours = output(Command::new(binary()).args(["token", "keygen", "ours"]).current_dir(&folder));
+    let program = "
+        const crypto = require('crypto'), fs = require('fs'), pem = type => ({type, format: 'pem'});
+        const der = Buffer.from(fs.readFileSync('ours', 'utf8').replace('pagefold-secret-', ''), 'base64url');
+        const keys = [['EdDSA', crypto.createPrivateKey({key: der, type: 'pkcs8', format: 'der'})]];
+        for (const [alg, kind] of [['EdDSA', 'ed25519'], ['ES256', 'ec'], ['RS256', 'rsa']]) {
+            const pair = crypto.generateKeyPairSync(kind, {namedCurve: 'P-256', modulusLength: 2048});
+            fs.appendFileSync('trusted', pair.publicKey.export(pem('spki')));
+            fs.writeFileSync(alg, pair.privateKey.export(pem('pkcs8')));
+            keys.push([alg, pair.privateKey]);
+        }
+        for (const [alg, key] of keys) {
+            const parts = [{alg}, {databases: '*', access: 'read', exp: Date.now() / 1000 + 3600}];
+            const text = parts.map(it => Buffer.from(JSON.stringify(it)).toString('base64url')).join('.');
+            const hash = alg == 'EdDSA' ? null : 'sha256', how = {key, dsaEncoding: 'ieee-p1363'};
+            console.log(text + '.' + crypto.sign(hash, Buffer.from(text), how).toString('base64url'));
+        }";
+    let path = |name: &str| folder.path().join(name).display().to_string();
+    fs::write(path("trusted"), ours).unwrap();
+    let mut tokens = output(Command::new("node").args(["-e", program]).current_dir(&folder));
+    let pagefold = Pagefold::serve_with(&["--token-keys", &path("trusted")]);
+    tokens += &pagefold.command(&["token", "--key", &path("EdDSA"), "--database", "*"]);
+    assert_eq!(tokens.lines().count(), 5);
+    for token in tokens.lines() {
+        let list = |token: &str| pagefold.client(binary()).arg("list").env("PAGEFOLD_TOKEN", token).output();
+        assert!(list(token).unwrap().status.success(), "{token}");
+        let forged = format!("{}AAAAAA", &token[..token.len() - 6]);
+        assert!(!list(&forged).unwrap().status.success(), "{forged}");
+    }
 }
