@@ -9,11 +9,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
-use rustls::{ConfigBuilder, ConfigSide, WantsVerifier, WantsVersions};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+
+use crate::Authorities;
 
 /// The first byte that a TLS client sends.
 pub const FIRST_BYTE: u8 = 0x16;
@@ -30,7 +32,9 @@ impl Identity {
         // The parser's own message could quote the key.
         let key =
             PrivateKeyDer::from_pem_slice(key).map_err(|_| io::Error::other("the key is not in PEM"))?;
-        let config = only_tls13(ServerConfig::builder_with_provider)
+        let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider has TLS 1.3")
             .with_no_client_auth()
             .with_single_cert(chain, key);
         let mut config = config.map_err(io::Error::other)?;
@@ -57,18 +61,7 @@ pub struct Trust(Arc<ClientConfig>);
 impl Trust {
     /// Those in a PEM file, or else the system's.
     pub fn new(authorities: Option<&Path>) -> io::Result<Self> {
-        let found = match authorities {
-            Some(file) => rustls_native_certs::load_certs_from_paths(Some(file), None),
-            None => rustls_native_certs::load_native_certs(),
-        };
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(found.certs);
-        if roots.is_empty() {
-            let why = found.errors.first().map_or("there are none".into(), ToString::to_string);
-            return Err(io::Error::other(format!("cannot read certificates to trust: {why}")));
-        }
-        let config = only_tls13(ClientConfig::builder_with_provider).with_root_certificates(roots);
-        Ok(Self(Arc::new(config.with_no_client_auth())))
+        Ok(Self(Arc::new(Authorities::new(authorities)?.client(&[&TLS13]).with_no_client_auth())))
     }
 
     /// Starts to shake hands with the server at `host:port`.
@@ -102,13 +95,6 @@ impl io::Write for Interruptible<'_> {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
-}
-
-fn only_tls13<Side: ConfigSide>(
-    builder: fn(Arc<CryptoProvider>) -> ConfigBuilder<Side, WantsVersions>,
-) -> ConfigBuilder<Side, WantsVerifier> {
-    let builder = builder(Arc::new(aws_lc_rs::default_provider()));
-    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("the provider has TLS 1.3")
 }
 
 /// One end of one connection.
