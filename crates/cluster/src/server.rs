@@ -107,6 +107,9 @@ impl Service for Server {
         }
         ensure!(!probes.is_empty(), "the cluster has no etcd group");
         select_ok(probes).await.context("it needs an etcd group")?;
+        if let Some(home) = plan.own_etcd.get(plan.home(&node.me)) {
+            Etcd::with_credentials(home, &credentials)?.check_fit().await?;
+        }
 
         let mut command = process::command(&self.pagefold);
         command.arg("serve").arg("--data").arg(node.folder());

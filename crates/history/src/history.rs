@@ -111,8 +111,9 @@ impl History {
         self.archive.reserve(self.id, self.versions.state.read().unfolded, weight)
     }
 
-    /// Fails if the commit store is on this machine's disk, and that is too full for commits of any size.
+    /// Fails if the commit store is too full for commits of any size.
     pub fn check_disk(&self) -> Result<(), StoreError> {
+        self.store.check_room()?;
         self.archive
             .options
             .commits_folder

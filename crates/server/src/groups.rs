@@ -9,11 +9,11 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all, select_ok};
 use pagefold_format::{DatabaseId, Locator};
 use pagefold_protocol::{ProtocolVersion, Refusal};
-use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError};
+use pagefold_store::etcd::Room;
+use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError, names};
 use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
 use crate::keys::{Key, Records, Upgrade};
 use crate::log::Log;
@@ -61,7 +61,7 @@ impl Host {
 }
 
 async fn is_refusing(address: String) -> bool {
-    match TcpStream::connect(address).await {
+    match names::connect(&address).await {
         // A proxy accepts a connection for a server that has died, and then closes it.
         Ok(mut socket) => socket.write_u8(WATCHING).await.is_err() || socket.read_u8().await.is_err(),
         Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
@@ -106,7 +106,9 @@ impl Group {
     }
 
     fn etcd(number: u16, urls: &str, common: &Common) -> Result<Arc<Self>, StoreError> {
-        let connect = || Etcd::new(urls).map(|etcd| Arc::new(etcd) as Arc<dyn CommitStore>);
+        let room = Room::watch(Etcd::new(urls)?);
+        let connect =
+            || Etcd::new(urls).map(|etcd| Arc::new(etcd.within(room.clone())) as Arc<dyn CommitStore>);
         Ok(Self::new(number, [connect()?, connect()?, connect()?], common))
     }
 

@@ -137,6 +137,11 @@ pub trait CommitStore: Send + Sync + 'static {
         None
     }
 
+    /// Fails while the room that is left must be kept for other writes than commits. It does not wait.
+    fn check_room(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Makes independent writes, which must not share keys, in one durable step.
     /// Says for each whether its guards held. The store never repeats a write by itself.
     ///

@@ -14,6 +14,7 @@ pub mod etcd;
 pub mod files;
 mod folder;
 mod memory;
+pub mod names;
 mod objects;
 mod pack;
 mod private;

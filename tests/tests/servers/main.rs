@@ -13,6 +13,7 @@ mod lost_answers;
 mod moves;
 mod names;
 mod overload;
+mod own_etcd;
 mod rack;
 mod settings;
 mod slow_packs;

@@ -8,7 +8,7 @@ use anyhow::Context;
 use bytesize::ByteSize;
 use pagefold_client::RENEW_AFTER;
 use pagefold_server::{CommitStores, Config, DiskCache, Options, Server};
-use pagefold_store::{Cells, Embedded, Objects, files};
+use pagefold_store::{Cells, Embedded, Etcd, Objects, files};
 
 use crate::{daemon, output, security};
 
@@ -103,7 +103,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let scheme = args.security.scheme();
         let metrics = args.metrics_address().context("cannot use --metrics")?;
         let probe_socket = args.probe_socket.clone();
+        // A supervisor sets etcd's limits itself, or checks them.
+        let unchecked = args.etcd.get(usize::from(args.home)).filter(|_| args.supervisor.is_none()).cloned();
         let mut server = Server::start(args.config()?).await?;
+        // Only now has an etcd that was started at the same moment come up.
+        if let Some(home) = unchecked
+            && let Err(misfit) = Etcd::new(&home)?.check_fit().await
+        {
+            server.shutdown().await;
+            return Err(misfit.into());
+        }
         metrics.map(|address| server.monitor(address)).transpose()?;
         if let Some(socket) = probe_socket {
             server.answer_probes(&socket).context("cannot listen for the supervisor's probes")?;

@@ -26,8 +26,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use futures::future::select_ok;
-use pagefold_store::etcd::MemberClient;
-use pagefold_store::{CommitStore, Etcd, MAX_WRITE_BYTES, MAX_WRITE_OPS, Write};
+use pagefold_store::etcd::{MAX_REQUEST_BYTES, MemberClient, QUOTA_BYTES};
+use pagefold_store::{CommitStore, Etcd, MAX_WRITE_OPS, Write};
 use parking_lot::Mutex;
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
@@ -58,7 +58,6 @@ const SETTINGS: &[&str] = &[
     // The store is a log that is trimmed, and nobody reads its old revisions.
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5s",
-    "--quota-backend-bytes=8589934592",
     // Raft's log stays in memory and on disk between snapshots.
     "--max-wals=2",
     // etcd's own check wants five quiet seconds. Ours is a write that the other two have just made.
@@ -424,8 +423,10 @@ fn command(node: &Node, me: &NodePlan, peer_url: &str, folder: &Path, release: R
         // A machine with several addresses may call from any. Its certificate is proof enough.
         command.arg(release.any_address_flag());
     }
-    // With room for the encoding.
-    command.arg(format!("--max-request-bytes={}", MAX_WRITE_BYTES + (1 << 20)));
+    command.arg(format!("--max-request-bytes={MAX_REQUEST_BYTES}"));
+    if std::env::var_os("ETCD_QUOTA_BACKEND_BYTES").is_none() {
+        command.arg(format!("--quota-backend-bytes={QUOTA_BYTES}"));
+    }
     command.arg(format!("--snapshot-count={}", snapshots::ENTRIES));
     command.arg(format!("--max-txn-ops={MAX_WRITE_OPS}"));
     command.stdout(process::log_to(&node.log()));

@@ -4,6 +4,7 @@ mod channel;
 mod leader;
 mod member;
 mod queue;
+mod room;
 mod tls;
 mod wire;
 
@@ -14,15 +15,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::stream::{BoxStream, FuturesUnordered};
 
 use self::channel::Failure;
 use self::leader::Leader;
-pub use self::member::{MemberClient, entry_deletes};
+pub use self::member::{MAX_REQUEST_BYTES, MemberClient, Metrics, Size, entry_deletes};
 use self::queue::ReadQueue;
+pub use self::room::{QUOTA_BYTES, Room};
 pub use self::tls::Credentials;
 use self::wire::{
-    Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, ResponseHeader, TxnRequest,
+    Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, ResponseHeader,
+    StatusRequest, TxnRequest,
 };
 pub use self::wire::{Member, StoreHash};
 use crate::commit::{CommitStore, Entries, Guard, Op, StoreError, Write, check_writes};
@@ -40,6 +44,7 @@ pub struct Etcd {
     /// The highest revision that any answer has had, by cluster id. A group that is founded anew starts from nothing.
     revisions: Mutex<BTreeMap<u64, i64>>,
     reads: ReadQueue<(Bytes, Bytes, i64), Vec<KeyValue>>,
+    room: Option<Arc<Room>>,
 }
 
 impl Etcd {
@@ -55,7 +60,35 @@ impl Etcd {
             leader: Leader::new(urls, credentials)?,
             revisions: Mutex::default(),
             reads: ReadQueue::new(),
+            room: None,
         })
+    }
+
+    /// Has its writes counted against the group's room.
+    pub fn within(self, room: Arc<Room>) -> Self {
+        Self { room: Some(room), ..self }
+    }
+
+    /// Each member by itself.
+    pub fn members(&self) -> Vec<MemberClient> {
+        self.leader.members().iter().map(|channel| MemberClient { channel: channel.clone() }).collect()
+    }
+
+    /// Fails if a member shows that it could not take every write. One that does not answer shows nothing.
+    pub async fn check_fit(&self) -> Result<(), StoreError> {
+        let check = async |member: MemberClient| match member.misfit().await {
+            Ok(Some(why)) => Err(StoreError::Refused(format!("etcd at {}: {why}", member.address()))),
+            _ => Ok(()),
+        };
+        try_join_all(self.members().into_iter().map(check)).await.map(drop)
+    }
+
+    async fn leaders_size(&self) -> Result<(MemberClient, Size), StoreError> {
+        let status = self.leader.call(&StatusRequest {}).await?;
+        self.leader.observe(status.header.as_ref());
+        let channel =
+            self.leader.current().ok_or_else(|| StoreError::Unknown("the leader changed".into()))?;
+        Ok((MemberClient { channel }, status.into()))
     }
 
     async fn read(&self, request: RangeRequest) -> Result<Vec<KeyValue>, StoreError> {
@@ -134,13 +167,23 @@ impl CommitStore for Etcd {
         Box::pin(answers.collect::<FuturesUnordered<_>>())
     }
 
+    fn check_room(&self) -> Result<(), StoreError> {
+        self.room.as_ref().map_or(Ok(()), |room| room.check())
+    }
+
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
         check_writes(&writes)?;
         let count = writes.len();
+        self.room.iter().for_each(|room| room.note_write(writes.iter().map(Write::bytes).sum()));
         // Even a single write is nested: etcd answers a flat transaction that has only guards from
         // one member's memory, which may be stale.
         let request = TxnRequest { compare: Vec::new(), success: writes.into_iter().map(nested).collect() };
-        let response = self.leader.call(&request).await?;
+        let response = self.leader.call(&request).await.inspect_err(|failure| {
+            if let Some(room) = self.room.as_ref().filter(|_| failure.to_string().contains("space exceeded"))
+            {
+                room.note_alarm();
+            }
+        })?;
         self.observe(response.header.as_ref());
         let held: Vec<bool> =
             response.responses.into_iter().filter_map(|op| Some(op.txn?.succeeded)).collect();
