@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::stream::{BoxStream, FuturesUnordered};
 
 use self::channel::Failure;
@@ -76,11 +76,13 @@ impl Etcd {
 
     /// Fails if a member shows that it could not take every write. One that does not answer shows nothing.
     pub async fn check_fit(&self) -> Result<(), StoreError> {
-        let check = async |member: MemberClient| match member.misfit().await {
-            Ok(Some(why)) => Err(StoreError::Refused(format!("etcd at {}: {why}", member.address()))),
-            _ => Ok(()),
-        };
-        try_join_all(self.members().into_iter().map(check)).await.map(drop)
+        let members = self.members();
+        for (member, misfit) in members.iter().zip(join_all(members.iter().map(MemberClient::misfit)).await) {
+            if let Ok(Some(why)) = misfit {
+                return Err(StoreError::Refused(format!("etcd at {}: {why}", member.address())));
+            }
+        }
+        Ok(())
     }
 
     async fn leaders_size(&self) -> Result<(MemberClient, Size), StoreError> {
