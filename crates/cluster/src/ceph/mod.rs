@@ -12,6 +12,7 @@ mod osd;
 mod outages;
 mod query;
 mod racks;
+pub mod release;
 mod voters;
 
 use std::path::PathBuf;
