@@ -118,6 +118,7 @@ impl Service for Server {
         command.args(["--home", &plan.home(&node.me).to_string()]);
         // The bucket's address has a key in it, and anyone can read a command line.
         command.env("PAGEFOLD_PACKS", plan.packs(&node.machine().name).context("it has no pack store")?);
+        command.env("PAGEFOLD_PACKS_ARE_GIVEN", plan.own_packs.is_some().to_string());
         command.env("PAGEFOLD_PROBE_SOCKET", &self.probe_socket);
         command.envs(credentials.into_env());
         command.args(["--supervisor", &node.machine().address()]);

@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::authorization::Requester;
 use crate::counts::Count;
+use crate::echoes;
 use crate::groups::{Group, Groups};
 use crate::keys::{Key, Swap};
 use crate::limits::too_many;
@@ -158,7 +159,10 @@ impl Catalog {
         match key.get().await?.filter(|named| named.id == listing.id) {
             Some(named) => {
                 let count = Some(Count::of(&self.groups, &listing.name).await?.value());
-                done.create_and_remove(&Freed { count }, &key, &named).await.map(drop)
+                if done.create_and_remove(&Freed { count }, &key, &named).await? {
+                    echoes::note(&self.groups, &listing.name, None).await;
+                }
+                Ok(())
             }
             None => done.swap(None, Some(&Freed { count: None })).await.map(drop),
         }
@@ -291,8 +295,9 @@ impl Catalog {
         groups.max_by_key(|group| (group.number > 0, rank(name, group))).expect("there is a first group")
     }
 
-    /// Sets a name's signpost, which must repeat what the catalog has said, or removes it.
+    /// Sets a name's signpost and echo, which must repeat what the catalog has said, or removes them.
     pub async fn post(&self, name: &Name, database: Option<DatabaseId>) {
+        echoes::note(&self.groups, name, database).await;
         let is_in_first = |database| self.groups.known(database).is_some_and(|group| group.number == 0);
         if self.group_for(name).number == 0 && database.is_some_and(is_in_first) {
             return;
@@ -305,7 +310,7 @@ impl Catalog {
     }
 }
 
-fn is_live(record: &OwnershipRecord) -> bool {
+pub fn is_live(record: &OwnershipRecord) -> bool {
     record.state.as_listed() == State::Live
 }
 

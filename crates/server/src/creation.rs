@@ -10,6 +10,7 @@ use pagefold_protocol::{Name, Refusal};
 use crate::authorization::Requester;
 use crate::catalog::key;
 use crate::counts::Mandate;
+use crate::echoes;
 use crate::groups::Group;
 use crate::keys::Swap;
 use crate::node::Node;
@@ -103,8 +104,11 @@ impl Node {
     pub async fn is_used(&self, name: &Name) -> Result<bool, Refusal> {
         match key(&self.groups.first(), name.as_str()).is_on_any_replica().await {
             Some(true) => Ok(true),
-            Some(false) => self.catalog.put_back(name).await,
+            Some(false) => {
+                Ok(self.catalog.put_back(name).await? || echoes::put_back(&self.groups, name).await?)
+            }
             None => Ok(self.catalog.read_owned_names().await?.contains_key(name)
+                || echoes::find(&self.groups, name).await?.is_some()
                 || self.follow_signpost(name).await.is_some()),
         }
     }
@@ -145,7 +149,7 @@ impl Node {
         let named = if is_added == Ok(true) { Some(listing.clone()) } else { key.get().await? };
         let Some(named) = named else { return Ok(is_added) };
         if named == *listing {
-            self.catalog.post(&listing.name, Some(listing.id)).await;
+            futures::join!(self.catalog.post(&listing.name, Some(listing.id)), self.seeder.outdate_copies());
         }
         Ok(Ok(named == *listing))
     }

@@ -16,6 +16,7 @@ mod counters;
 mod counts;
 mod creation;
 mod dropped;
+mod echoes;
 mod groups;
 mod heartbeat;
 mod identity;
@@ -55,6 +56,7 @@ mod trusted_clock;
 mod upgrade;
 mod uploads;
 mod visitors;
+mod whereabouts;
 mod work_time;
 
 pub use authorization::Security;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use pagefold_format::{DatabaseId, Version};
 use pagefold_history::{Archive, Checkpoint, Error, Folder, Options};
 use pagefold_protocol::Refusal;
@@ -281,6 +281,33 @@ impl Marked {
         if self.still_has(&mark).await? { Ok(()) } else { Err(wrong_store(&mark)) }
     }
 
+    /// A mark that shows an object's cell to be the cluster's. A reader need not wait to hear whether this is a copy.
+    async fn mark_to_read(&self, name: &str) -> Result<String, PackError> {
+        let (number, finding) = self.witness(name);
+        if let Some(Finding::Present(mark)) = finding
+            && self.still_has(&mark).await?
+        {
+            return Ok(mark);
+        }
+        let group = self.groups.numbered(number).expect("no group is forgotten");
+        match key(&group).get().await.map_err(unavailable)? {
+            Some(note) if self.has(&note.mark).await? => Ok(note.mark),
+            _ => self.check(number).await?.mark(),
+        }
+    }
+
+    /// A group that is nobody's home has no server to call. So it waits to hear whether the home is a copy.
+    fn await_home(&self, number: u16) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            let is_beside =
+                number != self.home && self.cell_of_group(number) == self.cell_of_group(self.home);
+            if is_beside && !self.findings.lock().keys().any(|it| [number, self.home].contains(it)) {
+                // A home that is down must not stop the others.
+                _ = self.check(self.home).await;
+            }
+        })
+    }
+
     async fn still_has(&self, mark: &str) -> Result<bool, PackError> {
         Ok(!self.may_be_unmounted() || self.has(mark).await?)
     }
@@ -314,6 +341,7 @@ impl Marked {
                     let found = Note { is_doubted: false, ..note.clone() };
                     key.swap(Some(&note), Some(&found)).await.map_err(unavailable)?;
                 }
+                self.await_home(group.number).await;
                 if let Some(sole_use) = &self.sole_use
                     && !sole_use.claim(group, &*self.store, &note.mark).await?
                 {
@@ -440,6 +468,12 @@ impl PackStore for Marked {
 
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
         self.store.list(folder).await
+    }
+
+    async fn list_own(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        let mark = self.mark_to_read(&format!("{folder}/")).await?;
+        let listed = self.store.list(folder).await?;
+        if self.still_has(&mark).await? { Ok(listed) } else { Err(wrong_store(&mark)) }
     }
 
     async fn folders(&self) -> Result<Vec<String>, PackError> {

@@ -20,6 +20,7 @@ use crate::marks::Marked;
 use crate::node::Node;
 use crate::owner::TurnSettings;
 use crate::sole_use::SoleUse;
+use crate::whereabouts::Whereabouts;
 use crate::{monitor, net};
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
@@ -43,6 +44,8 @@ pub struct Config {
     pub advertise: Option<String>,
     /// The `host:port` of the supervisor that started it, which `pagefold status` is pointed to.
     pub supervisor: Option<String>,
+    /// Whether that supervisor was given the pack store, and does not run it itself.
+    pub packs_are_given: bool,
     /// Where commits are kept.
     pub commits: CommitStores,
     /// The number of the group in which it reports, and whose databases it is given first.
@@ -91,6 +94,7 @@ impl Server {
         let cannot_listen = |error| StartError::Listen(config.listen, error);
         let listener = net::listen(config.listen).map_err(cannot_listen)?;
         let address = config.advertise.map_or_else(|| own_address(&listener), Ok).map_err(cannot_listen)?;
+        let [for_runs, for_packs] = ["runs", "packs"].map(|it| Whereabouts::new(&config.commits, it));
         let groups = Groups::new(config.commits, config.options.locator.clone(), Host::REAL)
             .map_err(|error| StartError::Store(error.to_string()))?;
         let no_home = || StartError::Store(format!("there is no group {} to be its home", config.home));
@@ -98,10 +102,11 @@ impl Server {
         groups.mark_cells(|number| !config.packs.is_in_first_cell(number));
         let Config { supervisor, packs, options, turn_lease, forces_rows, schedules_at_random, .. } = config;
         let turns = TurnSettings { lease: turn_lease, forces_rows, schedules_at_random };
-        // Supervisors give all their servers one bucket, and that of their own Ceph may be founded anew.
-        let may_be_wrong = supervisor.is_none() || packs.may_be_unmounted();
+        // The supervisors' own Ceph may be founded anew.
+        let may_be_wrong = supervisor.is_none() || config.packs_are_given || packs.may_be_unmounted();
         let may_be_shared = config.folder_id.is_some() || !home.records.is_exclusive();
-        let sole_use = may_be_shared.then(|| Arc::new(SoleUse::new(address.clone(), config.folder_id)));
+        let sole_use = may_be_shared
+            .then(|| Arc::new(SoleUse::new(address.clone(), config.folder_id, for_packs, groups.first())));
         let marked =
             may_be_wrong.then(|| Marked::new(packs.clone(), groups.clone(), home.number, sole_use.clone()));
         let packs = marked.clone().map_or(packs, |marked| marked as _);
@@ -110,7 +115,7 @@ impl Server {
         node.clocks.compare().await;
         let began = Instant::now();
         let place = format!("{} ({})", host_name(), listener.local_addr().map_err(cannot_listen)?);
-        let claim_address = || node.run.claim_address(&place, &node.members);
+        let claim_address = || node.run.claim_address(&place, &node.members, &for_runs);
         while let Err(refusal) = claim_address().and_then(|()| node.announce()).await {
             if let Refusal::Invalid(why) = refusal {
                 return Err(StartError::Address(why));
@@ -218,6 +223,7 @@ mod tests {
             listen: ([127, 0, 0, 1], 0).into(),
             advertise: None,
             supervisor: None,
+            packs_are_given: false,
             commits: CommitStores::Given(vec![Arc::new(commits)]),
             home: 0,
             folder_id: None,

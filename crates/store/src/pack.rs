@@ -61,6 +61,11 @@ pub trait PackStore: Send + Sync + 'static {
     /// What a put has left unfinished may be listed too, under a longer name, so that it can be deleted.
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError>;
 
+    /// The same, for a caller that relies on what is absent. It fails if this may be another store than the cluster's.
+    async fn list_own(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        self.list(folder).await
+    }
+
     /// Lists, sorted, the first parts of the names that have several.
     async fn folders(&self) -> Result<Vec<String>, PackError> {
         let first_part = |pack: &PackEntry| Some(pack.name.split_once('/')?.0.to_owned());

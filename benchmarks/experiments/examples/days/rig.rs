@@ -110,6 +110,7 @@ impl Rig {
             forces_rows: false,
             schedules_at_random: false,
             supervisor: None,
+            packs_are_given: false,
             commits: CommitStores::Given(vec![self.commits.clone()]),
             home: 0,
             folder_id: None,

@@ -51,6 +51,9 @@ pub struct Args {
     /// Where the supervisor that started this server answers
     #[arg(long, hide = true)]
     supervisor: Option<String>,
+    /// That supervisor was given the pack store, and does not run it itself
+    #[arg(long, env = "PAGEFOLD_PACKS_ARE_GIVEN", hide = true)]
+    packs_are_given: bool,
     /// The abstract Unix socket at which that supervisor asks whether this server has hung
     #[arg(long, env = "PAGEFOLD_PROBE_SOCKET", hide = true)]
     probe_socket: Option<String>,
@@ -185,6 +188,7 @@ impl Args {
             listen: self.listen,
             advertise: self.advertise,
             supervisor: self.supervisor,
+            packs_are_given: self.packs_are_given,
             commits,
             home: self.home,
             security,

@@ -119,7 +119,7 @@ impl Archive {
         if epoch == Epoch(1) && manifest.layers.is_empty() {
             return Ok(None);
         }
-        let folder = Folder::list(self.pack_store(), id).await?;
+        let folder = Folder::list_own(self.pack_store(), id).await?;
         if folder.newest_sequence() > Some(manifest.sequence) {
             return Err(Error::Damaged(format!(
                 "the commit store has gone back to an older state of {} than the pack store has; run \

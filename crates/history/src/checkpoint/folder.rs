@@ -71,7 +71,16 @@ impl Folder {
 
     /// Lists one database's.
     pub async fn list(store: &dyn PackStore, id: DatabaseId) -> Result<Self, Error> {
-        Ok(Self::sort(store.list(&format!("{ROOT}/{id}")).await?).remove(&id).unwrap_or(Self::empty(id)))
+        Ok(Self::of(id, store.list(&format!("{ROOT}/{id}")).await?))
+    }
+
+    /// The same, for whoever goes on unless it is fenced. A bare mount point has no fence, and so gives an error.
+    pub async fn list_own(store: &dyn PackStore, id: DatabaseId) -> Result<Self, Error> {
+        Ok(Self::of(id, store.list_own(&format!("{ROOT}/{id}")).await?))
+    }
+
+    fn of(id: DatabaseId, objects: Vec<PackEntry>) -> Self {
+        Self::sort(objects).remove(&id).unwrap_or(Self::empty(id))
     }
 
     /// Lists and reads every database's.

@@ -124,7 +124,7 @@ impl History {
         let Some(checkpointer) = &self.checkpointer else { return Ok(()) };
         let mut known = checkpointer.folder.lock().await;
         if known.is_none() {
-            let folder = Folder::list(&*self.archive.packs.store, self.id).await?;
+            let folder = Folder::list_own(&*self.archive.packs.store, self.id).await?;
             if folder.newest_sequence() > Some(self.manifest().sequence) {
                 // Unless that is a successor's, the commit store has gone back.
                 self.confirm_ownership().await?;
@@ -141,7 +141,7 @@ impl History {
     /// Looks whether a recovery has taken the database over, and fails if so.
     pub async fn check_fence(&self) -> Result<(), Error> {
         if let Some(checkpointer) = &self.checkpointer
-            && Folder::list(&*self.archive.packs.store, self.id).await?.is_fenced()
+            && Folder::list_own(&*self.archive.packs.store, self.id).await?.is_fenced()
         {
             checkpointer.supersede();
         }

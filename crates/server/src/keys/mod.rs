@@ -5,6 +5,8 @@
 //! | `name/<name>` | the first group | a database's listing |
 //! | `tally/<scope>` | the first group | how many databases a token's scope has |
 //! | `sign/<name>` | the group, after the first, that the name picks | the database's id, again |
+//! | `echo/<name>` | the first group | the name and id of a database in another group, again; see `echoes` |
+//! | `reached/<subject>` | every group | the URLs at which servers have reached it; see `whereabouts` |
 //! | `member/<hash>` | the server's home group | a server's address and load |
 //! | `run/<hash>` | every group | the last starts of the server with an address; see `identity` |
 //! | `group/<number>` | the first group | where a group is |
@@ -327,7 +329,7 @@ fn successor(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()
 }
 
-async fn bounded<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, Refusal> {
+pub async fn bounded<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, Refusal> {
     let result = tokio::time::timeout(TIMEOUT, call).await;
     let result = result.unwrap_or_else(|_| Err(StoreError::Unknown(format!("it took over {TIMEOUT:?}"))));
     result.map_err(|error| match error {

@@ -230,6 +230,11 @@ impl Node {
             ("orphans", self.keep_patrolling().boxed()),
             ("logs", self.keep_logs_moving().boxed()),
             ("witness", self.seeder.keep_watching(self.members.home.number == 0).boxed()),
+            (
+                "echoes",
+                crate::echoes::keep_complete(&self.groups, &self.catalog, self.members.home.number == 0)
+                    .boxed(),
+            ),
             ("appointments", keep_standbys(&self.handovers).boxed()),
             ("invitations", self.standbys.keep_standing_by().boxed()),
             ("release_requests", keep_answering_release_requests(&self).boxed()),

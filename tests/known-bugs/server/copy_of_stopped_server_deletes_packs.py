@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A server on a copy of a cluster's etcd, started with the original's --packs while that is paused, deletes packs that it needs.
+"""A server on a copy of the commit store, started with the original's --packs while that is stopped, deletes packs that it needs.
 
-Cause: only a running original answers (server/src/sole_use.rs). Silence is also what a cold copy that is put back meets.
+Cause: it sees just what it would if the store had moved (journal/copies-of-a-cluster.md).
 """
 import glob
 import os
@@ -19,7 +19,7 @@ need(packs, 'nothing was folded')
 store.send_signal(signal.SIGSTOP)
 subprocess.run(['cp', '-a', TMP + '/etcd7710', TMP + '/etcd7720'], check=True)
 store.send_signal(signal.SIGCONT)
-first.send_signal(signal.SIGSTOP)
+first.terminate(), first.wait()
 serve(7702, '--etcd', etcd(7720)[1], '--packs', TMP + '/packs', data=TMP + '/copy')
 pf('drop', 'shop', '--forever', '--yes')
 verdict(not all(map(os.path.exists, packs)), "`drop --forever` on the copy deleted the original's packs")

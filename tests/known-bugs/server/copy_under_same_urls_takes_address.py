@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-"""A server on a copy of a cluster's etcd takes commits at an address that a stopped original has given up.
+"""A server on a copy of etcd that has the original's URLs takes commits at an address that the stopped original has given up.
 
-Cause: only a running original tells it that it is a copy (server/src/sole_use.rs).
-Otherwise it looks like the original after a restart.
+Cause: it sees just what the original would after a restart (journal/copies-of-a-cluster.md).
 """
 import os
 import signal
@@ -24,7 +23,10 @@ subprocess.run(['cp', '-a', TMP + '/etcd7710', TMP + '/etcd7720'], check=True)
 subprocess.run(['cp', '-a', TMP + '/packs', TMP + '/copied-packs'], check=True)
 store.send_signal(signal.SIGCONT)
 first.kill(), first.wait()
-serve(7702, '--etcd', etcd(7720)[1], '--packs', TMP + '/copied-packs', data=TMP + '/copy')
+store.kill(), store.wait()
+os.rename(TMP + '/etcd7710', TMP + '/original')
+os.rename(TMP + '/etcd7720', TMP + '/etcd7710')
+serve(7702, '--etcd', etcd(7710)[1], '--packs', TMP + '/copied-packs', data=TMP + '/copy')
 try:
     db.execute('INSERT INTO t VALUES (1)')
 except sqlite3.Error:
