@@ -7,6 +7,7 @@ use pagefold_format::proof::Digest;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::fallbacks::ValidationReport;
+use pagefold_protocol::placement::ServerPlacement;
 use pagefold_protocol::{Answer, DatabaseSettings, Name, Request, Setting, feed};
 
 use crate::net::{Deadline, LONGEST_WORK, Network, Outcome, Remote};
@@ -14,6 +15,15 @@ use crate::{Activity, At, Client, Error, Info, Inspector, Listing, LogEntry, Log
 
 /// How many servers are asked at a time.
 const PROBES_AT_ONCE: usize = 64;
+
+/// What the servers say of themselves, each part with its server's address.
+#[derive(Default)]
+pub struct Survey {
+    /// For each database that has an owner.
+    pub activities: Vec<(String, Activity)>,
+    /// For each server that is up, unless it is of protocol version 4.
+    pub servers: Vec<(String, ServerPlacement)>,
+}
 
 /// The operations behind the `pagefold` command.
 pub struct Admin {
@@ -151,6 +161,11 @@ impl Admin {
         }
     }
 
+    /// Lets the cluster choose a database's server again, after [`Self::move_to`].
+    pub fn unassign(&self, name: &str) -> Result<(), Error> {
+        self.manage(name, Manage::Unassign).map(drop)
+    }
+
     /// Folds and collects now, and waits for that.
     pub fn collect(&self, name: &str) -> Result<(), Error> {
         let now = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
@@ -215,21 +230,37 @@ impl Admin {
 
     /// The [`Admin::activity`] of every database that has an owner, with its address. A server that is down adds none.
     pub fn activities(&self) -> Result<Vec<(String, Activity)>, Error> {
+        Ok(self.survey(&[Cluster::Activity])?.activities)
+    }
+
+    /// The same, along with how full each server is and why its databases are there.
+    pub fn activities_and_placement(&self) -> Result<Survey, Error> {
+        self.survey(&[Cluster::Activity, Cluster::Placement])
+    }
+
+    fn survey(&self, questions: &[Cluster]) -> Result<Survey, Error> {
         let network = &self.client.process()?.network;
         let admin::Answer::Status(_, servers) = network.ask_any(Cluster::Status)?? else {
             return Err(Error::unexpected_answer());
         };
-        let ask = |server: &str| match network.ask_at(
-            server,
-            &Request::Cluster(Cluster::Activity),
-            &mut network.deadline(),
-        ) {
-            Ok(Ok(Answer::Admin(admin::Answer::Activity(all)))) => {
-                all.into_iter().map(|it| (server.into(), it)).collect()
-            }
-            _ => Vec::new(),
+        let ask = |server: &str| {
+            let ask =
+                |it: &Cluster| network.ask_at(server, &Request::Cluster(it.clone()), &mut network.deadline());
+            Vec::from_iter(questions.iter().map_while(|it| Some((server.to_owned(), ask(it).ok()?.ok()?))))
         };
-        Ok(for_each(&servers, ask).concat())
+        let mut survey = Survey::default();
+        for (server, answer) in for_each(&servers, ask).into_iter().flatten() {
+            match answer {
+                Answer::Admin(admin::Answer::Activity(all)) => {
+                    survey.activities.extend(all.into_iter().map(|it| (server.clone(), it)));
+                }
+                Answer::Admin(admin::Answer::Placement(placement)) => {
+                    survey.servers.push((server, placement))
+                }
+                _ => return Err(Error::unexpected_answer()),
+            }
+        }
+        Ok(survey)
     }
 
     pub(crate) fn manage(&self, name: &str, request: Manage) -> Result<Answer, Error> {

@@ -28,7 +28,7 @@ mod stats;
 mod validation_mode;
 mod write_predictor;
 
-pub use admin::Admin;
+pub use admin::{Admin, Survey};
 pub use client::Client;
 pub use connection::{Connection, Target};
 pub use files::{Asker, Existence, Files, Place, Resolved, note};

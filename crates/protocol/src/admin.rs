@@ -81,6 +81,8 @@ pub enum Cluster {
     },
     /// Waits for commits in the databases that this one server owns, as far as they are in the token's scope.
     Watch(feed::Watch),
+    /// Says how full this one server is, and why its databases are there.
+    Placement,
 }
 
 impl Cluster {
@@ -156,6 +158,8 @@ pub enum Manage {
     VerifyIndexes,
     /// Gives its next commits to the consumer of a change feed.
     Feed(feed::Read),
+    /// Ends the effect of `Move`, and leaves its place to the planner.
+    Unassign,
 }
 
 impl Manage {
@@ -165,7 +169,7 @@ impl Manage {
         match self {
             Drop | Discard | Fork { .. } | Retain(_) | Set(_) | Hold(Some(_)) => true,
             // The server does these unasked too.
-            Collect(_) | Move(_) | Lend | RenewLoan { .. } => false,
+            Collect(_) | Move(_) | Unassign | Lend | RenewLoan { .. } => false,
             Info | Log { .. } | Differences { .. } | Verify(_) | VerifyIndexes | Inquire(_) => false,
             Activity | Settings | Validation | Hold(None) | Feed(_) => false,
         }
@@ -222,6 +226,8 @@ pub enum Answer {
     Heads(feed::Heads),
     /// For `Feed`.
     Fed(Result<feed::Commits, feed::Break>),
+    /// For `Placement`.
+    Placement(crate::placement::ServerPlacement),
 }
 
 /// Where a client should go.

@@ -15,6 +15,7 @@ pub mod identity;
 mod message;
 mod name;
 pub mod obstacle;
+pub mod placement;
 pub mod recovery;
 pub mod rows;
 mod settings;

@@ -51,6 +51,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             )) => V5,
             Self::Cluster(Cluster::RouteHolder { .. }) => V5,
             Self::Cluster(Cluster::Watch(_)) | Self::Manage(_, Manage::Feed(_)) => V5,
+            Self::Cluster(Cluster::Placement) | Self::Manage(_, Manage::Unassign) => V5,
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
             Self::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) | Self::Compare(..) => V5,
             Self::Counted(..)
@@ -88,6 +89,7 @@ impl Answer {
     pub fn since(&self) -> ProtocolVersion {
         match self {
             Self::Admin(crate::admin::Answer::Recovery(recovery::Answer::Unreached(_))) => V5,
+            Self::Admin(admin::Answer::Placement(_)) => V5,
             Self::Identity(_) | Self::Compared(_) => V5,
             Self::Admin(admin::Answer::Heads(_) | admin::Answer::Fed(_)) => V5,
             Self::Admin(admin::Answer::Recovery(recovery::Answer::Order(_))) => V5,

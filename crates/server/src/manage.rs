@@ -72,10 +72,13 @@ impl Node {
             Cluster::List { after } => {
                 admin::Answer::Listed(self.catalog.list(&grant.databases, after.as_ref()).await?)
             }
-            Cluster::Status | Cluster::Describe | Cluster::Activity if !grant.databases.is_everything() => {
+            Cluster::Status | Cluster::Describe | Cluster::Activity | Cluster::Placement
+                if !grant.databases.is_everything() =>
+            {
                 return Err(denied("the cluster's status needs a token for all databases, *"));
             }
             Cluster::Watch(watch) => admin::Answer::Heads(self.watch(grant, watch).await?),
+            Cluster::Placement => admin::Answer::Placement(self.placement()),
             Cluster::Status => self.status().await,
             Cluster::Activity => {
                 let reports =
@@ -230,13 +233,12 @@ impl Node {
                 self.require_upgrade(setting.since(), &format!("set {setting}")).await?;
                 owner.set(setting).await.map(|()| Answer::Done)?
             }
-            Manage::Move(server) => {
-                // A tenant must not be able to put its load where it harms others.
-                if !requester.grant.databases.is_everything() {
-                    return Err(denied("moving a database needs a token for all databases, *"));
-                }
-                self.handovers.move_to(owner, &server).await.map(|()| Answer::Done)?
+            // A tenant must not be able to put its load where it harms others.
+            Manage::Move(_) | Manage::Unassign if !requester.grant.databases.is_everything() => {
+                return Err(denied("moving a database needs a token for all databases, *"));
             }
+            Manage::Move(server) => self.handovers.move_to(owner, &server).await.map(|()| Answer::Done)?,
+            Manage::Unassign => self.handovers.assign(owner, None).await.map(|()| Answer::Done)?,
             Manage::Collect(time) => {
                 history.vouch_for(time);
                 // A very short window ends before the pins that every snapshot is given unasked.
@@ -336,11 +338,13 @@ impl Node {
         );
         let mut servers =
             if server_pools.iter().all(Result::is_ok) { Vec::new() } else { self.members.addresses() };
-        servers.extend(server_pools.into_iter().flatten().flatten().map(|member| member.address));
+        let members = Vec::from_iter(server_pools.into_iter().flatten().flatten());
+        let overload = self.warning_of_overload(&members);
+        servers.extend(members.into_iter().map(|member| member.address));
         servers.sort();
         servers.dedup();
         let mut nodes = nodes.concat();
-        nodes.extend(packs.into_iter().chain(backup));
+        nodes.extend(packs.into_iter().chain(backup).chain(overload));
         if let Err(detail) = self.upgrader().check().await {
             // An upgrade goes on to the next machine when all is healthy, so this must not count against that.
             nodes.push(NodeStatus { name: "upgrade".into(), role: "cluster".into(), healthy: true, detail });
@@ -374,6 +378,7 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
         }
         Manage::Set(setting) => ("set", setting.to_string()),
         Manage::Move(server) => ("move", format!("to {server}")),
+        Manage::Unassign => ("move", "to wherever it fits".into()),
         Manage::Collect(_) => ("gc", format!("at version {head}")),
         // A restore is logged where it begins. There is no catch-all, so that each new request gets a decision.
         Manage::Differences { .. } => return None,

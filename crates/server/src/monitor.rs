@@ -15,6 +15,7 @@ use pagefold_protocol::Name;
 use pagefold_protocol::admin::Activity;
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::obstacle::Obstacle;
+use pagefold_protocol::placement::ServerPlacement;
 use pagefold_sequencer::Gauges;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
@@ -121,10 +122,18 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         ("requests_per_second", "Its load at its last report to the cluster", node.heartbeat.load() as usize),
         ("client_bytes", "Memory held for connections and requests", node.tenants.everything.budget.used()),
         ("set_aside", "Databases that it could not open, and has set aside", node.quarantine.count()),
-        ("standbys", "Databases of other servers that it follows", node.standbys.count()),
+        ("standbys", "Databases of other servers that it follows", node.standbys.follows().len()),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as f64));
+    }
+    let ServerPlacement { load, capacity, is_overloaded, .. } = node.placement();
+    for (name, help, value) in [
+        ("load_cores", "The processor time that its databases use", load),
+        ("capacity_cores", "The processor time that they could use", capacity.unwrap_or_default()),
+        ("wants_relief", "Whether it wants databases taken off it", is_overloaded.into()),
+    ] {
+        registry.register(name, help, ConstGauge::new(f64::from(value)));
     }
     let lag =
         node.owners.serving().iter().map(|owner| owner.history().recovery_lag()).max().unwrap_or_default();

@@ -21,7 +21,7 @@ use crate::node::Node;
 use crate::owner::TurnSettings;
 use crate::sole_use::SoleUse;
 use crate::whereabouts::Whereabouts;
-use crate::{monitor, net};
+use crate::{Usage, gauge, monitor, net};
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -112,6 +112,7 @@ impl Server {
         let packs = marked.clone().map_or(packs, |marked| marked as _);
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
+        *node.heartbeat.gauge.lock() = gauge::of_this_process();
         node.clocks.compare().await;
         let began = Instant::now();
         let place = format!("{} ({})", host_name(), listener.local_addr().map_err(cannot_listen)?);
@@ -165,6 +166,16 @@ impl Server {
     /// The address that clients are given, as `host:port`.
     pub fn address(&self) -> &str {
         &self.node.address
+    }
+
+    /// Names the rack that this server's machine is in, so that its databases get standbys in others.
+    pub fn set_rack(&self, rack: String) {
+        *self.node.heartbeat.rack.lock() = Some(rack);
+    }
+
+    /// For tests: has placement go by this, which is asked every second, and not by what Linux says of the process.
+    pub fn measure_with(&self, mut gauge: impl FnMut() -> Usage + Send + 'static) {
+        *self.node.heartbeat.gauge.lock() = Box::new(move || Some(gauge()));
     }
 
     /// Also serves `/metrics`, `/healthz` and `/readyz` over HTTP.

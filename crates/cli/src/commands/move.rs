@@ -7,17 +7,26 @@ use crate::output;
 /// Hand a database to another server
 ///
 /// That server first copies the database's packs and catches up with its log. Applications then pause for a few
-/// hundredths of a second, and their open transactions carry on.
+/// hundredths of a second, and their open transactions carry on. The database stays there unless that server runs out of
+/// processor time, and returns there after a failover.
 #[derive(clap::Args)]
 pub struct Args {
     /// The database
     name: Name,
     /// The server's host:port, as `pagefold status` lists it, or its node's name, such as server1
-    server: String,
+    #[arg(required_unless_present = "auto")]
+    server: Option<String>,
+    /// Instead, let the cluster choose the database's server again
+    #[arg(long, conflicts_with = "server")]
+    auto: bool,
 }
 
-pub fn run(Args { name, server }: Args) -> anyhow::Result<()> {
+pub fn run(Args { name, server, .. }: Args) -> anyhow::Result<()> {
     let admin = admin()?;
+    let Some(server) = server else {
+        admin.unassign(name.as_str())?;
+        return output::print(format!("{name} goes wherever it fits."));
+    };
     let address = match server.rsplit('/').next().filter(|address| address.contains(':')) {
         Some(address) => address.into(),
         None => address_of(&admin, &server)?.unwrap_or(server),

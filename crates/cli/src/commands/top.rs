@@ -2,7 +2,8 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use console::Term;
-use pagefold_client::{Activity, Admin, Name};
+use pagefold_client::{Activity, Admin, Name, Survey};
+use pagefold_format::words::printable;
 use serde_json::{Value, json};
 
 use crate::options::admin;
@@ -31,7 +32,13 @@ pub fn run(Args { every, count, format }: Args) -> anyhow::Result<()> {
         if terminal.is_term() && !format.json {
             terminal.clear_screen()?;
             let commits: u64 = rows.iter().filter_map(|row| row["commits_per_s"].as_u64()).sum();
-            print(format!("{commits} commits a second in {} open databases\n", rows.len()))?;
+            print(format!("{commits} commits a second in {} open databases", rows.len()))?;
+            let overloaded = after.overloaded.join(", ");
+            print(if overloaded.is_empty() {
+                overloaded
+            } else {
+                format!("overloaded: {}", printable(&overloaded))
+            })?;
             rows.truncate(usize::from(terminal.size().0).saturating_sub(4));
         }
         format.rows(rows)?;
@@ -44,19 +51,37 @@ pub fn run(Args { every, count, format }: Args) -> anyhow::Result<()> {
 pub struct Sample {
     taken: Instant,
     databases: HashMap<Name, (String, Activity)>,
+    /// Each one's cores, and why it is where it is.
+    placed: HashMap<Name, (f32, Option<String>)>,
+    /// The servers that want relief.
+    overloaded: Vec<String>,
 }
 
 impl Sample {
     pub fn take(admin: &Admin) -> anyhow::Result<Self> {
         let by_name = |(server, activity): (String, Activity)| (activity.name.clone(), (server, activity));
-        Ok(Self { taken: Instant::now(), databases: admin.activities()?.into_iter().map(by_name).collect() })
+        let Survey { activities, servers } = admin.activities_and_placement()?;
+        let overloaded =
+            servers.iter().filter(|(_, it)| it.is_overloaded).map(|(it, _)| it.clone()).collect();
+        let placed = servers.into_iter().flat_map(|(_, it)| it.databases).map(|it| {
+            let kept = it.is_assigned.then(|| "kept here by `move`".to_owned());
+            (it.name, (it.cores, it.why.into_iter().chain(kept).reduce(|why, kept| format!("{why}; {kept}"))))
+        });
+        let databases = activities.into_iter().map(by_name).collect();
+        Ok(Self { taken: Instant::now(), databases, placed: placed.collect(), overloaded })
     }
 
     /// A row for each database, the busiest first.
     pub fn rates_since(&self, before: &Self) -> Vec<Value> {
         let seconds = (self.taken - before.taken).as_secs_f64();
         let rates = |(server, after): &(String, Activity)| {
-            row(server, before.databases.get(&after.name).map_or(after, |it| &it.1), after, seconds)
+            let mut row =
+                row(server, before.databases.get(&after.name).map_or(after, |it| &it.1), after, seconds);
+            let (cores, why) = self.placed.get(&after.name).cloned().unzip();
+            row["cores"] = json!(cores.map(|cores| (f64::from(cores) * 100.0).round() / 100.0));
+            row["overloaded"] = self.overloaded.contains(server).into();
+            row["placed"] = json!(why);
+            row
         };
         let mut rows: Vec<_> = self.databases.values().map(rates).collect();
         rows.sort_by_cached_key(|row| {

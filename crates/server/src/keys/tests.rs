@@ -43,6 +43,8 @@ fn records_keep_their_bytes() {
     check_tagged::<(String, Timestamp)>(V3, "backup");
     check_tagged::<Tally>(V3, "tally");
     check_tagged::<pagefold_protocol::audit::Action>(V3, "action");
+    check_tagged::<crate::ownership::Letter>(ProtocolVersion::V5, "letter");
+    check_tagged::<crate::ownership::Placed>(ProtocolVersion::V5, "placed");
     check_tagged::<Member>(V4, "member");
     check_tagged::<Member>(ProtocolVersion::V5, "member");
     check_tagged::<crate::recovery::Suspension>(ProtocolVersion::V5, "suspension");

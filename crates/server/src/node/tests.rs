@@ -13,7 +13,7 @@ use pagefold_protocol::{Answer, At, Change, Handle, Request, Response};
 use pagefold_store::{CommitStore, Memory, Objects, Op, PackEntry, PackError, StoreError, Write};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::*;
 use crate::authorization::Security;
@@ -394,7 +394,7 @@ async fn a_starved_server_is_known_to_be_up_and_is_handed_nothing_when_it_gains_
     keep_house_late(&second, 200);
     assert!(stays_for(&owner, 60).await);
     let is_up = first.planner.find_successor("second").await.unwrap().is_some();
-    second.owners.gained.notify_one();
+    second.owners.news.notify_one();
     assert_eq!((is_up, stays_for(&owner, 20).await), (true, true));
 }
 
@@ -418,7 +418,7 @@ async fn a_server_that_is_handed_a_database_before_it_knows_that_it_is_starved_d
     let database = owner.ownership().listing.id;
     keep_house_late(&first, 0);
     keep_house_late(&second, 200);
-    assert!(stays_for(&owner, 5).await && !second.heartbeat.is_starved());
+    assert!(stays_for(&owner, 5).await && !second.heartbeat.server().is_starved);
     let vacant = OwnershipState::Vacant { successor: Some("second".into()) };
     assert!(first.handovers.release(&owner, vacant).await.unwrap());
     second.route(database, Vec::new(), true, Access::Admin).await.unwrap();

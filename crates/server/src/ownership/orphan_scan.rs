@@ -14,7 +14,7 @@ use pagefold_access::Access;
 use pagefold_format::Timestamp;
 use pagefold_protocol::Refusal;
 
-use super::{OwnershipRecord, OwnershipState};
+use super::{OwnershipRecord, OwnershipState, Placed};
 use crate::groups::Group;
 use crate::node::Node;
 use crate::refusal;
@@ -104,6 +104,7 @@ impl Node {
             }
             OwnershipState::Dropped(time) if has_settled(time) => {
                 self.archive.destroy(listing.id, Some(ownership.label())).await.map_err(refusal::of)?;
+                Placed::key(group, listing.id).set(None).await?;
                 key.set(None).await?;
             }
             _ => self.tidy_dropped(group, ownership, now).await?,

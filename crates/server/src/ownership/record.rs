@@ -16,14 +16,14 @@ use tokio::time::Instant;
 
 use super::lease::Verdict;
 use super::standby::Standby;
-use super::{LeaseId, release_requests};
+use super::{Arrival, LeaseId, release_requests};
 use crate::authorization::{Requester, allow};
 use crate::chores::AwaitingTakeover;
+use crate::demand::Tracker;
 use crate::groups::{Group, Groups};
 use crate::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::placement::Situation;
 use crate::recovery::go_on_after_watermarks;
 use crate::refusal;
 use crate::request::Profile;
@@ -187,10 +187,7 @@ impl Node {
             };
             let candidate = match successor {
                 _ if chosen => None,
-                None => {
-                    let unowned = Situation::Unowned { avoid: suspects.clone() };
-                    self.planner.choose(database, unowned).await.map(|it| it.address)
-                }
+                None => self.planner.choose_owner(database, &suspects).await,
                 successor => successor,
             };
             if let Some(other) = candidate.filter(|candidate| *candidate != self.address) {
@@ -250,7 +247,7 @@ impl Node {
         // Not before the swap: `old` may have been read just before another takeover of ours succeeded.
         let remembered = self.owners.evict(database);
         let began = Instant::now();
-        let (history, free) = match self.open_history(&ownership).await? {
+        let (history, free) = match self.open_history(&ownership, &old.state).await? {
             Ok(opened) => opened,
             Err(refusal) => {
                 self.quarantine.add(ownership, lease, refusal, began);
@@ -288,7 +285,9 @@ impl Node {
                 // The drop has been undone.
                 owner.history().set_dropped(None).await.map_err(refusal::of)?;
             }
-            Ok(self.owners.install(was_handed_over && !self.heartbeat.was_late(), owner.clone()))
+            let arrival = Arrival::after(&old.state, &self.address, epoch, self.clock.wall());
+            let tracker = Tracker::new(&owner, arrival, was_handed_over && self.heartbeat.is_at_ease());
+            Ok(self.owners.install(owner.clone(), tracker))
         };
         let result = confirm.await;
         match result {
@@ -302,11 +301,16 @@ impl Node {
     async fn open_history(
         &self,
         ownership: &OwnershipRecord,
+        old: &OwnershipState,
     ) -> Result<Result<(Arc<History>, Arc<PageSet>), Refusal>, Refusal> {
         let open = async {
             let database = ownership.listing.id;
-            let follower = self.standbys.promote(database).await;
-            let follower = follower.unwrap_or_else(|| Follower::new(&self.archive, database));
+            let follower = match (self.standbys.promote(database).await, old) {
+                (Some(follower), _) if follower.versions().is_some() => follower,
+                (_, OwnershipState::Held { server, home, .. }) => Follower::new(&self.archive, database)
+                    .served_lately(self.members.has_seen_serving(*home, server, database).await),
+                _ => Follower::new(&self.archive, database),
+            };
             let history = self.archive.take_over_from(follower, Some(ownership.label())).await?;
             let free = history
                 .versions()

@@ -50,7 +50,9 @@ impl Profile {
             Feed(_) => Self { bytes: inquiry::feed::BYTES, needs_the_present: true, ..CHORE },
             Fork { at, .. } => Self { reads: *at, ..ADMINISTER },
             Differences { from, to } => ADMINISTER.at(*from.min(to)),
-            Drop | Discard | Hold(Some(_)) | Retain(_) | Collect(_) | Set(_) | Move(_) => ADMINISTER,
+            Drop | Discard | Hold(Some(_)) | Retain(_) | Collect(_) | Set(_) | Move(_) | Unassign => {
+                ADMINISTER
+            }
             // A loan has the whole history, and so needs a token for all databases too.
             Lend | RenewLoan { .. } => ADMINISTER,
         }
@@ -77,7 +79,9 @@ impl Profile {
                 (Self { bytes: recovery::READ_BYTES as usize, ..CHORE }, None)
             }
             Watch(_) => (BROWSE, Some(Sought::News)),
-            List { .. } | Status | Describe | Activity | Dropped(_) | Recovery(_) => (CHORE, None),
+            List { .. } | Status | Describe | Activity | Placement | Dropped(_) | Recovery(_) => {
+                (CHORE, None)
+            }
         }
     }
 }

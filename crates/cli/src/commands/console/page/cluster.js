@@ -68,8 +68,10 @@ function overview(nodes, databases, hot) {
   const sick = nodes.filter((node) => !node.healthy);
   const total = (field) => databases?.reduce((sum, it) => sum + it[field], 0);
   const tile = (figure, words) => h("div.card", null, h("strong", null, databases ? figure() : "…"), words);
-  const nodeRows = [...sick, ...nodes.filter((node) => node.healthy)].map((node) =>
-    h("tr", null, slim(node.healthy ? badge("good", "well") : badge("bad", "not well")), td(node.name), td(node.role), h("td.prose", null, node.detail)));
+  const warnings = nodes.filter((node) => node.healthy && node.name === "warning");
+  const mark = (node) => (warnings.includes(node) ? badge("warn", "warning") : badge("good", "well"));
+  const nodeRows = [...new Set([...sick, ...warnings, ...nodes])].map((node) =>
+    h("tr", null, slim(node.healthy ? mark(node) : badge("bad", "not well")), td(node.name), td(node.role), h("td.prose", null, node.detail)));
   return h("div", null,
     h("div.tiles", null,
       h("div.card", null, h("strong", null, `${count(nodes.length - sick.length)} of ${count(nodes.length)}`), "nodes are well"),
@@ -84,8 +86,9 @@ function overview(nodes, databases, hot) {
 function topCard(databases) {
   const rows = databases.slice(0, BUSIEST).map((it) =>
     h("tr", null, td(databaseLink(it.database)), numeric(it.commits_per_s), numeric(`${it.abort_percent.toFixed(1)}%`), numeric(it.waits_per_s),
-      numeric(`${it.mean_wait_ms.toFixed(1)} ms`), td(orDash(it.hottest)), numeric(size(it.size)), td(it.owner), slim(link({ hot: it.database }, "Hot tables"))));
-  const headings = ["Database", "#Commits/s", "#Aborts", "#Waits/s", "#Mean wait", "Hottest", "#Size", "Owner", ""];
+      numeric(`${it.mean_wait_ms.toFixed(1)} ms`), td(orDash(it.hottest)), numeric(size(it.size)), td(it.owner, it.overloaded ? [" ", badge("warn", "overloaded")] : ""),
+      h("td.prose", null, orDash(it.placed)), slim(link({ hot: it.database }, "Hot tables"))));
+  const headings = ["Database", "#Commits/s", "#Aborts", "#Waits/s", "#Mean wait", "Hottest", "#Size", "Owner", "Placed", ""];
   return card(
     row(h("h2", null, "Busiest databases"), quiet(`${count(rows.length)} of ${plural(databases.length, "open database")}`)),
     rows.length ? table(headings, rows) : message("No database is open."),
