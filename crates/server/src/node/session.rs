@@ -10,7 +10,7 @@ use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::frame::Frame;
 use pagefold_protocol::identity::ProcessId;
-use pagefold_protocol::{Answer, Change, Handle, ProtocolVersion, Refusal, Request, transaction, version_4};
+use pagefold_protocol::{Answer, Change, Handle, ProtocolVersion, Refusal, Request, transaction};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -164,10 +164,11 @@ impl ClientSession {
             let refusal = self.not_owned(database, &mut reply);
             return reply.refuse(refusal);
         };
-        if reply.version < ProtocolVersion::V5
-            && let Some(seen) = version_4::seen_by(&request)
-        {
-            reply.empties_cache = self.uncompared.doubts(database, &entry.owner, seen);
+        if reply.version < ProtocolVersion::V5 {
+            match self.uncompared.doubts(database, &entry.owner, &request) {
+                Ok(doubts) => reply.empties_cache = doubts,
+                Err(refusal) => return reply.refuse(refusal),
+            }
         }
         let (caller, (step, profile)) = (Caller { peer: self.id, handle }, Step::of(request, &entry.owner));
         if let Err(refusal) = self.admit(Some(&entry.owner), Some(caller), profile, length, &mut reply) {
