@@ -73,6 +73,8 @@ pub struct Options {
     pub locator: Locator,
     /// `None` if there is only one.
     pub every_store: Option<EveryStore>,
+    /// For a fork of format 4 or earlier, which has no record of its origins.
+    pub logged_fork: crate::LoggedFork,
 }
 
 impl Default for Options {
@@ -90,6 +92,7 @@ impl Default for Options {
             may_prove: Arc::new(|| true),
             locator: Locator::default(),
             every_store: None,
+            logged_fork: Arc::new(|_| Box::pin(async { Ok(None) })),
         }
     }
 }
@@ -293,7 +296,7 @@ impl Archive {
         };
         Replayed::catch_up(&mut replayed, self, &*store, &keys, Log::Fenced).await?;
         let Replayed { stored, layer_refs, versions } = replayed.expect("it has caught up");
-        let origins = crate::origins::find(&self.packs, &versions.manifest(), label.as_ref()).await;
+        let origins = crate::origins::find(self, &*store, &versions.manifest(), label.as_ref()).await;
         let state = versions.state.read();
         let checkpointer = label.map(|label| Checkpointer::new(label, folder, &state.manifest));
 
@@ -306,6 +309,8 @@ impl Archive {
             epoch,
             keys,
             inherited: state.head.version,
+            inherited_commit: state.head,
+            term: log::Term::draw(),
             timeline: Mutex::new(Timeline::new(&state, self)),
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
             prover: Prover::after(&state.manifest).into(),

@@ -30,6 +30,7 @@ impl History {
         manifest.extras = manifest.extras.for_fork(version);
         manifest.extras.origins = self.origins_for_fork(&commit);
         self.save_backdating(&mut manifest);
+        self.save_leaps(&mut manifest);
         let mut ops = manifest.borrow_layers(child);
 
         // In one write, so that no reference can outlive a child that was dropped half made. The second guard is

@@ -26,6 +26,8 @@ pub struct History {
     pub(crate) keys: Keys,
     /// The head when this epoch began.
     pub(crate) inherited: Version,
+    pub(crate) inherited_commit: Commit,
+    pub(crate) term: crate::log::Term,
     pub(crate) versions: Arc<Versions>,
     pub(crate) timeline: Mutex<Timeline>,
     pub(crate) publisher: tokio::sync::Mutex<Publisher>,

@@ -102,7 +102,10 @@ impl Node {
                 all.every_store().await.map_err(|why| pagefold_history::Error::Unavailable(why.to_string()))
             }
         };
-        let options = Options { every_store: Some(Arc::new(move || Box::pin(every_store()))), ..options };
+        let logged_fork =
+            Actions::new(groups.clone(), packs.clone(), options.clock.clone()).into_logged_fork();
+        let options =
+            Options { every_store: Some(Arc::new(move || Box::pin(every_store()))), logged_fork, ..options };
         let (clock, archive) =
             (options.clock.clone(), Archive::new(Arc::new(placement), packs.clone(), options));
         let members = Arc::new(Members::new(home, clock.clone(), archive.clone()));
