@@ -12,9 +12,9 @@ use anyhow::{anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::SignalKind;
 
-use crate::daemon::stop_signal;
+use crate::daemon::on_stop_signals;
 use crate::output::{self, Format};
 
 /// The context of an error after which the work may have been done. Its `ok` is null.
@@ -85,7 +85,9 @@ impl Each {
         work: impl Fn(&str, T) -> anyhow::Result<D> + Sync,
     ) -> anyhow::Result<()> {
         let (sender, events) = mpsc::channel();
-        forward_signals(sender.clone())?;
+        let signals = sender.clone();
+        // Half a migration is worse than one that nobody watches.
+        on_stop_signals(&[SignalKind::hangup()], move || _ = signals.send(Event::Interrupted))?;
         let (mut report, mut waiting) = (Report::new(&self.format, all.len()), VecDeque::from(all));
         let (mut running, mut is_interrupted) = (BTreeSet::new(), false);
         thread::scope(|scope| {
@@ -126,23 +128,6 @@ impl Each {
             }
         })
     }
-}
-
-/// Turns SIGINT and SIGTERM into events. SIGHUP is ignored: half a migration is worse than one that nobody watches.
-fn forward_signals(events: mpsc::Sender<Event>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    // A signal stays caught once it has been listened for.
-    let (mut stop, _) =
-        runtime.block_on(async { anyhow::Ok((stop_signal()?, signal(SignalKind::hangup())?)) })?;
-    thread::spawn(move || -> anyhow::Result<()> {
-        let _context = runtime.enter();
-        loop {
-            runtime.block_on(stop);
-            stop = stop_signal()?;
-            events.send(Event::Interrupted)?;
-        }
-    });
-    Ok(())
 }
 
 /// What has been said of the databases so far.

@@ -10,6 +10,7 @@ mod library;
 mod log_queue;
 mod options;
 mod output;
+mod pattern;
 mod rig;
 mod security;
 mod soundness;

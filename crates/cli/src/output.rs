@@ -162,9 +162,13 @@ pub fn commit(commit: &Attested, last_recovered: Version) -> Value {
 pub fn commit_after(gaps: &[Gap], attested: &Attested, last_recovered: Version) -> Value {
     let mut row = commit(attested, last_recovered);
     if let Some(gap) = gaps.iter().find(|gap| gap.resumes == attested.entry.version) {
-        row["lost"] = json!({"after_version": gap.after, "from": time(gap.through), "to": time(gap.resumed)});
+        row["lost"] = lost(gap);
     }
     row
+}
+
+pub fn lost(gap: &Gap) -> Value {
+    json!({"after_version": gap.after, "from": time(gap.through), "to": time(gap.resumed)})
 }
 
 pub fn action(&Entry { action, is_recovered }: &Entry) -> Value {

@@ -3,6 +3,7 @@
 mod backup;
 mod bench;
 mod blame;
+mod changes;
 mod cluster;
 mod completions;
 mod console;
@@ -51,6 +52,7 @@ pub enum Command {
     Log(log::Args),
     Diff(diff::Args),
     Blame(blame::Args),
+    Changes(changes::Args),
     Verify(verify::Args),
     Fork(fork::Args),
     Restore(restore::Args),
@@ -92,6 +94,7 @@ impl Command {
             Self::Log(args) => log::run(args),
             Self::Diff(args) => diff::run(args),
             Self::Blame(args) => blame::run(args),
+            Self::Changes(args) => changes::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Fork(args) => fork::run(args),
             Self::Restore(args) => restore::run(args),

@@ -13,6 +13,7 @@ use rusqlite::ffi::{SQLITE_AUTH, SQLITE_BUSY, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
 use crate::each::{Done, Each, UnknownOutcome};
 use crate::library::{self, Connection, Library};
 use crate::options::admin;
+use crate::pattern::Pattern;
 use statements::Script;
 
 /// How long one database's other writers are waited for.
@@ -32,7 +33,7 @@ const NOT_ALLOWED: &str = "ROLLBACK needs --no-transaction, and ATTACH a path th
 #[derive(clap::Args)]
 pub struct Args {
     /// The databases: a name, or a pattern as for SQLite's GLOB, such as 'tenants/*'
-    pattern: String,
+    pattern: Pattern,
     /// The SQL, or - for standard input
     file: PathBuf,
     // Allows statements that can't run in a transaction. It has no gain in speed that was measured. Off
@@ -70,11 +71,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if file.as_os_str() == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(&file) };
     let script = script.with_context(|| format!("cannot read {}", file.display()))?;
     ensure!(!script.contains('\0'), "{} has a NUL, at which SQLite would stop reading", file.display());
-    let names = matching(&pattern)?;
-    ensure!(!names.is_empty(), "no database matches {pattern}; `pagefold list` has their names");
+    let names = pattern.require(&admin()?)?;
     // One that can't be loaded is reported once, and not for each database.
     Library::choose(sqlite.as_deref())?;
-    each.run(names.into_iter().map(|name| (name, ())).collect(), |name, ()| process::apply(name, &script))
+    each.run(names.into_iter().map(|name| (name.to_string(), ())).collect(), |name, ()| {
+        process::apply(name, &script)
+    })
 }
 
 fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<Done> {
@@ -86,7 +88,7 @@ fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<Done> {
     let note =
         Label::truncated(&format!("pagefold sql {}", args.file.file_name().unwrap_or_default().display()));
     let mut db = open(&library, name, &note)?;
-    ensure!(name == args.pattern || version(&db)? != "0", UNWRITTEN);
+    ensure!(args.pattern.name().is_some() || version(&db)? != "0", UNWRITTEN);
     let run = |db: &mut Connection| Script::new(args.sqlite.is_some()).run(db, script);
     let rows = if args.no_transaction {
         process::announce_saving()?;
@@ -104,16 +106,6 @@ fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<Done> {
 
 fn version(db: &Connection) -> Result<String, library::Error> {
     db.text("PRAGMA pagefold_version")
-}
-
-fn matching(pattern: &str) -> anyhow::Result<Vec<String>> {
-    let (scratch, mut names) = (rusqlite::Connection::open_in_memory()?, Vec::new());
-    for listing in admin()?.list()? {
-        if scratch.query_row("SELECT ? GLOB ?", [listing.name.as_str(), pattern], |row| row.get(0))? {
-            names.push(listing.name.as_str().into());
-        }
-    }
-    Ok(names)
 }
 
 fn open<'a>(library: &'a Library, name: &str, note: &Label) -> anyhow::Result<Connection<'a>> {
