@@ -29,7 +29,7 @@ pub use self::steps::{Step, Steps, Unpacker};
 use crate::object::Object;
 use crate::reader::Reader;
 use crate::schema::Schema;
-use crate::table::Column;
+use crate::table::{Column, KeyColumn};
 use crate::{Error, Row, Table};
 
 /// Two versions of a database, ready to be compared. The first may be the later one.
@@ -254,12 +254,13 @@ impl TableDiff {
         })
     }
 
-    /// Itself, unless its primary key has other columns than it had. Then it is one table that goes, and one that comes.
+    /// Itself, unless its primary key has other columns or another order than it had. Then it is one table that goes, and one that comes.
     pub fn by_key(self) -> Vec<Self> {
         let (Some(before), Some(after)) = (&self.before, &self.after) else { return vec![self] };
-        let mut keys =
-            before.key.iter().zip(&after.key).map(|(old, new)| [Some(old.column), Some(new.column)]);
-        if before.key.len() == after.key.len() && keys.all(|places| self.columns.contains(&places)) {
+        let is_kept = |(old, new): (&KeyColumn, &KeyColumn)| {
+            old.sort == new.sort && self.columns.contains(&[Some(old.column), Some(new.column)])
+        };
+        if before.key.len() == after.key.len() && before.key.iter().zip(&after.key).all(is_kept) {
             return vec![self];
         }
         vec![Self::new(self.before, None, &[]), Self::new(None, self.after, &[])]
