@@ -11,10 +11,12 @@ mod log_queue;
 mod options;
 mod output;
 mod pattern;
+mod read_only;
 mod rig;
 mod security;
 mod soundness;
 mod source;
+mod survey;
 
 use std::process::ExitCode;
 

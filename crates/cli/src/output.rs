@@ -194,6 +194,12 @@ pub fn progress(doing: &'static str, bytes: u64) -> ProgressBar {
     ProgressBar::new(bytes).with_style(style).with_message(doing)
 }
 
+/// The same, counting databases.
+pub fn database_progress(count: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template("{bar:40} {pos}/{len} databases, {eta} left");
+    ProgressBar::new(count as u64).with_style(style.expect("the template is valid"))
+}
+
 /// The same, for work of unknown length.
 pub fn spinner(doing: &'static str) -> ProgressBar {
     let spinner = ProgressBar::new_spinner().with_message(doing);

@@ -6,6 +6,9 @@ use std::str::FromStr;
 use anyhow::ensure;
 use pagefold_client::{Admin, Error, Listing, Name};
 
+/// How the name ends of a fork on which a migration is rehearsed. It is no tenant, so a wildcard does not stand for this.
+pub const REHEARSAL: &str = ".pagefold-rehearsal";
+
 /// A name in which `*` stands for any text. `?` and `[0-9]` work too, as in SQLite's GLOB.
 #[derive(Clone)]
 pub struct Pattern(String);
@@ -46,7 +49,8 @@ impl Pattern {
         let glob = |db: &rusqlite::Connection| {
             db.query_row("SELECT ? GLOB ?", [name.as_str(), &self.0], |row| row.get(0))
         };
-        SCRATCH.with(glob).unwrap_or(false)
+        (!name.as_str().ends_with(REHEARSAL) || self.0.ends_with(REHEARSAL))
+            && SCRATCH.with(glob).unwrap_or(false)
     }
 
     /// The databases in the token's scope that it matches, in order of name.
@@ -59,7 +63,11 @@ impl Pattern {
     /// Their names. It fails if there are none.
     pub fn require(&self, admin: &Admin) -> anyhow::Result<Vec<Name>> {
         let names = Vec::from_iter(self.list(admin)?.into_iter().map(|listing| listing.name));
-        ensure!(!names.is_empty(), "no database matches {self}; `pagefold list` has their names");
+        ensure!(!names.is_empty(), self.no_match());
         Ok(names)
+    }
+
+    pub fn no_match(&self) -> String {
+        format!("no database matches {self}; `pagefold list` has their names")
     }
 }

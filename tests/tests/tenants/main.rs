@@ -1,6 +1,9 @@
 //! The commands that work on many databases at once.
 
 mod changes;
+mod create;
+mod migrate;
+mod query;
 mod warehouse;
 
 use std::fs;

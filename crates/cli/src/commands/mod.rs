@@ -7,6 +7,7 @@ mod changes;
 mod cluster;
 mod completions;
 mod console;
+mod create;
 mod demo;
 mod diff;
 mod drop;
@@ -20,8 +21,10 @@ mod info;
 mod link;
 mod list;
 mod log;
+mod migrate;
 mod r#move;
 mod node;
+mod query;
 mod recover;
 mod restore;
 mod retention;
@@ -47,6 +50,9 @@ pub enum Command {
     Import(import::Args),
     Export(export::Args),
     Sql(sql::Args),
+    Create(create::Args),
+    Migrate(migrate::Args),
+    Query(query::Args),
     List(list::Args),
     Info(info::Args),
     Log(log::Args),
@@ -89,6 +95,9 @@ impl Command {
             Self::Import(args) => import::run(args),
             Self::Export(args) => export::run(args),
             Self::Sql(args) => sql::run(args),
+            Self::Create(args) => create::run(args),
+            Self::Migrate(args) => migrate::run(args),
+            Self::Query(args) => query::run(args),
             Self::List(args) => list::run(args),
             Self::Info(args) => info::run(args),
             Self::Log(args) => log::run(args),

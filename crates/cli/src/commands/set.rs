@@ -1,7 +1,8 @@
-use pagefold_client::{Name, Setting};
+use pagefold_client::Setting;
 
+use crate::each::Each;
 use crate::options::admin;
-use crate::output;
+use crate::pattern::Pattern;
 
 /// Change one of a database's settings while it runs
 ///
@@ -15,16 +16,17 @@ use crate::output;
 /// `pagefold info` shows the settings, and a fork starts with those of its parent.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The database
-    name: Name,
+    /// The databases: a name, or a pattern such as 'tenants/*'
+    pattern: Pattern,
     /// `validation` or `ids`
     setting: String,
     /// `columns`, `rows` or `pages` for validation, `exact`, `declared` or `loose` for ids
     value: String,
+    #[command(flatten)]
+    each: Each,
 }
 
-pub fn run(Args { name, setting, value }: Args) -> anyhow::Result<()> {
-    let setting = Setting::parse(&setting, &value)?;
-    admin()?.set(name.as_str(), setting)?;
-    output::print(format!("{name} has {setting}."))
+pub fn run(Args { pattern, setting, value, each }: Args) -> anyhow::Result<()> {
+    let (setting, admin) = (Setting::parse(&setting, &value)?, admin()?);
+    each.run_on(&admin, &pattern, |name| Ok(admin.set(name, setting).map(|()| format!("has {setting}"))?))
 }

@@ -8,17 +8,16 @@ mod tail;
 
 use std::path::PathBuf;
 use std::sync::Mutex;
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use pagefold_client::At;
 use pagefold_client::feed::Start;
-use pagefold_format::{Label, Timestamp};
+use pagefold_format::Label;
 use pagefold_inspect::Selection;
 
 use self::cursor::{Cursor, Place};
 use self::tail::Feed;
-use crate::options::{admin, parse_moment};
+use crate::options::{self, admin, parse_moment};
 use crate::output;
 use crate::pattern::Pattern;
 
@@ -59,7 +58,7 @@ pub struct Args {
 pub fn run(
     Args { pattern, from, follow, cursor: path, snapshot, table, subject, json }: Args,
 ) -> anyhow::Result<()> {
-    let now = At::Time(Timestamp(UNIX_EPOCH.elapsed()?.as_micros() as u64));
+    let now = At::Time(options::now());
     let admin = admin()?;
     let mut cursor = match &path {
         Some(path) => {
@@ -78,7 +77,7 @@ pub fn run(
         }
     }
     let names = Vec::from_iter(cursor.names().filter(|name| pattern.matches(name)).cloned());
-    ensure!(follow || !names.is_empty(), "no database matches {pattern}; `pagefold list` has their names");
+    ensure!(follow || !names.is_empty(), pattern.no_match());
     cursor.save()?;
     if !follow && !snapshot && from.is_none() && path.is_none() {
         output::complain(

@@ -2,20 +2,18 @@
 
 use std::ops::ControlFlow;
 
-use anyhow::{bail, ensure};
 use pagefold_client::{At, Name};
 use pagefold_format::Version;
 use pagefold_format::search::Datum;
 use pagefold_inspect::{Blame, Diff, blame, value};
-use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
-use rusqlite::limits::Limit;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::questions::Question;
 use crate::commands::{blame as blame_command, diff as diff_command};
 use crate::options::{admin, parse_moment};
+use crate::read_only;
 
 const MOST_ROWS: usize = 500;
 /// When several tables are compared, each gets this many rows.
@@ -24,25 +22,6 @@ const MOST_CHANGES: usize = 200;
 const MOST_CELLS: usize = 20_000;
 const VALUE_LENGTH: usize = 400;
 const SQLITE_MEMORY_BYTES: u64 = 256 << 20;
-
-/// The pragmas that only describe, and those that SQLite's own modules use to read.
-const PRAGMAS: [&str; 15] = [
-    "application_id",
-    "data_version",
-    "encoding",
-    "foreign_key_list",
-    "index_info",
-    "index_list",
-    "index_xinfo",
-    "integrity_check",
-    "page_count",
-    "page_size",
-    "quick_check",
-    "table_info",
-    "table_list",
-    "table_xinfo",
-    "user_version",
-];
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "run", rename_all = "snake_case")]
@@ -82,44 +61,13 @@ impl Job {
     }
 }
 
-/// A connection that can read one version, and reach nothing else.
 fn open(database: &Name, version: Version) -> anyhow::Result<Connection> {
-    pagefold_sqlite::register()?;
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
-    let mut db =
-        Connection::open_with_flags(format!("file:{database}?vfs=pagefold&version={version}"), flags)?;
-    db.execute_batch(&format!(
-        "PRAGMA hard_heap_limit = {SQLITE_MEMORY_BYTES}; PRAGMA temp_store = MEMORY; PRAGMA query_only = ON"
-    ))?;
-    db.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
-    db.authorizer(Some(|context: AuthContext<'_>| match context.action {
-        AuthAction::Function { function_name: "load_extension" | "fts3_tokenizer" } => Authorization::Deny,
-        AuthAction::Pragma { pragma_name, .. } if PRAGMAS.contains(&&*pragma_name.to_ascii_lowercase()) => {
-            Authorization::Allow
-        }
-        AuthAction::Select
-        | AuthAction::Read { .. }
-        | AuthAction::Function { .. }
-        | AuthAction::Recursive => Authorization::Allow,
-        // A virtual table prepares its writes as it opens. None can run on this connection.
-        AuthAction::Insert { .. } | AuthAction::Update { .. } | AuthAction::Delete { .. } => {
-            Authorization::Allow
-        }
-        _ => Authorization::Deny,
-    }))?;
-    Ok(db)
+    let limits = format!("PRAGMA hard_heap_limit = {SQLITE_MEMORY_BYTES}; PRAGMA temp_store = MEMORY");
+    read_only::open_with(database, At::Version(version), &limits)
 }
 
 fn query(db: &Connection, sql: &str) -> anyhow::Result<Value> {
-    const READ_ONLY: &str = "only SQL that reads this one database can run here";
-    let mut statement = match db.prepare(sql) {
-        Err(rusqlite::Error::SqlInputError { msg, .. } | rusqlite::Error::SqliteFailure(_, Some(msg))) => {
-            bail!("{}", if msg.starts_with("not authorized") { READ_ONLY } else { &msg })
-        }
-        Err(rusqlite::Error::MultipleStatement) => bail!("run one statement at a time"),
-        statement => statement?,
-    };
-    ensure!(statement.readonly() && statement.column_count() > 0, READ_ONLY);
+    let mut statement = read_only::prepare(db, sql)?;
     let columns: Vec<_> = statement.column_names().map(String::from).collect();
     let most = MOST_ROWS.min(MOST_CELLS / columns.len());
     let read = |row: &rusqlite::Row| -> rusqlite::Result<Value> {
