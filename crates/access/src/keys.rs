@@ -1,8 +1,10 @@
 //! Making tokens and checking them. Keys are lines of text, each with a prefix that says what it is, or PEM.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::str::FromStr;
 
+use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use aws_lc_rs::signature::{self, Ed25519KeyPair, KeyPair, ParsedPublicKey, VerificationAlgorithm};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
@@ -14,6 +16,7 @@ use rustls::pki_types::{PrivatePkcs8KeyDer, SubjectPublicKeyInfoDer};
 use crate::Grant;
 
 const SECRET: &str = "pagefold-secret-";
+const REVOKED: &str = "pagefold-revoked-";
 const PUBLIC: &str = "pagefold-public-";
 /// Far above any token of ours. It bounds what an unauthenticated peer can make a server parse.
 const MAX_TOKEN_BYTES: usize = 2048;
@@ -40,6 +43,9 @@ pub enum BadToken {
     /// It was altered, or its key is not in the keyring, or no longer.
     #[error("the token is not signed by a key that the server trusts; ask for a new one")]
     Untrusted,
+    /// The keyring has its [`revocation`].
+    #[error("the token has been revoked; ask for a new one")]
+    Revoked,
     /// Its header names another algorithm.
     #[error("the token is signed with an algorithm for which the server has no key")]
     Algorithm,
@@ -83,8 +89,17 @@ impl SigningKey {
         self.public
     }
 
-    /// Makes a token.
+    /// Makes a token. It differs from any other for the same grant, so that it can be revoked alone.
     pub fn sign(&self, grant: &Grant) -> String {
+        #[derive(serde::Serialize)]
+        struct Unique<'a> {
+            #[serde(flatten)]
+            grant: &'a Grant,
+            jti: String,
+        }
+        let mut id = [0; 9];
+        aws_lc_rs::rand::fill(&mut id).expect("the system has random numbers");
+        let grant = &Unique { grant, jti: BASE64.encode(id) };
         let key = EncodingKey::from_ed_der(&self.pkcs8);
         jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), grant, &key).expect("the key was checked")
     }
@@ -151,14 +166,18 @@ impl TrustedKey {
 
 /// The keys that a server trusts: each a line or a block of PEM, with comments after `#`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Keyring(Vec<TrustedKey>);
+pub struct Keyring {
+    keys: Vec<TrustedKey>,
+    /// The lines that [`revocation`] has made.
+    revoked: HashSet<String>,
+}
 
 impl Keyring {
     /// What a token grants, if its time has begun. The caller holds its end against the clock, at every use.
     pub fn verify(&self, token: &str) -> Result<Grant, BadToken> {
         let header = (token.len() <= MAX_TOKEN_BYTES).then(|| jsonwebtoken::decode_header(token).ok());
         let algorithm = header.flatten().ok_or(BadToken::Malformed)?.alg;
-        let mut keys = self.0.iter().filter_map(|key| key.decoding(algorithm)).peekable();
+        let mut keys = self.keys.iter().filter_map(|key| key.decoding(algorithm)).peekable();
         if keys.peek().is_none() && algorithm != Algorithm::EdDSA {
             return Err(BadToken::Algorithm);
         }
@@ -167,6 +186,7 @@ impl Keyring {
         validation.set_audience(&[AUDIENCE]);
         for key in keys {
             let error = match jsonwebtoken::decode(token, &key, &validation) {
+                Ok(_) if self.revoked.contains(&revocation(token)) => return Err(BadToken::Revoked),
                 Ok(token) => return Ok(token.claims),
                 Err(error) => error,
             };
@@ -183,14 +203,22 @@ impl Keyring {
     }
 }
 
+/// The line of a keyring that ends one token. It leaves out the signature, of which a holder could make another form.
+pub fn revocation(token: &str) -> String {
+    let signed = token.rsplit_once('.').map_or(token, |(signed, _)| signed);
+    format!("{REVOKED}{}", BASE64.encode(digest(&SHA256, signed.as_bytes())))
+}
+
 impl FromStr for Keyring {
     type Err = BadKey;
 
     fn from_str(text: &str) -> Result<Self, BadKey> {
-        let (mut keys, mut pem) = (Vec::new(), String::new());
+        let (mut keys, mut revoked, mut pem) = (Vec::new(), HashSet::new(), String::new());
         for line in text.lines().filter_map(|line| line.split('#').next()).map(str::trim) {
             if !pem.is_empty() || line.starts_with("-----BEGIN") {
                 pem.extend([line, "\n"]);
+            } else if decode(line, REVOKED).is_some_and(|hash| hash.len() == SHA256_OUTPUT_LEN) {
+                revoked.insert(line.into());
             } else if !line.is_empty() {
                 keys.push(TrustedKey(line.parse::<PublicKey>()?.0.into(), &[Algorithm::EdDSA]));
             }
@@ -198,7 +226,7 @@ impl FromStr for Keyring {
                 keys.push(TrustedKey::from_pem(&std::mem::take(&mut pem)).ok_or(NO_PUBLIC)?);
             }
         }
-        if pem.is_empty() { Ok(Self(keys)) } else { Err(NO_PUBLIC) }
+        if pem.is_empty() { Ok(Self { keys, revoked }) } else { Err(NO_PUBLIC) }
     }
 }
 

@@ -13,6 +13,7 @@ mod output;
 mod pattern;
 mod read_only;
 mod rig;
+mod scrub;
 mod security;
 mod soundness;
 mod source;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use pagefold_client::{Admin, At, BusyHandler, Client, Name};
 use pagefold_format::{Timestamp, Version, words};
 
@@ -40,7 +40,9 @@ pub fn parse_moment(text: &str) -> anyhow::Result<At> {
     match text.trim().parse() {
         Ok(version) => Ok(At::Version(Version(version))),
         Err(_) if text.trim().eq_ignore_ascii_case("now") => Ok(At::Latest),
-        Err(_) => parse_time(text).map(At::Time).context("that is neither a version nor a time"),
+        Err(_) => parse_time(text)
+            .map(At::Time)
+            .map_err(|error| anyhow!("that is neither a version nor a time; {error}")),
     }
 }
 

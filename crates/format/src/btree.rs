@@ -166,6 +166,27 @@ impl<'a> Node<'a> {
         Some(self.cell(self.cell_offset(index)).filter(|_| index < self.cell_count())?.body)
     }
 
+    /// A b-tree's page with zeros wherever it has neither a cell nor what SQLite needs to find those and its free space.
+    pub fn without_remains(&self) -> Option<Vec<u8>> {
+        matches!(self.kind, Kind::Interior(_) | Kind::Leaf(_)).then_some(())?;
+        let mut page = vec![0; self.bytes.len()];
+        let mut keep =
+            |range: Range<usize>| self.bytes.get(range.clone()).map(|it| page[range].copy_from_slice(it));
+        keep(
+            0..self.start
+                + if self.is_interior() { INTERIOR_HEADER } else { LEAF_HEADER }
+                + 2 * self.cell_count(),
+        )?;
+        self.cell_offsets().try_for_each(|at| keep(at..self.cell(at)?.body.end))?;
+        // Each free block begins with the place of the next, and its own length.
+        let mut block = read_u16(self.bytes, self.start + 1)?;
+        while block > 0 {
+            keep(block..block + 4)?;
+            block = read_u16(self.bytes, block).filter(|next| *next == 0 || *next > block)?;
+        }
+        Some(page)
+    }
+
     /// What one cell holds.
     pub fn row(&self, index: usize) -> Option<Row<'a>> {
         let cell = self.cell(self.cell_offset(index)).filter(|_| index < self.cell_count())?;

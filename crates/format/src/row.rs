@@ -87,6 +87,11 @@ impl<'a> Row<'a> {
         Self { rowid: None, record, size: record.len() as u64, overflow: None }
     }
 
+    /// How many bytes of its record are on overflow pages.
+    pub fn spilled_bytes(&self) -> usize {
+        (self.size as usize).saturating_sub(self.record.len())
+    }
+
     /// How many columns the record has, if its header is wholly in the page.
     pub fn column_count(&self) -> Option<usize> {
         let (header_size, start) = read_varint(self.record, 0)?;

@@ -6,7 +6,7 @@ use pagefold_tests::Sql;
 use rusqlite::functions::FunctionFlags;
 use serde_json::json;
 
-use crate::Fleet;
+use crate::{Fleet, assert_fails, eventually};
 
 #[test]
 fn a_copy_of_a_template_has_its_rows_and_settings_and_nothing_of_its_past() {
@@ -23,7 +23,8 @@ fn a_copy_of_a_template_has_its_rows_and_settings_and_nothing_of_its_past() {
     open("tenants/template").run(
         "PRAGMA secure_delete = OFF; PRAGMA user_version = 5; CREATE TABLE t(v COLLATE backwards UNIQUE);
          CREATE INDEX i ON t(twice(v)); INSERT INTO t VALUES ('a'), ('a long-lost SECRET'), ('b'), ('c');
-         DELETE FROM t WHERE rowid = 2",
+         DELETE FROM t WHERE rowid = 2; BEGIN; CREATE TABLE large AS SELECT replace(hex(zeroblob(5000)), '0', 'SECRET') a;
+         UPDATE large SET a = 0; UPDATE large SET a = hex(zeroblob(2040)); INSERT INTO large VALUES (zeroblob(9000)); COMMIT",
     );
     fleet.run("set tenants/template ids loose");
     fleet.run("create tenants/a --from tenants/template");
@@ -60,4 +61,39 @@ fn settings_take_a_pattern() {
         .map(|it| json!([it[0]["validation"], it[0]["retention"]]));
     assert_eq!(json!(settings), json!([["pages", "7d"], ["pages", "30d"], ["columns", "7d"]]));
     fleet.assert_refused("retention tenants/asia-* 7d", "no database matches");
+}
+
+#[test]
+fn a_token_can_be_barred_from_creating() {
+    let mut fleet = Fleet::serve();
+    fleet.run("create tenants/a");
+    fleet.token = fleet.token("--database tenants/* --access admin --no-create");
+    fleet.open("tenants/a").run("CREATE TABLE t(a)");
+    assert!(
+        fleet
+            .open_with("tenants/typo", &fleet.token)
+            .and_then(|db| db.execute_batch("CREATE TABLE t(a)"))
+            .is_err()
+    );
+    fleet.assert_refused("create tenants/b", "may not create");
+    fleet.assert_refused("fork tenants/a tenants/b", "may not create");
+    assert_eq!(fleet.lines("list")[0].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn a_revoked_token_ends_on_open_connections_and_its_twin_goes_on() {
+    let fleet = Fleet::serve();
+    let [revoked, twin] = [(); 2].map(|()| fleet.token("--database tenants/* --access write"));
+    let [db, other] = [&revoked, &twin].map(|token| fleet.open_with("tenants/a", token).unwrap());
+    db.run("CREATE TABLE t(a)");
+    let keys = fleet.folder.path().join("trusted");
+    fleet.assert_refused(
+        &format!("token revoke {} --token-keys {}", &revoked[..revoked.len() - 9], keys.display()),
+        "token",
+    );
+    (0..2).for_each(|_| drop(fleet.run(&format!("token revoke {revoked} --token-keys {}", keys.display()))));
+    assert_eq!(fs::read_to_string(&keys).unwrap().matches("pagefold-revoked-").count(), 1);
+    eventually("it ended", || db.execute_batch("SELECT * FROM t").is_err());
+    assert_fails(fleet.command("list").env("PAGEFOLD_TOKEN", &revoked), "has been revoked");
+    other.run("INSERT INTO t VALUES (1)");
 }

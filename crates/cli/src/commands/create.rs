@@ -1,13 +1,15 @@
+use std::fs::File;
+use std::io::Write;
+
 use anyhow::{Context, bail, ensure};
 use pagefold_client::{Admin, At, Client, Connection, Name, Target};
 use pagefold_format::{Label, Version};
-use rusqlite::OpenFlags;
 
-use super::import;
+use super::{export, import};
 use crate::options::{When, admin};
 use crate::output::{self, Format};
+use crate::scrub::scrub;
 use crate::source::{Scratch, Source};
-use crate::{read_only, soundness};
 
 /// Make a new database, empty or as a copy of a template
 ///
@@ -59,11 +61,10 @@ fn copy(admin: &Admin, name: &Name, template: &Name, at: At) -> anyhow::Result<V
     let mut inspector = admin.inspect(template.as_str())?;
     let version = inspector.locate(at)?.version;
     ensure!(version > Version(0), "{template} is empty");
-    // The template's own pages have the remains of deleted rows, which a vacuum leaves behind.
-    pagefold_sqlite::register()?;
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
-    let db = rusqlite::Connection::open_with_flags(read_only::uri(template, At::Version(version)), flags)?;
-    soundness::with_stand_ins(&db, || db.execute("VACUUM INTO ?", [scratch.file().to_string_lossy()]))?;
+    let (mut db, mut file) =
+        (export::open(Client::from_env()?, template, At::Version(version))?, File::create(scratch.file())?);
+    export::copy(&mut db, |chunk| Ok(file.write_all(chunk)?))?;
+    scrub(&scratch.file())?;
     let source = Source::prepare(&scratch.file())?;
     drop(reading);
 
