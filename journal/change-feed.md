@@ -1,0 +1,32 @@
+# The change feed
+
+## The problem
+
+A search index or a warehouse could follow tenants only by polling `diff`. With 300 tenants and under 20 commits a second, a round of that grew from 0.7 s to 4.5 s,
+and a diff over several commits has no authors. The aim was one process for 4,000 databases and 2,000 commits a second, with a lag under a second.
+
+## The options
+
+Only the chosen ones were built. The others were ruled out by counting.
+
+| question | option | |
+| --- | --- | --- |
+| Who has commits? | Ask each database. | 4,000 requests a second for a lag of a second, though all are idle. |
+| | One waiting request for each database. | A link allows 4,096 requests, and the client has a thread for each. |
+| | **One waiting request for each server.** | The server lists each name once, under the number of its last news, so nothing grows with the commits or with a slow consumer. |
+| Who finds the rows? | The owner, from what clients commit. | Only commits of rows have them, those lack the old values, and they aren't stored. A tenant's schema would be parsed on the server. |
+| | The feed, by a `diff` for each commit. | Over ten round trips for a commit, and a search of every table for each changed leaf. |
+| | **The feed, from pages that come with the commits.** | One request for up to 1,000 commits. A page comes whole once in an answer, and then as deltas. |
+| Where is the cursor? | In the cluster. | A write for each read, and a dead consumer would leave state behind. |
+| | In a SQLite file. | Safe, but an exact consumer must write the cursor itself, in any language. |
+| | **In lines of JSON, appended.** | Saving costs nothing for an idle database. |
+
+**News is only advice.** A database rests while some server says that it owns it at the very commit that was printed last. Any other is asked directly, which also brings about
+a takeover. That one rule covers an owner that dies before it reports, a move to a server that nobody watches, and a store that was put back.
+
+**A place is a version and its time,** and not a database's id, since a recovery gives a new id to the same history. An absent database counts as dropped only if the cluster's log says so.
+Otherwise a mistyped URL would empty the warehouse.
+
+## Figures
+
+`scripts/bench-feed` takes them.
