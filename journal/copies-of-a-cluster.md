@@ -35,6 +35,7 @@ Each of these lost packs or took a stranger's commit in a test, now in `recovery
 - **A lone original restarts beside its copy.** Its own folder said that it was the last to use the pack store, so it did not ask, and both deleted packs. A server that takes a store over now says so in that store too. Whichever starts second keeps out.
 
 Supervised servers now use marks, and so ask and answer, on any bucket that they were given. Their own Ceph still has none, since it may be founded anew. A copy of their machines has a copy of that, so only a server that is given its key by hand meets the original's.
+Marks there would cost every server of a large cluster a listing every 2 s. So those servers note `supervised-packs` in their group instead, and any other server that finds the note makes no first mark until an operator has put `marks/GROUP/accepted` in the store.
 
 ## What nothing can do
 

@@ -376,6 +376,14 @@ impl Marked {
                 }
             }
         }
+        // The supervisors' own Ceph has no mark, so its servers can't tell a copy of their commit store that it is in use.
+        let home = self.groups.numbered(self.home).expect("no group is forgotten");
+        if matches!(verdict, Sample::Found)
+            && supervised_key(&home).get().await.map_err(unavailable)?.is_some()
+            && !self.has(&accepted(group)).await?
+        {
+            return Ok(Some(accepted(group)));
+        }
         Ok(if let Sample::Lacks(name) = verdict { Some(name) } else { None })
     }
 
@@ -398,7 +406,7 @@ impl Marked {
                 has_packs = true;
             }
         }
-        let by_hand = format!("{MARKS}/{}/accepted", group.database_id(0));
+        let by_hand = accepted(group);
         if !has_packs {
             return Ok(Sample::NoPacks);
         }
@@ -505,6 +513,22 @@ impl PackStore for Marked {
 
 fn key(group: &Group) -> Key<'_, Note> {
     Key::new(&group.records, "pack-store".into())
+}
+
+fn supervised_key(group: &Group) -> Key<'_, bool> {
+    Key::new(&group.records, "supervised-packs".into())
+}
+
+/// Notes that a group's packs are in the supervisors' own Ceph. No other server then takes a store for the group's by its packs alone.
+pub async fn note_supervised(group: Arc<Group>) {
+    while supervised_key(&group).swap(None, Some(&true)).await.is_err() {
+        sleep(CHECK_EVERY).await;
+    }
+}
+
+/// The object by which an operator says that a store is a group's.
+fn accepted(group: &Group) -> String {
+    format!("{MARKS}/{}/accepted", group.database_id(0))
 }
 
 /// The object that has the name of the mark which took this one's place.

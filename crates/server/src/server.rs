@@ -147,6 +147,8 @@ impl Server {
             has_packs = timeout(FIRST_CHECK_OF_PACKS, marked.check_all()).await.is_ok();
             tasks.spawn(marked.clone().keep_answering_copies());
             tasks.spawn(node.marked.get_or_init(|| marked).clone().keep_checking());
+        } else {
+            tasks.spawn(crate::marks::note_supervised(node.members.home.clone()));
         }
         if has_packs {
             // Before it has any database that another cluster could recover.

@@ -392,6 +392,30 @@ fn a_copy_of_a_cluster_leaves_its_originals_pack_store_alone_even_if_it_cannot_r
 }
 
 #[test]
+fn a_server_that_is_started_by_hand_on_a_copy_leaves_the_supervisors_own_pack_store_alone() {
+    let (ports, mut original, mut rehearsal) = (Ports::claim(), Rack::of(0), Rack::of(0));
+    let supervisor = format!("127.0.0.1:{}", ports.first);
+    original.try_to_add(Cable::default(), |it| it.supervisor = Some(supervisor)).unwrap();
+    with_ann(afresh(original.address(0)));
+    admin(original.address(0)).collect("shop").unwrap();
+    let packs: Vec<_> = objects(&original, "").into_iter().filter(|it| it.ends_with(".pack")).collect();
+    assert!(!packs.is_empty());
+
+    put_back(&rehearsal, entries(&original));
+    rehearsal.packs = original.packs.clone();
+    rehearsal.try_to_add(Cable::default(), |_| {}).unwrap();
+    let mut drop = Command::new(binary());
+    drop.args(["drop", "shop", "--forever", "--yes"]).env("PAGEFOLD_URL", rehearsal.address(0));
+    drop.env("PAGEFOLD_TIMEOUT", "3s").output().unwrap();
+    let left = objects(&original, "");
+    assert!(packs.iter().all(|it| left.contains(it)), "{packs:?} {left:?}");
+    crate::eventually("status told of it", || {
+        let nodes = admin(rehearsal.address(0)).status().map(|it| it.nodes).unwrap_or_default();
+        nodes.iter().any(|it| !it.healthy && it.detail.contains("/accepted"))
+    });
+}
+
+#[test]
 fn a_copy_of_a_running_cluster_is_a_stranger_at_an_address_that_the_original_has_given_up() {
     let (ports, mut original, mut rehearsal) = (Ports::claim(), Rack::of(1), Rack::of(0));
     let at_port = |config: &mut Config| config.listen.set_port(ports.first);
