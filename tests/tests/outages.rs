@@ -75,8 +75,16 @@ fn without_the_pack_store_commits_go_on_until_a_bound_and_none_is_lost() {
     assert!(saved > 300 && why.contains("pack store"), "after {saved} commits: {why}");
     assert_eq!(db.number("SELECT count(*) FROM t"), saved);
 
-    mend_pack_store(&pagefold);
-    check_recovery(pagefold, db, saved);
+    // A commit that finds the log full waits for as long as its busy timeout says.
+    db.busy_timeout(Duration::from_secs(120)).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(1));
+            mend_pack_store(&pagefold);
+        });
+        db.run("INSERT INTO t VALUES (randomblob(700000))");
+    });
+    check_recovery(pagefold, db, saved + 1);
 }
 
 #[test]

@@ -8,6 +8,7 @@
 mod admin;
 mod advice;
 mod ahead;
+mod busy;
 mod cache;
 mod client;
 mod connection;
@@ -29,6 +30,7 @@ mod validation_mode;
 mod write_predictor;
 
 pub use admin::{Admin, Survey};
+pub use busy::BusyHandler;
 pub use client::Client;
 pub use connection::{Connection, Target};
 pub use files::{Asker, Existence, Files, Place, Resolved, note};
@@ -44,7 +46,7 @@ pub use pagefold_protocol::transaction::{Snapshot, TreeReport};
 pub use pagefold_protocol::{At, DatabaseSettings, Handle, Ids, Name, ProtocolVersion, Setting, Validation};
 pub use pagefold_transaction::{Error, FallbackReason, StatementInfo};
 pub use recovery::{DroppedDatabase, Partial};
-pub use session::{BusyHandler, Writers};
+pub use session::Writers;
 pub use settings::{SCHEME, Settings, TLS_SCHEME};
 pub use standard_streams::fill_standard_streams;
 pub use statement_prefetch::Statements;

@@ -25,7 +25,7 @@ pub mod version_4;
 
 pub use at::At;
 pub use handle::Handle;
-pub use message::{Answer, Change, Refusal, Request, Response, Token};
+pub use message::{Answer, Change, Crowding, Refusal, Request, Response, Token};
 pub use name::{BadName, Name};
 pub use settings::{BadSetting, DatabaseSettings, Ids, Setting, Validation};
 pub use version::ProtocolVersion;

@@ -10,7 +10,7 @@ use pagefold_format::{DatabaseId, Version};
 
 use crate::admin::Cluster;
 use crate::transaction::{self, HeldLock, LockName};
-use crate::{Refusal, Request, recovery};
+use crate::{Crowding, Refusal, Request, recovery};
 
 /// The words of the [`Refusal::Later`] that means [`Refusal::NoRoom`].
 const NO_ROOM: &str = "the server has no room for more of this tenant's requests";
@@ -107,6 +107,7 @@ pub fn read_held_lock(name: LockName) -> HeldLock {
 pub(crate) fn write_refusal(refusal: Refusal) -> Refusal {
     match refusal {
         Refusal::NoRoom => Refusal::Later(NO_ROOM.into()),
+        Refusal::Crowded(Crowding::Requests, _) => Refusal::Overloaded,
         other => Refusal::Unavailable(other.to_string()),
     }
 }

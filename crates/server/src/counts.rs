@@ -124,6 +124,7 @@ fn is_retried(refusal: &Refusal) -> bool {
     use Refusal::*;
     match refusal {
         NotOwner | Ailing(_) | Later(_) | Abandoned | NoRoom | Recount(_) => true,
+        Crowded(..) => false,
         Unavailable(_) | NoDatabase | OutOfRange(_) | Invalid(_) | Denied(_) | Overloaded | Damaged(_) => {
             false
         }

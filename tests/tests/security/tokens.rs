@@ -343,3 +343,49 @@ fn keys_and_tokens_that_other_tools_make_are_accepted_and_they_can_read_ours() {
         assert!(!list(&forged).unwrap().status.success(), "{forged}");
     }
 }
+
+#[test]
+fn open_connections_follow_their_token_file() {
+    const PROGRAM: &str = "
+import os, pathlib, sqlite3, subprocess, sys, time
+_, extension, pagefold, key = sys.argv
+loader = sqlite3.connect(':memory:')
+loader.enable_load_extension(True)
+loader.load_extension(extension)
+file = pathlib.Path(os.environ['PAGEFOLD_TOKEN_FILE'])
+def issue(scope, life):
+    file.write_bytes(subprocess.check_output([pagefold, 'token', key, '--database', scope, '--access=write', '--expires', life]))
+def is_denied(work):
+    try: work()
+    except sqlite3.DatabaseError as error: return error.sqlite_errorname == 'SQLITE_AUTH'
+connect = lambda more='': sqlite3.connect('file:ours/shop?vfs=pagefold' + more, uri=True, isolation_level=None)
+issue('ours/*', '1h')
+db = connect()
+count = lambda: db.execute('SELECT count(*) FROM t').fetchall()
+assert is_denied(lambda: connect('&url=' + os.environ['PAGEFOLD_URL'].replace('127.0.0.1', 'localhost')))
+file.write_text('')
+time.sleep(1.1)
+assert count() == [(1,)]
+issue('theirs/*', '1h')
+time.sleep(1.1)
+assert is_denied(count)
+issue('ours/*', '6s')
+db.executescript('BEGIN EXCLUSIVE; INSERT INTO t VALUES (2)')
+issue('ours/*', '1h')
+time.sleep(7)
+db.execute('COMMIT')
+assert count() == [(2,)]
+";
+    let server = Guarded::start();
+    let with_file = |mut command: std::process::Command| attempt(command.env("PAGEFOLD_TOKEN_FILE", "token"));
+    let list = || {
+        let mut command = server.pagefold.client(binary());
+        command.arg("list");
+        with_file(command)
+    };
+    assert!(list().unwrap_err().contains("PAGEFOLD_TOKEN_FILE"));
+    let mut python = server.pagefold.client("/usr/bin/python3");
+    python.args(["-c", PROGRAM]).arg(extension()).arg(binary()).arg(server.keys.option("--key", "first"));
+    with_file(python).unwrap();
+    assert!(list().unwrap().contains("ours/shop"));
+}

@@ -20,6 +20,8 @@ mod slow_packs;
 mod snapshots;
 mod starting;
 mod supervision;
+mod tunnel;
+mod waiting;
 
 use std::thread;
 use std::time::{Duration, Instant};

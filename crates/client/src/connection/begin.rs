@@ -70,15 +70,16 @@ impl Connection {
             return self.begin_writing(purpose, writer_hints, seen, opening, busy_handler);
         }
         let was_new = seen.is_none() || self.is_unproven;
-        let mut take_snapshot = |this: &mut Self| match is_locking {
+        let take_snapshot = |this: &mut Self, busy_handler: &mut dyn BusyHandler| match is_locking {
             true => this.begin_locked(purpose, busy_handler),
             false => this.take_snapshot(At::Latest, purpose, writer_hints, busy_handler),
         };
-        match take_snapshot(self) {
+        match take_snapshot(self, busy_handler) {
             Err(Error::NotFound(_)) if self.is_unproven => {
-                self.session.remote.find_or_create()?;
+                self.session.find_or_create(busy_handler)?;
+                self.read_only |= !self.session.remote.is_writable();
                 self.is_unproven = false;
-                take_snapshot(self)?;
+                take_snapshot(self, busy_handler)?;
             }
             // It may only want to read, and a reader is never kept out.
             Err(error)
@@ -143,7 +144,7 @@ impl Connection {
         let asked = Moment::now(database);
         let answer = match writer_hints {
             Some(_) => self.await_start(&request, busy_handler)?,
-            None => self.session.remote.ask(&request)?,
+            None => self.session.await_turn(&request, false, busy_handler)?,
         };
         match answer {
             Answer::Begun { snapshot, epoch, changes, lock_hints, first_pages, found } => {

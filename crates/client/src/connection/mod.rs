@@ -12,8 +12,9 @@ use pagefold_protocol::transaction::{Request, Snapshot};
 use pagefold_transaction::{FileState, Idle, Plan, RowTransaction, Start, Transaction};
 
 use crate::advice::{Opening, TransactionAdvice};
+use crate::busy::{BusyWait, NoWait};
 use crate::context::{Reservation, TransactionContext};
-use crate::net::Remote;
+use crate::net::{Hindrance, Remote};
 use crate::session::ClientSession;
 use crate::{At, BusyHandler, Client, Error, Purpose, Statements, Stats, fill_standard_streams};
 
@@ -92,7 +93,7 @@ impl Connection {
         let (process, name, fixed) = (client.process()?, target.name.parse()?, target.at != At::Latest);
         let read_only = target.read_only || fixed;
         let create = target.create && !read_only;
-        Remote::open(&process.network, &name, create, |remote, exists| {
+        let open = |remote: Remote, exists: bool| {
             let mut connection = Self {
                 client: client.clone(),
                 read_only: read_only || !remote.is_writable(),
@@ -107,15 +108,27 @@ impl Connection {
             // opening depend on one, if a missing database would be made.
             connection.is_unproven = !exists && create && !connection.read_only;
             if fixed || !exists && !connection.is_unproven {
-                match connection.take_snapshot(target.at, Purpose::Read, None, &mut || None) {
-                    // An owner that is too busy for it is proof enough.
+                let busy_handler: &mut dyn BusyHandler = if fixed { &mut || None } else { &mut NoWait };
+                match connection.take_snapshot(target.at, Purpose::Read, None, busy_handler) {
+                    // The owner is overloaded or stuck. The first statement has a busy handler, and will find out.
                     Err(Error::Busy(_)) if !fixed => {}
                     taken => taken?,
                 }
                 connection.end();
             }
             Ok(connection)
-        })
+        };
+        // No busy handler is known yet. A name that would be made if it were missing can be looked up once there is one.
+        let (network, mut no_handler) = (&process.network, || None);
+        let mut wait = BusyWait::to_open(&mut no_handler);
+        let mut while_stuck = |why: &str| match create && network.has_other_work() {
+            true => Err(Error::Busy(why.into())),
+            false => wait.check(&Hindrance::Stuck(why.into()), network, || network.has_other_work()),
+        };
+        match Remote::open_unless(network, &name, create, &mut while_stuck, open) {
+            Err(Error::Busy(_)) if create => open(Remote::unopened(network, &name), false),
+            opened => opened,
+        }
     }
 
     /// The open transaction.
@@ -385,6 +398,11 @@ impl Connection {
     /// Lets the connection see the statements that it reads for, which spares round trips.
     pub fn watch(&mut self, statements: impl Statements + 'static) {
         self.session.statement_prefetcher.watch(statements);
+    }
+
+    /// What kept the last transaction from beginning: `stuck`, `overloaded`, `crowded` if it was refused early, or nothing.
+    pub fn hindrance(&self) -> &'static str {
+        self.session.hindrance
     }
 
     /// What this connection has cost so far.

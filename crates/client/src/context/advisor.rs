@@ -52,7 +52,7 @@ impl Advisor for TransactionContext<'_> {
                 table: None,
             });
         }
-        match self.session.remote.ask(&Request::LookUp { snapshot, lookups })? {
+        match self.read(&Request::LookUp { snapshot, lookups })? {
             Answer::Pages(pages) => self.keep_ahead(file.snapshot(), pages),
             _ => Err(Error::unexpected_answer()),
         }
@@ -142,7 +142,7 @@ impl TransactionContext<'_> {
             self.advice.ahead.prefetched.clear();
         }
         self.session.process.prefetches.fetch_add(1, Relaxed);
-        let answer = self.session.remote.ask(&Request::Prefetch { snapshot: snapshot.version, chains });
+        let answer = self.read(&Request::Prefetch { snapshot: snapshot.version, chains });
         self.session.process.prefetches.fetch_sub(1, Relaxed);
         let Answer::Pages(pages) = answer? else { return Err(Error::unexpected_answer()) };
         self.session.stats.prefetched += pages.len() as u64;

@@ -13,8 +13,8 @@ use pagefold_protocol::transaction::{
 use pagefold_transaction::{Conversion, FileState, PageSource, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
+use crate::busy::WaitForRoom;
 use crate::net::{Deadline, Outcome, Retry};
-use crate::session::WaitForRoom;
 use crate::{At, BusyHandler, Error, cache};
 
 /// An owner reads all that a commit cuts off the file before it answers. It gets the usual time for each so many bytes.
@@ -183,8 +183,11 @@ impl TransactionContext<'_> {
                             .wait(holders_wait.get_or_insert_with(|| network.deadline()))
                             .or_else(|error| wait_for_room.pause(busy_handler).ok_or(error))
                     }
-                    Outcome::Again(why @ (Retry::NoRoom | Retry::Overloaded)) => {
+                    Outcome::Again(why @ Retry::NoRoom) => {
                         wait_for_room.pause(busy_handler).ok_or(why.busy())
+                    }
+                    Outcome::Again(why @ Retry::Crowded(_, after)) => {
+                        wait_for_room.pause_for(after, busy_handler).ok_or(why.busy())
                     }
                     Outcome::Again(Retry::Outage(reason)) | Outcome::Lost(reason) => {
                         retry(&mut retries, &reason)

@@ -152,8 +152,12 @@ impl TransactionContext<'_> {
         fetched.map(|fetched| self.session.receive_page(file.snapshot(), number, fetched)).transpose()
     }
 
+    fn read(&mut self, request: &Request) -> Result<Answer, Error> {
+        self.session.read(request, self.busy_handler.as_deref_mut())
+    }
+
     fn ask_for_page(&mut self, snapshot: Version, page: PageNo) -> Result<Option<Fetched>, Error> {
-        match self.session.remote.ask(&Request::Fetch { snapshot, page })? {
+        match self.read(&Request::Fetch { snapshot, page })? {
             Answer::Page(fetched) => Ok(fetched),
             _ => Err(Error::unexpected_answer()),
         }

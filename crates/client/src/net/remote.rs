@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::sync::{Arc, Weak};
+use std::task::{Poll, ready};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -10,15 +11,19 @@ use pagefold_protocol::admin::Manage;
 use pagefold_protocol::identity::Comparison;
 use pagefold_protocol::transaction::{HeldLock, SURELY_HELD};
 use pagefold_protocol::{
-    Answer, Change, Handle, Name, ProtocolVersion, Refusal, Request, frame, transaction,
+    Answer, Change, Crowding, Handle, Name, ProtocolVersion, Refusal, Request, Response, frame, transaction,
 };
 
 use super::background;
 use super::call::{Call, Progress};
+use super::gate::{Cause, Place};
 use super::heartbeat::{Beat, KeptLock};
 use super::link::Link;
-use super::route::Route;
-use super::{Deadline, Lineage, Network};
+use super::names::WhileStuck;
+use super::outage::Try;
+use super::route::{Inquiry, Route};
+use super::slow::SlowRequest;
+use super::{Deadline, Lineage, Network, SLICE};
 use crate::Error;
 
 /// What a line has carried.
@@ -45,8 +50,8 @@ pub enum Outcome<A = transaction::Answer> {
 pub enum Retry {
     /// The tenant's other requests have its share of the server's memory.
     NoRoom,
-    /// The server has more work than it can do. Only a commit is worth waiting with.
-    Overloaded,
+    /// The server has more work than it can do, and would not have the request again before this long.
+    Crowded(Crowding, Duration),
     /// The owner is moving, is unwell, or lacks one of its stores. This says which, in words.
     Outage(String),
     /// A change must give this count of its name.
@@ -57,7 +62,7 @@ impl Retry {
     /// Pauses before the next try, or fails if there is to be none. It is for a caller with no better way to wait.
     pub fn wait(self, deadline: &mut Deadline) -> Result<(), Error> {
         match self {
-            Self::Overloaded => Err(self.busy()),
+            Self::Crowded(..) => Err(self.busy()),
             Self::NoRoom | Self::Outage(_) | Self::Recount(_) => deadline.retry(&self.words()),
         }
     }
@@ -70,11 +75,19 @@ impl Retry {
     fn words(self) -> String {
         match self {
             Self::NoRoom => Refusal::NoRoom.to_string(),
-            Self::Overloaded => Refusal::Overloaded.to_string(),
+            Self::Crowded(why, _) => why.to_string(),
             Self::Outage(words) => words,
             Self::Recount(due) => Refusal::Recount(due).to_string(),
         }
     }
+}
+
+/// What keeps a new transaction from its owner, where that is more than a failover.
+pub enum Hindrance {
+    /// The database has not served for seconds. This says why.
+    Stuck(String),
+    /// The transaction waits in this process, since the owner is overloaded.
+    Overload { is_lasting: bool },
 }
 
 /// Sends requests to whoever owns one database.
@@ -90,7 +103,18 @@ pub struct Remote {
     reservation: Reservation,
     /// What to claim that by, and the link over which the owner last heard of it from this thread.
     claim: Option<(HeldLock, Weak<Link>)>,
+    /// Whether its last request met an outage, so that the next has to wait its turn.
+    has_met_outage: bool,
+    /// The place at the gate of a transaction that is beginning, and why it still waits there.
+    place: Option<(Place, Option<Cause>)>,
+    slow_read: Option<SlowRequest>,
+    /// Whether reads of pages were known to be stuck when the transaction began, and whether its own request is too.
+    began_amid_stuck_reads: bool,
+    is_read_stuck: bool,
 }
+
+/// Called now and then during a wait, which an error ends.
+type Meanwhile<'a> = &'a mut dyn FnMut(&mut Remote, &Deadline) -> Result<(), Error>;
 
 /// What rests on the connection's reservation.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -109,6 +133,9 @@ enum Reservation {
 const OWED_PAUSE: Duration = Duration::from_millis(100);
 /// If so many answers in a row are slow, then it is the owner that is, and this process is being heard from.
 const MOST_CONFIRMATIONS: usize = 3;
+const STUCK_READS: &str = "its owner cannot read the pages that it lacks";
+/// No server can keep a process away for longer.
+const LONGEST_ABSENCE: Duration = Duration::from_secs(2);
 
 impl Remote {
     pub(super) fn new(network: Arc<Network>, route: Arc<Route>, handle: Handle) -> Self {
@@ -121,6 +148,11 @@ impl Remote {
             snapshot: None,
             reservation: Reservation::None,
             claim: None,
+            has_met_outage: false,
+            place: None,
+            slow_read: None,
+            began_amid_stuck_reads: false,
+            is_read_stuck: false,
         }
     }
 
@@ -132,40 +164,59 @@ impl Remote {
         network: &Arc<Network>,
         name: &Name,
         create: bool,
+        first: impl FnMut(Self, bool) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        Self::open_unless(network, name, create, &mut |_| Ok(()), first)
+    }
+
+    /// The same, unless the look-up is stuck and `while_stuck` fails.
+    pub fn open_unless<T>(
+        network: &Arc<Network>,
+        name: &Name,
+        create: bool,
+        while_stuck: WhileStuck<'_>,
         mut first: impl FnMut(Self, bool) -> Result<T, Error>,
     ) -> Result<T, Error> {
+        network.follow_token_file();
         let line = |route, round_trips| Self {
             traffic: Traffic { round_trips, ..Traffic::default() },
             ..Self::new(network.clone(), route, network.handle())
         };
-        let ((route, is_old), round_trips) = match network.known_route(name) {
+        let mut look_up =
+            |may_recall| network.names.look_up(network, name, (create, may_recall), while_stuck);
+        let ((route, is_old), round_trips) = match network.names.known(name) {
             Some(route) => ((route, true), 0),
-            None => (network.look_up(name, create, true)?, 1),
+            None => (look_up(true)?, 1),
         };
         match first(line(route, round_trips), !is_old) {
-            Err(Error::NotFound(_)) if is_old => {
-                first(line(network.look_up(name, create, false)?.0, 1), true)
-            }
+            Err(Error::NotFound(_)) if is_old => first(line(look_up(false)?.0, 1), true),
             result => result,
         }
     }
 
+    /// A line that finds no database until [`Remote::find_or_create`].
+    pub fn unopened(network: &Arc<Network>, name: &Name) -> Self {
+        Self::new(network.clone(), Route::unknown(network, name.clone()).into(), network.handle())
+    }
+
     /// A line to the database that has the name now, whatever this process or a server remembers.
     pub fn open_afresh(network: &Arc<Network>, name: &Name) -> Result<Self, Error> {
-        Ok(Self::new(network.clone(), network.look_up(name, false, false)?.0, network.handle()))
+        let (route, _) = network.names.look_up(network, name, (false, false), &mut |_| Ok(()))?;
+        Ok(Self::new(network.clone(), route, network.handle()))
     }
 
     /// Turns to whichever database has the name now.
-    pub fn find_or_create(&mut self) -> Result<(), Error> {
+    pub fn find_or_create(&mut self, while_stuck: WhileStuck<'_>) -> Result<(), Error> {
         self.traffic.round_trips += 1;
-        (self.route, _) = self.network.look_up(&self.route.name, true, false)?;
+        (self.route, _) =
+            self.network.names.look_up(&self.network, &self.route.name, (true, false), while_stuck)?;
         Ok(())
     }
 
     /// A line to the same database for a forked child.
     pub fn reopen(&self, network: &Arc<Network>) -> Self {
         let lineage = self.lineage().if_lost().unwrap_or_else(|| network.lineage(self.route.id));
-        let route = Arc::new(self.route.afresh(lineage));
+        let route = Arc::new(self.route.afresh(network, lineage));
         Self {
             traffic: self.traffic,
             note: self.note.clone(),
@@ -204,19 +255,44 @@ impl Remote {
         }
     }
 
+    /// The same for pages. `while_stuck` may end the wait of a transaction that began when reads were known to be stuck.
+    pub fn read(
+        &mut self,
+        request: &transaction::Request,
+        while_stuck: WhileStuck<'_>,
+    ) -> Result<transaction::Answer, Error> {
+        let answer = self.ask_while(request, &mut self.network.deadline(), &mut |this, deadline| {
+            this.note_slow_read(deadline);
+            if this.is_read_stuck && !this.has_answered() { while_stuck(STUCK_READS) } else { Ok(()) }
+        });
+        self.end_try();
+        answer.or_else(|error| self.wait_out(error).and_then(|()| self.ask(request)))
+    }
+
     /// As [`Remote::ask`], with a deadline of the caller's.
     pub fn ask_until(
         &mut self,
         request: &transaction::Request,
         deadline: &mut Deadline,
     ) -> Result<transaction::Answer, Error> {
+        self.ask_while(request, deadline, &mut |_, _| Ok(()))
+    }
+
+    fn ask_while(
+        &mut self,
+        request: &transaction::Request,
+        deadline: &mut Deadline,
+        meanwhile: Meanwhile<'_>,
+    ) -> Result<transaction::Answer, Error> {
         loop {
-            match self.ask_once(request, deadline) {
+            let call = self.send(request, deadline);
+            match self.finish_while(call, deadline, meanwhile).of_transaction() {
                 Outcome::Answered(answer) => return Ok(answer),
                 Outcome::Again(retry) => retry.wait(deadline)?,
                 Outcome::Lost(reason) => deadline.retry(&reason)?,
                 Outcome::Failed(error) => return Err(error),
             }
+            meanwhile(self, deadline)?;
         }
     }
 
@@ -228,11 +304,56 @@ impl Remote {
 
     /// Finds the owner and sends it a request. After an error nothing was sent.
     pub fn send(&mut self, request: &transaction::Request, deadline: &mut Deadline) -> Result<Call, Error> {
-        let request = match self.note.as_ref().filter(|_| request.may_commit()) {
+        self.send_any(&self.wrap(request), deadline)
+    }
+
+    /// The same, but it waits only a moment. A request that `begins` a transaction goes through the gate, and has to be followed
+    /// by [`Remote::end_try`].
+    pub fn poll_send(
+        &mut self,
+        request: &transaction::Request,
+        begins: bool,
+        deadline: &mut Deadline,
+    ) -> Poll<Result<Call, Error>> {
+        self.poll_send_any(&self.wrap(request), begins, deadline)
+    }
+
+    pub fn end_try(&mut self) {
+        (self.place, self.slow_read, self.is_read_stuck) = (None, None, false);
+    }
+
+    /// Notes that a request which waits for nothing but pages has no answer yet.
+    pub fn note_slow_read(&mut self, deadline: &Deadline) {
+        let slow_read = self.slow_read.get_or_insert_with(|| self.route.read_outage.join());
+        self.is_read_stuck = slow_read.is_stuck(deadline.spent()) && self.began_amid_stuck_reads;
+    }
+
+    /// What the transaction that is beginning is waiting for, if it is more than a failover or other writers.
+    pub fn hindrance(&self) -> Option<Hindrance> {
+        let stuck = self.route.stuck().or_else(|| self.is_read_stuck.then(|| STUCK_READS.into()));
+        stuck.map(Hindrance::Stuck).or(match self.place {
+            Some((_, Some(Cause::Overload))) => Some(Hindrance::Overload { is_lasting: false }),
+            Some((_, Some(Cause::LastingOverload))) => Some(Hindrance::Overload { is_lasting: true }),
+            Some((_, Some(Cause::NewOwner) | None)) | None => None,
+        })
+    }
+
+    /// Whether a call's wait may be for a failover, and not for other writers.
+    pub fn seems_unwell(&self, call: &Call) -> bool {
+        call.link.silence() > SLICE / 2 || call.link.suspicion(Some(self.route.group())).is_some()
+    }
+
+    /// Whether the process uses a database that a hindrance does not touch.
+    pub fn has_work_beyond(&self, hindrance: &Hindrance) -> bool {
+        self.network
+            .has_work_beyond(self.route.current().filter(|_| matches!(hindrance, Hindrance::Overload { .. })))
+    }
+
+    fn wrap<'a>(&self, request: &'a transaction::Request) -> Request<&'a transaction::Request> {
+        match self.note.as_ref().filter(|_| request.may_commit()) {
             Some(note) => Request::Noted(self.route.id, self.handle, note.clone(), request),
             None => Request::Transaction(self.route.id, self.handle, request),
-        };
-        self.send_any(&request, deadline)
+        }
     }
 
     /// Finds out whether the owner has closed the link, or is about to. A commit that was sent over it would have an unknown
@@ -430,6 +551,15 @@ impl Remote {
     }
 
     fn finish(&mut self, call: Result<Call, Error>, deadline: &mut Deadline) -> Outcome<Answer> {
+        self.finish_while(call, deadline, &mut |_, _| Ok(()))
+    }
+
+    fn finish_while(
+        &mut self,
+        call: Result<Call, Error>,
+        deadline: &mut Deadline,
+        meanwhile: Meanwhile<'_>,
+    ) -> Outcome<Answer> {
         let mut call = match call {
             Ok(call) => call,
             Err(error) => return Outcome::Failed(error),
@@ -441,6 +571,9 @@ impl Remote {
             if deadline.passed() {
                 return Outcome::Lost(call.overdue());
             }
+            if let Err(error) = meanwhile(self, deadline) {
+                return Outcome::Failed(error);
+            }
         }
     }
 
@@ -449,20 +582,67 @@ impl Remote {
         request: &Request<&transaction::Request>,
         deadline: &mut Deadline,
     ) -> Result<Call, Error> {
-        let link = match request {
-            // A commit's id means the same in every history.
-            Request::Transaction(.., transaction::Request::Resolve { .. }) => {
-                self.link_with_claim(deadline)?
+        loop {
+            if let Poll::Ready(call) = self.poll_send_any(request, false, deadline) {
+                return call;
             }
-            Request::Manage(_, Manage::Inquire(_)) => self.link_for_snapshot(deadline)?,
-            // It rests on nothing that has been seen, and may be for a database that can't be opened.
-            Request::Manage(..) | Request::Counted(..) => self.route.link(&self.network, deadline)?,
-            _ => self.link_for_snapshot(deadline)?,
-        };
-        if request.oldest_server() > link.version {
-            return Err(Error::refused(link.too_old(), &self.route.name));
         }
-        self.send_over(link, request)
+    }
+
+    fn poll_send_any(
+        &mut self,
+        request: &Request<&transaction::Request>,
+        begins: bool,
+        deadline: &mut Deadline,
+    ) -> Poll<Result<Call, Error>> {
+        // A new link in the middle of a transaction would cost it its turn.
+        if begins || matches!(request, Request::Manage(..) | Request::Counted(..)) {
+            self.network.follow_token_file();
+        }
+        let link = ready!(match request {
+            // A commit's id means the same in every history.
+            Request::Transaction(.., transaction::Request::Resolve { .. }) => self.link_with_claim(deadline),
+            Request::Manage(_, Manage::Inquire(_)) => self.link_for_snapshot(deadline),
+            // It rests on nothing that has been seen, and may be for a database that can't be opened.
+            Request::Manage(..) | Request::Counted(..) => self.route.poll_link(&self.network, deadline),
+            _ => self.link_for_snapshot(deadline),
+        })?;
+        if request.oldest_server() > link.version {
+            return Poll::Ready(Err(Error::refused(link.too_old(), &self.route.name)));
+        }
+        if begins {
+            self.began_amid_stuck_reads = self.route.read_outage.is_stuck();
+            ready!(self.pass_gate(deadline));
+        }
+        if self.has_met_outage || begins && self.route.outages[0].stuck().is_some() {
+            ready!(self.await_turn(&link, deadline))?;
+        }
+        Poll::Ready(self.send_over(link, request))
+    }
+
+    fn pass_gate(&mut self, deadline: &mut Deadline) -> Poll<()> {
+        let Some(place) = self.place.take().map(|(place, _)| place).or_else(|| self.route.gate.join()) else {
+            return Poll::Ready(());
+        };
+        // A thread is woken as its turn comes, so it looks up only for the sake of its busy timeout.
+        let cause = place.wait((deadline.began().elapsed() / 8).clamp(SLICE / 2, 5 * SLICE)).err();
+        self.place = Some((place, cause));
+        deadline.skip();
+        if cause.is_some() { Poll::Pending } else { Poll::Ready(()) }
+    }
+
+    /// In an outage only one of the threads tries again at a time, and that one first sees whether the owner can be replaced.
+    fn await_turn(&mut self, link: &Arc<Link>, deadline: &mut Deadline) -> Poll<Result<(), Error>> {
+        let [own, group] = &self.route.outages;
+        // Nobody else can do a holder's work for it.
+        if self.route.inquire(&self.network, link, false) == Inquiry::Over
+            && (self.network.heartbeat.keeps_lock(self.handle)
+                || own.await_turn(Try::Request) && (!self.has_met_outage || group.await_turn(Try::Request)))
+        {
+            return Poll::Ready(Ok(()));
+        }
+        deadline.check(|| own.reason().unwrap_or_default())?;
+        Poll::Pending
     }
 
     fn send_over(
@@ -476,7 +656,12 @@ impl Remote {
             Some(thread) if thread.is_finished() => thread.join().unwrap_or(false),
             running => {
                 let (route, network, link) = (self.route.clone(), self.network.clone(), link.clone());
-                let ask = move || route.replace_while(&network, &link, || ());
+                let ask = move || loop {
+                    match route.inquire(&network, &link, true) {
+                        Inquiry::UnderWay => {}
+                        verdict => return verdict == Inquiry::Replaced,
+                    }
+                };
                 inquiry.set(running.or_else(|| background::spawn(ask).ok()));
                 false
             }
@@ -488,100 +673,175 @@ impl Remote {
     }
 
     /// As [`Remote::link_with_claim`], unless the open transaction may be of another history than the owner's.
-    fn link_for_snapshot(&mut self, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
-        let link = self.link_with_claim(deadline)?;
-        self.snapshot.map_or(Ok(()), |snapshot| self.lineage().check_snapshot(snapshot)).map(|()| link)
+    fn link_for_snapshot(&mut self, deadline: &mut Deadline) -> Poll<Result<Arc<Link>, Error>> {
+        let link = ready!(self.link_with_claim(deadline))?;
+        Poll::Ready(
+            self.snapshot.map_or(Ok(()), |snapshot| self.lineage().check_snapshot(snapshot)).map(|()| link),
+        )
     }
 
     /// As [`Remote::proven_link`]. Over a new link the reservation is reclaimed first, or the request would wait for it.
-    fn link_with_claim(&mut self, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
-        let link = self.proven_link(deadline)?;
+    fn link_with_claim(&mut self, deadline: &mut Deadline) -> Poll<Result<Arc<Link>, Error>> {
+        let link = ready!(self.proven_link(deadline))?;
         if let Some((claim, last)) = &mut self.claim
             && !std::mem::replace(last, Arc::downgrade(&link)).ptr_eq(last)
         {
             let request = transaction::Request::Reclaim(*claim);
             self.tell(&request);
         }
-        Ok(link)
+        Poll::Ready(Ok(link))
     }
 
     /// The link to the owner, once that has shown that it has what this process has seen of the database.
-    fn proven_link(&mut self, deadline: &mut Deadline) -> Result<Arc<Link>, Error> {
-        loop {
-            self.lineage().check()?;
-            let link = self.route.link(&self.network, deadline)?;
-            let Some(seen) = self.lineage().unproven(&link) else { return Ok(link) };
-            match self.compare(&link, &seen, deadline) {
-                Outcome::Answered(Answer::Compared(comparison)) => {
-                    if self.lineage().settle(&link, &seen, comparison) {
-                        return Ok(link);
-                    }
-                }
-                Outcome::Answered(_) => return Err(Error::unexpected_answer()),
-                Outcome::Again(retry) => retry.wait(deadline)?,
-                Outcome::Lost(reason) => deadline.retry(&reason)?,
-                Outcome::Failed(error) => return Err(error),
-            }
+    fn proven_link(&mut self, deadline: &mut Deadline) -> Poll<Result<Arc<Link>, Error>> {
+        self.lineage().check()?;
+        let link = ready!(self.route.poll_link(&self.network, deadline))?;
+        if self.lineage().unproven(&link).is_none() || self.compare(&link, deadline)? {
+            return Poll::Ready(Ok(link));
         }
+        self.route.outages[0].note_waiting();
+        deadline.check(|| format!("{} is slow to answer", link.address))?;
+        Poll::Pending
     }
 
-    fn compare(
-        &mut self,
-        link: &Arc<Link>,
-        seen: &[transaction::Snapshot],
-        deadline: &mut Deadline,
-    ) -> Outcome<Answer> {
-        let request = Request::Compare(self.route.id, seen.into());
-        if request.oldest_server() <= link.version {
-            if !seen.is_empty() {
-                let call = self.send_over(link.clone(), &request);
-                return self.finish(call, deadline);
+    /// Goes on with that for a moment, unless another thread does. Says whether it has been shown.
+    fn compare(&mut self, link: &Arc<Link>, deadline: &mut Deadline) -> Result<bool, Error> {
+        let route = self.route.clone();
+        let Some(mut under_way) = route.comparison.take(SLICE) else { return Ok(false) };
+        let Some(seen) = route.lineage.unproven(link) else { return Ok(true) };
+        let (mut call, seen) = match under_way.take().filter(|(call, _)| Arc::ptr_eq(&call.link, link)) {
+            Some(under_way) => under_way,
+            None => {
+                let request = Request::Compare(route.id, seen.clone());
+                // An owner of version 4 can't be asked. It still refuses a client that is ahead of it.
+                let can_be_asked = request.oldest_server() <= link.version;
+                if !can_be_asked || seen.is_empty() {
+                    // Every history has that much, so there is no answer to wait for.
+                    let sent = can_be_asked.then(|| link.send(frame::ONE_WAY, &request).ok()).flatten();
+                    (self.traffic.bytes_sent, under_way.has_news) =
+                        (self.traffic.bytes_sent + sent.unwrap_or(0) as u64, true);
+                    return Ok(route.lineage.settle(link, &seen, Comparison::Continues));
+                }
+                if self.has_met_outage && self.await_turn(link, deadline)?.is_pending() {
+                    return Ok(false);
+                }
+                (self.send_over(link.clone(), &request)?, seen)
             }
-            // Every history has that much, so there is no answer to wait for.
-            self.traffic.bytes_sent += link.send(frame::ONE_WAY, &request).unwrap_or(0) as u64;
+        };
+        let Some(outcome) = self.wait_any(&mut call, SLICE) else {
+            *under_way = Some((call, seen));
+            return Ok(false);
+        };
+        under_way.has_news = true;
+        match outcome {
+            Outcome::Answered(Answer::Compared(comparison)) => {
+                return Ok(route.lineage.settle(link, &seen, comparison));
+            }
+            Outcome::Answered(_) => Err(Error::unexpected_answer()),
+            Outcome::Again(retry) => retry.wait(deadline),
+            Outcome::Lost(reason) => deadline.retry(&reason),
+            // That was the answer for an earlier caller.
+            Outcome::Failed(_) if call.sent < deadline.began() => Ok(()),
+            Outcome::Failed(error) => Err(error),
         }
-        // An owner of version 4 can't be asked. It still refuses a client that is ahead of it.
-        Outcome::Answered(Answer::Compared(Comparison::Continues))
+        .map(|()| false)
     }
 
     fn wait_any(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome<Answer>> {
-        let frame = match call.wait(slice) {
-            Progress::Responded(frame) => *frame,
+        let progress = match call.is_inquiring {
+            true => Progress::Suspect(self.route.outages[0].reason().unwrap_or_else(|| call.overdue())),
+            false => call.wait(slice),
+        };
+        let outcome = match progress {
+            Progress::Responded(frame) => {
+                self.traffic.bytes_received += frame.length as u64;
+                self.take_response(frame.message, &call.link)
+            }
             Progress::Waiting => return None,
-            Progress::Broken(reason) => return Some(Outcome::Lost(reason)),
+            Progress::Broken(reason) => Outcome::Lost(reason),
             // One that was retired for its token may still answer, and no other would. One that has failed says so next.
-            Progress::Suspect(_) if call.link.is_broken() => return None,
+            Progress::Suspect(_) if call.link.is_broken() => {
+                call.is_inquiring = false;
+                return None;
+            }
             Progress::Suspect(reason) => {
-                return self.route.replace(&self.network, &call.link).then_some(Outcome::Lost(reason));
+                self.route.outages.iter().for_each(|outage| outage.note_reason(&reason));
+                let inquiry = self.route.inquire(&self.network, &call.link, false);
+                call.is_inquiring = inquiry == Inquiry::UnderWay;
+                // It may have answered meanwhile, which spares a commit the question of what became of it.
+                if inquiry != Inquiry::Replaced || call.has_response() {
+                    return None;
+                }
+                Outcome::Lost(reason)
             }
         };
-        self.traffic.bytes_received += frame.length as u64;
-        Some(match frame.message {
-            Ok(Answer::Transaction(answer)) if !self.lineage().accept(&call.link, answer.snapshot()) => {
+        self.has_met_outage = false;
+        if let Outcome::Again(Retry::Outage(reason)) | Outcome::Lost(reason) = &outcome {
+            self.has_met_outage = true;
+            self.route.outages.iter().for_each(|outage| outage.note_failure(Try::Request, reason));
+        }
+        Some(outcome)
+    }
+
+    fn take_response(&mut self, response: Response, link: &Arc<Link>) -> Outcome<Answer> {
+        match response {
+            Ok(Answer::Transaction(answer)) if !self.lineage().accept(link, answer.snapshot()) => {
                 Outcome::Lost(Refusal::NotOwner.to_string())
             }
-            Ok(answer) => Outcome::Answered(answer),
+            Ok(answer) => {
+                // An owner that has lost its store can still give pages, but no snapshot.
+                if self.has_met_outage
+                    || matches!(&answer, Answer::Transaction(it) if it.snapshot().is_some())
+                {
+                    self.note_service(link);
+                }
+                self.place
+                    .take_if(|(_, cause)| cause.is_none())
+                    .into_iter()
+                    .for_each(|(it, _)| it.note_answer());
+                Outcome::Answered(answer)
+            }
             Err(Refusal::NoRoom) => Outcome::Again(Retry::NoRoom),
-            Err(Refusal::Overloaded) => Outcome::Again(Retry::Overloaded),
+            Err(Refusal::Overloaded) => {
+                self.take_response(Err(Refusal::Crowded(Crowding::Requests, Duration::ZERO)), link)
+            }
+            Err(Refusal::Crowded(why, after)) => {
+                let after = after.min(LONGEST_ABSENCE);
+                self.note_service(link);
+                if why == Crowding::Requests {
+                    self.route.gate.note_refusal(after);
+                }
+                Outcome::Again(Retry::Crowded(why, after))
+            }
             Err(Refusal::Recount(due)) => Outcome::Again(Retry::Recount(due)),
             Err(Refusal::Later(reason)) => Outcome::Again(Retry::Outage(reason)),
             Err(Refusal::Ailing(reason)) => {
-                self.route.replace(&self.network, &call.link);
+                link.note_fitness(self.route.group(), Err(reason.clone()));
                 Outcome::Again(Retry::Outage(reason))
             }
             Err(refusal @ Refusal::NotOwner) => {
-                self.lineage().doubt(&call.link);
-                self.route.disown(&call.link);
+                self.lineage().doubt(link);
+                self.route.disown(link);
                 Outcome::Again(Retry::Outage(refusal.to_string()))
             }
             Err(refusal @ Refusal::Abandoned) => Outcome::Lost(refusal.to_string()),
+            Err(Refusal::Denied(reason)) if self.network.has_newer_token_than(link) => {
+                Outcome::Again(Retry::Outage(reason))
+            }
             Err(refusal) => {
                 if refusal == Refusal::NoDatabase {
-                    self.network.forget(&self.route);
+                    self.network.names.forget(&self.route);
                 }
                 Outcome::Failed(Error::refused(refusal, &self.route.name))
             }
-        })
+        }
+    }
+
+    fn note_service(&self, link: &Link) {
+        if self.route.outages.iter().any(|outage| outage.is_on()) {
+            link.note_fitness(self.route.group(), Ok(()));
+            self.route.outages.iter().for_each(|outage| outage.end());
+        }
     }
 }
 
@@ -602,7 +862,6 @@ mod tests {
     use std::io::{Read, Write};
     use std::net::TcpListener;
 
-    use pagefold_protocol::Response;
     use pagefold_protocol::admin::Destination;
 
     use super::*;
@@ -634,12 +893,8 @@ mod tests {
         let owner = servers[0].clone();
         let credentials = Credentials::new(&Settings::new(&owner)).unwrap();
         let network = Network::new(servers, credentials, Duration::from_secs(120));
-        let route = Route::new(
-            "shop".parse().unwrap(),
-            network.lineage(DatabaseId(1)),
-            true,
-            Destination::Owner(owner),
-        );
+        let route =
+            Route::new(&network, "shop".parse().unwrap(), DatabaseId(1), true, Destination::Owner(owner));
         Remote::new(network.clone(), Arc::new(route), network.handle())
     }
 
@@ -689,9 +944,8 @@ mod tests {
         let unnamed = [&frame::MAGIC[..], &frame::encode(1, &Response::Ok(Answer::Done)).unwrap()].concat();
         for greeting in [unnamed, greeting_of(ProtocolVersion::V3)] {
             let network = line_to(&greeting).network;
-            assert!(
-                network.link(&network.any_server()).is_err_and(|why| why.ends_with("version 4; upgrade it"))
-            );
+            let asked = network.ask_at(&network.any_server(), &Request::Probe(None), &mut network.deadline());
+            assert!(asked.is_err_and(|why| why.ends_with("version 4; upgrade it")));
         }
     }
 
