@@ -188,3 +188,15 @@ fn under_pythons_middleware_everything_runs_once_and_nothing_loses() {
     let pagefold = serve_for_rivals();
     output(install_wheel(&pagefold)().arg(suite("python/locked.py")));
 }
+
+#[test]
+fn a_stalled_database_keeps_only_a_few_of_pythons_threads() {
+    let pagefold = Pagefold::serve();
+    output(install_wheel(&pagefold)().arg(suite("python/stalled.py")).arg(pagefold.pid().to_string()));
+}
+
+#[test]
+fn a_stalled_database_does_not_keep_nodes_one_thread() {
+    let pagefold = Pagefold::serve();
+    output(node(&pagefold).arg(suite("node/stalled.js")).arg(pagefold.pid().to_string()));
+}
