@@ -215,7 +215,7 @@ impl Db {
         self.pragma("pagefold_stats").and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_default()
     }
 
-    fn pragma(&self, name: &str) -> Option<String> {
+    pub fn pragma(&self, name: &str) -> Option<String> {
         self.sqlite().ok()?.pragma_query_value(None, name, |row| row.get(0)).ok()
     }
 }
