@@ -1,0 +1,78 @@
+"""One small file with all that a report needs of a machine, and reading that again."""
+
+import io
+import json
+import re
+import tarfile
+from contextlib import suppress
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+# Lines that differ only in their numbers are one entry for each so many seconds.
+BUCKET = 10
+MOST_ENTRIES, LONGEST_LINE = 3000, 300
+TIME = re.compile(r"\d{4}-\d\d-\d\d[T ]\d\d:\d\d:\d\d")
+NUMBER = re.compile(r"[0-9a-f]*\d[0-9a-f.]*(µs|ms|s\b)?")
+
+
+def kind_of(line: str) -> str:
+    return NUMBER.sub("#", line)[: LONGEST_LINE // 2]
+
+
+def write(results: Path, file: Path) -> None:
+    digest = json.dumps([entry for log in sorted(results.glob("*.log")) for entry in digest_of(log)]).encode()
+    with tarfile.open(file, "w:xz") as archive:
+        for path in sorted(results.iterdir()):
+            if path.suffix != ".log":
+                archive.add(path, path.name)
+        member = tarfile.TarInfo("log")
+        member.size = len(digest)
+        archive.addfile(member, io.BytesIO(digest))
+
+
+def digest_of(log: Path) -> list[tuple[int, int, str]]:
+    """For each kind of line in each bucket: the time of the first, their count, and the first. A line with no time has the last one's."""
+    entries: dict[tuple[int, str], tuple[int, int, str]] = {}
+    time = 0
+    with log.open(errors="replace") as lines:
+        for line in filter(None, map(str.strip, lines)):
+            if found := TIME.search(line):
+                with suppress(ValueError):
+                    time = int(datetime.fromisoformat(found[0]).replace(tzinfo=UTC).timestamp())
+            key = (time // BUCKET, kind_of(line))
+            first, count, words = entries.get(key, (time, 0, line[:LONGEST_LINE]))
+            entries[key] = (first, count + 1, words)
+    # If there are too many, the first of each kind matters most.
+    repeats: dict[str, int] = {}
+    ranked = []
+    for (_, kind), entry in entries.items():
+        repeats[kind] = repeats.get(kind, 0) + 1
+        ranked.append((repeats[kind], entry))
+    return sorted(entry for _, entry in sorted(ranked)[:MOST_ENTRIES])
+
+
+@dataclass
+class Machine:
+    name: str
+    #: When each step began on it.
+    starts: list[int]
+    samples: list[dict[str, Any]]
+    log: list[tuple[int, int, str]]
+    #: What `pagefold bench` and `wait` have saved, by name.
+    files: dict[str, bytes]
+
+
+def read(file: Path) -> Machine:
+    with tarfile.open(file) as archive:
+        files = {member.name: content.read() for member in archive if (content := archive.extractfile(member))}
+    lines = []
+    for line in files.pop("samples.jsonl", b"").splitlines():
+        with suppress(ValueError):
+            lines.append(json.loads(line))
+    starts = [line for line in lines if "started" in line]
+    name = starts[0]["started"] if starts else str(file)
+    return Machine(
+        name, [it["time"] for it in starts], [it for it in lines if "started" not in it], json.loads(files.pop("log")), files
+    )
