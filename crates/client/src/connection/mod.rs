@@ -34,7 +34,8 @@ pub struct Target {
 /// A database seen as a file, one transaction at a time.
 pub struct Connection {
     client: Client,
-    session: ClientSession,
+    /// Boxed, or each function that passes a new connection on would keep copies of it on the application's stack.
+    session: Box<ClientSession>,
     state: State,
     /// Whether it was opened in the past, and so keeps one snapshot for life.
     fixed: bool,
@@ -98,7 +99,7 @@ impl Connection {
                 client: client.clone(),
                 read_only: read_only || !remote.is_writable(),
                 kept_from: remote.lineage().kept_from(),
-                session: ClientSession::new(process.clone(), remote),
+                session: ClientSession::new(process.clone(), remote).into(),
                 state: State::default(),
                 fixed,
                 is_unproven: false,
@@ -434,7 +435,7 @@ impl Connection {
 
     /// The session, unless it is a parent's. Its locks may then be held by threads that this process does not have.
     fn own_session(&self) -> Option<&ClientSession> {
-        Some(&self.session).filter(|session| session.process.is_current())
+        Some(&*self.session).filter(|session| session.process.is_current())
     }
 
     /// Lets a connection that was inherited through `fork` go on with sockets and a cache of the child's own.
