@@ -1,1 +1,35 @@
-# Waiting
+# Waiting costs nothing, and an outage stays where it is
+
+## The problem
+
+On 270 machines, 23cab19 collapsed twice at a third of its load, once with no fault. The busiest database stalled, and thousands of threads came to wait
+for it. Each of them probed the owner five to forty times a second, asked for the route by itself, and sent its request again whenever the admission queue
+refused it. On one machine, ten slow seconds of an owner took the packets from 7,500 to 60,000 a second, and 10 to 20 s after the fault the cluster carried
+186 and 577 of 1,200 transactions a second.
+
+The same habit, that each call finds everything out for itself, had three more effects:
+
+- A process dialled a dead machine once for each of its databases, for 0.7 s each time.
+- With one etcd group stopped that had 6% of the traffic, an application of 64 threads served 19% of the rest. Each failing call kept its thread for 20 s.
+- Any failure made a suspect. A process that was out of descriptors had databases taken from healthy owners, and so did servers that only waited for Ceph.
+
+## What was chosen
+
+**Shared work that can be put down.** A probe belongs to a link, a dial to a server, a search to a database, and the pace of repeats to a group. Each is a small
+state machine that a waiting thread carries on for at most 40 ms. So a caller can leave at its busy timeout without the work being lost.
+
+| other option | why not |
+| --- | --- |
+| limit probes to ten a second for each link, and questions to one at a time | Tried as a patch on 23cab19. It carried 910 to 1,208 of 1,200, but only 629 with dearer packets, since refused requests and heartbeats still grew with the threads. |
+| a thread that does the finding | On paper only. A process may be unable to start one, none runs while a library's constructor does, and a `fork` would catch it in the middle of a handshake. Only the resolver has one, since it can't be interrupted. |
+| the first caller does the work to its end | On paper only. That caller would wait for seconds whatever its busy timeout, and in Node it is the only thread. |
+
+**Stuck after 3 s.** Before that the busy timeout is not consulted, so that a failover fails nothing. The figure is a compromise. A lost machine should cost 2 s, and at
+17 requests a second for the stuck group, 3 s takes 50 of 64 threads. Only time in which somebody saw the outage counts, so that a process which was itself stopped concludes nothing.
+
+**A window, and not a rate, for overload.** A refusal halves the number of transactions that may ask to begin at once, and answers raise it. A rate would have needed
+the server to measure its own speed, and to know how many processes want how much. A window can't go below one, so the refusal also says how long to stay away,
+and that grows with the refusals of the last second. The window is for each database, since the server shields its databases from each other.
+
+**Early refusals are narrow.** With the usual busy timeout of 5 s, waiting it out would still take 83 threads in the case above. So beyond eight, a process refuses
+at once. That is only a loss where it frees nothing, and so it is not done if the process has no other work, or if the thread comes straight back.
