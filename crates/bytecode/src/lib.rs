@@ -47,7 +47,7 @@ pub use self::function::{Function, Origin};
 pub use self::listing::{Listed, P4, StrictColumn};
 use self::machine::{Machine, Setup};
 use self::paths::Paths;
-pub use self::program::Program;
+pub use self::program::{Program, ROOT_IN_REGISTER};
 pub use self::size::SizeBound;
 pub use self::sorting::SortColumn;
 pub use self::value::Value;

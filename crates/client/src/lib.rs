@@ -41,10 +41,11 @@ pub use pagefold_protocol::audit::{Action, Attested, Gap, LogPart, Outcome, Trac
 pub use pagefold_protocol::fallbacks::{Fallback, LONGEST_STATEMENT, ValidationReport};
 pub use pagefold_protocol::feed;
 pub use pagefold_protocol::obstacle::Obstacle;
+pub use pagefold_protocol::protection::TreeSet;
 pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::{Snapshot, TreeReport};
 pub use pagefold_protocol::{At, DatabaseSettings, Handle, Ids, Name, ProtocolVersion, Setting, Validation};
-pub use pagefold_transaction::{Error, FallbackReason, StatementInfo};
+pub use pagefold_transaction::{Error, FallbackReason, StatementInfo, may_show_sequences};
 pub use recovery::{DroppedDatabase, Partial};
 pub use session::Writers;
 pub use settings::{SCHEME, Settings, TLS_SCHEME};

@@ -14,7 +14,7 @@ use crate::{Page, PageNo, header};
 pub const DEEPEST: usize = 20;
 
 const INDEX_INTERIOR: u8 = 2;
-const TABLE_INTERIOR: u8 = 5;
+pub(crate) const TABLE_INTERIOR: u8 = 5;
 const INDEX_LEAF: u8 = 10;
 const TABLE_LEAF: u8 = 13;
 pub(crate) const LEAF_HEADER: usize = 8;

@@ -46,6 +46,11 @@ pub struct Header {
 }
 
 impl Header {
+    /// Whether its pages have reserved bytes, such as a checksum, or pointer maps, and so must not be altered.
+    pub fn is_opaque(&self) -> bool {
+        self.reserved_bytes != 0 || self.auto_vacuum
+    }
+
     /// Reads the header at the start of page 1, if that is a SQLite header.
     pub fn parse(page: &[u8]) -> Option<Self> {
         let bytes = page.first_chunk::<LENGTH>().filter(|bytes| bytes.starts_with(MAGIC))?;

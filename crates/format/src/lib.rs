@@ -18,6 +18,7 @@ pub mod proof;
 pub mod record;
 pub mod row;
 pub mod schema;
+pub mod schema_table;
 pub mod search;
 pub mod tree;
 pub mod words;

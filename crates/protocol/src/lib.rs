@@ -16,6 +16,7 @@ mod message;
 mod name;
 pub mod obstacle;
 pub mod placement;
+pub mod protection;
 pub mod recovery;
 pub mod rows;
 mod settings;

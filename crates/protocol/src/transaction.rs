@@ -8,6 +8,7 @@ use pagefold_format::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::protection::{PagesWanted, Protection, SequenceUse};
 use crate::rows::{Acquire, GrantedLocks, Needs, PredicateLock, Rows, ValidationMode};
 use crate::{At, Handle};
 
@@ -149,6 +150,12 @@ pub enum Request {
     /// Gives the exclusive lock up, and names a connection on the same link that is about to ask for it. Others are kept
     /// waiting a moment for that one. It is advice, and needs no answer.
     PassLock(Handle),
+    /// Has other commits keep out of some trees, and moves the snapshot forward if it can. [`Answer::Granted`] answers it.
+    Protect(Box<Protection>),
+    /// Asks for numbers for new pages, which other commits then leave alone. [`Answer::FreePages`] has them.
+    SetAside(PagesWanted),
+    /// As [`Request::CommitRows`], for a commit of pages that depends on only some rows of `sqlite_sequence`.
+    CommitSequences(Commit, Rows, Box<SequenceUse>),
 }
 
 impl Request {
@@ -156,7 +163,7 @@ impl Request {
     pub fn may_commit(&self) -> bool {
         use Request::*;
         match self {
-            Commit(_) | CommitRows(..) | CommitLocked(..) => true,
+            Commit(_) | CommitRows(..) | CommitLocked(..) | CommitSequences(..) => true,
             Begin { .. }
             | Fetch { .. }
             | Prefetch { .. }
@@ -169,6 +176,8 @@ impl Request {
             | Acquire(_)
             | PredicateLock(_)
             | Lock { .. }
+            | Protect(_)
+            | SetAside(_)
             | ConvertLock { .. } => false,
             ConfirmReservation | ReclaimLock(_) | Reclaim(_) => false,
             Renew | Heartbeat | GiveUp | End { .. } | Report(_) | PassLock(_) => false,

@@ -72,6 +72,7 @@ impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
         match self {
             Self::Reclaim(_) | Self::PassLock(_) => V5,
+            Self::Protect(_) | Self::SetAside(_) | Self::CommitSequences(..) => V5,
             _ => V4,
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use pagefold_format::tree::ColumnSet;
-use pagefold_format::{Epoch, PageNo};
+use pagefold_format::{Epoch, PageNo, PageSet};
 use pagefold_protocol::rows::{
     AllocationKind, GrantedLocks, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, MaxRowid, Need, Needs,
     RangeRead, RowidAllocation, Rows, Sequence,
@@ -100,6 +100,16 @@ impl<T, C> Sequencer<T, C> {
             allocations,
             ..
         } = acquisition;
+        let first_written = |roots: &PageSet| {
+            let locked = locks.iter().filter_map(|lock| match lock {
+                Lock::Range(lock) if lock.mode == LockMode::Exclusive => Some(lock.root()),
+                _ => None,
+            });
+            locked.chain(ids.iter().map(|it| it.counter.table)).find(|root| roots.contains(root.0))
+        };
+        if !self.scheduler.may_pass_protected(id, first_written, now) {
+            return Ok(None);
+        }
         if !locks.is_empty() && !self.scheduler.lock_ranges(id, locks, waited_in, now) {
             return Ok(None);
         }

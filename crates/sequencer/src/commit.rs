@@ -41,6 +41,7 @@ impl<T, C> Sequencer<T, C> {
                 LazyCell::new(|| HashSet::from_iter(proposal.rows.changes.iter().map(|it| it.tree.root)));
             let is_changed = |root| roots.contains(&root);
             if !self.scheduler.may_exit(id, now)
+                || !self.has_made_way(id, proposal, past, now)
                 || !self.scheduler.may_commit_rows(id, &keys, now)
                 || !self.scheduler.may_change_trees(id, is_changed, &proposal.footprint.reads, now)
             {
@@ -48,6 +49,7 @@ impl<T, C> Sequencer<T, C> {
             }
             self.check_allocations(id, &proposal.rows)?;
         }
+        self.release_set_aside(None);
         let rows = match self.validator.check_rows(id, proposal, past) {
             Err(Rejection::Reserved(holder)) => {
                 // One that has gone beyond its own predicate lock gives that up, or two holders could wait for each other.
@@ -70,6 +72,7 @@ impl<T, C> Sequencer<T, C> {
         past: &impl Past,
         now: Instant,
     ) -> Result<(Effects, bool), Rejection> {
+        self.release_set_aside(Some(id));
         self.is_opaque = proposal.footprint.opaque;
         // One large commit says nothing of how fast the file grows while writers wait for each other.
         let is_typical = proposal.staged.is_empty();

@@ -6,6 +6,7 @@
 
 mod acquisition;
 mod commit;
+mod protection;
 mod scheduling;
 
 use std::collections::VecDeque;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use pagefold_format::btree::Node;
 use pagefold_format::{PageNo, PageSet, Version};
+use pagefold_protocol::protection::Protection;
 use pagefold_protocol::rows::{GrantedLocks, MaxRowid, PredicateLock};
 pub use pagefold_protocol::transaction::Position;
 use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, LockHints, TreeReport, Want, WriterHints};
@@ -53,6 +55,8 @@ pub enum Request<C = ()> {
     Lock(Option<Position>),
     /// To turn a predicate lock into one that keeps all other commits out.
     ConvertLock,
+    /// To have other commits keep out of its trees.
+    Protect(Box<Protection>),
     /// To finish a transaction. The `C` comes back if it is to be saved.
     Commit(Box<Proposal>, C),
 }
@@ -64,6 +68,7 @@ impl<C> Request<C> {
             Self::AdvisoryLock { advisory_lock, .. } => Some(advisory_lock.snapshot),
             Self::Acquire(acquisition) => Some(acquisition.position.snapshot),
             Self::PredicateLock(wanted) => Some(wanted.snapshot),
+            Self::Protect(wanted) => Some(wanted.snapshot),
             Self::Lock(position) => position.as_ref().map(|position| position.snapshot),
             Self::Begin(_) | Self::ConvertLock | Self::Commit(..) => None,
         }
@@ -139,6 +144,8 @@ pub struct Sequencer<T, C = ()> {
     is_opaque: bool,
     /// How long the holder of a reservation may be silent.
     reservation_timeout: Duration,
+    /// The numbers that writers have been given for their new pages.
+    set_aside: Vec<(WriterId, PageSet)>,
 }
 
 impl<T, C> Sequencer<T, C> {
@@ -151,6 +158,7 @@ impl<T, C> Sequencer<T, C> {
             decided: VecDeque::new(),
             is_opaque: false,
             reservation_timeout: lease.max(RESERVATION_TIMEOUT),
+            set_aside: Vec::new(),
         }
     }
 
@@ -218,6 +226,12 @@ impl<T, C> Sequencer<T, C> {
                 };
                 return self.decided.push_back((token, answer));
             }
+            Request::Protect(wanted) if self.has_reservation(id) => {
+                let answer =
+                    Answer::Proceed { want: Want::Protection, from: wanted.snapshot, to: wanted.snapshot };
+                return self.decided.push_back((token, answer));
+            }
+            Request::Protect(wanted) => self.ask_for_protection(id, wanted, now),
             Request::Acquire(acquisition) if self.has_reservation(id) => {
                 let answer = Answer::Acquired {
                     newest: acquisition.position.snapshot,
@@ -254,7 +268,7 @@ impl<T, C> Sequencer<T, C> {
                     *is_leaf,
                     now,
                 ),
-                Want::Protection if self.can_afford_to_wait(advisory_lock) => {
+                Want::Protection if self.can_afford_to_wait(&advisory_lock.reads, advisory_lock.ceiling) => {
                     self.scheduler.protect_after_drain(id, advisory_lock.losses, now)
                 }
                 Want::Protection => self.scheduler.protect(id, advisory_lock.losses, now),
@@ -435,6 +449,18 @@ impl<T, C> Sequencer<T, C> {
 
     /// A writer has run out of time. If it still waits for others, it loses.
     pub fn give_up(&mut self, id: WriterId, now: Instant) {
+        if self.scheduler.cut_drain_short(id, now) {
+            return;
+        }
+        // It may well commit without having waited.
+        if let Some((Request::Protect(wanted), _)) = self.waiting.get_mut(&id) {
+            wanted.ceiling = 0;
+            return self.scheduler.enrol(id, 0, now);
+        }
+        self.withdraw_unless_reserved(id, now);
+    }
+
+    fn withdraw_unless_reserved(&mut self, id: WriterId, now: Instant) {
         // One that has a reservation waits only for the log, or for this owner to find the time.
         if !self.has_reservation(id) {
             self.withdraw(id, now);
@@ -462,7 +488,7 @@ impl<T, C> Sequencer<T, C> {
 
     /// The same, but the holders of reservations are spared.
     pub fn give_up_if(&mut self, fits: impl Fn(&Request<C>) -> bool, now: Instant) {
-        self.find_waiting(fits).into_iter().for_each(|id| self.give_up(id, now));
+        self.find_waiting(fits).into_iter().for_each(|id| self.withdraw_unless_reserved(id, now));
     }
 
     fn find_waiting(&self, fits: impl Fn(&Request<C>) -> bool) -> Vec<WriterId> {
@@ -515,6 +541,7 @@ impl<T, C> Sequencer<T, C> {
             self.end(id, None, now);
         }
         self.scheduler.tick(self.validator.shape().file_size(), now);
+        self.release_set_aside(None);
     }
 
     /// Has the next writers take turns, without waiting to see two of them overlap.
@@ -554,7 +581,8 @@ impl<T, C> Sequencer<T, C> {
 
     /// About how much memory its clients have made it keep, apart from their requests.
     pub fn kept_bytes(&self) -> usize {
-        self.validator.loose_id_bytes() + self.scheduler.bytes()
+        let set_aside: usize = self.set_aside.iter().map(|(_, pages)| 2 * pages.serialized_size()).sum();
+        self.validator.loose_id_bytes() + self.scheduler.bytes() + set_aside
     }
 
     /// Gives back as much of that as it can. It may cost some writers an attempt.
@@ -604,9 +632,9 @@ impl<T, C> Sequencer<T, C> {
     }
 
     /// Whether a transaction is likely to be able to move its snapshot past those that are under way.
-    fn can_afford_to_wait(&self, AdvisoryLock { reads, ceiling, .. }: &AdvisoryLock) -> bool {
+    fn can_afford_to_wait(&self, reads: &PageSet, ceiling: u32) -> bool {
         let is_quiet = |page| !self.validator.lately_changed(PageNo(page), self.scheduler.recent());
-        *ceiling > 0 && reads.len() <= FEW_READS && reads.iter().skip_while(|page| *page == 1).all(is_quiet)
+        ceiling > 0 && reads.len() <= FEW_READS && reads.iter().skip_while(|page| *page == 1).all(is_quiet)
     }
 
     /// Whether a writer has passed the entry queue, and has the page that it asks for. If not, it has been made to wait.
@@ -646,7 +674,11 @@ impl<T, C> Sequencer<T, C> {
             Request::AdvisoryLock { .. }
             | Request::Acquire(_)
             | Request::PredicateLock(_)
-            | Request::Commit(..) => false,
+            | Request::Protect(_) => false,
+            // Its own pages may leave a gap too.
+            Request::Commit(..) => {
+                self.validator.has_unsaved_gap() && !self.set_aside.is_empty() && !self.has_reservation(id)
+            }
         }
     }
 
@@ -710,6 +742,10 @@ impl<T, C> Sequencer<T, C> {
                 Answer::Locked
             }),
             Request::ConvertLock => Ok(Answer::Locked),
+            Request::Protect(wanted) => match self.protect(id, wanted, past, now).transpose() {
+                Some(outcome) => outcome,
+                None => return Err(request),
+            },
             Request::Commit(proposal, _) => match self.prepare_commit(id, proposal, past, now) {
                 Ok(None) => return Err(request),
                 Ok(Some((rows, keys))) => {
@@ -727,10 +763,19 @@ impl<T, C> Sequencer<T, C> {
                 Err(rejection) => Ok(self.reject_commit(id, rejection, now)),
             },
         };
-        Ok(outcome.unwrap_or_else(|rejection| match rejection {
-            Rejection::Missing(page) => Answer::Missing(page, request),
-            rejection => self.reject(id, rejection, now),
-        }))
+        match outcome {
+            Ok(answer) => Ok(answer),
+            // A staged page can't be read until its commit is durable.
+            Err(Rejection::Missing(page))
+                if self.validator.lately_changed(page, self.validator.saved())
+                    && !self.has_reservation(id) =>
+            {
+                self.scheduler.await_log(id, now);
+                Err(request)
+            }
+            Err(Rejection::Missing(page)) => Ok(Answer::Missing(page, request)),
+            Err(rejection) => Ok(self.reject(id, rejection, now)),
+        }
     }
 
     /// The holder of a predicate lock can have met no conflict, only a limit. It keeps the lock, so as to convert it.
@@ -776,6 +821,11 @@ impl<T, C> Sequencer<T, C> {
         past: &impl Past,
         now: Instant,
     ) -> Result<Option<Answer<C>>, Rejection> {
+        let first_written =
+            |roots: &PageSet| wanted.writes.iter().map(|it| it.tree.root).find(|root| roots.contains(root.0));
+        if !self.has_reservation(id) && !self.scheduler.may_pass_protected(id, first_written, now) {
+            return Ok(None);
+        }
         let obstacle =
             match self.scheduler.prospect_of_predicate_lock(id, || PredicateSet::of_statement(wanted), now) {
                 Prospect::Refused => return Err(Rejection::Unreservable),

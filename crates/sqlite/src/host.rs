@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use pagefold_bytecode::{Unsupported, Value};
 use pagefold_callbacks::{HostView, StatementView, sql};
-use pagefold_client::{Obstacle, Statements};
+use pagefold_client::{Obstacle, Statements, TreeSet};
 use pagefold_format::Key;
 
 use crate::api::{Api, optional};
@@ -186,14 +186,16 @@ impl Host {
 
     /// Whether a statement's program is known to write this file.
     pub fn is_written_by(&self, statement: Statement<'_>) -> bool {
-        let (Some(layout), Some(own)) = (Internals::of(self.api).layout(), self.schema()) else {
-            return false;
-        };
+        let known = Internals::of(self.api).layout().zip(self.index());
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.
-        unsafe {
-            let index = names(self.api, self.db()).position(|name| name == own.name);
-            index.is_some_and(|index| layout.writes_database(statement.raw, index))
-        }
+        known.is_some_and(|(layout, index)| unsafe { layout.writes_database(statement.raw, index) })
+    }
+
+    /// This file's place among the connection's databases.
+    fn index(&self) -> Option<usize> {
+        let own = self.schema()?;
+        // SAFETY: the connection is open, and SQLite holds its mutex.
+        unsafe { names(self.api, self.db()).position(|name| name == own.name) }
     }
 
     fn status(&self, which: c_int) -> c_int {
@@ -436,6 +438,15 @@ unsafe impl Send for Host {}
 impl Statements for Host {
     fn fingerprint(&self) -> Option<u64> {
         self.running().next()?.sql().map(sql::fingerprint)
+    }
+
+    fn trees(&self) -> Option<TreeSet> {
+        let (layout, index, mut trees) =
+            (Internals::of(self.api).layout()?, self.index()?, TreeSet::default());
+        // Only a backup writes with no statement at all.
+        self.running().next()?;
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        self.running().all(|it| unsafe { layout.add_trees(it.raw, index, &mut trees) }).then_some(trees)
     }
 
     fn values(&self) -> Option<Key> {

@@ -15,6 +15,7 @@ mod reclaiming;
 mod row_hazards;
 mod space;
 mod traffic;
+mod trees;
 mod views;
 mod waiting;
 

@@ -19,6 +19,12 @@ use crate::{At, BusyHandler, Error, Purpose, Writers};
 /// It waits for nobody, and among other writers is shown a view that can move when it takes the lock.
 const TENTATIVE: WriterHints = WriterHints { losses: 0, alone: false, tentative: true };
 
+const HEADROOM_FACTOR: u32 = 32;
+const MOST_HEADROOM_PAGES: u32 = 1 << 15;
+const MOST_HEADROOM_BYTES: usize = 256 << 20;
+/// In a file of twice as many, an overflow page can look like a page of a tree, and its link can't be told.
+const MOST_PAGES_TO_RELOCATE: u32 = 1 << 24;
+
 impl Connection {
     /// Lets a reader take a snapshot that is up to this old, and so make no round trip. It still sees every
     /// commit of this process.
@@ -223,11 +229,20 @@ impl Connection {
         let wants_exact_view =
             is_exact_by_request || writer_hints.is_some_and(|writer_hints| writer_hints.alone);
         let lock_hints = lock_hints.filter(|_| snapshot.shape.page_count > 0 && !wants_exact_view);
-        let headroom = lock_hints.as_ref().map(|lock_hints| lock_hints.headroom);
+        let headroom = lock_hints.as_ref().map(|lock_hints| self.headroom(snapshot, lock_hints.headroom));
         let start = Start { snapshot, is_reader: purpose == Purpose::Read, headroom, validation_mode };
         let advice = TransactionAdvice::new(purpose, writer_hints, lock_hints);
         self.activate(start, TransactionAdvice { is_exact_by_request, ..advice });
         self.session.remote.pin_snapshot(Some(snapshot.version));
+    }
+
+    /// By how many pages to pad a view. What the owner suggests is for a short transaction, and this may be a long one.
+    ///
+    /// More costs nothing, unless new pages can't be moved out from behind it.
+    fn headroom(&self, Snapshot { shape, .. }: Snapshot, suggested: u32) -> u32 {
+        let most = MOST_HEADROOM_PAGES.min((MOST_HEADROOM_BYTES / shape.page_size.bytes()) as u32);
+        let can_relocate = self.has_plain_pages && shape.page_count < MOST_PAGES_TO_RELOCATE;
+        suggested.max(if can_relocate { most.min(suggested.saturating_mul(HEADROOM_FACTOR)) } else { 0 })
     }
 
     /// Waits for the answer to a request that begins a transaction.

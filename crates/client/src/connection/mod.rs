@@ -6,6 +6,7 @@ mod statements;
 
 use std::time::Duration;
 
+use pagefold_format::header::Header;
 use pagefold_format::{DatabaseId, Epoch, Label, Timestamp, Version};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{Request, Snapshot};
@@ -43,6 +44,8 @@ pub struct Connection {
     /// Whether its name may have been dropped before it was opened, which its first snapshot will tell.
     is_unproven: bool,
     staleness: Duration,
+    /// Whether the header that was last read is of a file whose pages can be renumbered.
+    has_plain_pages: bool,
     /// What its lineage said of that when [`Connection::take_doubt`] last looked.
     kept_from: Version,
 }
@@ -104,6 +107,7 @@ impl Connection {
                 fixed,
                 is_unproven: false,
                 staleness: Duration::ZERO,
+                has_plain_pages: false,
             };
             // A name that was looked up just now needs no second proof that its database exists. Nor does
             // opening depend on one, if a missing database would be made.
@@ -243,6 +247,9 @@ impl Connection {
             offset,
             &mut TransactionContext { busy_handler: Some(busy_handler), ..context },
         );
+        if let Some(header) = Some(&*buffer).filter(|_| offset == 0).and_then(Header::parse) {
+            self.has_plain_pages = !header.is_opaque();
+        }
         if is_peek {
             self.end();
         }
@@ -264,8 +271,15 @@ impl Connection {
 
     /// Says that the open transaction is about to write much of the database.
     pub fn expect_bulk(&mut self) {
-        if let Some((_, context)) = self.active() {
-            context.advice.turn.is_large = true;
+        if let Some((_, mut context)) = self.active() {
+            context.expect_bulk();
+        }
+    }
+
+    /// Says whether all of its statements have been heard of, and none [may show](crate::may_show_sequences) the sequences.
+    pub fn set_hides_sequences(&mut self, hides_sequences: bool) {
+        if let Some((transaction, _)) = self.active_or_inherited() {
+            transaction.set_hides_sequences(hides_sequences);
         }
     }
 

@@ -6,11 +6,12 @@
 use std::time::Instant;
 
 use pagefold_format::{CommitId, PageNo, PageSet};
+use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, Rows};
 use pagefold_protocol::transaction::{
     AbortReason, Answer, BATCH_BYTES, Batch, Changes, Commit, Fetched, Request, Snapshot,
 };
-use pagefold_transaction::{Conversion, FileState, PageSource, Parcel, Plan, Saved, Transaction};
+use pagefold_transaction::{Conversion, FileState, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
 use crate::busy::WaitForRoom;
@@ -145,7 +146,7 @@ impl TransactionContext<'_> {
         plan: &mut Plan,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Option<Saved>, Error> {
-        let Some(parcel) = plan.pack(transaction, self)? else { return Ok(None) };
+        let Some(mut parcel) = plan.pack(transaction, self)? else { return Ok(None) };
         // The clock starts at the first failure, since a large commit can take any time.
         let (network, mut retries) = (self.session.process.network.clone(), None);
         let retry = |retries: &mut Option<Deadline>, reason: &str| {
@@ -153,48 +154,54 @@ impl TransactionContext<'_> {
         };
         let (mut wait_for_room, mut holders_wait) = (WaitForRoom::default(), None);
         loop {
-            let may_retry =
-                match self.attempt(transaction.file(), plan, &parcel, &mut wait_for_room, busy_handler)? {
-                    Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
-                        self.session.stats.commits += 1;
-                        self.session.stats.count_changes(&plan.rows().changes);
-                        cache::count_commit(self.session.remote.database());
-                        self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
-                        return Ok(Some(Saved { snapshot, altered, read_no_stale_page }));
+            let outcome =
+                self.attempt(transaction.file(), plan, &parcel, &mut wait_for_room, busy_handler)?;
+            let was_cut_off = matches!(
+                outcome,
+                Outcome::Answered(Answer::NotSaved(_)) | Outcome::Again(Retry::Outage(_)) | Outcome::Lost(_)
+            );
+            let may_retry = match outcome {
+                Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
+                    self.session.stats.commits += 1;
+                    self.session.stats.count_changes(&plan.rows().changes);
+                    cache::count_commit(self.session.remote.database());
+                    self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
+                    return Ok(Some(Saved { snapshot, altered, read_no_stale_page }));
+                }
+                Outcome::Answered(Answer::Lost(loss)) => {
+                    return Err(transaction.file().refusal(loss, self));
+                }
+                Outcome::Answered(Answer::NotSaved(epoch)) => {
+                    // A new owner says so only after the whole upload, which was no time without service.
+                    if epoch > self.session.epoch && !parcel.staged.is_empty() {
+                        retries.iter_mut().for_each(Deadline::skip);
                     }
-                    Outcome::Answered(Answer::Lost(loss)) => {
-                        return Err(transaction.file().refusal(loss, self));
-                    }
-                    Outcome::Answered(Answer::NotSaved(epoch)) => {
-                        // A new owner says so only after the whole upload, which was no time without service.
-                        if epoch > self.session.epoch && !parcel.staged.is_empty() {
-                            retries.iter_mut().for_each(Deadline::skip);
-                        }
-                        self.session.epoch = epoch;
-                        retry(&mut retries, "the commit was interrupted")
-                    }
-                    Outcome::Answered(_) | Outcome::Again(Retry::Recount(_)) => {
-                        return Err(Error::Unknown(Error::unexpected_answer().to_string()));
-                    }
-                    // A holder goes on for as long as in an outage, and then for as long as any other writer.
-                    Outcome::Again(Retry::NoRoom) if !self.session.must_wait_for_room() => {
-                        wait_for_room.has_paused = true;
-                        Retry::NoRoom
-                            .wait(holders_wait.get_or_insert_with(|| network.deadline()))
-                            .or_else(|error| wait_for_room.pause(busy_handler).ok_or(error))
-                    }
-                    Outcome::Again(why @ Retry::NoRoom) => {
-                        wait_for_room.pause(busy_handler).ok_or(why.busy())
-                    }
-                    Outcome::Again(why @ Retry::Crowded(_, after)) => {
-                        wait_for_room.pause_for(after, busy_handler).ok_or(why.busy())
-                    }
-                    Outcome::Again(Retry::Outage(reason)) | Outcome::Lost(reason) => {
-                        retry(&mut retries, &reason)
-                    }
-                    Outcome::Failed(error) => Err(error),
-                };
+                    self.session.epoch = epoch;
+                    retry(&mut retries, "the commit was interrupted")
+                }
+                Outcome::Answered(_) | Outcome::Again(Retry::Recount(_)) => {
+                    return Err(Error::Unknown(Error::unexpected_answer().to_string()));
+                }
+                // A holder goes on for as long as in an outage, and then for as long as any other writer.
+                Outcome::Again(Retry::NoRoom) if !self.session.must_wait_for_room() => {
+                    wait_for_room.has_paused = true;
+                    Retry::NoRoom
+                        .wait(holders_wait.get_or_insert_with(|| network.deadline()))
+                        .or_else(|error| wait_for_room.pause(busy_handler).ok_or(error))
+                }
+                Outcome::Again(why @ Retry::Crowded(_, after)) => {
+                    wait_for_room.pause_for(after, busy_handler).ok_or(why.busy())
+                }
+                Outcome::Again(why @ Retry::NoRoom) => wait_for_room.pause(busy_handler).ok_or(why.busy()),
+                Outcome::Again(Retry::Outage(reason)) | Outcome::Lost(reason) => retry(&mut retries, &reason),
+                Outcome::Failed(error) => Err(error),
+            };
             may_retry.or_else(|error| self.session.remote.wait_out(error))?;
+            if was_cut_off && plan.is_placed() {
+                self.advice.turn.protection.is_due = true;
+                *plan = Plan::new(transaction, self)?;
+                parcel = plan.pack(transaction, self)?.ok_or_else(Error::unexpected_answer)?;
+            }
         }
     }
 
@@ -227,6 +234,11 @@ impl TransactionContext<'_> {
         let Rows { ranges, max_rowids, changes } = plan.rows();
         let request = match ranges.is_empty() && max_rowids.is_empty() && changes.is_empty() {
             _ if self.reservation.is_insisted_on => Request::CommitLocked(commit, plan.rows().clone()),
+            _ if let Some(used) =
+                plan.sequences().filter(|_| self.session.remote.version() >= ProtocolVersion::V5) =>
+            {
+                Request::CommitSequences(commit, plan.rows().clone(), used.clone().into())
+            }
             true => Request::Commit(commit),
             false => Request::CommitRows(commit, plan.rows().clone()),
         };

@@ -51,6 +51,7 @@ impl Versions {
             ..Footprint::default()
         };
         Proposal {
+            sequences: None,
             precheck: Default::default(),
             rows: Default::default(),
             footprint,

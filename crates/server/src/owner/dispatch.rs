@@ -6,6 +6,7 @@ use pagefold_protocol::At;
 
 use super::Owner;
 use super::holders::Holder;
+use super::prepare::Conditions;
 use super::turns::now;
 use super::waiter::{Waiter, WaitingStatement};
 use crate::caller::Caller;
@@ -69,6 +70,15 @@ impl Owner {
                 self.lock(position, Waiter { limits, is_reclaimable, ..Waiter::new(caller, reply, seen) })
             }
             Turn::ConvertLock { seen } => self.convert_lock(caller, limits, seen, reply),
+            Turn::Protect(wanted) => {
+                let (known, waiter) =
+                    (wanted.seen.max(Some(wanted.snapshot)), Waiter::new(caller, reply, wanted.seen));
+                self.submit_unless_behind(
+                    pagefold_sequencer::Request::Protect(wanted),
+                    known.unwrap_or_default(),
+                    waiter,
+                );
+            }
             Turn::Confirm => reply.send(self.confirm_reservation(caller)),
             Turn::Reclaim(claim) => {
                 let answer = self.reclaim_lock(caller, claim, Holder::asking(&reply));
@@ -79,13 +89,16 @@ impl Owner {
 
     fn handle_commit(self: &Arc<Self>, caller: Caller, limits: Limits, step: CommitStep, mut reply: Reply) {
         match step {
+            CommitStep::SetAside(wanted) => {
+                self.later(reply, async move |owner| owner.set_aside(caller, limits, wanted).await)
+            }
             CommitStep::Stage(batch) => {
                 let charge = reply.charge.take().expect("a batch is always charged");
                 self.later(reply, async move |owner| owner.stage(caller, limits, batch, charge).await)
             }
-            CommitStep::Save { commit, rows, is_exclusive } => {
+            CommitStep::Save { commit, rows, sequences, is_exclusive } => {
                 reply.timer.set_out(Path::Commit);
-                self.commit(caller, limits, commit, rows, is_exclusive, reply)
+                self.commit(caller, limits, commit, Conditions { rows, sequences, is_exclusive }, reply)
             }
             CommitStep::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pagefold_format::{Checksum, PageNo, PageSet, Shape};
 use pagefold_history::{Staged, Stored, offload};
+use pagefold_protocol::protection::SequenceUse;
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, MaxRowid, RowidAllocation, Rows};
 use pagefold_protocol::transaction::{AbortReason, Answer, BATCH_BYTES, BATCH_PAGES, Commit};
 use pagefold_protocol::{Ids, Refusal};
@@ -28,6 +29,13 @@ const LARGE_BYTES: usize = 2 << 20;
 /// By how much a delta that simply spells its page out is longer than the page, and a little more.
 const LONGEST_OVERHEAD: usize = 16;
 
+/// What a commit counts on, and changes, apart from its pages.
+pub struct Conditions {
+    pub rows: Rows,
+    pub sequences: Option<Box<SequenceUse>>,
+    pub is_exclusive: bool,
+}
+
 /// What goes with a commit's pages.
 #[derive(Default)]
 struct Context {
@@ -35,6 +43,7 @@ struct Context {
     bases: Vec<Option<Stored>>,
     staged: Option<Staged>,
     rows: Rows,
+    sequences: Option<Box<SequenceUse>>,
     is_exclusive: bool,
     /// What it will take of the log.
     room: u64,
@@ -46,8 +55,7 @@ impl Owner {
         caller: Caller,
         limits: Limits,
         commit: Commit,
-        rows: Rows,
-        is_exclusive: bool,
+        Conditions { rows, sequences, is_exclusive }: Conditions,
         reply: Reply,
     ) {
         let (epoch, snapshot) = (self.history.epoch(), commit.footprint.snapshot);
@@ -82,7 +90,7 @@ impl Owner {
         else {
             return reply.refuse(log_is_full());
         };
-        let context = Context { rows, is_exclusive, room, ..Context::default() };
+        let context = Context { rows, sequences, is_exclusive, room, ..Context::default() };
         let is_large = bytes > LARGE_BYTES;
         if (commit.batches, pause, is_large) == (0, None, false)
             && self.forgotten_since(snapshot).is_none()
@@ -167,11 +175,11 @@ impl Owner {
         reply: Reply,
     ) {
         let (id, seen) = (commit.id, commit.seen);
-        let Context { bases, staged, rows, is_exclusive, room } = context;
+        let Context { bases, staged, rows, sequences, is_exclusive, room } = context;
         let form = Form::of(&rows);
         match proposal(commit, bases, staged.as_ref(), rows, limits.database_size) {
             Ok(mut proposal) => {
-                proposal.is_exclusive = is_exclusive;
+                (proposal.sequences, proposal.is_exclusive) = (sequences, is_exclusive);
                 let head = self.history.head();
                 proposal.precheck =
                     Precheck::new(&proposal.rows, head.version, head.shape.page_size, &InMemory(self));
@@ -261,6 +269,7 @@ fn proposal(
             staged: PageSet::new(),
             checksum_change,
             rows,
+            sequences: None,
             precheck: Precheck::default(),
             size_limit,
             is_exclusive: false,
@@ -277,6 +286,7 @@ fn proposal(
         staged,
         checksum_change,
         rows,
+        sequences: None,
         precheck: Precheck::default(),
         size_limit,
         is_exclusive: false,

@@ -3,6 +3,7 @@
 use pagefold_format::{CommitId, PageSize, Version};
 use pagefold_history::{Staged, Staging};
 use pagefold_protocol::Refusal;
+use pagefold_protocol::protection::PagesWanted;
 use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Footprint, RESERVED_MARGIN_BYTES};
 
 use super::Owner;
@@ -79,6 +80,26 @@ impl UnsavedUploads {
 }
 
 impl Owner {
+    /// Gives a commit the numbers for its new pages, which can't be changed once they are staged.
+    pub(super) async fn set_aside(
+        &self,
+        caller: Caller,
+        limits: Limits,
+        wanted: PagesWanted,
+    ) -> Result<Answer, Refusal> {
+        let (head, versions) = (self.history.head(), self.history.versions());
+        if wanted.snapshot > head.version {
+            return Err(behind());
+        }
+        let shape = versions.commit(wanted.snapshot).await.map_err(|error| self.failed(error))?.shape;
+        let free = versions.free_pages(wanted.snapshot).await.map_err(|error| self.failed(error))?;
+        // Others' new pages may come after these, and must not be past the limit for that.
+        let last = u32::try_from(limits.database_size / shape.page_size.bytes() as u64).unwrap_or(u32::MAX);
+        let last = last.max(head.shape.page_count);
+        let pages = self.serving()?.sequencer.set_aside(caller.into(), &wanted, (shape, &free), last, now());
+        Ok(Answer::FreePages(pages))
+    }
+
     pub(super) async fn stage(
         &self,
         caller: Caller,

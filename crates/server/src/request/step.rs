@@ -4,6 +4,7 @@ use pagefold_access::Access;
 use pagefold_format::row::Chain;
 use pagefold_format::{CommitId, Epoch, PageNo, Version};
 use pagefold_protocol::fallbacks::StatementCounts;
+use pagefold_protocol::protection::{PagesWanted, Protection, SequenceUse};
 use pagefold_protocol::rows::{Acquire, Needs, PredicateLock, Rows};
 use pagefold_protocol::transaction::{
     AdvisoryLock, Batch, Commit, Footprint, HeldLock, Lookup, PREFETCH_BYTES, Position, Request, WriterHints,
@@ -44,17 +45,20 @@ pub enum Turn {
     PredicateLock(Box<PredicateLock>),
     Lock { seen: Option<Version>, position: Option<Position>, is_reclaimable: bool },
     ConvertLock { seen: Option<Version> },
+    Protect(Box<Protection>),
     Confirm,
     Reclaim(HeldLock),
 }
 
 /// It prepares a commit, makes it, or asks what became of it.
 pub enum CommitStep {
+    SetAside(PagesWanted),
     Stage(Batch),
     /// With `is_exclusive`, it must fail if the writer has lost the exclusive lock and another has committed.
     Save {
         commit: Commit,
         rows: Rows,
+        sequences: Option<Box<SequenceUse>>,
         is_exclusive: bool,
     },
     Resolve {
@@ -180,6 +184,12 @@ impl Step {
                 let profile = Profile { owed: Owed::ToPredicateHolder, answer_bytes: opening(seen), ..TURN };
                 (Self::Turn(Turn::ConvertLock { seen }), profile)
             }
+            Request::Protect(wanted) => {
+                let sets = [&wanted.reads, &wanted.anchors, &wanted.trees.used, &wanted.trees.written];
+                let profile =
+                    Profile { bytes: sets.map(size_of_set).iter().sum(), ..TURN.at(wanted.snapshot) };
+                (Self::Turn(Turn::Protect(wanted)), profile)
+            }
             Request::ConfirmReservation => {
                 (Self::Turn(Turn::Confirm), Profile { owed: Owed::ToAnyHolder, ..ABOUT_A_TURN })
             }
@@ -188,6 +198,16 @@ impl Step {
             }
             Request::ReclaimLock(name) => Self::of(Request::Reclaim(version_4::read_held_lock(name)), owner),
 
+            Request::SetAside(wanted) => {
+                let profile = Profile {
+                    needs_the_present: true,
+                    owed: Owed::ToAnyHolder,
+                    bytes: size_of_set(&wanted.own),
+                    answer_bytes: BROWSING_BYTES,
+                    ..ABOUT_A_COMMIT.at(wanted.snapshot)
+                };
+                (Self::Commit(CommitStep::SetAside(wanted)), profile)
+            }
             Request::Stage(batch) => {
                 let profile = Profile {
                     needs_the_present: true,
@@ -198,9 +218,12 @@ impl Step {
                 };
                 (Self::Commit(CommitStep::Stage(batch)), profile)
             }
-            Request::Commit(commit) => Self::save(commit, Rows::default(), false, prices),
-            Request::CommitRows(commit, rows) => Self::save(commit, rows, false, prices),
-            Request::CommitLocked(commit, rows) => Self::save(commit, rows, true, prices),
+            Request::Commit(commit) => Self::save(commit, Rows::default(), None, false, prices),
+            Request::CommitRows(commit, rows) => Self::save(commit, rows, None, false, prices),
+            Request::CommitLocked(commit, rows) => Self::save(commit, rows, None, true, prices),
+            Request::CommitSequences(commit, rows, used) => {
+                Self::save(commit, rows, Some(used), false, prices)
+            }
             Request::Resolve { id, snapshot, epoch } => {
                 let profile = Profile { answer_bytes: BROWSING_BYTES, ..ABOUT_A_COMMIT.at(snapshot) };
                 (Self::Commit(CommitStep::Resolve { id, snapshot, epoch }), profile)
@@ -220,16 +243,23 @@ impl Step {
         }
     }
 
-    fn save(commit: Commit, rows: Rows, is_exclusive: bool, prices: Prices) -> (Self, Profile) {
+    fn save(
+        commit: Commit,
+        rows: Rows,
+        sequences: Option<Box<SequenceUse>>,
+        is_exclusive: bool,
+        prices: Prices,
+    ) -> (Self, Profile) {
         let profile = Profile {
             // The application of one that insists on the exclusive lock hears if it fails.
             owed: if is_exclusive { Owed::ToPredicateHolder } else { Owed::ToAnyHolder },
             may_grow_file: true,
             work: Some((Work::Commits, size_in_log(&commit, &rows))),
-            bytes: prices.commit(&commit, &rows),
+            bytes: prices.commit(&commit, &rows)
+                + sequences.as_deref().map_or(0, |it| size_of_set(&it.pages) + it.row_bytes()),
             ..TURN.at(commit.footprint.snapshot)
         };
-        (Self::Commit(CommitStep::Save { commit, rows, is_exclusive }), profile)
+        (Self::Commit(CommitStep::Save { commit, rows, sequences, is_exclusive }), profile)
     }
 
     /// That of the commit which it makes, if it makes one.

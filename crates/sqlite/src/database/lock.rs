@@ -74,7 +74,8 @@ impl Database {
                 purpose = self.purpose(&host);
             }
         }
-        self.reads = (purpose != Purpose::Bulk).then_some(0);
+        self.reads =
+            (purpose != Purpose::Bulk || self.host.is_some_and(|host| !host.autocommit())).then_some(0);
         if purpose != Purpose::Read && self.may_measure_unseen() {
             self.connection.want_exact_view();
         }
@@ -105,6 +106,7 @@ impl Database {
         // Not before there is a snapshot. A pragma starts the busy handler's count afresh, so SQLite would ask for ever.
         self.needs_every_read |= self.is_unguarded || self.connection.tracks_rows() && !self.hears_every_read;
         self.is_shared = false;
+        self.vouch_for_sequences(purpose);
         Ok(())
     }
 

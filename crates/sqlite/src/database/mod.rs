@@ -86,6 +86,8 @@ pub struct Database {
     interrupted: Option<usize>,
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
+    /// Whether the connection may have a temporary view or trigger that uses `sqlite_sequence`.
+    may_reach_sequences: bool,
     rerun: Rerun,
     /// What the open transaction has asked for.
     pub named: Named,
@@ -129,6 +131,7 @@ impl Database {
             image: None,
             interrupted: None,
             reads: None,
+            may_reach_sequences: false,
             rerun: Rerun::default(),
             backoff: Backoff::default(),
             unanswered: None,

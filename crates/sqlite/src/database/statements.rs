@@ -1,7 +1,7 @@
 //! What the trace callback tells of each statement, and what is done when it tells nothing.
 
 use pagefold_callbacks::{During, Event, FORBID_WRITES, Failure, HostView, Recovery, StatementView, sql};
-use pagefold_client::{Error, Obstacle};
+use pagefold_client::{Error, Obstacle, Purpose, may_show_sequences};
 
 use super::Database;
 use crate::attached::PADDED;
@@ -29,6 +29,8 @@ impl Database {
     /// nothing would show that SQLite has kept its snapshot. The end of a write always comes to the file.
     fn note_unheard_spell(&mut self) {
         self.host.inspect(|host| self.machine.note_unheard_spell(host));
+        self.may_reach_sequences = true;
+        self.connection.set_hides_sequences(false);
         if self.may_be_held_exclusively() && !self.machine.is_writing() {
             self.machine.doubt_snapshot(UNHEARD_SPELL);
         }
@@ -60,9 +62,36 @@ impl Database {
     /// The application may have used the connection unheard. A statement that is open goes by pages, and is not run again.
     pub fn note_unwatched_use(&mut self) {
         self.rerun.forbid();
+        self.connection.set_hides_sequences(false);
         if let Some(host) = self.host.filter(|_| self.machine.tracker.has_run()) {
             let account = self.machine.tracker.note_overlap(&host, self.connection.is_predicate_locked());
             self.account(account);
+        }
+    }
+
+    /// Says of a writer's new transaction whether only SQLite itself can be looking at `sqlite_sequence`.
+    pub(super) fn vouch_for_sequences(&mut self, purpose: Purpose) {
+        let hides_them = |host: Host| {
+            host.other_main_file().is_none()
+                && !host.has_own_trace()
+                && host.can_listen_again()
+                && !host.running().any(|it| it.sql().is_none_or(may_show_sequences))
+        };
+        if purpose != Purpose::Read && !self.may_reach_sequences && self.host.is_some_and(hides_them) {
+            self.connection.set_hides_sequences(true);
+        }
+    }
+
+    /// Takes that back for a statement that is starting, if need be.
+    fn watch_for_sequences(&mut self, event: Event, statement: Statement<'_>) {
+        let is_new = event == Event::Start
+            || event == Event::NestedStart && self.machine.stepping() != Some(statement.id());
+        // Those with no text load the schema, or open a blob, which an integer is not. `sqlite3_serialize` asks for the length.
+        if is_new
+            && statement.sql().is_some_and(|text| may_show_sequences(text) || text.ends_with(b".page_count"))
+        {
+            self.may_reach_sequences |= statement.verb().is_some_and(|verb| sql::is_any(verb, &["create"]));
+            self.connection.set_hides_sequences(false);
         }
     }
 
@@ -73,6 +102,7 @@ impl Database {
             self.named = Named::by(statement);
         }
         self.backoff.hear(event, statement);
+        self.watch_for_sequences(event, statement);
         match event {
             Event::End => {
                 self.image = None;

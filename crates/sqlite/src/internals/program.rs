@@ -7,8 +7,11 @@ use std::ffi::{CStr, c_int, c_void};
 use std::slice;
 
 use pagefold_bytecode::{
-    Function, LONGEST_VALUE, Listed, Origin, P4, SortColumn, StrictColumn, Unsupported, Value,
+    Function, LONGEST_VALUE, Listed, Origin, P4, ROOT_IN_REGISTER, SortColumn, StrictColumn, Unsupported,
+    Value,
 };
+use pagefold_client::TreeSet;
+use pagefold_format::PageNo;
 use pagefold_format::tree::Collation;
 
 use super::structs::*;
@@ -122,30 +125,62 @@ impl Layout {
     pub unsafe fn foreign_code(&self, statement: *mut ffi::Stmt) -> Option<ForeignCode> {
         // SAFETY: the caller's promise. A statement owns its routines, and SQLite says of what type each `p4` is.
         unsafe {
-            let own = (!self.is_in_routine(statement)).then(|| statement.cast::<Vdbe>())?;
-            let (mut routines, mut done) = (vec![((*own).instructions, (*own).count)], 0);
+            if self.is_in_routine(statement) {
+                return None;
+            }
             let mut found = ForeignCode::default();
+            self.each_instruction(statement.cast(), |raw| {
+                found.has_virtual_table |= matches!(self.name(raw.opcode), "VOpen" | "VUpdate");
+                match self.p4_type(raw) {
+                    Some(P4Type::FuncDef) => found.note_function((*raw.p4.pointer.cast::<FuncDef>()).flags),
+                    Some(P4Type::FuncCtx) => {
+                        found.note_function((*(*raw.p4.pointer.cast::<Context>()).function).flags);
+                    }
+                    _ => {}
+                }
+            });
+            Some(found)
+        }
+    }
+
+    /// Adds the trees that a statement names in the database with this index, or those of the trigger that it is in. False if it
+    /// rewrites a whole file. The contract is that of [`Layout::listing`].
+    pub unsafe fn add_trees(&self, statement: *mut ffi::Stmt, index: usize, trees: &mut TreeSet) -> bool {
+        let mut is_vacuum = false;
+        let visit = |VdbeOp { opcode, operands: [p1, p2, p3], p5, .. }| {
+            let (root, database, is_written) = match self.name(opcode) {
+                "OpenRead" | "ReopenIdx" => (p2, p3, false),
+                "OpenWrite" if p5 & ROOT_IN_REGISTER == 0 => (p2, p3, true),
+                "Clear" => (p1, p2, true),
+                "Destroy" => (p1, p3, true),
+                "SetCookie" => (1, p1, true),
+                name => return is_vacuum |= name == "Vacuum",
+            };
+            if database as usize == index {
+                trees.add(PageNo(root as u32), is_written);
+            }
+        };
+        // SAFETY: the caller's promise.
+        unsafe { self.each_instruction(statement.cast(), visit) };
+        !is_vacuum
+    }
+
+    /// Shows `visit` the instructions that a statement is running, and those of all routines that they can call.
+    unsafe fn each_instruction(&self, statement: *mut Vdbe, mut visit: impl FnMut(VdbeOp)) {
+        // SAFETY: the caller's promise. A statement owns its routines, and SQLite says of what type each `p4` is.
+        unsafe {
+            let (mut routines, mut done) = (vec![((*statement).instructions, (*statement).count)], 0);
             while let Some(&(first, count)) = routines.get(done) {
                 for raw in (0..count as usize).map(|address| self.instruction(first, address).read()) {
-                    found.has_virtual_table |= matches!(self.name(raw.opcode), "VOpen" | "VUpdate");
-                    match self.p4_type(raw) {
-                        Some(P4Type::FuncDef) => {
-                            found.note_function((*raw.p4.pointer.cast::<FuncDef>()).flags)
-                        }
-                        Some(P4Type::FuncCtx) => {
-                            found.note_function((*(*raw.p4.pointer.cast::<Context>()).function).flags);
-                        }
-                        Some(P4Type::SubProgram) => {
-                            let called = raw.p4.pointer.cast::<SubProgram>();
-                            let called = ((*called).instructions, (*called).count);
-                            routines.extend((!routines.contains(&called)).then_some(called));
-                        }
-                        _ => {}
+                    if self.p4_type(raw) == Some(P4Type::SubProgram) {
+                        let called = raw.p4.pointer.cast::<SubProgram>();
+                        let called = ((*called).instructions, (*called).count);
+                        routines.extend((!routines.contains(&called)).then_some(called));
                     }
+                    visit(raw);
                 }
                 done += 1;
             }
-            Some(found)
         }
     }
 

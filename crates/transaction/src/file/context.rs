@@ -3,9 +3,10 @@
 use std::ops::Deref;
 
 use pagefold_format::{Page, PageNo, PageSet, Version};
+use pagefold_protocol::protection::TreeSet;
 use pagefold_protocol::transaction::{AbortReason, Snapshot};
 
-use super::FileState;
+use super::{Catalog, FileState};
 use crate::Error;
 
 /// Where stored pages come from. Its answers must be true. Each page comes with the version that wrote it.
@@ -16,14 +17,19 @@ pub trait PageSource {
     /// A page of a snapshot, from the owner. `None` if it is free.
     fn fetch(&mut self, snapshot: Snapshot, number: PageNo) -> Result<Option<(Version, Page)>, Error>;
 
+    /// A page of a snapshot, from wherever it is.
+    fn page_of(&mut self, snapshot: Snapshot, number: PageNo) -> Result<Option<Page>, Error> {
+        let found = self
+            .cached(snapshot.version, number)
+            .map_or_else(|| self.fetch(snapshot, number), |it| Ok(Some(it)));
+        Ok(found?.map(|(_, page)| page))
+    }
+
     /// The version that last wrote a page, as of `version`. `None` if it is free.
     fn last_written(&mut self, version: Version, number: PageNo) -> Result<Option<Version>, Error>;
 
     /// The pages that have no content in a version.
     fn free_pages(&mut self, version: Version) -> Result<PageSet, Error>;
-
-    /// The newest version.
-    fn newest_snapshot(&mut self) -> Result<Snapshot, Error>;
 
     /// Waits for a page's turn if that is worthwhile, and may then return it, as of the snapshot that `file` has by then.
     fn lock_page(&mut self, _file: &mut Movable<'_>, _number: PageNo) -> Result<Option<Page>, Error> {
@@ -33,7 +39,7 @@ pub trait PageSource {
 
 /// What makes a transaction faster. One that does nothing costs only round trips and conflicts.
 ///
-/// It is trusted for one thing: it may call [`Movable::move_to`] only as the owner has said.
+/// It is trusted for one thing: it may call [`Movable::move_to`] and [`Movable::move_with_rows`] only as the owner has said.
 pub trait Advisor {
     /// SQLite wants this page. Others may follow it.
     fn prefetch(&mut self, _file: &FileState, _number: PageNo) -> Result<(), Error> {
@@ -50,6 +56,17 @@ pub trait Advisor {
 
     /// Its commit is too large for one message, and so has much to lose.
     fn before_staging(&mut self, _file: &mut Movable<'_>) {}
+
+    /// Whether nobody else is expected to commit before it does.
+    fn is_alone(&self) -> bool {
+        false
+    }
+
+    /// Numbers for its new pages that are vacant in its snapshot, and likely to stay so: its `own`, or else `count` others.
+    /// With any fewer, the pages stay where they are. The owner refuses a commit whose pages are taken.
+    fn places_for(&mut self, _file: &FileState, own: &PageSet, _count: u32) -> Result<PageSet, Error> {
+        Ok(own.clone())
+    }
 
     /// Something has happened that is worth counting, or learning from.
     fn observe(&mut self, _event: Event<'_>) {}
@@ -88,27 +105,40 @@ pub enum Event<'a> {
     RowsFailed,
     /// It has failed for want of the file's true length and free list.
     NeedsExactView,
-    /// It has failed because it would leave more holes in the file than one that runs alone.
-    NeedsToRunAlone,
 }
 
 /// A transaction that is between two pages, where the owner may move its snapshot forward or find that it has lost.
 pub struct Movable<'a> {
     pub(crate) file: &'a mut FileState,
-    pub(crate) has_read_rows: bool,
+    pub(crate) rows: Option<&'a mut dyn RowReads>,
+}
+
+/// What the part of a transaction that is about rows has to say about a move.
+pub(crate) trait RowReads {
+    /// Whether it has read or written anything as rows.
+    fn has_begun(&self) -> bool;
+
+    /// The trees in which it has.
+    fn trees(&self) -> TreeSet;
+
+    /// The pages that must not change for it to move, besides its read set, and the longest file that it could move to.
+    fn anchors(&self, file: &FileState) -> (PageSet, u32);
+
+    /// Whether its rows are the same in a later version, in which those pages are. If so, it goes on from there.
+    fn follow(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<bool, Error>;
 }
 
 impl Movable<'_> {
     /// Whether it has read or written anything as rows.
     pub fn has_read_rows(&self) -> bool {
-        self.has_read_rows
+        self.rows.as_ref().is_some_and(|rows| rows.has_begun())
     }
 
     /// The longest file that it could move to, if none of the pages in its read set has changed. 0 if it must stay.
     ///
     /// A request for a page lock says nothing of ranges, so it must not move a snapshot from which any has been read.
     pub fn ceiling(&self) -> u32 {
-        if self.file.can_move && !self.has_read_rows { self.file.view.shape().page_count } else { 0 }
+        if self.file.can_move && !self.has_read_rows() { self.file.view.shape().page_count } else { 0 }
     }
 
     /// Goes on from a later version, in which the owner has found every page of the read set to be the same.
@@ -117,6 +147,37 @@ impl Movable<'_> {
             return self.lose(AbortReason::CannotMove, context);
         }
         self.move_unchecked(snapshot, context);
+    }
+
+    /// Reads the schema, for [`FileState::catalog`]. Says whether the file's pages are understood.
+    pub fn read_catalog(&mut self, context: &mut dyn Context) -> Result<bool, Error> {
+        if self.file.catalog.is_none() {
+            self.file.catalog = Catalog::read(self.file, context)?.map(Box::new);
+        }
+        Ok(self.file.catalog.is_some())
+    }
+
+    /// The trees that it has used as rows.
+    pub fn trees_of_rows(&self) -> TreeSet {
+        self.rows.as_ref().map(|rows| rows.trees()).unwrap_or_default()
+    }
+
+    /// For a move that checks its rows too: the pages that must not have changed besides its read set, and its ceiling.
+    pub fn anchors(&self) -> (PageSet, u32) {
+        match &self.rows {
+            Some(rows) if rows.has_begun() && self.file.can_move => rows.anchors(self.file),
+            _ => (PageSet::new(), self.ceiling()),
+        }
+    }
+
+    /// Goes on from a later version in which the owner has found all of those to be the same, if its rows are too.
+    pub fn move_with_rows(&mut self, snapshot: Snapshot, context: &mut dyn Context) -> Result<(), Error> {
+        let fits = snapshot.shape.page_count <= self.anchors().1;
+        let rows = self.rows.as_mut().filter(|rows| rows.has_begun());
+        if fits && rows.map_or(Ok(true), |rows| rows.follow(snapshot, context))? {
+            self.move_unchecked(snapshot, context);
+        }
+        Ok(())
     }
 
     /// The same for a caller who has seen that the view fits that version.

@@ -12,7 +12,7 @@ use super::source::{BasePages, Layer, OnMiss, Source};
 use crate::{Context, Error, FileState};
 
 /// The last pages of the view's padding are kept for pages that we add. SQLite adds its own beyond them.
-const SCRATCH_PAGES: u32 = 192;
+pub const SCRATCH_PAGES: u32 = 192;
 
 /// How the transaction's own pages have come about.
 #[derive(Default)]
