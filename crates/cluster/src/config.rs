@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::cell::Cell;
+use crate::hosts;
 use crate::plan::{Machine, NodePlan, Plan, Role, VOTERS};
 use crate::secret::Secret;
 
@@ -46,7 +46,7 @@ struct Config {
 #[serde(deny_unknown_fields)]
 pub struct MachineConfig {
     pub name: String,
-    pub host: Ipv4Addr,
+    pub host: String,
     pub rack: Option<String>,
     #[serde(default)]
     pub cell: u8,
@@ -84,7 +84,7 @@ impl Plan {
             toml::from_str(&fs::read_to_string(path).with_context(unusable)?).with_context(unusable)?;
         let secret =
             config.secret.take().map(|file| Secret::read(&path.with_file_name("").join(file))).transpose()?;
-        let is_local = config.machines.iter().all(|machine| machine.host.is_loopback());
+        let is_local = config.machines.iter().all(|machine| hosts::is_loopback(&machine.host));
         let runs_stores = config.etcd.is_empty() || config.packs.is_none();
         ensure!(
             secret.is_some() || insecure || is_local || !runs_stores,
@@ -166,8 +166,8 @@ fn add_machine(plan: &mut Plan, machine: MachineConfig, port: u16, data: &Path) 
     for osd in 0..machine.osds {
         add(Role::Osd, osd.to_string(), FIRST_OSD + u16::from(osd) * Role::Osd.ports());
     }
-    let (host, rack, cell) = (machine.host.to_string(), machine.rack, machine.cell);
-    plan.machines.push(Machine { name, host, port: port + SUPERVISOR, data, rack, cell });
+    let (host, rack, cell) = (hosts::parse(&machine.host)?, machine.rack, machine.cell);
+    plan.machines.push(Machine { name, host, found_at: None, port: port + SUPERVISOR, data, rack, cell });
     Ok(())
 }
 
@@ -267,6 +267,7 @@ mod tests {
             ("10.0.0.1", "10.0.0.2", "of another machine"),
             ("rack = \"r1\"", "", "others in its cell do"),
             ("rack = \"r1\"", "cell = 1", "all in one cell"),
+            ("10.0.0.1", "a.example.com:7433", "neither a DNS name nor an IP address"),
             ("osds = 1", "odss = 1", "unknown field"),
         ] {
             let error = parse(&EXAMPLE.replacen(from, to, 1)).unwrap_err().to_string();

@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
-use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
 use crate::config::{self, MachineConfig};
+use crate::hosts;
 use crate::plan::VOTERS;
 
 /// A machine with this many cores has room for a server beside etcd and a monitor.
@@ -24,7 +24,7 @@ pub struct Layout {
 /// One line of the list.
 struct Listed {
     name: String,
-    host: Ipv4Addr,
+    host: String,
     rack: String,
     cores: u16,
     disks: u8,
@@ -116,7 +116,7 @@ impl Listed {
             [name, host, rack, cores, disks] => (name, host, rack, cores, disks),
             _ => bail!("write NAME ADDRESS RACK CORES [DISKS]"),
         };
-        let (host, cores, disks) = (host.parse()?, cores.parse()?, disks.parse()?);
+        let (host, cores, disks) = (hosts::parse(host)?, cores.parse()?, disks.parse()?);
         Ok(Self { name: name.into(), host, rack: rack.into(), cores, disks })
     }
 }

@@ -16,6 +16,7 @@ mod etcd;
 mod exchange;
 mod files;
 mod home;
+mod hosts;
 mod layout;
 mod leadership;
 mod links;

@@ -43,18 +43,15 @@ struct Stage {
 impl Supervisor {
     /// Begins to run the share of a plan that belongs to one machine.
     /// `pagefold` is the program that serves pages.
-    pub async fn start(plan: Plan, machine: &str, pagefold: &Path) -> Result<Self> {
+    pub async fn start(mut plan: Plan, machine: &str, pagefold: &Path) -> Result<Self> {
+        let index = plan.locate(machine).await?;
         let plan = Arc::new(plan);
-        let index = plan.machines.iter().position(|it| it.name == machine).with_context(|| {
-            let names: Vec<_> = plan.machines.iter().map(|it| it.name.as_str()).collect();
-            format!("no machine is named {machine}; there are {}", names.join(", "))
-        })?;
-        let machine = &plan.machines[index];
+        let address = format!("{}:{}", plan.machines[index].nearest_host(), plan.machines[index].port);
         process::find_programs(&plan, index)?;
         server::check_metrics_port(&plan, index)?;
         let home = Home::open(plan.clone(), index)?;
-        let listener = files::once_released(|| std::net::TcpListener::bind(machine.address()))
-            .with_context(|| format!("cannot listen on {}", machine.address()))?;
+        let listener = files::once_released(|| std::net::TcpListener::bind(&address))
+            .with_context(|| format!("cannot listen on {address}"))?;
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener)?;
 

@@ -21,7 +21,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         store.put(&format!("db/{pack}"), vec![7; 128 * BLOCK as usize].into()).await?;
     }
     measure("all well", store).await;
-    let nodes: Vec<serde_json::Value> = serde_json::from_slice(&std::fs::read(folder.path().join("nodes.json"))?)?;
+    let nodes: Vec<serde_json::Value> =
+        serde_json::from_slice(&std::fs::read(folder.path().join("nodes.json"))?)?;
     let osd = nodes.iter().find(|node| node["name"] == "osd1").and_then(|node| node["pid"].as_i64());
     kill_process(osd.and_then(|pid| Pid::from_raw(pid as i32)).ok_or("there is no OSD")?, Signal::STOP)?;
     measure("one paused", store).await;
@@ -34,12 +35,17 @@ async fn measure(label: &str, store: &Objects) {
     let read = |number: u64| async move {
         tokio::time::sleep(Duration::from_millis(10 * number)).await;
         let (began, start) = (Instant::now(), fastrand::u64(..128) * BLOCK);
-        store.get_range(&format!("db/{}", number % PACKS), start..start + BLOCK).await.expect("a read failed");
+        store
+            .get_range(&format!("db/{}", number % PACKS), start..start + BLOCK)
+            .await
+            .expect("a read failed");
         began.elapsed()
     };
     let mut took = join_all((0..800).map(read)).await;
     took.sort();
     let slow = took.iter().filter(|took| took.as_secs() > 0).count();
     let [median, p90, p99, worst] = [400, 720, 792, 799].map(|place| took[place]);
-    println!("{label}: median {median:.1?}, p90 {p90:.1?}, p99 {p99:.1?}, worst {worst:.1?}; {slow} of 800 over 1 s");
+    println!(
+        "{label}: median {median:.1?}, p90 {p90:.1?}, p99 {p99:.1?}, worst {worst:.1?}; {slow} of 800 over 1 s"
+    );
 }

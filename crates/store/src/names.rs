@@ -33,6 +33,10 @@ struct Known {
 }
 
 impl Name {
+    fn of(host: &str) -> Self {
+        NAMES.lock().unwrap_or_else(PoisonError::into_inner).entry(host.into()).or_default().clone()
+    }
+
     async fn addresses(
         &self,
         look_up: impl FnOnce() -> io::Result<Vec<IpAddr>> + Send + 'static,
@@ -65,7 +69,6 @@ pub async fn addresses(host: &str) -> io::Result<Vec<IpAddr>> {
     if let Ok(address) = host.trim_matches(['[', ']']).parse() {
         return Ok(vec![address]);
     }
-    let name = NAMES.lock().unwrap_or_else(PoisonError::into_inner).entry(host.into()).or_default().clone();
     let asked = (host.to_owned(), 0);
     let look_up = move || {
         let mut found: Vec<_> = asked.to_socket_addrs()?.map(|address| address.ip()).collect();
@@ -73,7 +76,19 @@ pub async fn addresses(host: &str) -> io::Result<Vec<IpAddr>> {
         found.dedup();
         Ok(found)
     };
-    name.addresses(look_up).await.map_err(|why| io::Error::other(format!("cannot look up {host}: {why}")))
+    Name::of(host)
+        .addresses(look_up)
+        .await
+        .map_err(|why| io::Error::other(format!("cannot look up {host}: {why}")))
+}
+
+/// Gives a name an address from an earlier run, for as long as the resolver gives none.
+pub fn assume(host: &str, address: IpAddr) {
+    Name::of(host).0.send_modify(|known| {
+        if known.addresses.is_empty() {
+            known.addresses.push(address);
+        }
+    });
 }
 
 /// Connects to `HOST:PORT`, at the first of its addresses that accepts.

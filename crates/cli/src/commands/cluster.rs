@@ -95,6 +95,7 @@ fn up(up: Up) -> Result<()> {
 /// Runs one machine's nodes until a signal says to stop.
 #[tokio::main(flavor = "current_thread")]
 pub async fn supervise(mut plan: Plan, machine: &str, security: &security::Options) -> Result<()> {
+    plan.locate(machine).await?;
     // A server would refuse the same, but only to its log, and again at every restart.
     if let Some(address) = plan.server_addresses(machine).first() {
         security.load(resolve(address)?)?;

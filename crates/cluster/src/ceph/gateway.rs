@@ -59,10 +59,13 @@ pub fn bucket_url(cell: Cell, machine: usize) -> Option<String> {
 fn url_through(plan: &Plan, here: usize, gateways: &[&NodePlan]) -> String {
     let endpoint = |gateway: &&NodePlan| match gateway.machine == here {
         true => format!("http://{}", plan.address(gateway)),
-        false if plan.secret.is_some() => format!("https://{}", outer_address(plan, gateway)),
-        false => format!("http://{}", outer_address(plan, gateway)),
+        false if plan.secret.is_some() => {
+            format!("https://{}", outer_address(&plan.machines[gateway.machine].host, gateway))
+        }
+        false => format!("http://{}", outer_address(&plan.machines[gateway.machine].host, gateway)),
     };
-    let hosts = gateways.iter().flat_map(|it| [plan.host(it), &plan.machines[it.machine].host]);
+    let hosts = gateways.iter().flat_map(|it| [plan.host(it), plan.machines[it.machine].host.clone()]);
+    let hosts = hosts.map(|host| host.replace(['[', ']'], ""));
     let mut query = form_urlencoded::Serializer::new(String::new());
     query.append_pair("endpoint", &gateways.iter().map(endpoint).collect::<Vec<_>>().join(","));
     query.append_pair("access_key_id", USER).append_pair("secret_access_key", &secret_key(plan));
@@ -77,12 +80,13 @@ fn url_through(plan: &Plan, here: usize, gateways: &[&NodePlan]) -> String {
 }
 
 /// Where other machines reach a gateway.
-fn outer_address(plan: &Plan, gateway: &NodePlan) -> String {
-    format!("{}:{}", plan.machines[gateway.machine].host, gateway.port + 1)
+fn outer_address(host: &str, gateway: &NodePlan) -> String {
+    format!("{host}:{}", gateway.port + 1)
 }
 
 fn frontend(node: &Node) -> String {
-    let (inner, outer) = (node.plan.address(&node.me), outer_address(&node.plan, &node.me));
+    let inner = node.plan.address(&node.me);
+    let outer = outer_address(&node.machine().nearest_host(), &node.me);
     let outer = match node.plan.secret {
         // The paths are relative to the data folder, since Ceph would split them at any space.
         Some(_) => format!(

@@ -47,7 +47,9 @@ pub fn configure(cell: Cell, machine: &Machine) -> Result<()> {
     let rack = rack_bucket(machine).map(|rack| format!(" rack={rack}")).unwrap_or_default();
     let mode = if plan.secret.is_some() { "secure" } else { "crc" };
     let links = ["cluster", "service", "client", "mon_cluster", "mon_service", "mon_client"];
+    let is_ipv6 = machine.ip().is_some_and(|address| address.is_ipv6());
     let own = [
+        format!("ms_bind_ipv4 = {}\nms_bind_ipv6 = {is_ipv6}", !is_ipv6),
         links.map(|link| format!("ms_{link}_mode = {mode}")).join("\n"),
         format!("keyring = \"{}\"", keys::founding_keyring(machine).display()),
         format!("fsid = {}", cell.id()),
@@ -101,7 +103,8 @@ fn daemon(node: &Node, name: &str) -> Command {
     command.current_dir(&node.machine().data);
     command.arg("--foreground").stdout(process::log_to(&node.log()));
     if matches!(node.me.role, Role::Mgr | Role::Osd) {
-        command.args(["--public-addr", &node.machine().host, "--cluster-addr", &node.machine().host]);
+        let host = node.machine().nearest_host();
+        command.args(["--public-addr", &host, "--cluster-addr", &host]);
         command.arg(format!("--ms-bind-port-min={}", node.me.port));
         command.arg(format!("--ms-bind-port-max={}", node.me.port + node.me.role.ports() - 1));
     }
