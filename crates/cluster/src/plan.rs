@@ -13,6 +13,7 @@ use uuid::Uuid;
 
 use crate::cell::{Cell, LARGEST_CELL};
 use crate::ceph;
+use crate::retirement::Retirement;
 use crate::secret::Secret;
 
 /// How many members vote in an etcd group, or among Ceph's monitors.
@@ -35,6 +36,12 @@ pub struct Plan {
     pub(crate) own_etcd: Vec<String>,
     /// A folder or bucket that someone else provides, instead of Ceph.
     pub(crate) own_packs: Option<String>,
+    /// Those that have been applied, in that order.
+    #[serde(skip)]
+    pub(crate) retirements: Vec<Retirement>,
+    /// The configuration that it comes from.
+    #[serde(skip)]
+    pub(crate) file: Option<PathBuf>,
     /// Turns on encryption between machines.
     #[serde(skip)]
     pub(crate) secret: Option<Secret>,
@@ -189,8 +196,9 @@ impl Plan {
     /// The machines whose links to this one are watched: the rest of its cell, or of its part of an oversized one.
     pub(crate) fn neighbours(&self, machine: usize) -> Vec<usize> {
         let cell: Vec<_> = self.cell(machine).machines().collect();
-        let mut parts = cell.chunks(cell.len().div_ceil(cell.len().div_ceil(LARGEST_CELL)));
-        let part = parts.find(|part| part.contains(&machine)).expect("a machine is in its cell");
+        let parts = cell.chunks(cell.len().div_ceil(cell.len().div_ceil(LARGEST_CELL).max(1)).max(1));
+        // One that is retired is in no part, and any will do.
+        let part = parts.max_by_key(|part| part.contains(&machine)).unwrap_or_default();
         part.iter().copied().filter(|other| *other != machine).collect()
     }
 

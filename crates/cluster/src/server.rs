@@ -14,13 +14,13 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::process::Command;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
 use crate::erasure::Failures;
 use crate::node::{Node, Service};
 use crate::plan::{Plan, Role};
-use crate::process;
+use crate::{ceph, process};
 
 /// A server that is silent for this long is reported by `pagefold status`.
 const REPORTED_SILENCE: Duration = Duration::from_secs(5);
@@ -28,6 +28,8 @@ const REPORTED_SILENCE: Duration = Duration::from_secs(5);
 const FATAL_SILENCE: Duration = Duration::from_secs(10);
 /// The kernel accepts a connection however busy the server is.
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
+/// The servers of a cell that are restarted for a retirement take turns of this length.
+const RESTART_TURN: Duration = Duration::from_secs(8);
 
 pub struct Server {
     /// The `pagefold` program.
@@ -36,6 +38,8 @@ pub struct Server {
     probe_socket: String,
     /// Its standard output, on which it says that it is ready.
     output: Mutex<Option<File>>,
+    /// What [`ways_to_stores`] gave as it started.
+    told: Mutex<Vec<Vec<usize>>>,
 }
 
 /// What came of a probe.
@@ -49,7 +53,21 @@ enum Probe {
 
 impl Server {
     pub fn new(pagefold: PathBuf) -> Self {
-        Self { pagefold, probe_socket: format!("pagefold-{}", Uuid::new_v4()), output: Mutex::default() }
+        Self {
+            pagefold,
+            probe_socket: format!("pagefold-{}", Uuid::new_v4()),
+            output: Mutex::default(),
+            told: Mutex::default(),
+        }
+    }
+
+    /// Whether it may miss its own cell's etcd leader, or would be cut off from some store by the loss of one rack.
+    fn is_outdated(&self, node: &Node) -> bool {
+        let home = node.cell().groups();
+        self.told.lock().iter().enumerate().any(|(store, machines)| {
+            let retired = machines.iter().filter(|machine| node.plan.is_retired(**machine)).count();
+            retired > 0 && (home.contains(&store) || machines.len() - retired < 2)
+        })
     }
 
     /// Tries the path of a client's request as far as the stores, which have checks of their own.
@@ -66,6 +84,13 @@ impl Server {
         let mut socket = UnixStream::connect(format!("\0{}", self.probe_socket)).await.ok()?;
         socket.read_u8().await.ok().map(drop)
     }
+}
+
+/// The machines through which a server reaches each etcd group, in order, and then each cell's packs.
+fn ways_to_stores(plan: &Plan, machine: usize) -> Vec<Vec<usize>> {
+    let groups = (0..plan.count_groups()).map(|group| plan.with_role(Role::Etcd { group }).collect());
+    let buckets = plan.cells().into_iter().map(|cell| ceph::gateways_for(cell, machine));
+    groups.chain(buckets).map(|nodes| nodes.iter().map(|node| node.machine).collect()).collect()
 }
 
 /// Connects as a client does. We have no token and do not know the name in the server's certificate, so any
@@ -96,7 +121,8 @@ pub fn check_metrics_port(plan: &Plan, machine: usize) -> Result<()> {
 #[async_trait]
 impl Service for Server {
     async fn prepare(&self, node: &Node, _: Failures) -> Result<Command> {
-        let plan = &node.plan;
+        let plan: &Plan = &node.plan;
+        *self.told.lock() = ways_to_stores(plan, node.me.machine);
         let groups = plan.etcd_groups();
         let credentials = plan.credentials(node.machine());
         // It can start with any one group, so it asks only its home and the next.
@@ -133,6 +159,7 @@ impl Service for Server {
         let mut said = [0; 256];
         let length = self.output.lock().as_ref().map_or(Ok(0), |file| file.read_at(&mut said, 0))?;
         ensure!(String::from_utf8_lossy(&said[..length]).contains("PAGEFOLD_URL="), "it is starting");
+        ensure!(!self.is_outdated(node), "a machine has been retired, so it awaits its turn to restart");
         match self.probe(node, REPORTED_SILENCE).await {
             Probe::Answered => Ok(()),
             Probe::Unreachable => bail!("it cannot be reached from its own machine"),
@@ -143,6 +170,13 @@ impl Service for Server {
     /// It gives up by itself on stores that do not answer, so only a hang takes this long.
     fn time_limit(&self) -> Duration {
         Duration::from_secs(300)
+    }
+
+    async fn until_outdated(&self, node: &Node) {
+        _ = node.plan.changes().wait_for(|()| self.is_outdated(node)).await;
+        let ahead =
+            node.cell().with_role(Role::Server).take_while(|other| other.name != node.me.name).count();
+        sleep(RESTART_TURN * (ahead as u32 + 1)).await;
     }
 
     async fn restart_reason(&self, node: &Node) -> Result<Option<&'static str>> {

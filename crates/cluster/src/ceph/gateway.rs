@@ -41,11 +41,17 @@ pub struct Gateway {
     deferring_since: OnceLock<Instant>,
 }
 
-/// A cell's bucket, as [`Objects::open`] takes it: through a machine's own gateway, or else some in other racks.
+/// A cell's bucket, as [`Objects::open`] takes it.
 pub fn bucket_url(cell: Cell, machine: usize) -> Option<String> {
+    let gateways = gateways_for(cell, machine);
+    (!gateways.is_empty()).then(|| url_through(cell.plan, machine, &gateways))
+}
+
+/// A machine's own gateway if it has one there, and some in other racks.
+pub fn gateways_for(cell: Cell<'_>, machine: usize) -> Vec<&NodePlan> {
     let mut rest: Vec<_> = cell.with_role(Role::Gateway).collect();
     let own = rest.iter().position(|gateway| gateway.machine == machine);
-    let first = own.or(machine.checked_rem(rest.len()))?;
+    let first = own.or(machine.checked_rem(rest.len())).unwrap_or(0);
     rest.rotate_left(first);
     let rack = |gateway: &NodePlan| &cell.plan.machines[gateway.machine].rack;
     let mut chosen: Vec<&NodePlan> = Vec::new();
@@ -53,7 +59,7 @@ pub fn bucket_url(cell: Cell, machine: usize) -> Option<String> {
         let apart = rest.iter().position(|gateway| chosen.iter().all(|other| rack(other) != rack(gateway)));
         chosen.push(rest.remove(apart.unwrap_or(0)));
     }
-    Some(url_through(cell.plan, machine, &chosen))
+    chosen
 }
 
 fn url_through(plan: &Plan, here: usize, gateways: &[&NodePlan]) -> String {

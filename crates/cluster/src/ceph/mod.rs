@@ -1,6 +1,7 @@
 //! Running Ceph, which is the pack store of a cell, through its own command-line tools.
 
 mod disk;
+mod drain;
 mod election;
 mod gateway;
 mod guard;
@@ -22,7 +23,8 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use tokio::process::Command;
 
-pub use self::gateway::{Gateway, bucket_url};
+pub use self::drain::Drain;
+pub use self::gateway::{Gateway, bucket_url, gateways_for};
 pub use self::manager::Manager;
 pub use self::monitor::Monitor;
 pub use self::osd::Osd;
