@@ -1,7 +1,7 @@
 //! Managing databases and their history.
 
 use std::thread;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use pagefold_format::proof::Digest;
 use pagefold_format::{DatabaseId, Timestamp};
@@ -28,6 +28,21 @@ pub struct Survey {
 /// The operations behind the `pagefold` command.
 pub struct Admin {
     pub(crate) client: Client,
+}
+
+/// Each server's address, and what it has found or why it did not say.
+pub type Examinations = Vec<(String, Result<Examination, String>)>;
+
+/// What one server has found of its surroundings.
+pub struct Examination {
+    /// This machine's date before it was asked.
+    pub asked: SystemTime,
+    /// Its own.
+    pub told: SystemTime,
+    /// This machine's date afterwards.
+    pub answered: SystemTime,
+    /// Each has the name of its check for a role.
+    pub findings: Vec<NodeStatus>,
 }
 
 impl Admin {
@@ -210,6 +225,30 @@ impl Admin {
         };
         status.nodes.extend(for_each(&servers, |server| probe(network, server)));
         Ok(status)
+    }
+
+    /// Has every server check what it runs on, and one of them the stores. Also gives the address of a supervisor.
+    pub fn examine(&self) -> Result<(Option<String>, Examinations), Error> {
+        let network = &self.client.process()?.network;
+        let admin::Answer::Status(status, servers) = network.ask_any(Cluster::Status)?? else {
+            return Err(Error::unexpected_answer());
+        };
+        let ask = |server: &str, with_stores| {
+            let (request, asked) = (Request::Cluster(Cluster::Examine { with_stores }), SystemTime::now());
+            match network.ask_at(server, &request, &mut network.deadline())? {
+                Ok(Answer::Admin(admin::Answer::Examined(date, findings))) => {
+                    let told = SystemTime::UNIX_EPOCH + Duration::from_micros(date.0);
+                    Ok(Examination { asked, told, answered: SystemTime::now(), findings })
+                }
+                Ok(_) => Err(Error::unexpected_answer().to_string()),
+                Err(refusal) => Err(refusal.to_string()),
+            }
+        };
+        let mut all = for_each(&servers, |server| (server.to_owned(), ask(server, false)));
+        if let Some((server, answer)) = all.iter_mut().find(|(_, answer)| answer.is_ok()) {
+            *answer = ask(server, true);
+        }
+        Ok((status.supervisor, all))
     }
 
     /// What one database's writers have met with.

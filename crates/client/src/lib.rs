@@ -29,7 +29,7 @@ mod stats;
 mod validation_mode;
 mod write_predictor;
 
-pub use admin::{Admin, Survey};
+pub use admin::{Admin, Examination, Examinations, Survey};
 pub use busy::BusyHandler;
 pub use client::Client;
 pub use connection::{Connection, Target};

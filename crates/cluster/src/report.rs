@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::StreamExt;
@@ -22,7 +22,6 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
 use crate::ceph::{CephQueries, CephQuery, Drain};
-use crate::config;
 use crate::etcd::generation;
 use crate::etcd::{self, Excerpt};
 use crate::exchange::{self, Call, Encrypted, Unreachable};
@@ -32,6 +31,7 @@ use crate::parting::{self, Note};
 use crate::plan::{NodePlan, Plan, Role};
 use crate::rejoin::ReplicaPosition;
 use crate::retirement::{CurrentPlan, Retirement};
+use crate::{config, doctor};
 
 const KEY: &str = "supervisors";
 const EXCERPT_KEY: &str = "excerpts";
@@ -107,6 +107,10 @@ enum Question {
     Retire(Retirement),
     /// Has a monitor's supervisor take a step in removing a machine's OSDs.
     Drain(String, Drain),
+    /// Its date, and what [`doctor`] finds on its machine.
+    Examine,
+    /// What that finds on every machine. It needs no MAC.
+    ExamineAll,
 }
 
 /// How one node is doing.
@@ -131,7 +135,7 @@ impl Health {
         Self { address: plan.address(node), trouble, ..Self::of(&node.name, node.role.name()) }
     }
 
-    fn of(name: &str, role: &str) -> Self {
+    pub(crate) fn of(name: &str, role: &str) -> Self {
         Self { name: name.into(), role: role.into(), address: String::new(), trouble: None, warning: None }
     }
 }
@@ -158,6 +162,11 @@ pub struct Mended {
 /// Has a supervisor on this machine get every member's earlier stores searched.
 pub async fn mend(supervisor: &str) -> Result<Mended> {
     exchange::ask(supervisor, None, &Question::Mend, SLOW_QUESTION_LIMIT).await
+}
+
+/// Has any supervisor get every machine examined. In each finding, the role is the name of the check.
+pub async fn examine_machines(supervisor: &str) -> Result<Vec<Health>> {
+    exchange::ask(supervisor, None, &Question::ExamineAll, CLUSTER_LIMIT).await
 }
 
 /// Asks a supervisor which file it has its configuration from.
@@ -375,6 +384,7 @@ impl Reporter {
         let is_local = call.is_local()?;
         match call.question()? {
             Question::Cluster => call.answer(self.cluster_health().await).await,
+            Question::ExamineAll => call.answer(self.examine_all().await).await,
             Question::Refound => call.answer(self.refound(is_local).await).await,
             Question::Mend => call.answer(self.mend(is_local).await).await,
             Question::ConfigurationFile => {
@@ -422,6 +432,10 @@ impl Reporter {
                     .await
             }
             Question::Relay(name, question) => call.answer(self.relay(&name, *question).await).await,
+            Question::Examine => {
+                let (date, nodes) = (SystemTime::now(), self.nodes.borrow().clone());
+                call.answer(Ok((date, doctor::examine_nodes(&self.links.machine().name, &nodes).await))).await
+            }
             Question::Retirements => call.answer(Ok(&self.plan.retirements)).await,
             Question::Consent(retirement, known) => {
                 call.answer(self.plan.consent(retirement, known).await).await
@@ -539,6 +553,25 @@ impl Reporter {
         let warn = |warning| Health { warning: Some(warning), ..Health::of("warning", "configuration") };
         health.extend(self.plan.warnings().into_iter().map(warn));
         Ok(health)
+    }
+
+    async fn examine_all(&self) -> Result<Vec<Health>> {
+        let _turn = self.surveys.acquire().await?;
+        let machines = (0..self.plan.machines.len()).filter(|machine| !self.plan.is_retired(*machine));
+        let mut findings = join_all(machines.map(|machine| self.examine(machine))).await.concat();
+        let unwise = |warning| Health { trouble: Some(warning), ..Health::of("cluster", "configuration") };
+        findings.extend(self.plan.warnings().into_iter().map(unwise));
+        Ok(findings)
+    }
+
+    async fn examine(&self, machine: usize) -> Vec<Health> {
+        let (name, asked) = (&self.plan.machines[machine].name, SystemTime::now());
+        match ask_any_way(&self.links, machine, Question::Examine, MACHINE_LIMIT).await {
+            Ok((told, rest)) => {
+                [vec![doctor::examine_clock(name, asked, told, SystemTime::now())], rest].concat()
+            }
+            Err(why) => vec![Health { trouble: Some(format!("{why:#}")), ..Health::of(name, "answer") }],
+        }
     }
 
     async fn machine_health(&self, machine: usize) -> Vec<Health> {

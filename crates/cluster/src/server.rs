@@ -133,14 +133,12 @@ impl Service for Server {
         }
         ensure!(!probes.is_empty(), "the cluster has no etcd group");
         select_ok(probes).await.context("it needs an etcd group")?;
-        if let Some(home) = plan.own_etcd.get(plan.home(&node.me)) {
-            Etcd::with_credentials(home, &credentials)?.check_fit().await?;
-        }
 
         let mut command = process::command(&self.pagefold);
         command.arg("serve").arg("--data").arg(node.folder());
         command.args(["--listen", &plan.address(&node.me), "--advertise", &plan.advertised(&node.me)]);
         command.args(groups.iter().flat_map(|group| ["--etcd", group]));
+        command.env("PAGEFOLD_ETCD_IS_SUPERVISED", plan.own_etcd.is_empty().to_string());
         command.args(["--home", &plan.home(&node.me).to_string()]);
         // The bucket's address has a key in it, and anyone can read a command line.
         command.env("PAGEFOLD_PACKS", plan.packs(&node.machine().name).context("it has no pack store")?);

@@ -83,6 +83,11 @@ pub enum Cluster {
     Watch(feed::Watch),
     /// Says how full this one server is, and why its databases are there.
     Placement,
+    /// Has this server check what it runs on. Gives [`Answer::Examined`].
+    Examine {
+        /// Whether that includes the stores.
+        with_stores: bool,
+    },
 }
 
 impl Cluster {
@@ -228,6 +233,8 @@ pub enum Answer {
     Fed(Result<feed::Commits, feed::Break>),
     /// For `Placement`.
     Placement(crate::placement::ServerPlacement),
+    /// For `Examine`: its machine's date, and the findings, each with the name of its check for a role.
+    Examined(Timestamp, Vec<NodeStatus>),
 }
 
 /// Where a client should go.

@@ -49,7 +49,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 | recovery::Request::ForgetOthers
                 | recovery::Request::Expire(_),
             )) => V5,
-            Self::Cluster(Cluster::RouteHolder { .. }) => V5,
+            Self::Cluster(Cluster::RouteHolder { .. } | Cluster::Examine { .. }) => V5,
             Self::Cluster(Cluster::Watch(_)) | Self::Manage(_, Manage::Feed(_)) => V5,
             Self::Cluster(Cluster::Placement) | Self::Manage(_, Manage::Unassign) => V5,
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
@@ -91,7 +91,7 @@ impl Answer {
         match self {
             Self::Admin(crate::admin::Answer::Recovery(recovery::Answer::Unreached(_))) => V5,
             Self::Admin(admin::Answer::Placement(_)) => V5,
-            Self::Identity(_) | Self::Compared(_) => V5,
+            Self::Identity(_) | Self::Compared(_) | Self::Admin(admin::Answer::Examined(..)) => V5,
             Self::Admin(admin::Answer::Heads(_) | admin::Answer::Fed(_)) => V5,
             Self::Admin(admin::Answer::Recovery(recovery::Answer::Order(_))) => V5,
             _ => V4,

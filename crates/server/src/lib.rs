@@ -18,6 +18,7 @@ mod creation;
 mod demand;
 mod dropped;
 mod echoes;
+mod examiner;
 mod gauge;
 mod groups;
 mod heartbeat;
@@ -62,6 +63,7 @@ mod whereabouts;
 mod work_time;
 
 pub use authorization::Security;
+pub use examiner::Examiner;
 pub use groups::CommitStores;
 pub use limits::Limits;
 pub use pagefold_history::{DiskCache, Options};

@@ -79,6 +79,12 @@ impl Node {
             }
             Cluster::Watch(watch) => admin::Answer::Heads(self.watch(grant, watch).await?),
             Cluster::Placement => admin::Answer::Placement(self.placement()),
+            Cluster::Examine { .. } if !grant.databases.is_everything() => {
+                return Err(denied("checking the cluster needs a token for all databases, *"));
+            }
+            Cluster::Examine { with_stores } => {
+                crate::examiner::answer(self.examiner.get(), with_stores).await?
+            }
             Cluster::Status => self.status().await,
             Cluster::Activity => {
                 let reports =

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::authorization::Security;
 use crate::contact::host_name;
+use crate::examiner::Examiner;
 use crate::groups::{CommitStores, Groups, Host};
 use crate::marks::Marked;
 use crate::node::Node;
@@ -185,6 +186,11 @@ impl Server {
         let listener = net::listen(address).map_err(|error| StartError::Listen(address, error))?;
         self.tasks.spawn(monitor::serve(listener, self.node.clone()));
         Ok(())
+    }
+
+    /// Also answers `pagefold doctor`.
+    pub fn examine_with(&self, examiner: Examiner) {
+        _ = self.node.examiner.set(examiner);
     }
 
     /// Also shows a supervisor, at an abstract Unix socket of this name, that it has not hung.

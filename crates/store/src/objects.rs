@@ -35,6 +35,7 @@ pub struct Objects {
     folder: Option<Folder>,
     /// On a disk that is nearly full, packs are put one at a time, or each would count on the same room.
     near_the_end: tokio::sync::Mutex<()>,
+    expiry: s3::Expiry,
 }
 
 impl Objects {
@@ -77,6 +78,7 @@ impl Objects {
             endpoints: Endpoints::new(vec![Box::new(store.with_fsync(true))], ""),
             folder: Some(Folder(folder.into())),
             near_the_end: Default::default(),
+            expiry: Default::default(),
         })
     }
 
@@ -86,16 +88,24 @@ impl Objects {
             endpoints: Endpoints::new(vec![Box::new(InMemory::new())], ""),
             folder: None,
             near_the_end: Default::default(),
+            expiry: Default::default(),
         }
     }
 
+    /// What a bucket has said so far, if anything, of a lifecycle rule that will delete one of our objects.
+    pub fn expiry(&self) -> Option<&str> {
+        self.expiry.get().map(String::as_str)
+    }
+
     fn s3(url: &Url) -> Result<Self, PackError> {
-        let stores = s3::open(url).map_err(unavailable)?;
+        let expiry = s3::Expiry::default();
+        let stores = s3::open(url, expiry.clone()).map_err(unavailable)?;
         // A 404 alone may be about the bucket, or come from something that is no S3 at all.
         Ok(Self {
             endpoints: Endpoints::new(stores, "NoSuchKey"),
             folder: None,
             near_the_end: Default::default(),
+            expiry,
         })
     }
 

@@ -15,11 +15,12 @@ use pagefold_access::Authorities;
 use url::Url;
 
 use self::transport::Connector;
+pub use self::transport::Expiry;
 
 /// The bucket, once through each of the location's endpoints. What the location says overrules the environment.
 ///
 /// No error repeats a value, since that may be a key.
-pub fn open(url: &Url) -> Result<Vec<Box<dyn ObjectStore>>, Box<dyn Error>> {
+pub fn open(url: &Url, expiry: Expiry) -> Result<Vec<Box<dyn ObjectStore>>, Box<dyn Error>> {
     let bucket = url.host_str().filter(|bucket| *bucket == url.authority());
     let bucket =
         bucket.ok_or("write s3://BUCKET/PREFIX, and name the server with ?endpoint=http://HOST:PORT")?;
@@ -29,7 +30,7 @@ pub fn open(url: &Url) -> Result<Vec<Box<dyn ObjectStore>>, Box<dyn Error>> {
     let authority = url.query_pairs().find(|(key, _)| key == "authority").map(|(_, file)| file.into_owned());
     let tls =
         Authorities::system_and(authority.as_ref().map(AsRef::as_ref))?.client(rustls::DEFAULT_VERSIONS);
-    builder = builder.with_http_connector(Connector(tls.with_no_client_auth()));
+    builder = builder.with_http_connector(Connector(tls.with_no_client_auth(), expiry));
     // We delete one object at a time, which every store can do.
     builder = builder.with_disable_bulk_delete(true);
     let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };

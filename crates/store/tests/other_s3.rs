@@ -25,7 +25,10 @@ fn bucket(step: u64, answer: impl Fn(&str) -> (u16, String) + Send + Sync + 'sta
                     thread::sleep(Duration::from_millis(10));
                 }
                 let (status, body) = answer(&head.join("\n"));
-                let head = format!("connection: close\r\netag: 1\r\ncontent-length: {}", body.len());
+                let head = format!(
+                    "connection: close\r\netag: 1\r\nx-amz-expiration: in a week\r\ncontent-length: {}",
+                    body.len()
+                );
                 _ = write!(&socket, "HTTP/1.1 {status} -\r\n{head}\r\n\r\n{body}");
             });
         }
@@ -56,6 +59,14 @@ async fn a_read_that_stalls_is_answered_by_its_repeat() {
 async fn a_put_takes_as_long_as_a_slow_link_needs() {
     let store = bucket(2600, |_| unless(false, ""));
     store.put("db/1.pack", vec![7; 8 << 20].into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_lifecycle_rule_is_noticed_at_the_first_put() {
+    let store = bucket(100, |_| unless(false, ""));
+    assert_eq!(store.expiry(), None);
+    store.put("db/1.pack", "abc".into()).await.unwrap();
+    assert_eq!(store.expiry(), Some("in a week"));
 }
 
 #[tokio::test]

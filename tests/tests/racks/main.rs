@@ -279,6 +279,9 @@ fn named_machines_on_ipv6_are_retired_alive_or_dead_and_then_any_rack_can_be_los
     let refusal = String::from_utf8(retire(&site, 2).stderr).unwrap();
     assert!(refusal.contains("should span three racks"), "{refusal}");
 
+    let doctor = String::from_utf8(site.command(&["doctor"]).stdout).unwrap();
+    assert!(doctor.contains("m0-osd0 can fill its disk") && doctor.contains("pack store"), "{doctor}");
+
     let alive = retire(&site, 0);
     assert!(String::from_utf8_lossy(&alive.stdout).contains("give m3 `monitor = true`"), "{alive:?}");
     assert!(site.nodes(0).is_empty() && site.command(&["status"]).status.success());

@@ -5,6 +5,7 @@ mod bad_input;
 mod clocks;
 mod copies;
 mod cut_off;
+mod doctor;
 mod failover;
 mod growth;
 mod ledger;

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::{Child, Command, Stdio};
 
 use pagefold_store::etcd::{Credentials, MemberClient};
-use pagefold_store::{CommitStore, Etcd, Write};
+use pagefold_store::{CommitStore, Etcd, Guard, Op, Write};
 use pagefold_tests::*;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -62,12 +62,23 @@ fn small_etcd() -> OwnEtcd {
 }
 
 #[test]
-fn a_server_does_not_start_on_an_etcd_with_default_limits() {
-    let (etcd, folder) = (OwnEtcd::start("http", ""), tempfile::tempdir().unwrap());
-    let mut serve = Command::new("timeout");
-    serve.arg("60").arg(binary()).args(["serve", "--listen=127.0.0.1:0", "--etcd", &etcd.url]);
-    let said = String::from_utf8(serve.current_dir(&folder).output().unwrap().stderr).unwrap();
-    assert!(said.contains("start it with --max-request-bytes=9437184 --max-txn-ops=4096"), "{said}");
+fn an_etcd_with_default_limits_is_named_and_takes_a_large_step_in_parts() {
+    let etcd = OwnEtcd::start("http", "");
+    let pagefold = Pagefold::serve_with(&["--etcd", &etcd.url]);
+    let advice = "start it with --max-request-bytes=9437184 --max-txn-ops=4096";
+    assert!(pagefold.command(&["status"]).contains(advice));
+    let doctor = pagefold.client(binary()).arg("doctor").output().unwrap();
+    let said = String::from_utf8(doctor.stdout).unwrap();
+    assert!(!doctor.status.success() && said.contains(advice) && said.contains("--quota-backend"), "{said}");
+
+    let write = |number: u8| {
+        let guard =
+            Guard { key: vec![0xff, number].into(), value: (number % 3 == 1).then(|| "other".into()) };
+        Write { ops: vec![Op::Put(guard.key.clone(), vec![0; 30_000].into())], guards: vec![guard] }
+    };
+    let client = Etcd::new(&etcd.url).unwrap();
+    let held = Runtime::new().unwrap().block_on(client.write((0..200).map(write).collect())).unwrap();
+    assert!(held.into_iter().eq((0..200).map(|number| number % 3 != 1)));
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod console;
 mod create;
 mod demo;
 mod diff;
+mod doctor;
 mod drop;
 mod export;
 mod fork;
@@ -45,6 +46,7 @@ pub enum Command {
     Cluster(cluster::Args),
     Node(node::Args),
     Status(status::Args),
+    Doctor(doctor::Args),
     Run(run::Args),
     Link(link::Args),
     Import(import::Args),
@@ -90,6 +92,7 @@ impl Command {
             Self::Cluster(args) => cluster::run(args),
             Self::Node(args) => node::run(args),
             Self::Status(args) => status::run(args),
+            Self::Doctor(args) => doctor::run(args),
             Self::Run(args) => run::run(args),
             Self::Link(args) => link::run(args),
             Self::Import(args) => import::run(args),

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
+use futures::FutureExt;
 use pagefold_client::RENEW_AFTER;
-use pagefold_server::{CommitStores, Config, DiskCache, Options, Server};
+use pagefold_cluster::Surroundings;
+use pagefold_server::{CommitStores, Config, DiskCache, Examiner, Options, Server};
 use pagefold_store::{Cells, Embedded, Etcd, Objects, files};
 
+use super::status::of_health;
 use crate::{daemon, output, security};
 
 /// Run one page server
@@ -30,6 +33,9 @@ pub struct Args {
     /// Keep commits in this etcd group; repeat it for each group, in the same order on every server
     #[arg(long, value_name = "URL,URL,URL")]
     etcd: Vec<String>,
+    /// Whether supervisors run those groups, and so have set their limits
+    #[arg(long, env = "PAGEFOLD_ETCD_IS_SUPERVISED", hide = true)]
+    etcd_is_supervised: bool,
     /// The number of the etcd group whose databases this server is given first, counting from 0
     #[arg(long, value_name = "GROUP", default_value_t = 0)]
     home: u16,
@@ -106,16 +112,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let scheme = args.security.scheme();
         let metrics = args.metrics_address().context("cannot use --metrics")?;
         let probe_socket = args.probe_socket.clone();
-        // A supervisor sets etcd's limits itself, or checks them.
-        let unchecked = args.etcd.get(usize::from(args.home)).filter(|_| args.supervisor.is_none()).cloned();
+        let surroundings = args.surroundings();
+        let unchecked = args.etcd.get(usize::from(args.home)).filter(|_| !args.etcd_is_supervised).cloned();
         let mut server = Server::start(args.config()?).await?;
         // Only now has an etcd that was started at the same moment come up.
-        if let Some(home) = unchecked
-            && let Err(misfit) = Etcd::new(&home)?.check_fit().await
-        {
-            server.shutdown().await;
-            return Err(misfit.into());
-        }
+        let warning = match unchecked {
+            Some(home) => Etcd::new(&home)?.misfit().await?,
+            None => None,
+        };
+        warning.iter().for_each(|warning| tracing::warn!("{warning}"));
+        server.examine_with(examiner(surroundings, server.address().into(), warning));
         metrics.map(|address| server.monitor(address)).transpose()?;
         if let Some(socket) = probe_socket {
             server.answer_probes(&socket).context("cannot listen for the supervisor's probes")?;
@@ -127,7 +133,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
+fn examiner(surroundings: Surroundings, name: String, warning: Option<String>) -> Examiner {
+    let examine = move |with_stores| {
+        let findings = surroundings.clone().examine(name.clone(), with_stores);
+        findings.map(|findings| findings.into_iter().map(of_health).collect()).boxed()
+    };
+    Examiner { warning, examine: Box::new(examine) }
+}
+
 impl Args {
+    fn surroundings(&self) -> Surroundings {
+        let data = std::path::absolute(&self.data).unwrap_or_else(|_| self.data.clone());
+        Surroundings {
+            etcd: self.etcd.clone(),
+            is_etcd_supervised: self.etcd_is_supervised,
+            packs: self.packs.clone().or_else(|| data.join("packs").to_str().map(Into::into)),
+            certificate: self.security.tls_cert.clone(),
+            data,
+        }
+    }
+
     fn metrics_address(&self) -> anyhow::Result<Option<SocketAddr>> {
         let Some(text) = &self.metrics else { return Ok(None) };
         let Some(offset) = text.strip_prefix('+') else { return resolve(text).map(Some) };

@@ -33,7 +33,7 @@ use tokio::process::Command;
 use tokio::task::spawn_blocking;
 
 pub use self::origin::unchecked_copy;
-use self::release::Release;
+pub use self::release::Release;
 use self::salvage::Receiver;
 pub use self::salvage::{Excerpt, excerpt};
 pub use self::store::snapshot_index;

@@ -24,6 +24,7 @@ use self::gaps::Gaps;
 pub use self::session::ClientSession;
 use crate::actions::Actions;
 use crate::catalog::Catalog;
+use crate::examiner::Examiner;
 use crate::groups::{Group, Groups};
 use crate::heartbeat::Heartbeat;
 use crate::identity::Run;
@@ -77,6 +78,7 @@ pub struct Node {
     pub standbys: Arc<Standbys>,
     /// Its pack store, if that is checked for being the cluster's.
     pub marked: Arc<OnceLock<Arc<Marked>>>,
+    pub examiner: OnceLock<Examiner>,
     gaps: Gaps,
     oldest_running: OldestRunning,
     client_sessions: AtomicU64,
@@ -154,6 +156,7 @@ impl Node {
             calls: Calls::default(),
             acquired: Acquired::default(),
             marked,
+            examiner: OnceLock::new(),
             gaps: Gaps::default(),
             oldest_running: OldestRunning::default(),
             client_sessions: AtomicU64::new(0),
@@ -180,7 +183,9 @@ impl Node {
             .iter()
             .filter_map(|group| group.leases.own())
             .try_for_each(|lease| lease.health())?;
-        Ok(self.placement_in_words())
+        let warning =
+            self.examiner.get().and_then(|it| it.warning.as_ref()).map(|it| format!("; warning: {it}"));
+        Ok(self.placement_in_words() + &warning.unwrap_or_default())
     }
 
     /// Tells the cluster of this server, and learns of other groups. The last server to be upgraded says so.

@@ -72,6 +72,7 @@ impl Profile {
                     Sought::Held(*database)
                 }),
             ),
+            Examine { .. } => (CHORE, None),
             Actions { .. } | ActionLog { .. } | DigestActionLog => {
                 (Self { bytes: actions::READING_BYTES, ..CHORE }, None)
             }

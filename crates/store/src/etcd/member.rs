@@ -77,9 +77,8 @@ impl MemberClient {
 
     /// What must be changed before the member can take every write, if anything. This writes nothing.
     pub async fn misfit(&self) -> Result<Option<String>, StoreError> {
-        let release = self.release().await?;
-        if ["3.0.", "3.1.", "3.2.", "3.3."].iter().any(|old| release.starts_with(old)) {
-            return Ok(Some(format!("it is release {release}; install 3.4 or newer")));
+        if let Some(why) = too_old(&self.release().await?) {
+            return Ok(Some(why));
         }
         let comparing = |count, bytes| {
             let value = Some(Bytes::from(vec![0; bytes]));
@@ -247,6 +246,11 @@ impl MemberClient {
     async fn call<R: Request>(&self, request: R) -> Result<R::Response, StoreError> {
         Ok(self.channel.call_within(CALL_LIMIT, &request).await?)
     }
+}
+
+pub(super) fn too_old(release: &str) -> Option<String> {
+    let is_old = ["3.0.", "3.1.", "3.2.", "3.3."].iter().any(|old| release.starts_with(old));
+    is_old.then(|| format!("it is etcd {release}; install 3.4 or newer"))
 }
 
 /// The first key that can follow an entry's.

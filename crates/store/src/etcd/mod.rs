@@ -26,7 +26,7 @@ pub use self::room::{QUOTA_BYTES, Room};
 pub use self::tls::Credentials;
 use self::wire::{
     Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, ResponseHeader,
-    StatusRequest, TxnRequest,
+    StatusRequest, TxnRequest, TxnResponse,
 };
 pub use self::wire::{Member, StoreHash};
 use crate::commit::{CommitStore, Entries, Guard, Op, StoreError, Write, check_writes};
@@ -74,15 +74,37 @@ impl Etcd {
         self.leader.members().iter().map(|channel| MemberClient { channel: channel.clone() }).collect()
     }
 
-    /// Fails if a member shows that it could not take every write. One that does not answer shows nothing.
-    pub async fn check_fit(&self) -> Result<(), StoreError> {
+    /// What must be changed before each member that answers can take every write. Fails if one is too old to be trusted.
+    pub async fn misfit(&self) -> Result<Option<String>, StoreError> {
         let members = self.members();
-        for (member, misfit) in members.iter().zip(join_all(members.iter().map(MemberClient::misfit)).await) {
-            if let Ok(Some(why)) = misfit {
-                return Err(StoreError::Refused(format!("etcd at {}: {why}", member.address())));
-            }
+        let (releases, misfits) = tokio::join!(
+            join_all(members.iter().map(MemberClient::release)),
+            join_all(members.iter().map(MemberClient::misfit))
+        );
+        if let Some(why) = releases.iter().flatten().find_map(|release| member::too_old(release)) {
+            return Err(StoreError::Refused(why));
         }
-        Ok(())
+        let mut misfits = members.iter().zip(misfits);
+        Ok(misfits.find_map(|(member, why)| Some(format!("etcd at {}: {}", member.address(), why.ok()??))))
+    }
+
+    /// For an etcd with lower limits than ours. The writes are independent, so they need not go together.
+    async fn write_in_halves(&self, mut writes: Vec<RequestOp>) -> Result<TxnResponse, Failure> {
+        let rest = writes.split_off(writes.len() / 2);
+        let mut response = Box::pin(self.send(writes)).await?;
+        let second = Box::pin(self.send(rest)).await.map_err(|why| Failure::InDoubt(why.to_string()))?;
+        response.responses.extend(second.responses);
+        Ok(TxnResponse { header: second.header, ..response })
+    }
+
+    async fn send(&self, writes: Vec<RequestOp>) -> Result<TxnResponse, Failure> {
+        let request = TxnRequest { compare: Vec::new(), success: writes };
+        match self.leader.call(&request).await {
+            Err(Failure::Rejected(_)) if request.success.len() > 1 => {
+                self.write_in_halves(request.success).await
+            }
+            outcome => outcome,
+        }
     }
 
     async fn leaders_size(&self) -> Result<(MemberClient, Size), StoreError> {
@@ -179,8 +201,7 @@ impl CommitStore for Etcd {
         self.room.iter().for_each(|room| room.note_write(writes.iter().map(Write::bytes).sum()));
         // Even a single write is nested: etcd answers a flat transaction that has only guards from
         // one member's memory, which may be stale.
-        let request = TxnRequest { compare: Vec::new(), success: writes.into_iter().map(nested).collect() };
-        let response = self.leader.call(&request).await.inspect_err(|failure| {
+        let response = self.send(writes.into_iter().map(nested).collect()).await.inspect_err(|failure| {
             if let Some(room) = self.room.as_ref().filter(|_| failure.to_string().contains("space exceeded"))
             {
                 room.note_alarm();

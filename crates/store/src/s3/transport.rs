@@ -1,6 +1,7 @@
 //! The HTTP client that `object_store` is given. Its own can't see a put's progress, and reads certificates only once.
 
 use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -21,8 +22,11 @@ use crate::names;
 const LARGE_PUTS_AT_ONCE: usize = 16;
 const LARGE_BYTES: usize = 1 << 20;
 
+/// What the store has said, if anything, of a lifecycle rule that will delete one of our objects.
+pub type Expiry = Arc<OnceLock<String>>;
+
 #[derive(Debug)]
-pub struct Connector(pub ClientConfig);
+pub struct Connector(pub ClientConfig, pub Expiry);
 
 impl Connector {
     fn client(
@@ -49,6 +53,7 @@ impl HttpConnector for Connector {
             client: self
                 .client(options)
                 .map_err(|source| object_store::Error::Generic { store: "S3", source })?,
+            expiry: self.1.clone(),
             reads: Repeats::default(),
             listings: Repeats::default(),
             large_puts: Semaphore::new(LARGE_PUTS_AT_ONCE),
@@ -72,6 +77,7 @@ impl Resolve for Shuffled {
 #[derive(Debug)]
 struct Transport {
     client: reqwest::Client,
+    expiry: Expiry,
     reads: Repeats,
     listings: Repeats,
     large_puts: Semaphore,
@@ -92,6 +98,12 @@ impl HttpService for Transport {
         } else {
             self.reads.read(attempt).await?
         };
+        if let Some(Ok(expiry)) = answer.headers().get("x-amz-expiration").map(|it| it.to_str())
+            && !expiry.is_empty()
+            && self.expiry.set(expiry.into()).is_ok()
+        {
+            tracing::error!(expiry, "a lifecycle rule of the bucket will delete live packs; remove it");
+        }
         Ok(answer.map(Into::into))
     }
 }
