@@ -16,7 +16,7 @@ use pagefold_protocol::{Handle, Request, transaction};
 use super::background;
 use super::confidence::Confidence;
 use super::link::Link;
-use super::route::Route;
+use super::route::{Inquiry, Route};
 use super::{Network, Outcome, Remote};
 use crate::{Error, lock};
 
@@ -196,7 +196,7 @@ impl Heartbeat {
         if !may_go_on() {
             return;
         }
-        let (mut remote, asked) = (Remote::new(network, route.clone(), handle), Instant::now());
+        let (mut remote, asked) = (Remote::new(network.clone(), route.clone(), handle), Instant::now());
         let unconfirmed = self.with_confidence(handle, &kept_lock, |it| it.unconfirmed(asked));
         let claim = match kept_lock.claim {
             HeldLock::Predicate { .. } => {
@@ -215,6 +215,8 @@ impl Heartbeat {
                     remote.ask_once(description, &mut deadline);
                 }
             }
+            // Its application may be thinking, so that nobody else would ask whether the owner has been replaced.
+            Outcome::Again(_) => while route.inquire(&network, &link, false) == Inquiry::UnderWay {},
             // Once a token has expired, its lock is kept only for the sake of rows that are out. The token gets no other.
             Outcome::Failed(Error::Denied(_))
                 if lock(&self.0).connections.get(&handle).is_some_and(|it| it.is_insisted_on)
