@@ -147,6 +147,9 @@ pub enum Refusal {
     /// Wait as for other writers, and come back no sooner than this.
     #[error("{0}")]
     Crowded(Crowding, Duration),
+    /// Ask again in a moment. This is the last part of a failover, and not an outage.
+    #[error("a writer may have the lock from the last owner")]
+    AwaitingHolder,
 }
 
 /// What a server has too much of.

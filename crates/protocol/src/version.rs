@@ -103,7 +103,7 @@ impl Refusal {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
         match self {
-            Self::NoRoom | Self::Recount(_) | Self::Crowded(..) => V5,
+            Self::NoRoom | Self::Recount(_) | Self::Crowded(..) | Self::AwaitingHolder => V5,
             _ => V4,
         }
     }

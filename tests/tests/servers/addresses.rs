@@ -164,3 +164,20 @@ fn an_open_transaction_is_not_saved_in_a_copy_that_has_collected_its_version() {
         assert_eq!(booked(&other), "ann,evelyn,fay");
     }
 }
+
+#[test]
+fn servers_are_found_and_replaced_at_ipv6_addresses_and_under_names() {
+    if std::net::TcpListener::bind("[::1]:0").is_err() {
+        return pagefold_tests::skip("this machine has no IPv6");
+    }
+    let (ports, mut rack) = (Ports::claim(), Rack::of(0));
+    rack.try_to_add(Cable::default(), |config| config.listen = "[::1]:0".parse().unwrap()).unwrap();
+    let named = format!("localhost:{}", ports.first);
+    add_behind(&mut rack, ports.first, &named).unwrap();
+    let db = with_ann(connect(&uri("shop", &format!("pagefold://{},{named}", rack.address(0)))).unwrap());
+    admin(&named).move_to("shop", rack.address(0)).unwrap();
+    book(&db, "bob");
+    rack.servers.remove(0);
+    book(&db, "cy");
+    assert_eq!(booked(&db), "ann,bob,cy");
+}

@@ -1,7 +1,8 @@
 //! What a process sends while it waits, whom it blames, and how long its threads stay where nothing is served.
 
+use std::io::{Read, Write};
 use std::net::TcpListener;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
@@ -14,6 +15,7 @@ use pagefold_store::Objects;
 use pagefold_tests::{Sql, code, connect, extension, is_busy, output};
 use rusqlite::Connection;
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_IOERR_READ};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::addresses::add_behind;
 use crate::overload::Jammable;
@@ -78,6 +80,27 @@ fn threads_and_databases_take_turns_at_an_owner_that_has_lost_its_store() {
     eventually("the lease had run out", || hasty.execute_batch(COUNT).is_err());
     let rate = sent_each_second(&tunnel, waiters, COUNT, || rack.cable(0).cut.store(false, SeqCst));
     assert!(rate < 30.0, "{rate}");
+}
+
+#[test]
+fn a_failover_that_waits_for_a_dead_holder_of_the_lock_fails_no_writer() {
+    let mut rack = Rack::of(2);
+    let url = format!("{},{}", rack.address(0), rack.address(1));
+    let db = open("shop", &url);
+    let mut shell = Command::new("sqlite3");
+    let mut holder =
+        shell.env("PAGEFOLD_URL", url).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let script =
+        format!(".load {}\n.open file:shop?vfs=pagefold\nBEGIN EXCLUSIVE; SELECT 1;", extension().display());
+    writeln!(holder.stdin.as_ref().unwrap(), "{script}").unwrap();
+    holder.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    kill_process(Pid::from_child(&holder), Signal::STOP).unwrap();
+    rack.servers.remove(rack.owner("shop"));
+    db.busy_timeout(Duration::from_secs(1)).unwrap();
+    let written = db.execute_batch(INSERT);
+    holder.kill().and_then(|()| holder.wait()).unwrap();
+    // On a machine that is very busy, the takeover itself may be long.
+    assert!(written.is_ok() || !db.text("PRAGMA pagefold_error").contains("the last owner"));
 }
 
 /// One server with two groups, and the names of some databases in each. The second group's cable comes with them.

@@ -68,6 +68,11 @@ impl Outage {
         });
     }
 
+    /// Notes that the wait is part of a failover, which will end by itself.
+    pub fn note_progress(&self) {
+        lock(&self.state).iter_mut().for_each(|state| state.lasted = Duration::ZERO);
+    }
+
     pub fn end(&self) {
         if self.is_on() {
             let mut state = lock(&self.state);

@@ -815,6 +815,10 @@ impl Remote {
             }
             Err(Refusal::Recount(due)) => Outcome::Again(Retry::Recount(due)),
             Err(Refusal::Later(reason)) => Outcome::Again(Retry::Outage(reason)),
+            Err(refusal @ Refusal::AwaitingHolder) => {
+                self.route.outages.iter().for_each(|outage| outage.note_progress());
+                Outcome::Again(Retry::Outage(refusal.to_string()))
+            }
             Err(Refusal::Ailing(reason)) => {
                 link.note_fitness(self.route.group(), Err(reason.clone()));
                 Outcome::Again(Retry::Outage(reason))
