@@ -2,6 +2,7 @@
 
 import argparse
 import sys
+import tempfile
 from pathlib import Path
 
 import pack
@@ -13,6 +14,7 @@ steps = parser.add_subparsers(dest="step", required=True)
 sampling, packing, reporting = (steps.add_parser(name) for name in ("sample", "pack", "report"))
 sampling.add_argument("file", type=Path)
 sampling.add_argument("parent", type=int)
+sampling.add_argument("--disk", type=Path, default=Path(tempfile.gettempdir()))
 for option in ("--name", "--server", "--url"):
     sampling.add_argument(option)
 for path in ("results", "file"):
@@ -22,7 +24,7 @@ for path in ("folder", "pagefold", "machines"):
 
 asked = parser.parse_args()
 if asked.step == "sample":
-    sample.record(asked.file, asked.parent, asked.name, asked.server, asked.url)
+    sample.record(asked.file, asked.parent, asked.name, asked.disk, asked.server, asked.url)
 elif asked.step == "pack":
     pack.write(asked.results, asked.file)
 else:

@@ -12,8 +12,10 @@ from typing import Any
 
 # Lines that differ only in their numbers are one entry for each so many seconds.
 BUCKET = 10
-MOST_ENTRIES, LONGEST_LINE = 3000, 300
-TIME = re.compile(r"\d{4}-\d\d-\d\d[T ]\d\d:\d\d:\d\d")
+MOST_ENTRIES, LONGEST_LINE = 1000, 250
+TIME = re.compile(r"(\d{4}[-/]\d\d[-/]\d\d[T ]\d\d:\d\d:\d\d)[\d.+Z]*\W*")
+# Of Ceph's lines, only its errors and the cluster's events are kept.
+CEPHS, NOTABLE = re.compile(r"-(osd\d*|mon|mgr|gateway)\.log"), re.compile(r" -1 |\(cluster\) log \[(INF|WRN|ERR)\]")
 NUMBER = re.compile(r"[0-9a-f]*\d[0-9a-f.]*(µs|ms|s\b)?")
 
 
@@ -22,10 +24,11 @@ def kind_of(line: str) -> str:
 
 
 def write(results: Path, file: Path) -> None:
-    digest = json.dumps([entry for log in sorted(results.glob("*.log")) for entry in digest_of(log)]).encode()
+    logs = sorted([*results.glob("*.log"), *results.glob("logs/*.log*")])
+    digest = json.dumps([entry for log in logs for entry in digest_of(log)]).encode()
     with tarfile.open(file, "w:xz") as archive:
         for path in sorted(results.iterdir()):
-            if path.suffix != ".log":
+            if path.is_file() and path.suffix != ".log":
                 archive.add(path, path.name)
         member = tarfile.TarInfo("log")
         member.size = len(digest)
@@ -33,16 +36,19 @@ def write(results: Path, file: Path) -> None:
 
 
 def digest_of(log: Path) -> list[tuple[int, int, str]]:
-    """For each kind of line in each bucket: the time of the first, their count, and the first. A line with no time has the last one's."""
+    """For each kind of line in each bucket: its time, its count and its words. A line with no time has the last one."""
     entries: dict[tuple[int, str], tuple[int, int, str]] = {}
     time = 0
     with log.open(errors="replace") as lines:
         for line in filter(None, map(str.strip, lines)):
+            if CEPHS.search(log.name) and not NOTABLE.search(line):
+                continue
             if found := TIME.search(line):
                 with suppress(ValueError):
-                    time = int(datetime.fromisoformat(found[0]).replace(tzinfo=UTC).timestamp())
-            key = (time // BUCKET, kind_of(line))
-            first, count, words = entries.get(key, (time, 0, line[:LONGEST_LINE]))
+                    time = int(datetime.fromisoformat(found[1].replace("/", "-")).replace(tzinfo=UTC).timestamp())
+            rest = f"{log.name.partition('.log')[0].rpartition('-')[2]}: {line[found.end() :]}" if found else line
+            key = (time // BUCKET, kind_of(rest))
+            first, count, words = entries.get(key, (time, 0, rest[:LONGEST_LINE]))
             entries[key] = (first, count + 1, words)
     # If there are too many, the first of each kind matters most.
     repeats: dict[str, int] = {}

@@ -60,7 +60,7 @@ def show(folder: Path, pagefold: Path, listed: Path) -> bool:
         runs = merge(pagefold, [path for paths in records.values() for path in paths]) if records else []
     verdicts.check(bool(runs) and runs[0]["checked"], "every database was checked")
     if runs:
-        print(f"       {runs[0]['databases']} databases had {runs[0]['file_mb_before'] / 1000:.1f} GB")
+        print(f"       {runs[0]['databases']} databases had {runs[0]['file_mb_before'] / 1000:.3g} GB")
         verdicts.check(not any(run["violations"] for run in runs), "every answer, and what the databases hold")
     for complaint in sorted({complaint for run in runs for complaint in run["complaints"]}):
         print(f"       {complaint}")
@@ -127,18 +127,16 @@ def show_causes(run: Any, start: int, machines: list[pack.Machine], storage: lis
         if back in times
     ]
     if returns:
-        print(
-            f"  {len(returns)} machines were off from about {min(it[0] for it in returns) - start} to {max(it[1] for it in returns) - start}"
-        )
+        off, on = min(it[0] for it in returns) - start, max(it[1] for it in returns) - start
+        print(f"  {len(returns)} machines were off from about {off} to {on}")
     for it in run["slow_databases"]:
         print(f"{span_of(it)}: database {it['database']} had {it['count']} slow requests, of up to {it['longest_ms']} ms")
     for it in run["failures"][:MOST_LINES]:
         print(f"{span_of(it)}: {it['count']} times, first in database {it['database']}: {it['words']}")
     for role, group in (("storage", storage), ("application", [it for it in machines if it.name.startswith("app")])):
         loads = sorted(statistics.mean(s.get("cpu", 0) for s in samples) for it in group if (samples := during(it, times))) or [0]
-        print(
-            f"  {role} machines were {statistics.median(loads):.0f}% busy at the median, and {sum(it > 85 for it in loads)} over 85%"
-        )
+        median, over = statistics.median(loads), sum(it > 85 for it in loads)
+        print(f"  {role} machines were {median:.0f}% busy at the median, and {over} over 85%")
     # What follows a stall is mostly its effect.
     onset = range(start + poor[0] - 10, start + poor[0] + 5) if poor else times
     print(f"  the machines that stood out from {onset.start - start} to {onset.stop - start}:")
@@ -164,11 +162,10 @@ def show_log(machines: list[pack.Machine], start: int, times: range) -> None:
     kinds: defaultdict[str, list[tuple[int, int, str, str]]] = defaultdict(list)
     for machine in machines:
         for time, count, words in machine.log:
-            if time in times:
+            if time in times and not words.startswith(("load took", "check took")):
                 kinds[pack.kind_of(words)].append((time, count, machine.name, words))
     commonest = sorted(kinds.values(), key=len, reverse=True)[:MOST_LINES]
     for entries in sorted(commonest, key=min):
         time, _, name, words = min(entries)
-        print(
-            f"  {time - start:7}: {sum(it[1] for it in entries)} lines on {len({it[2] for it in entries})} machines, first {name}: {words[:200]}"
-        )
+        lines, where = sum(it[1] for it in entries), len({it[2] for it in entries})
+        print(f"  {time - start:7}: {lines} lines on {where} machines, first {name}: {words[:200]}")

@@ -21,7 +21,7 @@ COUNTERS = {"overloaded_total": "refused", "log_write_seconds_count": "log_write
 Figures = dict[str, float]
 
 
-def record(file: Path, parent: int, name: str, server: str | None, url: str | None) -> None:
+def record(file: Path, parent: int, name: str, disk: Path, server: str | None, url: str | None) -> None:
     """Goes on for as long as `parent` is this process's parent."""
     metrics = Metrics(server) if server else None
     with file.open("a", buffering=1) as lines:
@@ -33,7 +33,7 @@ def record(file: Path, parent: int, name: str, server: str | None, url: str | No
             after, now = totals(), time.time()
             # A program that has ended takes its total with it.
             figures = {key: max(value - before.get(key, value), 0) / (now - then) for key, value in after.items()}
-            figures |= levels() | (metrics.read() if metrics else {}) | (round_trip(url) if url else {})
+            figures |= levels(disk) | (metrics.read() if metrics else {}) | (round_trip(url) if url else {})
             brief = {key: float(f"{value:.2g}") for key, value in figures.items() if value or key == "round_trip_ms"}
             print(
                 json.dumps({"time": int(now), **brief, **(metrics.busiest if metrics else {})}, separators=(",", ":")), file=lines
@@ -62,14 +62,13 @@ def totals() -> Figures:
     return figures
 
 
-def levels() -> Figures:
+def levels(folder: Path) -> Figures:
     memory = dict(line.split()[:2] for line in Path("/proc/meminfo").read_text().splitlines())
-    fullest = 0.0
-    for device, folder, _, options, *_ in map(str.split, Path("/proc/mounts").read_text().splitlines()):
-        with suppress(OSError):
-            if device.startswith("/dev/") and options.startswith("rw") and (disk := os.statvfs(folder)).f_blocks:
-                fullest = max(fullest, 100 - 100 * disk.f_bavail / disk.f_blocks)
-    return {"memory": 100 - 100 * int(memory["MemAvailable:"]) / int(memory["MemTotal:"]), "disk": fullest}
+    figures = {"memory": 100 - 100 * int(memory["MemAvailable:"]) / int(memory["MemTotal:"])}
+    with suppress(OSError):
+        disk = os.statvfs(folder)
+        figures["disk"] = 100 - 100 * disk.f_bavail / disk.f_blocks
+    return figures
 
 
 def round_trip(url: str) -> Figures:
@@ -116,7 +115,7 @@ class Metrics:
         for key in now.keys() & last.keys():
             if key.startswith("commits_total{"):
                 commits[key.split('"')[1]] = int(now[key] - last[key])
-            elif key.startswith("stored_bytes{") and now[key] < (1 - COLLECTED) * last[key]:
+            elif key.startswith("stored_bytes{") and now[key] < min((1 - COLLECTED) * last[key], last[key] - 1e5):
                 figures["collections"] = figures.get("collections", 0) + 1
                 figures["collected_mb"] = figures.get("collected_mb", 0) + (last[key] - now[key]) / 1e6
         self.busiest = {"busiest": commits.most_common(1)[0][0].rpartition("-")[2]} if commits.total() else {}
