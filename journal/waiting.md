@@ -32,4 +32,5 @@ the server to measure its own speed, and to know how many processes want how muc
 and that grows with the refusals of the last second. The window is for each database, since the server shields its databases from each other.
 
 **Early refusals are narrow.** With the usual busy timeout of 5 s, waiting it out would still take 83 threads in the case above. So beyond eight, a process refuses
-at once. That is only a loss where it frees nothing, and so it is not done if the process has no other work, or if the thread comes straight back.
+at once. That is only a loss where it frees nothing, and so it is not done if the process has no other work, or if its threads come straight back. At first each thread
+was refused twice before it could wait (09ff438b). For an application that always retries, that would have been two aborts for every transaction at a saturated server.

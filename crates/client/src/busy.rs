@@ -3,28 +3,17 @@
 //! The handler bounds the wait for other writers. It also bounds a new transaction's wait for a database that is overloaded or
 //! stuck, so that the application's threads stay free for its other databases. It does not bound a failover.
 
-use std::cell::Cell;
-use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use pagefold_format::DatabaseId;
 use pagefold_protocol::Crowding;
 
 use crate::Error;
-use crate::net::{Hindrance, Network};
+use crate::net::{Hindrance, Network, Permit};
 
 /// An answer that comes this soon doesn't trouble the application's busy handler.
 pub const GRACE: Duration = Duration::from_millis(40);
-/// So many of a process's threads may wait out their busy timeouts where the cluster is stuck, or has been overloaded for a
-/// while. If the process has other work, more are refused at once.
-const MOST_HINDERED: usize = 8;
-/// A thread that has been refused at once so often in a row is retrying. Refusing it again would not free it.
-const MOST_EARLY_REFUSALS: u8 = 2;
-
-thread_local! {
-    static EARLY_REFUSALS: Cell<u8> = const { Cell::new(0) };
-}
 
 /// How long the caller will wait for a turn.
 pub trait BusyHandler {
@@ -63,50 +52,29 @@ pub struct BusyWait<'a> {
     /// What the handler has allowed in all, and how much of that is still to be handed on.
     allowed: Duration,
     unused: Duration,
-    may_be_refused_early: bool,
-    early_refusals: u8,
-    /// Where it is counted among those who wait out their busy timeouts.
-    counted_in: Option<Arc<Network>>,
+    /// Its database, if it may be refused before its time.
+    refusable_at: Option<DatabaseId>,
+    permit: Option<Permit>,
     /// The word of `PRAGMA pagefold_hindrance` for what has ended it, or nothing.
     pub ended_by: &'static str,
 }
 
 impl<'a> BusyWait<'a> {
     pub fn new(handler: &'a mut dyn BusyHandler) -> Self {
-        let (allowed, unused, may_be_refused_early, early_refusals, counted_in, ended_by) =
-            Default::default();
-        Self {
-            handler,
-            began: Instant::now(),
-            allowed,
-            unused,
-            may_be_refused_early,
-            early_refusals,
-            counted_in,
-            ended_by,
-        }
+        let (allowed, unused, refusable_at, permit, ended_by) = Default::default();
+        Self { handler, began: Instant::now(), allowed, unused, refusable_at, permit, ended_by }
     }
 
-    /// The same for a request that begins a transaction. A program that was written for a local file gets its whole timeout.
-    pub fn to_begin(handler: &'a mut dyn BusyHandler, has_many_writers: bool) -> Self {
-        let mut wait = Self::new(handler);
-        wait.early_refusals = EARLY_REFUSALS.take();
-        wait.may_be_refused_early = has_many_writers && wait.early_refusals < MOST_EARLY_REFUSALS;
-        wait
-    }
-
-    /// The same for opening a database.
-    pub fn to_open(handler: &'a mut dyn BusyHandler) -> Self {
-        let mut wait = Self::new(handler);
-        wait.may_be_refused_early = true;
-        wait
+    /// The same for one that may be refused early.
+    pub fn refusable(handler: &'a mut dyn BusyHandler, database: DatabaseId) -> Self {
+        Self { refusable_at: Some(database), ..Self::new(handler) }
     }
 
     /// Fails once the caller should stop waiting for what hinders it.
     pub fn check(
         &mut self,
         hindrance: &Hindrance,
-        network: &Arc<Network>,
+        network: &Network,
         has_other_work: impl FnOnce() -> bool,
     ) -> Result<(), Error> {
         let waited = self.began.elapsed();
@@ -119,16 +87,18 @@ impl<'a> BusyWait<'a> {
             ),
             Hindrance::Overload { is_lasting } => (Crowding::Requests.to_string(), true, *is_lasting),
         };
+        self.permit = self.permit.take().or_else(|| is_lasting.then(|| network.crowd.join())?);
         if is_lasting
-            && !self.is_counted_in(network)
-            && std::mem::take(&mut self.may_be_refused_early)
+            && self.permit.is_none()
+            && let Some(database) = self.refusable_at.take()
+            && network.crowd.do_refusals_help()
             && has_other_work()
             // SQLite would try again for as long as the handler allows, so that has to be used up. An application that allows
             // more than the client's own timeout means to wait.
             && !self.allows(network.timeout + GRACE)
         {
             self.ended_by = "crowded";
-            EARLY_REFUSALS.set(self.early_refusals + 1);
+            network.crowd.note_refusal(database);
             return Err(Error::Busy(format!(
                 "{reason}, and enough of this process's threads are waiting already"
             )));
@@ -139,13 +109,6 @@ impl<'a> BusyWait<'a> {
         }
         self.unused = self.allowed.saturating_sub(self.began.elapsed());
         Ok(())
-    }
-
-    fn is_counted_in(&mut self, network: &Arc<Network>) -> bool {
-        let count =
-            || network.hindered.fetch_update(Relaxed, Relaxed, |it| (it < MOST_HINDERED).then_some(it + 1));
-        self.counted_in = self.counted_in.take().or_else(|| count().ok().map(|_| network.clone()));
-        self.counted_in.is_some()
     }
 
     /// Whether the handler lets the request have waited so long.
@@ -169,12 +132,6 @@ impl<'a> BusyWait<'a> {
 impl BusyHandler for BusyWait<'_> {
     fn more(&mut self) -> Option<Duration> {
         Some(std::mem::take(&mut self.unused)).filter(|it| !it.is_zero()).or_else(|| self.ask())
-    }
-}
-
-impl Drop for BusyWait<'_> {
-    fn drop(&mut self) {
-        self.counted_in.iter().for_each(|network| _ = network.hindered.fetch_sub(1, Relaxed));
     }
 }
 

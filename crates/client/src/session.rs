@@ -181,7 +181,7 @@ impl ClientSession {
             self.remote.keep_alive()?;
         }
         let wait = &mut match begins(request) {
-            true => BusyWait::to_begin(busy_handler, self.writers == Writers::Many),
+            true => self.wait_to_begin(busy_handler),
             false => BusyWait::new(busy_handler),
         };
         let (mut deadline, mut wait_for_room) = (self.process.network.deadline(), WaitForRoom::default());
@@ -279,13 +279,21 @@ impl ClientSession {
 
     /// Turns to whichever database has the name now, for a transaction that is beginning.
     pub fn find_or_create(&mut self, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
-        let (network, mut wait) =
-            (&self.process.network, BusyWait::to_begin(busy_handler, self.writers == Writers::Many));
+        let (network, mut wait) = (&self.process.network, self.wait_to_begin(busy_handler));
         let mut check =
             |why: &str| wait.check(&Hindrance::Stuck(why.into()), network, || network.has_other_work());
         let found = self.remote.find_or_create(&mut check);
         self.hindrance = wait.ended_by;
         found
+    }
+
+    /// A program that was written for a local file gets its whole busy timeout.
+    fn wait_to_begin<'a>(&self, busy_handler: &'a mut dyn BusyHandler) -> BusyWait<'a> {
+        self.process.network.crowd.note_begin(self.remote.database());
+        match self.writers {
+            Writers::Many => BusyWait::refusable(busy_handler, self.remote.database()),
+            Writers::One => BusyWait::new(busy_handler),
+        }
     }
 
     /// Fails if a request begins a transaction, and has waited long enough for a database that is stuck or overloaded.

@@ -182,7 +182,9 @@ fn with_cold_database() -> (Rack, Arc<Jammable>) {
     let mut rack = Rack::of(0);
     rack.packs = packs.clone();
     rack.add();
-    open("shop", rack.address(0)).run("CREATE TABLE big AS SELECT randomblob(4000000) AS x");
+    open("shop", rack.address(0)).run(
+        "CREATE TABLE other AS SELECT randomblob(4000000) AS x; CREATE TABLE big AS SELECT randomblob(4000000) AS x",
+    );
     admin(rack.address(0)).collect("shop").unwrap();
     rack.servers.clear();
     (rack, packs)
@@ -204,6 +206,13 @@ fn reads_of_a_stuck_pack_store_end_at_the_busy_timeout_and_what_is_in_memory_is_
     assert_eq!(late.number(COUNT), 0);
     drop(jam);
     assert_eq!([under_way.join().unwrap(), late.number(BIG)], [8_000_000; 2]);
+
+    // Those answers have ended the outage, so the next one is not known as this begins.
+    let jam = packs.jam.blocking_write();
+    let next = thread::spawn(move || late.number("SELECT length(hex(x)) FROM other"));
+    thread::sleep(Duration::from_secs(4));
+    drop(jam);
+    assert_eq!(next.join().unwrap(), 8_000_000);
 }
 
 fn suspects_in(tunnels: &[Tunnel]) -> Vec<String> {

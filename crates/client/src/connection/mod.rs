@@ -125,7 +125,7 @@ impl Connection {
         };
         // No busy handler is known yet. A name that would be made if it were missing can be looked up once there is one.
         let (network, mut no_handler) = (&process.network, || None);
-        let mut wait = BusyWait::to_open(&mut no_handler);
+        let mut wait = BusyWait::refusable(&mut no_handler, DatabaseId(0));
         let mut while_stuck = |why: &str| match create && network.has_other_work() {
             true => Err(Error::Busy(why.into())),
             false => wait.check(&Hindrance::Stuck(why.into()), network, || network.has_other_work()),

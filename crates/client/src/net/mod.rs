@@ -15,6 +15,7 @@ mod call;
 mod confidence;
 mod contact;
 mod credentials;
+mod crowd;
 mod deadline;
 mod dial;
 mod failure;
@@ -44,6 +45,7 @@ use std::time::Duration;
 
 pub use call::Call;
 pub use credentials::Credentials;
+pub use crowd::Permit;
 pub use deadline::{Deadline, LONGEST_WORK};
 pub use lineage::{Lineage, LineageId};
 pub use network::Network;

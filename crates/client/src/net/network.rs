@@ -1,7 +1,7 @@
 //! The servers that a process knows of, and its links to them.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
@@ -13,6 +13,7 @@ use pagefold_protocol::{Answer, Change, Handle, Name, Refusal, Request, Response
 
 use super::acquaintance::{Acquaintance, Admission};
 use super::contact::Contact;
+use super::crowd::Crowd;
 use super::failure::{Failure, Fault};
 use super::heartbeat::Heartbeat;
 use super::link::Link;
@@ -44,8 +45,7 @@ type Meanwhile<'a> = &'a mut dyn FnMut(&Deadline) -> Result<(), Error>;
 /// One process's view of the cluster.
 pub struct Network {
     pub timeout: Duration,
-    /// How many threads have a right to wait where the cluster is stuck or overloaded.
-    pub hindered: AtomicUsize,
+    pub crowd: Arc<Crowd>,
     pub(super) open_snapshots: OpenSnapshots,
     pub(super) heartbeat: Heartbeat,
     pub(super) credentials: Credentials,
@@ -71,7 +71,7 @@ impl Network {
     pub fn new(seeds: Vec<String>, credentials: Credentials, timeout: Duration) -> Arc<Self> {
         let network = Arc::new_cyclic(|network| Self {
             timeout,
-            hindered: AtomicUsize::new(0),
+            crowd: Arc::default(),
             open_snapshots: OpenSnapshots::new(network.clone()),
             heartbeat: Heartbeat::default(),
             credentials,

@@ -11,6 +11,7 @@ use crate::net::call::{Call, Progress};
 use crate::net::link::Link;
 use crate::net::outage::Try;
 use crate::net::route::Inquiry;
+use crate::net::slow::SlowRequest;
 
 /// No server can keep a process away for longer.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(2);
@@ -53,6 +54,9 @@ impl Remote {
     }
 
     fn take_response(&mut self, response: Response, link: &Arc<Link>) -> Outcome<Answer> {
+        if matches!(response, Ok(_) | Err(Refusal::Crowded(..))) {
+            self.slow_read.take().into_iter().for_each(SlowRequest::note_answer);
+        }
         match response {
             Ok(Answer::Transaction(answer)) if !self.lineage().accept(link, answer.snapshot()) => {
                 Outcome::Lost(Refusal::NotOwner.to_string())
