@@ -50,7 +50,7 @@ pub type EveryStore =
 pub struct Options {
     /// The memory for pages and for blocks of packs.
     pub cache_bytes: u64,
-    /// Where to keep copies of the packs that are read.
+    /// Where to keep copies of what is read from packs.
     pub disk: Option<Arc<DiskCache>>,
     /// The folder of the commit store, if that is on this machine. Commits must leave room on its disk.
     pub commits_folder: Option<PathBuf>,

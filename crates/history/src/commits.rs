@@ -221,7 +221,7 @@ pub(crate) async fn block_with_last(
     else {
         return Err(Error::Damaged(format!("the layer {} lacks its first commit", layer.id)));
     };
-    let block: Arc<CommitBlock> = packs.block(layer.id, *extent).await?;
+    let block: Arc<CommitBlock> = packs.block(layer, *extent).await?;
     let count = block.commits.partition_point(|each| early(each.commit.version, each.commit.time));
     Ok(Some((block, count)))
 }
@@ -244,7 +244,7 @@ pub(crate) async fn visit_layer(
         if *first > to {
             break;
         }
-        let block: Arc<CommitBlock> = packs.block(layer.id, *extent).await?;
+        let block: Arc<CommitBlock> = packs.block(layer, *extent).await?;
         block
             .commits
             .iter()

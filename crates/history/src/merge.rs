@@ -54,7 +54,7 @@ impl History {
         }
         for layer in &layers {
             for (.., extent) in &packs.root(layer).await?.commits {
-                let block = packs.fetch::<CommitBlock>(layer.id, &[*extent]).await?.remove(0);
+                let block = packs.fetch::<CommitBlock>(layer, &[*extent]).await?.remove(0);
                 let count = block.commits.partition_point(|each| each.commit.version <= layer.last);
                 writer.push_commits(&block.free, &block.commits[..count]).await?;
             }

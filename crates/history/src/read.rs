@@ -148,15 +148,17 @@ impl Versions {
         page_count: u32,
     ) -> Result<Vec<(PageNo, Chain)>, Error> {
         self.reread(|| async {
-            let (layers, mut chains) = {
+            let (manifest, with_staged, mut chains) = {
                 let state = self.state.read();
                 if !state.has(version) {
                     drop(state);
                     return Err(self.no_such_version(version));
                 }
-                (state.layers(), state.chains(pages, version, page_count))
+                // Copying the list of layers would make each read cost more as the history grows.
+                let with_staged = state.staged_layers().next().map(|_| state.layers());
+                (state.manifest.clone(), with_staged, state.chains(pages, version, page_count))
             };
-            packs.complete(&layers, version, &mut chains).await?;
+            packs.complete(with_staged.as_ref().unwrap_or(&manifest.layers), version, &mut chains).await?;
             Ok(chains)
         })
         .await
@@ -166,9 +168,12 @@ impl Versions {
 impl State {
     /// The manifest's layers and those that are staged in the memtable, oldest first.
     pub fn layers(&self) -> Vec<Layer> {
+        self.manifest.layers.iter().chain(self.staged_layers()).cloned().collect()
+    }
+
+    fn staged_layers(&self) -> impl Iterator<Item = &Layer> {
         let unfolded = self.memtable.segments_after(self.manifest.folded.version);
-        let staged = unfolded.filter_map(|segment| segment.staged.as_ref()).map(|staged| &staged.layer);
-        self.manifest.layers.iter().chain(staged).cloned().collect()
+        unfolded.filter_map(|segment| segment.staged.as_ref()).map(|staged| &staged.layer)
     }
 
     /// What the memtable has of those of `pages` that are inside the file, which has this length at `version`.

@@ -11,11 +11,26 @@ pub const LEFT_BY_COMMITS: u64 = 16 << 20;
 /// What packs do.
 pub(crate) const LEFT_BY_PACKS: u64 = 6 << 20;
 
+/// The size of a disk or of a cell, and how much of it is free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    /// In bytes.
+    pub size: u64,
+    /// In bytes.
+    pub free: u64,
+}
+
+/// That of a folder's disk. Some network file systems give no size at all.
+pub fn of(folder: &Path) -> Option<Space> {
+    let disk = rustix::fs::statvfs(folder).ok().filter(|disk| disk.f_blocks > 0)?;
+    let [size, free] = [disk.f_blocks, disk.f_bavail].map(|blocks| blocks.saturating_mul(disk.f_frsize));
+    Some(Space { size, free })
+}
+
 /// Fails if the disk of a folder is known to have fewer bytes free than this.
 pub fn check(folder: &Path, needed: u64) -> Result<(), String> {
-    match rustix::fs::statvfs(folder) {
-        // Some network file systems give no size at all.
-        Ok(disk) if disk.f_blocks > 0 && disk.f_bavail.saturating_mul(disk.f_frsize) < needed => {
+    match of(folder) {
+        Some(disk) if disk.free < needed => {
             Err(format!("the disk is full; free some space at {}", folder.display()))
         }
         _ => Ok(()),

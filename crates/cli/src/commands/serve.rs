@@ -48,7 +48,7 @@ pub struct Args {
     // Gains: a takeover and one query took 12 ms from this cache against 61 from Ceph, in one run. Off unless
     // packs are in S3, since a copy of a local folder would only take room. The gain over a folder was not
     // measured. Turn it on if that folder is on a slow or remote disk. See journal/caches.md.
-    /// The room in DIR/cache for copies of the packs that are read [default: 10GB with S3, else 0]
+    /// The room in DIR/cache for what is read from packs [default: with S3, half of the disk's free space, else 0]
     #[arg(long, value_name = "SIZE", env = "PAGEFOLD_DISK_CACHE")]
     disk_cache: Option<ByteSize>,
     /// The memory that one database's log may take when it is opened; one that needs more is set aside
@@ -163,9 +163,9 @@ impl Args {
     /// A server does without a cache that it can't have.
     fn open_disk_cache(&self) -> Option<Arc<DiskCache>> {
         let is_remote = self.packs.as_ref().is_some_and(|packs| packs.starts_with("s3:"));
-        let size =
-            self.disk_cache.or(is_remote.then_some(ByteSize::gb(10))).filter(|size| size.as_u64() > 0)?;
-        let opened = DiskCache::open(self.data.join("cache"), size.as_u64());
+        let size = self.disk_cache.map(|size| size.as_u64());
+        size.map_or(is_remote, |size| size > 0).then_some(())?;
+        let opened = DiskCache::open(self.data.join("cache"), size);
         opened.inspect_err(|error| tracing::warn!(%error, "cannot cache packs on the local disk")).ok()
     }
 

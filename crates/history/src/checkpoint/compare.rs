@@ -290,7 +290,7 @@ mod tests {
     use pagefold_store::Objects;
 
     use super::*;
-    use crate::layer::{LayerId, LayerWriter};
+    use crate::layer::{Blocking, LayerId, LayerWriter};
 
     /// Versions 1 to 4, each of which writes page 2.
     struct Parts {
@@ -318,7 +318,7 @@ mod tests {
 
     async fn layer(packs: &Arc<Packs>, parts: &Parts, versions: RangeInclusive<u64>) -> Layer {
         let id = LayerId { home: DatabaseId(1), epoch: Epoch(1), serial: fastrand::u64(..) };
-        let mut writer = LayerWriter::apart(packs.clone(), id);
+        let mut writer = LayerWriter::apart(packs.clone(), id, Blocking::Current);
         for (key, revision) in parts.revisions.iter().filter(|(key, _)| versions.contains(&key.1.0)) {
             writer.push(*key, revision).await.unwrap();
         }

@@ -12,7 +12,7 @@ use super::salvage::unless_damaged;
 use super::{Checkpoint, Damage, Supply};
 use crate::Error;
 use crate::collect::{base_commit, write_by_scan};
-use crate::layer::{Checker, CommitBlock, Kind, Layer, LayerWriter, Packs, Scan};
+use crate::layer::{Blocking, Checker, CommitBlock, Kind, Layer, LayerWriter, Packs, Scan};
 use crate::read::VERIFY_CACHE_BYTES;
 use crate::record::CommitMetadata;
 
@@ -38,7 +38,7 @@ impl Layers<'_> {
         for layer in self.layers {
             let root = unless_damaged(self.packs.root(layer).await)?.unwrap_or_default();
             for (.., extent) in &root.commits {
-                let block = unless_damaged(self.packs.block::<CommitBlock>(layer.id, *extent).await)?;
+                let block = unless_damaged(self.packs.block::<CommitBlock>(layer, *extent).await)?;
                 let block = block.unwrap_or_default();
                 let mut free = block.free.clone();
                 for each in block.commits.iter().filter(|each| each.commit.version <= layer.last) {
@@ -72,9 +72,10 @@ impl Checkpoint {
         let [ours, theirs, written] = [&store, &other_store, &scratch]
             .map(|it| Arc::new(Packs::new(it.clone(), None, VERIFY_CACHE_BYTES)));
         let damaged = Layers { packs: &ours, layers: std::slice::from_ref(layer) };
-        for layers in other.layers_with_versions_of(layer) {
-            let mut writer = LayerWriter::apart(written.clone(), layer.id);
-            let from = Layers { packs: &theirs, layers: &layers };
+        let runs = other.layers_with_versions_of(layer);
+        for (layers, blocking) in runs.iter().flat_map(|it| [(it, Blocking::Current), (it, Blocking::Wide)]) {
+            let mut writer = LayerWriter::apart(written.clone(), layer.id, blocking);
+            let from = Layers { packs: &theirs, layers };
             let write = match layer.kind {
                 Kind::Base => write_base(&mut writer, layer, from).await,
                 Kind::Changes | Kind::Staged => write_changes(&mut writer, damaged, from).await,

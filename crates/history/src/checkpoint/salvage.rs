@@ -54,7 +54,7 @@ impl Checkpoint {
             let root = unless_damaged(packs.root(layer).await)?.unwrap_or_default();
             for (_, began, extent) in root.commits.iter().rev().filter(|(first, ..)| *first <= layer.last) {
                 let block =
-                    unless_damaged(packs.block::<CommitBlock>(layer.id, *extent).await)?.unwrap_or_default();
+                    unless_damaged(packs.block::<CommitBlock>(layer, *extent).await)?.unwrap_or_default();
                 // A page that is lost stays lost in the versions before, back to the commit that wrote it.
                 let (mut lost, mut is_still_lost) = (None, false);
                 for each in block.commits.iter().rev().filter(|each| each.commit.version <= layer.last) {

@@ -29,7 +29,7 @@ impl Packs {
         require(begins_right, layer, "first version or time")?;
         let (mut last, mut touched) = (None, PageSet::new());
         for (version, time, extent) in &root.commits {
-            let block = self.block::<CommitBlock>(layer.id, *extent).await?;
+            let block = self.block::<CommitBlock>(layer, *extent).await?;
             let keys = block.commits.iter().map(|each| (each.commit.version, each.commit.time));
             let is_sorted = last.into_iter().chain(keys.clone()).is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1);
             require(is_sorted && keys.clone().next() == Some((*version, *time)), layer, "index of commits")?;
@@ -48,13 +48,12 @@ impl Packs {
         };
         let (mut last, mut replaced) = (None::<Key>, PageSet::new());
         for (first, extent) in &root.directories {
-            let Directory(blocks) = self.fetch(layer.id, &[*extent]).await?.remove(0);
+            let Directory(blocks) = self.fetch(layer, &[*extent]).await?.remove(0);
             let (keys, extents): (Vec<_>, Vec<_>) = blocks.into_iter().unzip();
             require(keys.first() == Some(first) && are_in_order(&extents), layer, "index of pages")?;
             let mut keys = keys.into_iter();
             for span in spans(extents) {
-                for (PageBlock(entries), key) in self.fetch(layer.id, &span).await?.into_iter().zip(&mut keys)
-                {
+                for (PageBlock(entries), key) in self.fetch(layer, &span).await?.into_iter().zip(&mut keys) {
                     // A block sorts its own entries by the way in which it is encoded.
                     let follows = entries.first().is_some_and(|(first, revision)| {
                         let is_new_page = last.is_none_or(|(page, _)| page < first.0);

@@ -28,7 +28,7 @@ pub(crate) use self::block::Entry;
 pub(crate) use self::check::Checker;
 pub(crate) use self::packs::Packs;
 pub(crate) use self::scan::Scan;
-pub(crate) use self::write::LayerWriter;
+pub(crate) use self::write::{Blocking, LayerWriter};
 use crate::Commit;
 use crate::layer_refs::LayerRef;
 use crate::record::CommitMetadata;

@@ -75,7 +75,7 @@ impl Cursor<'_> {
         let layer = self.layer;
         while self.entries.is_empty() {
             if let Some(span) = self.spans.pop_front() {
-                let entries = match self.packs.fetch::<PageBlock>(layer.id, &span).await {
+                let entries = match self.packs.fetch::<PageBlock>(layer, &span).await {
                     Err(Error::Damaged(_)) if self.skips_damage => {
                         if span.len() > 1 {
                             span.iter().rev().for_each(|block| self.spans.push_front(vec![*block]));
@@ -88,7 +88,7 @@ impl Cursor<'_> {
                     entries.map(|((page, version), revision)| ((page, layer.version_of(version)), revision));
                 self.entries.extend(entries.filter(|((_, version), _)| *version <= layer.last));
             } else if let Some(directory) = self.directories.pop_front() {
-                let directory = match self.packs.fetch::<Directory>(layer.id, &[directory]).await {
+                let directory = match self.packs.fetch::<Directory>(layer, &[directory]).await {
                     Err(Error::Damaged(_)) if self.skips_damage => continue,
                     blocks => blocks?.remove(0),
                 };

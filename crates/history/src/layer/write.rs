@@ -7,19 +7,22 @@ use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::{PageBlockBuilder, encode};
-use super::{CommitBlock, Directory, Extent, Key, Kind, Layer, LayerId, Packs, Root};
+use super::{CommitBlock, Directory, Entry, Extent, Key, Kind, Layer, LayerId, Packs, Root};
 use crate::layer_refs::{LayerRef, LayerRefs};
-use crate::offload::offload;
+use crate::offload::{Breaks, offload};
 use crate::record::CommitMetadata;
 use crate::revision::Revision;
 use crate::{Error, History};
 
 /// A pack's first bytes. The last is the format's version.
 pub(super) const MAGIC: &[u8; 8] = b"PGFPACK1";
-/// Sizes before compression. A cold read of one page fetches and decompresses one block.
-const BLOCK_BYTES: usize = 16 << 10;
-/// The versions of one page compress well together, so they may fill a larger one.
-const BUSY_BLOCK_BYTES: usize = 64 << 10;
+/// Sizes before compression. A cold read of one page fetches and decompresses one block, so that ends after an image.
+const BLOCK_IMAGE_BYTES: usize = 2 << 10;
+const BLOCK_BYTES: usize = 8 << 10;
+/// The older versions of one page compress well together, so they may fill a larger one.
+const PAST_BLOCK_BYTES: usize = 48 << 10;
+/// Opening an old version decodes one commit block.
+const COMMIT_BLOCK_BYTES: usize = 256 << 10;
 const PACK_BYTES: usize = 8 << 20;
 const COMMITS_PER_BLOCK: usize = 2048;
 /// A reader goes through a block's commits without a pause, and each can touch a billion pages.
@@ -27,6 +30,27 @@ const TOUCHED_PER_BLOCK: u64 = 1 << 28;
 /// How many packs are compressed and stored at once.
 const PARALLEL_PACKS: usize = 4;
 const ZSTD_LEVEL: i32 = 3;
+
+/// Where blocks end. Readers need not know, but a layer is rebuilt only by writing the very same bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Blocking {
+    Current,
+    /// That of formats 2 to 4.
+    Wide,
+}
+
+impl Blocking {
+    /// Whether a block ends before some revisions that need no others of its.
+    fn is_full(self, block: &PageBlockBuilder, is_new_page: bool, are_newest: bool) -> bool {
+        match self {
+            Self::Current if is_new_page || are_newest => {
+                block.len() >= BLOCK_BYTES || (is_new_page && block.image_bytes >= BLOCK_IMAGE_BYTES)
+            }
+            Self::Current => block.len() >= PAST_BLOCK_BYTES,
+            Self::Wide => block.len() >= if is_new_page { 16 << 10 } else { 64 << 10 },
+        }
+    }
+}
 
 /// What a block is found by.
 enum Label {
@@ -41,10 +65,16 @@ pub(crate) struct LayerWriter {
     id: LayerId,
     reference: LayerRef,
     root: Root,
+    blocking: Blocking,
     pages: PageBlockBuilder,
+    /// The last revisions, which must share a block, and whether they are the first of their page.
+    chain: Vec<Entry>,
+    chain_starts_page: bool,
+    breaks: Breaks,
     commits: CommitBlock,
-    /// How many pages those have touched.
+    /// How many pages those have touched, and the memory that they take.
     commit_pages: u64,
+    commit_bytes: usize,
     /// The free pages after the last commit, once there is one.
     free: Option<PageSet>,
     /// The next pack's blocks, and their size.
@@ -61,21 +91,26 @@ impl LayerWriter {
         Self {
             layer_refs: history.layer_refs.clone(),
             reference,
-            ..Self::apart(history.archive.packs.clone(), id)
+            ..Self::apart(history.archive.packs.clone(), id, Blocking::Current)
         }
     }
 
     /// Writes a layer that is no history's.
-    pub fn apart(store: Arc<Packs>, id: LayerId) -> Self {
+    pub fn apart(store: Arc<Packs>, id: LayerId, blocking: Blocking) -> Self {
         Self {
             store,
             layer_refs: Arc::default(),
             id,
             reference: LayerRef::default(),
             root: Root::default(),
+            blocking,
             pages: PageBlockBuilder::default(),
+            chain: Vec::new(),
+            chain_starts_page: true,
+            breaks: Breaks::default(),
             commits: CommitBlock::default(),
             commit_pages: 0,
+            commit_bytes: 0,
             free: None,
             blocks: Vec::new(),
             block_bytes: 0,
@@ -88,10 +123,9 @@ impl LayerWriter {
     pub async fn push(&mut self, key: Key, revision: &Revision) -> Result<(), Error> {
         let (page, version) = (key.0.0, key.1);
         let new_page = self.root.pages.try_push(page).is_ok();
-        let full = if new_page { BLOCK_BYTES } else { BUSY_BLOCK_BYTES };
-        if self.pages.len() >= full && (new_page || revision.stands_alone()) {
-            self.end_page_block();
-            self.store_if_full().await?;
+        if new_page || revision.stands_alone() {
+            self.end_chain(new_page).await?;
+            self.chain_starts_page = new_page;
         }
         if revision.stands_alone() {
             self.root.replaced.insert(page);
@@ -100,13 +134,26 @@ impl LayerWriter {
             self.root.freed.insert(page);
         }
         self.root.newest = self.root.newest.max(version);
-        self.pages.push(key, revision);
+        self.chain.push((key, revision.clone()));
+        Ok(())
+    }
+
+    /// A page's newest revisions are kept apart from many older ones, so that the present is read without its past.
+    async fn end_chain(&mut self, is_newest: bool) -> Result<(), Error> {
+        if !self.chain.is_empty() && self.blocking.is_full(&self.pages, self.chain_starts_page, is_newest) {
+            self.breaks.before(self.pages.len()).await;
+            self.end_page_block();
+            self.store_if_full().await?;
+        }
+        self.chain.drain(..).for_each(|(key, revision)| self.pages.push(key, &revision));
         Ok(())
     }
 
     /// `free` is the set of free pages before the first of these commits.
     pub async fn push_commits(&mut self, free: &PageSet, commits: &[CommitMetadata]) -> Result<(), Error> {
+        self.end_chain(true).await?;
         for metadata in commits {
+            self.breaks.before(metadata.weight()).await;
             let free = self.free.get_or_insert_with(|| free.clone());
             if self.commits.commits.is_empty() {
                 self.commits.free = free.clone();
@@ -116,7 +163,15 @@ impl LayerWriter {
             metadata.touched.add_to(&mut self.root.touched);
             self.commits.commits.push(metadata.clone());
             self.commit_pages += u64::from(metadata.touched.page_count());
-            if self.commits.commits.len() == COMMITS_PER_BLOCK || self.commit_pages > TOUCHED_PER_BLOCK {
+            self.commit_bytes += metadata.weight();
+            // Each block repeats the free pages, which must stay a small part of it.
+            let is_heavy = self.blocking == Blocking::Current
+                && self.commit_bytes >= COMMIT_BLOCK_BYTES
+                && self.commit_bytes >= 4 * self.commits.free.serialized_size();
+            if is_heavy
+                || self.commits.commits.len() == COMMITS_PER_BLOCK
+                || self.commit_pages > TOUCHED_PER_BLOCK
+            {
                 self.end_commit_block();
                 self.store_if_full().await?;
             }
@@ -126,6 +181,7 @@ impl LayerWriter {
 
     /// Stores the rest. The caller dates the layer.
     pub async fn finish(mut self, kind: Kind) -> Result<(Layer, Root), Error> {
+        self.end_chain(true).await?;
         self.end_page_block();
         self.end_commit_block();
         self.wait_until_storing(0).await?;
@@ -167,7 +223,7 @@ impl LayerWriter {
 
     fn end_commit_block(&mut self) {
         let block = std::mem::take(&mut self.commits);
-        self.commit_pages = 0;
+        (self.commit_pages, self.commit_bytes) = (0, 0);
         if let Some(CommitMetadata { commit, .. }) = block.commits.first() {
             let raw = block.encode();
             self.block_bytes += raw.len();
@@ -176,8 +232,6 @@ impl LayerWriter {
     }
 
     async fn store_if_full(&mut self) -> Result<(), Error> {
-        // Filling a block takes no I/O, and commits may be waiting for this thread.
-        tokio::task::yield_now().await;
         if self.block_bytes >= PACK_BYTES {
             self.wait_until_storing(PARALLEL_PACKS - 1).await?;
             let (store, id, number, blocks) =
