@@ -202,6 +202,29 @@ fn a_server_whose_disk_fills_refuses_commits_serves_reads_and_recovers() {
 }
 
 #[test]
+fn a_disk_that_is_full_of_expired_history_empties_by_itself() {
+    if !is_on_small_disk() {
+        return;
+    }
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(body)");
+    // 70 MB, of which no second copy would fit once the disk is full.
+    let write =
+        |row: u32| db.execute("REPLACE INTO t(rowid, body) VALUES (?, randomblob(200000))", [row % 350]);
+    assert!((0..5000).any(|row| write(row).is_err_and(|error| is_busy(&error))));
+    pagefold.command(&["retention", "shop", "2s"]);
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(180);
+    for row in 0..200 {
+        while let Err(error) = write(row) {
+            assert!(is_busy(&error) && std::time::Instant::now() < deadline, "{error}");
+            thread::sleep(std::time::Duration::from_millis(200));
+        }
+    }
+    pagefold.command(&["verify", "shop"]);
+}
+
+#[test]
 fn no_commit_of_any_size_takes_the_reserve_of_the_disk() {
     if !is_on_small_disk() {
         return;

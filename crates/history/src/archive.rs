@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::cache::PageCache;
 use crate::checkpoint::Checkpointer;
+use crate::images::Ration;
 use crate::keys::{self, Fence, Head, Keys};
 use crate::layer::Packs;
 use crate::log::{self, Log};
@@ -63,12 +64,16 @@ pub struct Options {
     pub log_bytes: u64,
     /// A database whose memtable turns out to be larger than this is not opened.
     pub replay_bytes: u64,
+    /// No merge makes a larger layer, which bounds the size of a root. The other sizes of rewrites follow from it.
+    pub merge_bytes: u64,
     /// Collection waits this long after a takeover, for readers to pin their versions again.
     pub pin_grace: Duration,
     /// Where the time comes from.
     pub clock: Arc<dyn Clock>,
     /// Whether every server can read digests, so that a chain of them may be started.
     pub may_prove: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Whether every server can read the layers that came with protocol version 5.
+    pub may_reshape: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Where each database lives. The pack store must have been given the same.
     pub locator: Locator,
     /// `None` if there is only one.
@@ -87,13 +92,22 @@ impl Default for Options {
             fold_after: Duration::from_secs(45),
             log_bytes: 384 << 20,
             replay_bytes: 1 << 30,
+            merge_bytes: 16 << 30,
             pin_grace: Duration::from_secs(15),
             clock: Arc::new(SystemClock),
             may_prove: Arc::new(|| true),
+            may_reshape: Arc::new(|| true),
             locator: Locator::default(),
             every_store: None,
             logged_fork: Arc::new(|_| Box::pin(async { Ok(None) })),
         }
+    }
+}
+
+impl Options {
+    /// The largest merge that may delay a fold, and the smallest part of a base.
+    pub(crate) fn small_merge_bytes(&self) -> u64 {
+        (self.merge_bytes / 256).max(1)
     }
 }
 
@@ -166,6 +180,9 @@ pub struct Archive {
     pub(crate) packs: Arc<Packs>,
     pub(crate) pages: PageCache,
     pub(crate) options: Options,
+    /// For the fresh images of folds and merges, and for rewriting the layers that had to do without.
+    pub(crate) images: Ration,
+    pub(crate) closings: Ration,
     trusted_clock: TrustedClock,
     cells: Vec<CellShare>,
     damage_met: AtomicU64,
@@ -182,6 +199,8 @@ impl Archive {
             pages: PageCache::new(options.cache_bytes - block_bytes),
             trusted_clock: TrustedClock::new(options.clock.clone()),
             options,
+            images: Ration::default(),
+            closings: Ration::default(),
             damage_met: AtomicU64::new(0),
         })
     }
@@ -385,7 +404,12 @@ impl Archive {
 
     /// The share of its allowance that the log has used, as it counts against a database.
     pub(crate) fn fullness(&self, id: DatabaseId) -> f64 {
-        self.used(id, |it| it.unfolded.load(Ordering::Relaxed)) as f64 / self.options.log_bytes as f64
+        self.unfolded(id) as f64 / self.options.log_bytes as f64
+    }
+
+    /// The same in bytes.
+    pub(crate) fn unfolded(&self, id: DatabaseId) -> u64 {
+        self.used(id, |it| it.unfolded.load(Ordering::Relaxed))
     }
 
     /// For a database whose own memtable has this weight. That counts for half as much again, so one database can

@@ -17,7 +17,7 @@ use tokio::task::{Id, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::keys::{self, Keys, only};
-use crate::layer::{Layer, LayerId};
+use crate::layer::{Layer, LayerId, since_base};
 use crate::log::Log;
 use crate::replayed::Replayed;
 use crate::{Archive, Error, History, Versions};
@@ -140,7 +140,7 @@ impl Follower {
         Replayed::catch_up(&mut self.replayed, &self.archive, &*self.store, &self.keys, Log::Live).await?;
         let versions = self.versions().expect("it has caught up").clone();
 
-        let layers = versions.state.read().layers();
+        let layers = since_base(&versions.state.read().layers(), Version(u64::MAX)).to_vec();
         self.copies.start(&self.archive, layers, &announced);
         _ = timeout(COPY_WAIT, self.copies.finish()).await;
         let copied = announcements.iter().zip(&announced).filter(|(_, layer)| self.copies.has(layer));
@@ -210,10 +210,10 @@ impl Copies {
 /// Copies a layer's packs if they fit, and reads its root, which every read that misses the cache needs.
 async fn copy_patiently(archive: Arc<Archive>, layer: Layer, fits: bool, pace: Arc<Pace>) {
     let copy = async || {
-        let packs = stream::iter(0..if fits { layer.pack_count() } else { 0 });
+        let packs = stream::iter(layer.packs().filter(|_| fits));
         let copies = packs.map(|pack| {
             let copy = archive.packs.copy_to_disk(layer.id.pack_name(pack));
-            pace.wait_to_copy(layer.bytes / u64::from(layer.pack_count())).then(|()| copy).boxed()
+            pace.wait_to_copy(layer.bytes / layer.packs().len() as u64).then(|()| copy).boxed()
         });
         copies.buffer_unordered(PARALLEL_PACKS).try_collect::<()>().boxed().await?;
         archive.packs.root(&layer).await

@@ -120,7 +120,7 @@ impl History {
             .options
             .commits_folder
             .as_deref()
-            .map_or(Ok(()), |folder| space::check(folder, space::LEFT_BY_COMMITS))
+            .map_or(Ok(()), |folder| space::check_for_commit(folder, self.archive.unfolded(self.id)))
             .map_err(StoreError::Refused)
     }
 

@@ -8,8 +8,8 @@
 //!
 //! A commit is first a record in the *log*, in the commit store, and in the *memtable*, which is the log's
 //! copy in memory. *Fold* rewrites the memtable as a *layer*: every page version in a range of commits,
-//! sorted by page. Neighbouring layers are merged so that they stay few. *Collection* flattens the layers
-//! that have left the window into a *base* with one image of each page, and the *sweep* deletes the packs
+//! sorted by page. Neighbouring layers are merged so that they stay few. *Collection* rewrites the oldest
+//! as a *base*, which has one image of each page in place of all that has left the window, and the *sweep* deletes the packs
 //! that nobody needs any more. A *checkpoint* copies the manifest to the pack store, for recovery.
 //! `docs/formats.md` has every byte.
 //!
@@ -30,6 +30,7 @@ mod follower;
 mod fork;
 mod history;
 mod hold;
+mod images;
 mod keys;
 mod lapses;
 mod layer;
@@ -45,6 +46,7 @@ mod merge;
 mod misdating;
 mod offload;
 mod origins;
+mod pinned;
 mod pins;
 mod proof;
 mod read;
@@ -52,6 +54,8 @@ mod record;
 mod replayed;
 mod reread;
 mod revision;
+mod rewrite;
+mod room;
 mod spin_then_park;
 mod stage;
 mod state;

@@ -140,7 +140,7 @@ impl Versions {
         Ok(contents.into())
     }
 
-    async fn chains(
+    pub(crate) async fn chains(
         &self,
         packs: &Packs,
         pages: &[PageNo],
@@ -148,15 +148,18 @@ impl Versions {
         page_count: u32,
     ) -> Result<Vec<(PageNo, Chain)>, Error> {
         self.reread(|| async {
-            let (manifest, with_staged, mut chains) = {
+            let (manifest, with_staged, chains) = {
                 let state = self.state.read();
-                if !state.has(version) {
-                    drop(state);
-                    return Err(self.no_such_version(version));
-                }
                 // Copying the list of layers would make each read cost more as the history grows.
                 let with_staged = state.staged_layers().next().map(|_| state.layers());
-                (state.manifest.clone(), with_staged, state.chains(pages, version, page_count))
+                let chains = state.has(version).then(|| state.chains(pages, version, page_count));
+                (state.manifest.clone(), with_staged, chains)
+            };
+            let Some(mut chains) = chains else {
+                manifest.pinned.commit(version).ok_or_else(|| self.no_such_version(version))?;
+                let in_file =
+                    Vec::from_iter(pages.iter().copied().filter(|page| (1..=page_count).contains(&page.0)));
+                return Box::pin(manifest.pinned_chains(packs, in_file.into_iter(), version)).await;
             };
             packs.complete(with_staged.as_ref().unwrap_or(&manifest.layers), version, &mut chains).await?;
             Ok(chains)

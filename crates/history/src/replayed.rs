@@ -81,7 +81,7 @@ impl Replayed {
     fn replace_manifest(&mut self, stored: &Bytes) -> Result<(), Error> {
         let ((manifest, layer_refs), mut state) = (decode_with_refs(stored)?, self.versions.state.write());
         if manifest.folded == state.manifest.folded && state.layers().len() == state.manifest.layers.len() {
-            self.versions.pins.restore_gc_horizon(manifest.gc_horizon.version);
+            self.versions.pins.go_by(&manifest);
             (self.stored, self.layer_refs, state.manifest) = (stored.clone(), layer_refs, Arc::new(manifest));
         }
         Ok(())
@@ -99,7 +99,7 @@ async fn read_manifest(archive: &Arc<Archive>, stored: &[u8]) -> Result<(LayerRe
 
 fn decode_with_refs(stored: &[u8]) -> Result<(Manifest, LayerRefs), Error> {
     let (mut manifest, layer_refs) = (Manifest::decode(stored)?, LayerRefs::default());
-    for layer in &mut manifest.layers {
+    for layer in manifest.layers.iter_mut().chain(manifest.pinned.layers_mut()) {
         layer.reference = layer_refs.add(layer);
     }
     Ok((manifest, layer_refs))

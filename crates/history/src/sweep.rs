@@ -16,7 +16,7 @@ use pagefold_store::{CommitStore, Guard, Op, Write};
 use crate::checkpoint::Checkpointer;
 use crate::keys::{self, Fence, Keys, only};
 use crate::layer::LayerId;
-use crate::layer_refs::PackCount;
+use crate::layer_refs::PackNumbers;
 use crate::manifest::Manifest;
 use crate::{Archive, Checkpoint, DatabaseLabel, Error, Folder, History, Presence};
 
@@ -41,8 +41,8 @@ impl History {
     pub(crate) async fn sweep(&self) -> Result<(), Error> {
         let _sweeping = self.maintenance.sweeping.lock().await;
         self.checkpointer.iter().for_each(Checkpointer::end_old_loans);
-        let abandoned = self.layer_refs.abandoned();
-        if abandoned.is_empty() {
+        let (abandoned, cut_off) = (self.layer_refs.abandoned(), self.layer_refs.abandoned_packs());
+        if abandoned.is_empty() && cut_off.is_empty() {
             return Ok(());
         }
         // The manifest and the log lack these layers, and so will any that a successor starts from.
@@ -60,6 +60,15 @@ impl History {
             }
         }
         self.layer_refs.forget(abandoned.into_keys());
+        // Those that a fork has a use for stay until their whole layer goes.
+        for (id, packs) in &cut_off {
+            let mut packs = BTreeMap::from([(*id, packs.clone())]);
+            if id.home != self.id {
+                packs = self.archive.spared_by(&*self.store, id.home, &packs).await?;
+            }
+            self.archive.delete_unused(&*self.store, id.home, packs, Some(self.id)).await?;
+        }
+        self.layer_refs.forget_packs(&cut_off);
         Ok(())
     }
 }
@@ -180,7 +189,7 @@ impl Archive {
         &self,
         home: DatabaseId,
         holder: DatabaseId,
-        layers: &BTreeMap<LayerId, PackCount>,
+        layers: &BTreeMap<LayerId, PackNumbers>,
     ) -> Result<(), Error> {
         // Once the reference is gone nothing remembers these layers, so a crash then must find them deleted.
         let store = (self.placement)(holder);
@@ -197,8 +206,8 @@ impl Archive {
         &self,
         store: &dyn CommitStore,
         home: DatabaseId,
-        layers: &BTreeMap<LayerId, PackCount>,
-    ) -> Result<BTreeMap<LayerId, PackCount>, Error> {
+        layers: &BTreeMap<LayerId, PackNumbers>,
+    ) -> Result<BTreeMap<LayerId, PackNumbers>, Error> {
         let (packs, keys, mut spared) = (&*self.packs.store, Keys::of(home), layers.clone());
         if store.get(keys.released()).await?.is_some() {
             return Ok(spared);
@@ -218,7 +227,7 @@ impl Archive {
         &self,
         store: &dyn CommitStore,
         home: DatabaseId,
-        mut unused: BTreeMap<LayerId, PackCount>,
+        mut unused: BTreeMap<LayerId, PackNumbers>,
         holder: Option<DatabaseId>,
     ) -> Result<(), Error> {
         if unused.is_empty() {
@@ -234,9 +243,9 @@ impl Archive {
             }
         }
         let mut names = Vec::new();
-        for (layer, count) in unused {
-            match count {
-                Some(count) => names.extend((0..count).map(|pack| layer.pack_name(pack))),
+        for (layer, packs) in unused {
+            match packs {
+                Some(packs) => names.extend(packs.map(|pack| layer.pack_name(pack))),
                 None => names.extend(
                     self.packs.store.list(&layer.to_string()).await?.into_iter().map(|pack| pack.name),
                 ),
@@ -251,12 +260,13 @@ impl Archive {
 async fn spare_referenced(
     store: &dyn CommitStore,
     home: DatabaseId,
-    unused: &mut BTreeMap<LayerId, PackCount>,
+    unused: &mut BTreeMap<LayerId, PackNumbers>,
     holder: Option<DatabaseId>,
 ) -> Result<(), Error> {
     let keys = Keys::of(home);
     // In this order: a new reference is only ever to a layer that the manifest or another reference lists.
-    for layer in Manifest::get(store, &keys).await?.iter().flat_map(|manifest| &manifest.layers) {
+    let manifest = if holder == Some(home) { None } else { Manifest::get(store, &keys).await? };
+    for layer in manifest.iter().flat_map(Manifest::all_layers) {
         unused.remove(&layer.id);
     }
     let fork_refs = store.scan_confirmed(keys.fork_refs(), MOST_FORK_REFS).await?;
@@ -274,6 +284,6 @@ async fn spare_referenced(
     Ok(())
 }
 
-fn uncounted(layers: BTreeSet<LayerId>) -> BTreeMap<LayerId, PackCount> {
+fn uncounted(layers: BTreeSet<LayerId>) -> BTreeMap<LayerId, PackNumbers> {
     layers.into_iter().map(|layer| (layer, None)).collect()
 }

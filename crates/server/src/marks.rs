@@ -502,6 +502,10 @@ impl PackStore for Marked {
         self.store.may_be_unmounted()
     }
 
+    fn space(&self, group: u16) -> Option<pagefold_store::space::Space> {
+        self.store.space(group)
+    }
+
     fn cell_count(&self) -> usize {
         self.store.cell_count()
     }

@@ -189,6 +189,10 @@ impl PackStore for Objects {
         }
     }
 
+    fn space(&self, _group: u16) -> Option<space::Space> {
+        space::of(&self.folder.as_ref()?.0)
+    }
+
     fn may_be_unmounted(&self) -> bool {
         self.folder.is_some()
     }

@@ -7,6 +7,8 @@ use std::time::SystemTime;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::space::Space;
+
 /// One stored pack.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PackEntry {
@@ -79,6 +81,11 @@ pub trait PackStore: Send + Sync + 'static {
     /// Whether another store can take its place while it is open, as when a folder's mount goes.
     fn may_be_unmounted(&self) -> bool {
         false
+    }
+
+    /// The space in a commit group's cell, if that is known. It answers at once, perhaps with what it last heard.
+    fn space(&self, _group: u16) -> Option<Space> {
+        None
     }
 
     /// How many parts it has that can fail on their own.

@@ -96,8 +96,9 @@ impl Checkpoint {
         let unreadable = || Error::Damaged("a checkpoint is unreadable, or from a later release".into());
         let encoded = bytes.strip_prefix(MAGIC).and_then(|rest| postcard::take_from_bytes(rest).ok());
         let (Encoded { id, label, through, manifest, protection }, rest) = encoded.ok_or_else(unreadable)?;
-        let manifest =
-            Some(Manifest::decode(&manifest)?).filter(Manifest::is_ordered).ok_or_else(unreadable)?;
+        let manifest = Some(Manifest::decode(&manifest)?.unreferenced())
+            .filter(Manifest::is_ordered)
+            .ok_or_else(unreadable)?;
         let retired = (!rest.is_empty()).then(|| keys::decode(rest)).transpose()?;
         Ok(Self { id, label, through, retired, manifest, protection })
     }

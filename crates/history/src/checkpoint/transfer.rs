@@ -78,7 +78,7 @@ impl Sizes {
     }
 
     fn is_whole(&self, layer: &Layer) -> bool {
-        let sizes = (0..layer.pack_count()).map(|pack| self.0.get(&layer.id.pack_name(pack)));
+        let sizes = layer.packs().map(|pack| self.0.get(&layer.id.pack_name(pack)));
         sizes.sum::<Option<u64>>() == Some(layer.bytes)
     }
 }
@@ -134,7 +134,7 @@ pub(super) async fn are_copies(
         let [copy, original] = [copy, original].map(|layer| Replica { store, layer, sizes });
         let mut checker = None;
         // The last has the root.
-        for pack in (0..original.layer.pack_count()).rev() {
+        for pack in original.layer.packs().rev() {
             let (theirs, made) = original.read(pack, checker.as_ref()).await?;
             let (ours, also_made) = copy.read(pack, checker.as_ref()).await?;
             checker = checker.or(made).or(also_made);
@@ -166,11 +166,12 @@ type Fault = Option<(String, bool)>;
 impl<'a> Mender<'a> {
     async fn mend(&self, filled: &mut Filled) -> Result<(), Error> {
         let Layer { first, last, .. } = self.copy.layer;
-        let with_root = self.copy.layer.pack_count() - 1;
+        let with_root = self.copy.layer.packs().end - 1;
         let (fault, checker) = self.mend_pack(with_root, None).await?;
         let mut faults = vec![fault];
         if let Some(checker) = &checker {
-            let others = stream::iter(0..with_root).map(|pack| self.mend_pack(pack, Some(checker)));
+            let others = stream::iter(self.copy.layer.packs().start..with_root)
+                .map(|pack| self.mend_pack(pack, Some(checker)));
             faults.extend(
                 others.buffered(PARALLEL_PACKS).map_ok(|(fault, _)| fault).try_collect::<Vec<_>>().await?,
             );
@@ -321,14 +322,14 @@ impl Checkpoint {
         let layers: Vec<_> = layers.filter(|(_, layer)| layer.id.to_string() == folder).collect();
         let (checkpoint, layer) = *layers.first().ok_or_else(|| refuse("no database has it"))?;
         let pack = file.strip_suffix(".pack").and_then(|number| number.parse().ok());
-        let pack = pack.filter(|pack| *pack < layer.pack_count() && layer.id.pack_name(*pack) == name);
+        let pack = pack.filter(|pack| layer.packs().contains(pack) && layer.id.pack_name(*pack) == name);
         let pack = pack.ok_or_else(|| refuse("no database has it"))?;
         // Or whoever can have a checkpoint adopted could have another database's pack replaced.
         if layers.iter().any(|(_, other)| other.root != layer.root) {
             return Err(refuse("checkpoints disagree about it"));
         }
         let sizes = Sizes::list(store, [layer].into_iter()).await?;
-        let (stored, with_root) = (Replica { store, layer, sizes: &sizes }, layer.pack_count() - 1);
+        let (stored, with_root) = (Replica { store, layer, sizes: &sizes }, layer.packs().end - 1);
         let checker = match pack == with_root {
             true => Checker::new(layer, &content).ok(),
             false => stored.read(with_root, None).await?.1,

@@ -16,8 +16,7 @@ impl Packs {
     pub async fn check_indexes(&self, layer: &Layer) -> Result<(), Error> {
         let root = self.root(layer).await?;
         if layer.kind == Kind::Base {
-            let is_whole = layer.first == layer.last && root.pages.is_subset(&root.touched);
-            require(is_whole, layer, "list of changed pages")?;
+            require(root.pages.is_subset(&root.touched), layer, "list of changed pages")?;
         }
         self.check_commits(layer, &root).await?;
         self.check_revisions(layer, &root).await
@@ -43,7 +42,7 @@ impl Packs {
     async fn check_revisions(&self, layer: &Layer, root: &Root) -> Result<(), Error> {
         let versions = match layer.kind {
             Kind::Changes => layer.first..=Version(u64::MAX),
-            Kind::Base => Version(0)..=layer.first,
+            Kind::Base | Kind::Part | Kind::Full | Kind::Pinned => Version(1)..=Version(u64::MAX),
             Kind::Staged => Version(0)..=Version(0),
         };
         let (mut last, mut replaced) = (None::<Key>, PageSet::new());
@@ -162,6 +161,8 @@ mod tests {
             last_time: Timestamp(60),
             bytes: 0,
             root: add(encode(&root)),
+            cut: Default::default(),
+            shares: Default::default(),
             reference: Default::default(),
         };
         let packs = Packs::new(Arc::new(Objects::memory()), None, 1 << 20);

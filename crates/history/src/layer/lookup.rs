@@ -35,20 +35,30 @@ impl Packs {
             if open.is_empty() {
                 break;
             }
+            let range = &layer.cut.pages;
+            let has_any = |it: &Layer| open.iter().any(|page| it.cut.pages.contains(&page.0));
+            if !has_any(layer) {
+                roots.pop_front();
+                continue;
+            }
             if roots.is_empty() {
                 roots.extend(self.cached_root(layer).map(Ok));
             }
             if roots.is_empty() {
-                roots.extend(
-                    join_all(layers[at..].iter().take(PARALLEL_LAYERS).map(|it| self.root(it))).await,
-                );
+                let wave = layers[at..].iter().take(PARALLEL_LAYERS).take_while(|it| has_any(it));
+                let wave = join_all(Vec::from_iter(wave.map(|it| self.root(it))));
+                roots.extend(wave.await);
             }
             let root = roots.pop_front().expect("this layer's is the first");
             let Ok(root) = root.map_err(|error| unreadable = Some(error)) else { break };
             let version = version.min(layer.last);
-            let here: Vec<_> = open.iter().copied().filter(|page| root.pages.contains(page.0)).collect();
+            let here: Vec<_> = open
+                .iter()
+                .copied()
+                .filter(|page| range.contains(&page.0) && root.pages.contains(page.0))
+                .collect();
             if root.newest <= version {
-                open.retain(|page| !root.replaced.contains(page.0));
+                open.retain(|page| !range.contains(&page.0) || !root.replaced.contains(page.0));
             }
             if !here.is_empty() {
                 let lookup = self.look_up(layer, root.clone(), here, version);
@@ -61,7 +71,8 @@ impl Packs {
             if let Err(Error::Damaged(_)) = pieces {
                 let needed =
                     chains.iter().filter(|(page, it)| !it.is_complete() && root.pages.contains(page.0));
-                let needed = needed.map(|(page, _)| *page).collect();
+                let needed =
+                    needed.map(|(page, _)| *page).filter(|page| layer.cut.pages.contains(&page.0)).collect();
                 pieces = self.look_up(layer, root, needed, version.min(layer.last)).boxed().await;
             }
             for (page, piece) in pieces? {

@@ -10,6 +10,7 @@
 
 mod block;
 mod check;
+mod cut;
 #[cfg(test)]
 mod fuzz;
 mod indexes;
@@ -19,6 +20,7 @@ mod scan;
 mod write;
 
 use std::fmt;
+use std::ops::Range;
 
 use pagefold_format::{DatabaseId, Epoch, PageNo, PageSet, Timestamp, Version};
 use serde::{Deserialize, Serialize};
@@ -26,9 +28,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::block::Entry;
 pub(crate) use self::check::Checker;
+pub(crate) use self::cut::Cut;
 pub(crate) use self::packs::Packs;
 pub(crate) use self::scan::Scan;
-pub(crate) use self::write::{Blocking, LayerWriter};
+pub(crate) use self::write::{Blocking, LayerWriter, PACK_BYTES};
 use crate::Commit;
 use crate::layer_refs::LayerRef;
 use crate::record::CommitMetadata;
@@ -69,11 +72,25 @@ impl fmt::Display for LayerId {
 pub(crate) enum Kind {
     /// All that some commits did.
     Changes,
-    /// One image of every page that the oldest commit has.
+    /// One image of every page that its first commit has, and all that any later ones did. Its lower pages may be in parts.
     Base,
     /// The pages of one large commit. They were written before it had a version, so they carry none, and
     /// the commit itself is the first of the next layer.
     Staged,
+    /// A range of the pages of the base that follows it, without the commits.
+    Part,
+    /// Changes, and an image of every page from before them.
+    Full,
+    /// What only pinned versions need. See [`crate::pinned`].
+    Pinned,
+}
+
+/// What some of a layer's stored bytes are, for judging what a collection would free.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shares {
+    /// The images with which a base or a full layer begins.
+    pub oldest: u64,
+    pub fresh: u64,
 }
 
 /// A layer, as the manifest or the log names it.
@@ -89,14 +106,38 @@ pub(crate) struct Layer {
     /// The size of its packs.
     pub bytes: u64,
     pub root: Extent,
+    /// The manifest stores these two apart from the rest.
+    #[serde(skip)]
+    pub cut: Cut,
+    #[serde(skip)]
+    pub shares: Shares,
     #[serde(skip)]
     pub reference: LayerRef,
 }
 
 impl Layer {
-    /// The root is in the last one.
-    pub fn pack_count(&self) -> u32 {
-        self.root.pack.saturating_add(1)
+    /// The numbers of its packs. The root is in the last one.
+    pub fn packs(&self) -> Range<u32> {
+        self.cut.first_pack..self.root.pack.saturating_add(1)
+    }
+
+    pub fn has_commits(&self) -> bool {
+        !matches!(self.kind, Kind::Staged | Kind::Part)
+    }
+
+    /// Whether the next layer lies on this one, and does not begin another base.
+    pub fn is_continued_by(&self, next: &Self) -> bool {
+        self.kind == Kind::Part || !matches!(next.kind, Kind::Base | Kind::Part)
+    }
+
+    /// The bytes of the images that it has of one version, if it begins with those.
+    pub fn flat_bytes(&self) -> u64 {
+        match self.kind {
+            Kind::Staged | Kind::Base | Kind::Part if self.first == self.last && self.shares.oldest == 0 => {
+                self.bytes
+            }
+            _ => self.shares.oldest.min(self.bytes),
+        }
     }
 
     /// Tells layers apart by what is in them. Their names do not: a copy has another, and a commit store that has
@@ -114,17 +155,25 @@ impl Layer {
         (self.last, self.last_time) = (last.version, last.time);
     }
 
+    /// Gives it the versions from one layer's first to another's last.
+    pub fn span(&mut self, first: &Self, last: &Self) {
+        (self.first, self.first_time) = (first.first, first.first_time);
+        (self.last, self.last_time) = (last.last, last.last_time);
+    }
+
     /// The version of a revision that is stored here under `stored`.
     fn version_of(&self, stored: Version) -> Version {
         if self.kind == Kind::Staged { self.first } else { stored }
     }
 }
 
-/// The layers from the last base at or before `version` on. A backup may have put older ones underneath a base, and
-/// their pages must not show through where it has none.
+/// The layers from the last base or full layer at or before `version` on. A backup may have put older ones underneath
+/// a base, and their pages must not show through where it has none.
 pub(crate) fn since_base(layers: &[Layer], version: Version) -> &[Layer] {
-    let base = layers.iter().rposition(|layer| layer.kind == Kind::Base && layer.first <= version);
-    &layers[base.unwrap_or(0)..]
+    let has_all =
+        |layer: &Layer| layer.kind == Kind::Base || layer.kind == Kind::Full && layer.cut == Cut::default();
+    let base = layers.iter().rposition(|layer| layer.first <= version && has_all(layer)).unwrap_or(0);
+    &layers[base - layers[..base].iter().rev().take_while(|layer| layer.kind == Kind::Part).count()..]
 }
 
 /// Where a block is, and what it must be.
@@ -140,7 +189,7 @@ pub(crate) struct Extent {
 }
 
 /// What a layer's revisions are sorted by.
-type Key = (PageNo, Version);
+pub(crate) type Key = (PageNo, Version);
 
 /// A layer's table of contents.
 #[derive(Debug, Default, Serialize, Deserialize)]

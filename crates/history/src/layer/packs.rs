@@ -191,7 +191,7 @@ impl Packs {
 
     /// Deletes the disk's copy of a layer, in the background.
     pub fn forget_copy(&self, layer: &Layer) {
-        self.forget_soon((0..layer.pack_count()).map(|pack| layer.id.pack_name(pack)).collect());
+        self.forget_soon(layer.packs().map(|pack| layer.id.pack_name(pack)).collect());
     }
 
     pub async fn delete(&self, name: &str) -> Result<(), PackError> {

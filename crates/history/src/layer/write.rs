@@ -7,7 +7,7 @@ use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::{PageBlockBuilder, encode};
-use super::{CommitBlock, Directory, Entry, Extent, Key, Kind, Layer, LayerId, Packs, Root};
+use super::{CommitBlock, Cut, Directory, Entry, Extent, Key, Kind, Layer, LayerId, Packs, Root, Shares};
 use crate::layer_refs::{LayerRef, LayerRefs};
 use crate::offload::{Breaks, offload};
 use crate::record::CommitMetadata;
@@ -23,7 +23,7 @@ const BLOCK_BYTES: usize = 8 << 10;
 const PAST_BLOCK_BYTES: usize = 48 << 10;
 /// Opening an old version decodes one commit block.
 const COMMIT_BLOCK_BYTES: usize = 256 << 10;
-const PACK_BYTES: usize = 8 << 20;
+pub(crate) const PACK_BYTES: usize = 8 << 20;
 const COMMITS_PER_BLOCK: usize = 2048;
 /// A reader goes through a block's commits without a pause, and each can touch a billion pages.
 const TOUCHED_PER_BLOCK: u64 = 1 << 28;
@@ -54,7 +54,8 @@ impl Blocking {
 
 /// What a block is found by.
 enum Label {
-    Pages(Key),
+    /// With the shares of its bytes before compression.
+    Pages(Key, Shares),
     Commits(Version, Timestamp),
 }
 
@@ -71,6 +72,12 @@ pub(crate) struct LayerWriter {
     chain: Vec<Entry>,
     chain_starts_page: bool,
     breaks: Breaks,
+    /// Revisions up to this version count among the oldest images.
+    oldest: Option<Version>,
+    /// Those of the block that is being filled, and those of the packs that are stored.
+    block_shares: Shares,
+    shares: Shares,
+    raw_bytes: u64,
     commits: CommitBlock,
     /// How many pages those have touched, and the memory that they take.
     commit_pages: u64,
@@ -108,6 +115,10 @@ impl LayerWriter {
             chain: Vec::new(),
             chain_starts_page: true,
             breaks: Breaks::default(),
+            oldest: None,
+            block_shares: Shares::default(),
+            shares: Shares::default(),
+            raw_bytes: 0,
             commits: CommitBlock::default(),
             commit_pages: 0,
             commit_bytes: 0,
@@ -120,10 +131,21 @@ impl LayerWriter {
         }
     }
 
+    pub fn count_as_oldest(&mut self, version: Version) {
+        self.oldest = Some(version);
+    }
+
+    /// The weight of the revisions so far.
+    pub fn raw_bytes(&self) -> u64 {
+        self.raw_bytes
+    }
+
     pub async fn push(&mut self, key: Key, revision: &Revision) -> Result<(), Error> {
         let (page, version) = (key.0.0, key.1);
         let new_page = self.root.pages.try_push(page).is_ok();
-        if new_page || revision.stands_alone() {
+        self.raw_bytes += revision.weight() as u64;
+        // A fresh image shares the block of its delta, or damage could leave it looking like a revision.
+        if new_page || revision.stands_alone() && !is_fresh(self.chain.last(), key) {
             self.end_chain(new_page).await?;
             self.chain_starts_page = new_page;
         }
@@ -145,7 +167,15 @@ impl LayerWriter {
             self.end_page_block();
             self.store_if_full().await?;
         }
-        self.chain.drain(..).for_each(|(key, revision)| self.pages.push(key, &revision));
+        for (at, (key, revision)) in self.chain.iter().enumerate() {
+            if is_fresh(self.chain[..at].last(), *key) {
+                self.block_shares.fresh += revision.weight() as u64;
+            } else if Some(key.1) <= self.oldest {
+                self.block_shares.oldest += revision.weight() as u64;
+            }
+            self.pages.push(*key, revision);
+        }
+        self.chain.clear();
         Ok(())
     }
 
@@ -179,6 +209,14 @@ impl LayerWriter {
         Ok(())
     }
 
+    /// Gives a commit a block of its own.
+    pub async fn push_lone_commit(&mut self, free: &PageSet, commit: CommitMetadata) -> Result<(), Error> {
+        self.free = None;
+        self.push_commits(free, &[commit]).await?;
+        self.end_commit_block();
+        self.store_if_full().await
+    }
+
     /// Stores the rest. The caller dates the layer.
     pub async fn finish(mut self, kind: Kind) -> Result<(Layer, Root), Error> {
         self.end_chain(true).await?;
@@ -197,6 +235,7 @@ impl LayerWriter {
             pack.add(&mut compressor()?, &encode(&root)).map(|extent| (pack, extent, root))
         })
         .await??;
+        self.shares.add(pack.shares);
         let bytes = self.stored_bytes + pack.store(&self.store, self.id).await?.length;
         let (first, first_time, last, last_time) = Default::default();
         let layer = Layer {
@@ -208,6 +247,8 @@ impl LayerWriter {
             last_time,
             bytes,
             root: extent,
+            cut: Cut::default(),
+            shares: self.shares,
             reference: self.reference,
         };
         self.layer_refs.note_finished(&layer);
@@ -217,7 +258,7 @@ impl LayerWriter {
     fn end_page_block(&mut self) {
         if let Some((first, raw)) = self.pages.take() {
             self.block_bytes += raw.len();
-            self.blocks.push((Label::Pages(first), raw));
+            self.blocks.push((Label::Pages(first, std::mem::take(&mut self.block_shares)), raw));
         }
     }
 
@@ -250,9 +291,30 @@ impl LayerWriter {
         {
             let pack = stored??;
             self.stored_bytes += pack.length;
+            self.shares.add(pack.shares);
             pack.enter_in(&mut self.root);
         }
         Ok(())
+    }
+}
+
+/// Whether a revision only repeats what the one before it made of their page.
+fn is_fresh(before: Option<&Entry>, key: Key) -> bool {
+    matches!(before, Some((last, Revision::Delta(_))) if *last == key)
+}
+
+impl Shares {
+    fn add(&mut self, more: Self) {
+        self.oldest += more.oldest;
+        self.fresh += more.fresh;
+    }
+
+    /// What they come to once their block is stored, and listed in a directory.
+    fn stored_in(self, extent: &Extent) -> Self {
+        const LISTING_BYTES: u64 = 16;
+        let (raw, stored) = (u64::from(extent.raw_length), u64::from(extent.length) + LISTING_BYTES);
+        let [oldest, fresh] = [self.oldest, self.fresh].map(|bytes| bytes.min(raw) * stored / raw);
+        Self { oldest, fresh }
     }
 }
 
@@ -262,21 +324,31 @@ struct Pack {
     /// Empty once it is stored.
     bytes: Vec<u8>,
     length: u64,
+    shares: Shares,
     directory: Option<(Key, Extent)>,
     commits: Vec<(Version, Timestamp, Extent)>,
 }
 
 impl Pack {
     fn of(number: u32, blocks: Vec<(Label, Vec<u8>)>) -> Result<Self, Error> {
-        let mut pack =
-            Self { number, bytes: MAGIC.to_vec(), length: 0, directory: None, commits: Vec::new() };
+        let mut pack = Self {
+            number,
+            bytes: MAGIC.to_vec(),
+            length: 0,
+            shares: Shares::default(),
+            directory: None,
+            commits: Vec::new(),
+        };
         pack.bytes.reserve(blocks.iter().map(|(_, raw)| raw.len()).sum());
         let mut compressor = compressor()?;
         let mut directory = Directory(Vec::new());
         for (label, raw) in blocks {
             let extent = pack.add(&mut compressor, &raw)?;
             match label {
-                Label::Pages(first) => directory.0.push((first, extent)),
+                Label::Pages(first, shares) => {
+                    directory.0.push((first, extent));
+                    pack.shares.add(shares.stored_in(&extent));
+                }
                 Label::Commits(version, time) => pack.commits.push((version, time, extent)),
             }
         }

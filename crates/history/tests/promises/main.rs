@@ -9,5 +9,6 @@ mod log;
 mod mend;
 mod model;
 mod proof;
+mod scale;
 mod time;
 mod world;

@@ -60,6 +60,10 @@ pub struct Stores {
     pub gets: AtomicU64,
     pub lists: AtomicU64,
     pub bytes_put: AtomicU64,
+    pub bytes_got: AtomicU64,
+    /// The size of the disk under the packs, if it has one, and what each of them takes.
+    pub disk: Mutex<Option<u64>>,
+    sizes: Mutex<BTreeMap<String, u64>>,
     /// If set, it chooses how long each request and each answer is on its way.
     pub delays: Mutex<Option<Rng>>,
     /// The next read of a pack takes this, and waits for it.
@@ -139,6 +143,10 @@ impl PackStore for Stores {
             self.hung_puts.fetch_add(1, SeqCst);
             return std::future::pending().await;
         }
+        if self.space(0).is_some_and(|space| space.for_collection() < content.len() as u64) {
+            return Err(PackError::Unavailable("the disk is full".into()));
+        }
+        self.sizes.lock().insert(name.into(), content.len() as u64);
         self.bytes_put.fetch_add(content.len() as u64, SeqCst);
         self.change_packs(self.reach_packs()?.put(name, content)).await
     }
@@ -150,6 +158,7 @@ impl PackStore for Stores {
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
         self.gets.fetch_add(1, SeqCst);
+        self.bytes_got.fetch_add(range.end - range.start, SeqCst);
         let held = self.next_read.lock().take();
         OptionFuture::from(held).await;
         self.delayed(self.reach_packs()?.get_range(name, range)).await
@@ -161,7 +170,13 @@ impl PackStore for Stores {
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
+        self.sizes.lock().remove(name);
         self.change_packs(self.reach_packs()?.delete(name)).await
+    }
+
+    fn space(&self, _: u16) -> Option<space::Space> {
+        let size = (*self.disk.lock())?;
+        Some(space::Space { size, free: size.saturating_sub(self.sizes.lock().values().sum()) })
     }
 
     fn cell_count(&self) -> usize {
@@ -192,6 +207,9 @@ impl World {
             gets: 0.into(),
             lists: 0.into(),
             bytes_put: 0.into(),
+            bytes_got: 0.into(),
+            disk: None.into(),
+            sizes: Mutex::default(),
             delays: None.into(),
             next_read: None.into(),
         });

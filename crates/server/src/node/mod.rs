@@ -106,8 +106,13 @@ impl Node {
         };
         let logged_fork =
             Actions::new(groups.clone(), packs.clone(), options.clock.clone()).into_logged_fork();
-        let options =
-            Options { every_store: Some(Arc::new(move || Box::pin(every_store()))), logged_fork, ..options };
+        let upgrade = groups.upgrade();
+        let options = Options {
+            every_store: Some(Arc::new(move || Box::pin(every_store()))),
+            may_reshape: Arc::new(move || upgrade.is_complete(ProtocolVersion::V5)),
+            logged_fork,
+            ..options
+        };
         let (clock, archive) =
             (options.clock.clone(), Archive::new(Arc::new(placement), packs.clone(), options));
         let members = Arc::new(Members::new(home, clock.clone(), archive.clone()));

@@ -1,0 +1,1 @@
+# Layers by range
