@@ -341,7 +341,7 @@ impl Admin {
     }
 }
 
-fn for_each<T: Send>(servers: &[String], ask: impl Fn(&str) -> T + Sync) -> Vec<T> {
+pub(crate) fn for_each<T: Send>(servers: &[String], ask: impl Fn(&str) -> T + Sync) -> Vec<T> {
     let ask_together = |servers: &[String]| -> Vec<T> {
         thread::scope(|scope| {
             let asking: Vec<_> = servers.iter().map(|server| scope.spawn(|| ask(server))).collect();

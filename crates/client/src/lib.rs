@@ -26,6 +26,7 @@ mod standard_streams;
 mod statement_prefetch;
 mod statement_stats;
 mod stats;
+mod storage;
 mod validation_mode;
 mod write_predictor;
 

@@ -57,7 +57,7 @@ pub struct Options {
     pub commits_folder: Option<PathBuf>,
     /// A memtable is folded once it is this large. It bounds what a takeover has to replay.
     pub fold_bytes: u64,
-    /// A smaller memtable is folded after this long at most, and three quarters of it at least. It bounds what a
+    /// A smaller memtable is folded after this long at most, and nine tenths of it at least. It bounds what a
     /// recovery loses.
     pub fold_after: Duration,
     /// Commits slow down, those of long memtables first, so that all memtables together stay below this size.
@@ -76,6 +76,8 @@ pub struct Options {
     pub may_reshape: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Where each database lives. The pack store must have been given the same.
     pub locator: Locator,
+    /// Whether a commit group's cell was added after this server started, so that it can't find the packs there.
+    pub is_out_of_reach: Arc<dyn Fn(u16) -> bool + Send + Sync>,
     /// `None` if there is only one.
     pub every_store: Option<EveryStore>,
     /// For a fork of format 4 or earlier, which has no record of its origins.
@@ -98,6 +100,7 @@ impl Default for Options {
             may_prove: Arc::new(|| true),
             may_reshape: Arc::new(|| true),
             locator: Locator::default(),
+            is_out_of_reach: Arc::new(|_| false),
             every_store: None,
             logged_fork: Arc::new(|_| Box::pin(async { Ok(None) })),
         }

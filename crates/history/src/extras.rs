@@ -6,6 +6,7 @@ use std::time::Duration;
 use pagefold_format::{DatabaseId, Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
+use crate::cells::OtherCells;
 use crate::clock::after;
 use crate::leaps::Leaps;
 use crate::misdating::Misdated;
@@ -50,6 +51,8 @@ pub(crate) struct Extras {
     pub misdated: Vec<Misdated>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leaps: Option<Leaps>,
+    #[serde(skip_serializing_if = "OtherCells::is_empty")]
+    pub cells: OtherCells,
 }
 
 /// Says that some commits may be younger than collection would take them to be, so that they are kept for longer.
@@ -171,6 +174,7 @@ impl Extras {
             damaged,
             backdated,
             misdated,
+            cells: self.cells.clone(),
             ..Self::default()
         }
     }

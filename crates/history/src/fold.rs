@@ -19,10 +19,16 @@ const SMALL_SEGMENT: u64 = 2 << 20;
 impl History {
     /// Moves every commit so far from the commit store to the pack store.
     pub async fn fold(&self) -> Result<(), Error> {
-        self.fold_through(self.head().version).await
+        self.fold_through(self.head().version).await?;
+        self.pack_inline().await
     }
 
     pub(crate) async fn fold_through(&self, version: Version) -> Result<(), Error> {
+        self.fold_or_inline(version, false).await
+    }
+
+    /// The same, but if it `may_inline`, a small layer stays in the manifest.
+    pub(crate) async fn fold_or_inline(&self, version: Version, may_inline: bool) -> Result<(), Error> {
         self.start_chain_if_small().await?;
         let _folding = self.maintenance.folding.lock().await;
         loop {
@@ -32,6 +38,7 @@ impl History {
                 return Ok(());
             }
             self.list_checkpoints().await?;
+            self.find_room().await?;
             // Sealing as late as possible keeps an outage from leaving a small segment for each attempt.
             let segment = {
                 let mut state = self.versions.state.write();
@@ -44,7 +51,15 @@ impl History {
                 (segment.commits[0].commit, segment.commits[segment.commits.len() - 1].commit);
             let anchor = self.anchor_for_fold(last.version).await?;
             let permit = self.archive.cell(self.id).folds.acquire().await;
-            let mut layer = self.write_segment(&segment, &last).await?;
+            let mut layer = if may_inline && segment.staged.is_none() && self.may_inline(segment.weight) {
+                Box::pin(self.write_with(&segment, Images::None))
+                    .await?
+                    .finish_or_inline(Kind::Changes, true)
+                    .await?
+                    .0
+            } else {
+                self.write_segment(&segment, &last).await?
+            };
             drop(permit);
             layer.date(&first, &last);
             self.announce(&layer).await;

@@ -234,7 +234,7 @@ impl History {
     /// Gives the follower time to copy a layer that is about to be published, unless fold is falling behind.
     pub(crate) async fn announce(&self, layer: &Layer) {
         let is_behind = self.versions.state.read().unfolded > 2 * self.archive.options.fold_bytes;
-        if is_behind || !self.maintenance.is_followed.load(Relaxed) {
+        if is_behind || layer.inline.is_some() || !self.maintenance.is_followed.load(Relaxed) {
             return;
         }
         let key = self.keys.announcement(layer.id.serial);

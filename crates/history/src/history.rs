@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 
 use crate::checkpoint::Checkpointer;
 use crate::keys::Keys;
-use crate::layer_refs::LayerRefs;
+use crate::layer::LayerId;
+use crate::layer_refs::{LayerRef, LayerRefs};
 use crate::maintenance::Maintenance;
 use crate::manifest::{Manifest, Publisher};
 use crate::proof::Prover;
@@ -144,6 +145,11 @@ impl History {
     pub fn close(&self) {
         self.maintenance.stop();
         self.is_closed.send_replace(true);
+    }
+
+    /// Names a layer that is about to be written.
+    pub(crate) fn new_layer(&self) -> (LayerId, LayerRef) {
+        self.layer_refs.create(self.id, self.epoch, self.manifest().extras.cells.current)
     }
 
     pub(crate) fn manifest(&self) -> Arc<Manifest> {

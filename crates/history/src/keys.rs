@@ -189,6 +189,7 @@ mod tests {
         check_samples::<Head>(2, "head");
         check_samples::<Manifest>(2, "manifest");
         check_samples::<Vec<LayerId>>(2, "hold");
+        check_samples::<crate::manifest::Details>(5, "layer-details");
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! reader or still being written. A layer whose references have all been dropped is never referenced again, so
 //! the sweep can tell garbage without a lock on any of them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -35,18 +35,21 @@ struct Inner {
 
 impl LayerRefs {
     /// Names a layer that is about to be written.
-    pub fn create(&self, home: DatabaseId, epoch: Epoch) -> (LayerId, LayerRef) {
+    pub fn create(&self, home: DatabaseId, epoch: Epoch, host: Option<u16>) -> (LayerId, LayerRef) {
         let serial = {
             let mut inner = self.0.lock();
             inner.created += 1;
             inner.created
         };
-        let id = LayerId { home, epoch, serial };
+        let id = LayerId { home, epoch, serial, host };
         (id, self.insert(id, None))
     }
 
     /// Makes a reference to a layer that is new to this owner.
     pub fn add(&self, layer: &Layer) -> LayerRef {
+        if layer.inline.is_some() {
+            return LayerRef::default();
+        }
         // The last owner may not have lived to delete them.
         let cut_off = Some(0..layer.cut.first_pack).filter(|packs| !packs.is_empty());
         self.0.lock().cut_off.extend(cut_off.map(|packs| (layer.id, packs, Weak::new())));
@@ -88,7 +91,15 @@ impl LayerRefs {
         reference
     }
 
+    pub fn knows_any(&self, layers: &BTreeSet<LayerId>) -> bool {
+        let inner = self.0.lock();
+        layers.iter().any(|id| inner.layers.contains_key(id))
+    }
+
     pub fn note_finished(&self, layer: &Layer) {
+        if layer.inline.is_some() {
+            return self.forget([layer.id].into_iter());
+        }
         self.0.lock().layers.entry(layer.id).and_modify(|(_, packs)| *packs = Some(layer.packs()));
     }
 

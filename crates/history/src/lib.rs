@@ -18,6 +18,7 @@
 
 mod archive;
 mod cache;
+mod cells;
 mod checkpoint;
 mod clock;
 mod collect;
@@ -31,6 +32,7 @@ mod fork;
 mod history;
 mod hold;
 mod images;
+mod inline;
 mod keys;
 mod lapses;
 mod layer;
@@ -49,13 +51,13 @@ mod origins;
 mod pinned;
 mod pins;
 mod proof;
+mod purge;
 mod read;
 mod record;
 mod replayed;
 mod reread;
 mod revision;
 mod rewrite;
-mod room;
 mod spin_then_park;
 mod stage;
 mod state;
@@ -66,8 +68,8 @@ mod versions;
 
 pub use archive::{Archive, EveryStore, Options, Placement, Pressure, Reservation};
 pub use checkpoint::{
-    Checkpoint, Copies, Damage, DatabaseLabel, Filled, Folder, Found, Has, LayerFolder, Now, Presence,
-    Retired, Supply, Watermark,
+    Checkpoint, Clocks, Copies, Damage, DatabaseLabel, Filled, Folder, Found, Has, LayerFolder, Now,
+    Presence, Retired, Supply, Watermark,
 };
 pub use clock::{Clock, SystemClock, TrustedClock};
 pub use disk::DiskCache;
@@ -81,6 +83,7 @@ pub use mend::mend_logs;
 pub use offload::offload;
 pub use origins::{LONGEST_FORK, LoggedFork, Origin};
 pub use pins::Pin;
+pub use purge::Storage;
 pub use record::{Change, Commit, MAX_INLINE_BYTES, Record, Stored, Summary};
 pub use spin_then_park::SpinThenPark;
 pub use stage::{Staged, Staging};

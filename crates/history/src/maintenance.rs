@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::micros;
+use crate::inline::LONGEST_INLINE;
 use crate::layer::{Layer, LayerId};
 use crate::manifest::Manifest;
 use crate::merge::Closing;
@@ -127,6 +128,7 @@ impl History {
     }
 
     pub(crate) async fn tidy_now(&self, wanted: Wanted) -> Result<(), Error> {
+        self.find_room().await?;
         // What has expired may be all that keeps the log from being folded.
         if self.room() < self.versions.state.read().unfolded {
             self.rewrite_all(wanted).await?;
@@ -172,20 +174,24 @@ impl History {
     }
 
     async fn fold_and_merge(&self) -> Result<(), Error> {
+        self.find_room().await?;
         self.require_room(1)?;
-        self.fold().await?;
-        self.checkpoint().await?;
+        self.fold_or_inline(self.head().version, true).await?;
+        // Its cell may be full while the layers go to another, and they must not pile up there.
+        let checkpointed = self.checkpoint().await;
+        if self.has_enough_inline() {
+            self.pack_inline().await?;
+        }
         // A fold can add hundreds of layers. The next one waits, and so in the end do commits, until they are few.
         while self.merge_small().await? {}
-        Ok(())
+        checkpointed
     }
 
     /// Says whether there was anything to merge.
     async fn merge_small(&self) -> Result<bool, Error> {
         let reserved = self.maintenance.folding.lock().await;
         let manifest = self.settled().await.map(|_| self.manifest())?;
-        let skip =
-            manifest.layers.iter().position(|layer| Some(layer.id) == *reserved).map_or(0, |at| at + 1);
+        let skip = manifest.place_after(*reserved);
         let most_bytes = self.archive.options.small_merge_bytes().min(self.room() / 2);
         let Some(layers) = self.choose_merge(&manifest, skip, most_bytes) else { return Ok(false) };
         drop(manifest);
@@ -231,13 +237,14 @@ impl History {
 }
 
 async fn fold_loop(mut pacer: Pacer) {
-    let (mut waiting_since, mut checkpointed) = (None, None);
+    let (mut waiting_since, mut inline_since, mut checkpointed) = (None, None, None);
     while let Some(history) = pacer.next().await {
         let (options, unfolded) = (&history.archive.options, history.versions.state.read().unfolded);
         waiting_since = (unfolded > 0).then(|| waiting_since.unwrap_or_else(Instant::now));
+        inline_since = history.has_inline().then(|| inline_since.unwrap_or_else(Instant::now));
         // A commit must be folded before it can be collected, so a short window calls for early folds.
         // Each database has a period of its own, or those that woke together would fold together for ever.
-        let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 256) as f64 / 1024.0;
+        let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 256) as f64 / 2560.0;
         let time_limit = options.fold_after.min(history.retention() / 4).mul_f64(share);
         let due = unfolded >= options.fold_bytes
             || (unfolded >= WORTH_FOLDING && history.archive.fullness(history.id) > CROWDED)
@@ -247,6 +254,8 @@ async fn fold_loop(mut pacer: Pacer) {
         let is_quiet = unfolded == 0 && checkpointed == Some(history.manifest().sequence);
         let outcome = if due {
             Box::pin(history.fold_and_merge()).await.inspect(|()| waiting_since = None)
+        } else if inline_since.is_some_and(|since| since.elapsed() >= LONGEST_INLINE) {
+            Box::pin(history.pack_inline()).await.inspect(|()| inline_since = None)
         } else {
             let sequence = history.manifest().sequence;
             match checkpointed == Some(sequence) {

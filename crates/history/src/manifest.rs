@@ -32,7 +32,7 @@ const RESHAPED: u8 = 4;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Details {
     /// By their places among the layers, for those that have any.
-    layers: Vec<(u32, Cut, Shares)>,
+    layers: Vec<(u32, Cut, Shares, Option<Bytes>)>,
     pinned: Pinned,
 }
 
@@ -84,8 +84,14 @@ impl Manifest {
 
     pub fn encode(&self) -> Bytes {
         let fields = keys::encode_extended(self, self.anchor.as_ref());
-        let layers = self.layers.iter().zip(0..).map(|(layer, at)| (at, layer.cut.clone(), layer.shares));
-        let layers = layers.filter(|(_, cut, shares)| *cut != Cut::default() || *shares != Shares::default());
+        let layers = self
+            .layers
+            .iter()
+            .zip(0..)
+            .map(|(layer, at)| (at, layer.cut.clone(), layer.shares, layer.inline.clone()));
+        let layers = layers.filter(|(_, cut, shares, inline)| {
+            inline.is_some() || *cut != Cut::default() || *shares != Shares::default()
+        });
         let details = Details { layers: layers.collect(), pinned: self.pinned.clone() };
         let details = Some(details).filter(|it| !it.layers.is_empty() || self.is_reshaped());
         if self.extras == Extras::default() && details.is_none() {
@@ -113,13 +119,13 @@ impl Manifest {
         };
         let mut manifest =
             Self { extras: serde_json::from_str(extras).map_err(|_| damaged())?, pinned, ..fields(rest)? };
-        for (at, cut, shares) in layers {
+        for (at, cut, shares, inline) in layers {
             let layer = manifest
                 .layers
                 .get_mut(at as usize)
                 .filter(|it| cut.first_pack < it.packs().end)
                 .ok_or_else(damaged)?;
-            (layer.cut, layer.shares) = (cut, shares);
+            (layer.cut, layer.shares, layer.inline) = (cut, shares, inline);
         }
         Ok(manifest)
     }
@@ -131,7 +137,7 @@ impl Manifest {
             Kind::Base => layer.first != layer.last,
             Kind::Part | Kind::Full | Kind::Pinned => true,
         };
-        self.all_layers().any(is_new)
+        self.all_layers().any(|layer| is_new(layer) || layer.inline.is_some() || layer.id.host.is_some())
     }
 
     /// Its layers, and those of the pinned versions.
@@ -215,7 +221,7 @@ impl Manifest {
     /// Makes this the manifest of `holder`, and returns the writes that keep others' layers for it.
     pub fn borrow_layers(&mut self, holder: DatabaseId) -> Vec<Op> {
         let mut fork_refs = BTreeMap::<DatabaseId, Vec<LayerId>>::new();
-        for layer in self.layers.iter().filter(|layer| layer.id.home != holder) {
+        for layer in self.layers.iter().filter(|layer| layer.id.home != holder && layer.inline.is_none()) {
             fork_refs.entry(layer.id.home).or_default().push(layer.id);
         }
         self.lenders = fork_refs.keys().copied().collect();
@@ -223,6 +229,11 @@ impl Manifest {
             .iter()
             .map(|(home, layers)| Op::Put(Keys::of(*home).fork_ref(holder), keys::encode(layers)))
             .collect()
+    }
+
+    /// The place of the layer after this one, or of the first.
+    pub fn place_after(&self, layer: Option<LayerId>) -> usize {
+        self.layers.iter().rposition(|it| Some(it.id) == layer).map_or(0, |at| at + 1)
     }
 
     /// Where these layers are. Whoever rewrites layers has reserved them, so they have not been replaced.

@@ -36,7 +36,9 @@ pub(crate) enum Closing {
 }
 
 fn can_merge(layer: &Layer) -> bool {
-    matches!(layer.kind, Kind::Changes | Kind::Staged) && layer.cut == Cut::default()
+    matches!(layer.kind, Kind::Changes | Kind::Staged)
+        && layer.cut == Cut::default()
+        && layer.inline.is_none()
 }
 
 /// The longest run of neighbours that is worth merging into at most `most_bytes`, after the first `skip` layers.

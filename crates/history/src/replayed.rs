@@ -91,6 +91,11 @@ impl Replayed {
 /// The versions that a manifest has in its layers.
 async fn read_manifest(archive: &Arc<Archive>, stored: &[u8]) -> Result<(LayerRefs, Versions), Error> {
     let (manifest, layer_refs) = decode_with_refs(stored)?;
+    let hosts = manifest.all_layers().filter_map(|layer| layer.id.host).chain(manifest.extras.cells.current);
+    if Vec::from_iter(hosts).into_iter().any(&*archive.options.is_out_of_reach) {
+        let why = "the database has packs in a cell that was added after this server started; restart it with the new configuration";
+        return Err(Error::Unavailable(why.into()));
+    }
     archive.packs.expect_damage(manifest.damaged_layers());
     let free = commits::free_in_layers(&archive.packs, &manifest, manifest.folded.version).await?;
     let state = State::new(Arc::new(manifest), free, archive.pages.new_cache_generation());

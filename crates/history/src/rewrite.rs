@@ -28,15 +28,18 @@ pub(crate) struct Judged {
     needless: Option<(Option<LayerId>, Occasion)>,
     /// The last version of the expired layers, and any limit, when one met damage.
     damaged: Option<(Option<Version>, Option<u64>)>,
+    /// A layer that could not be moved to another cell, since it is damaged.
+    unmovable: Option<LayerId>,
 }
 
 enum Rewrite {
+    Move(Layer),
     Collect(Plan),
     Merge(Vec<Layer>, Closing),
 }
 
 impl History {
-    /// Collects, or else merges, if either is worthwhile. Says whether it was. Nothing after `horizon` counts as expired.
+    /// Collects, moves a layer or merges, if any is due. Says whether one was. Nothing after `horizon` counts as expired.
     pub(crate) async fn rewrite(&self, wanted: Wanted, horizon: Timestamp) -> Result<bool, Error> {
         let mut judged = self.maintenance.rewriting.lock().await;
         let is_in_grace = Instant::now() < self.maintenance.grace_ends;
@@ -77,6 +80,10 @@ impl History {
         let most_bytes = self.archive.options.merge_bytes.min(room / 2);
         let rewrite = if let Some(plan) = plan {
             Rewrite::Collect(plan)
+        } else if let Some(layer) =
+            self.choose_to_move(&manifest).filter(|it| occasion.is_asked || judged.unmovable != Some(it.id))
+        {
+            Rewrite::Move(layer)
         } else if let Some(layers) = self.choose_merge(&manifest, 0, most_bytes) {
             Rewrite::Merge(layers, Closing::IfCheap)
         } else if let Some(layers) = self.choose_to_close(&manifest, most_bytes, occasion).await? {
@@ -85,6 +92,7 @@ impl History {
             return Ok(false);
         };
         *reserved = match &rewrite {
+            Rewrite::Move(layer) => Some(layer.id),
             Rewrite::Collect(plan) => Some(plan.through),
             Rewrite::Merge(layers, _) => layers.last().map(|layer| layer.id),
         };
@@ -92,6 +100,13 @@ impl History {
 
         let _permit = self.archive.cell(self.id).rewrites.acquire().await;
         match rewrite {
+            Rewrite::Move(layer) => {
+                let (id, moved) = (layer.id, Box::pin(self.move_layer(layer)).await);
+                if let Err(error) = moved {
+                    judged.unmovable = Some(id).filter(|_| matches!(error, Error::Damaged(_)));
+                    return Err(self.versions.unless_deposed(error).await);
+                }
+            }
             Rewrite::Merge(layers, closing) => self.merge_unless_damaged(layers, closing).await?,
             Rewrite::Collect(plan) => {
                 if let Err(error) = Box::pin(self.collect(plan)).await {

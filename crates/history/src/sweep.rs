@@ -15,7 +15,7 @@ use pagefold_store::{CommitStore, Guard, Op, Write};
 
 use crate::checkpoint::Checkpointer;
 use crate::keys::{self, Fence, Keys, only};
-use crate::layer::LayerId;
+use crate::layer::{LayerId, folder_of};
 use crate::layer_refs::PackNumbers;
 use crate::manifest::Manifest;
 use crate::{Archive, Checkpoint, DatabaseLabel, Error, Folder, History, Presence};
@@ -28,7 +28,8 @@ impl History {
     /// Looks in the stores for what earlier owners left behind, and marks it for the sweep.
     pub(crate) async fn find_orphans(&self) -> Result<(), Error> {
         // A later epoch's packs are a successor's, which this owner knows nothing about.
-        let mut layers = self.archive.stored_layers(self.id).await?;
+        let mut layers =
+            self.archive.stored_layers(self.id, self.manifest().extras.cells.used.clone()).await?;
         layers.retain(|layer| layer.epoch <= self.epoch);
         for lender in &self.manifest().lenders {
             layers.extend(self.archive.held(*lender, self.id).await?);
@@ -117,7 +118,13 @@ impl Archive {
             self.store_tombstone(id, label, &emptied).await?;
         }
         if !Folder::list(&*self.packs.store, id).await?.is_fenced() {
-            self.delete_unused(&*store, id, uncounted(self.stored_layers(id).await?), None).await?;
+            self.delete_unused(
+                &*store,
+                id,
+                uncounted(self.stored_layers(id, emptied.extras.cells.used).await?),
+                None,
+            )
+            .await?;
             for lender in emptied.lenders {
                 self.give_back(lender, id, &uncounted(self.held(lender, id).await?)).await?;
             }
@@ -132,7 +139,9 @@ impl Archive {
         let packs = &*self.packs.store;
         let stored = Folder::list(packs, id).await?.read(packs).await?.checkpoints;
         for home in stored.iter().flat_map(Checkpoint::ancestors).chain([&id]) {
-            if Folder::list(packs, *home).await?.is_fenced() && !self.stored_layers(*home).await?.is_empty() {
+            if Folder::list(packs, *home).await?.is_fenced()
+                && !self.stored_layers(*home, self.all_hosts()).await?.is_empty()
+            {
                 return Ok(true);
             }
         }
@@ -172,12 +181,33 @@ impl Archive {
             let ops = vec![Op::Put(keys.released(), keys::encode(&()))];
             keys::write(&***store, Write { guards: Vec::new(), ops }).await?;
         }
-        self.delete_unused(&**holders[0], home, uncounted(self.stored_layers(home).await?), None).await
+        self.delete_unused(
+            &**holders[0],
+            home,
+            uncounted(self.stored_layers(home, self.all_hosts()).await?),
+            None,
+        )
+        .await
     }
 
-    async fn stored_layers(&self, home: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {
-        let packs = self.packs.store.list(&home.to_string()).await?;
-        Ok(packs.iter().filter_map(|pack| LayerId::of_pack(home, &pack.name)).collect())
+    /// Those in a database's own cell, and in the cells of these groups.
+    async fn stored_layers(
+        &self,
+        home: DatabaseId,
+        hosts: BTreeSet<u16>,
+    ) -> Result<BTreeSet<LayerId>, Error> {
+        let mut layers = BTreeSet::new();
+        for host in [None].into_iter().chain(hosts.into_iter().map(Some)) {
+            let packs = self.packs.store.list(&folder_of(home, host)).await?;
+            layers.extend(packs.iter().filter_map(|pack| LayerId::of_pack(home, host, &pack.name)));
+        }
+        Ok(layers)
+    }
+
+    /// A group in each cell, for an id whose manifest is gone.
+    fn all_hosts(&self) -> BTreeSet<u16> {
+        let (store, cells) = (&self.packs.store, self.packs.store.cell_count());
+        (0..cells).filter(|_| cells > 1).filter_map(|cell| store.group_in(cell)).collect()
     }
 
     async fn held(&self, home: DatabaseId, holder: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {

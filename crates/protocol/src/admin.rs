@@ -88,6 +88,8 @@ pub enum Cluster {
         /// Whether that includes the stores.
         with_stores: bool,
     },
+    /// Has this one server delete what a purge has left in its disk cache.
+    Forget(crate::storage::Forget),
 }
 
 impl Cluster {
@@ -165,6 +167,8 @@ pub enum Manage {
     Feed(feed::Read),
     /// Ends the effect of `Move`, and leaves its place to the planner.
     Unassign,
+    /// Describes, purges or moves what is stored of it.
+    Storage(crate::storage::Request),
 }
 
 impl Manage {
@@ -174,7 +178,7 @@ impl Manage {
         match self {
             Drop | Discard | Fork { .. } | Retain(_) | Set(_) | Hold(Some(_)) => true,
             // The server does these unasked too.
-            Collect(_) | Move(_) | Unassign | Lend | RenewLoan { .. } => false,
+            Collect(_) | Storage(_) | Move(_) | Unassign | Lend | RenewLoan { .. } => false,
             Info | Log { .. } | Differences { .. } | Verify(_) | VerifyIndexes | Inquire(_) => false,
             Activity | Settings | Validation | Hold(None) | Feed(_) => false,
         }
@@ -201,7 +205,7 @@ pub enum Answer {
     Listed(Vec<Listing>),
     /// For `Status`: the stores' health, and the address of every server.
     Status(Status, Vec<String>),
-    /// For `Describe`, in words.
+    /// For `Describe` and `Forget`, in words.
     Described(String),
     /// For `Info`.
     Info(Info),
@@ -235,6 +239,8 @@ pub enum Answer {
     Placement(crate::placement::ServerPlacement),
     /// For `Examine`: its machine's date, and the findings, each with the name of its check for a role.
     Examined(Timestamp, Vec<NodeStatus>),
+    /// For `Storage`.
+    Storage(crate::storage::Report),
 }
 
 /// Where a client should go.

@@ -20,6 +20,7 @@ pub mod protection;
 pub mod recovery;
 pub mod rows;
 mod settings;
+pub mod storage;
 pub mod transaction;
 mod version;
 pub mod version_4;

@@ -52,6 +52,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             Self::Cluster(Cluster::RouteHolder { .. } | Cluster::Examine { .. }) => V5,
             Self::Cluster(Cluster::Watch(_)) | Self::Manage(_, Manage::Feed(_)) => V5,
             Self::Cluster(Cluster::Placement) | Self::Manage(_, Manage::Unassign) => V5,
+            Self::Cluster(Cluster::Forget(_)) | Self::Manage(_, Manage::Storage(_)) => V5,
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
             Self::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) | Self::Compare(..) => V5,
             Self::Counted(..)
@@ -90,8 +91,8 @@ impl Answer {
     pub fn since(&self) -> ProtocolVersion {
         match self {
             Self::Admin(crate::admin::Answer::Recovery(recovery::Answer::Unreached(_))) => V5,
-            Self::Admin(admin::Answer::Placement(_)) => V5,
             Self::Identity(_) | Self::Compared(_) | Self::Admin(admin::Answer::Examined(..)) => V5,
+            Self::Admin(admin::Answer::Placement(_) | admin::Answer::Storage(_)) => V5,
             Self::Admin(admin::Answer::Heads(_) | admin::Answer::Fed(_)) => V5,
             Self::Admin(admin::Answer::Recovery(recovery::Answer::Order(_))) => V5,
             _ => V4,

@@ -289,6 +289,13 @@ impl Catalog {
         self.groups.all().into_iter().max_by_key(|group| rank(name, group)).expect("there is a first group")
     }
 
+    /// All groups, in the order in which a name picks them.
+    pub fn groups_for(&self, name: &Name) -> Vec<Arc<Group>> {
+        let mut groups = self.groups.all();
+        groups.sort_by_key(|group| std::cmp::Reverse(rank(name, group)));
+        groups
+    }
+
     /// Where a name's signpost is. If it picks the first group, a fork or a recovery may yet put its database in another.
     pub fn signpost_group(&self, name: &Name) -> Arc<Group> {
         let groups = self.groups.all().into_iter();

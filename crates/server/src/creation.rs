@@ -11,6 +11,7 @@ use crate::authorization::Requester;
 use crate::catalog::key;
 use crate::counts::Mandate;
 use crate::echoes;
+use crate::fullness::first_with_room;
 use crate::groups::Group;
 use crate::keys::Swap;
 use crate::node::Node;
@@ -74,7 +75,7 @@ impl Node {
         creator: &Requester,
     ) -> Result<DatabaseId, Refusal> {
         self.groups.refresh().await?;
-        let mut group = self.catalog.group_for(name);
+        let mut group = first_with_room(self.archive.pack_store(), self.catalog.groups_for(name)).await;
         if group.check_number().await.is_err() {
             group = self.groups.first();
         }

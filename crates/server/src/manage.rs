@@ -12,7 +12,7 @@ use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, Log
 use pagefold_protocol::admin::{NodeStatus, Status};
 use pagefold_protocol::audit::Action;
 use pagefold_protocol::feed::{Heads, Mark, Watch};
-use pagefold_protocol::{Answer, At, Name, Refusal, recovery};
+use pagefold_protocol::{Answer, At, Name, Refusal, recovery, storage};
 use pagefold_store::{PackError, PackStore};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -84,6 +84,10 @@ impl Node {
             }
             Cluster::Examine { with_stores } => {
                 crate::examiner::answer(self.examiner.get(), with_stores).await?
+            }
+            Cluster::Forget(forget) => {
+                self.forget_deleted(grant, forget).await?;
+                admin::Answer::Described("has no copies of deleted packs".into())
             }
             Cluster::Status => self.status().await,
             Cluster::Activity => {
@@ -245,13 +249,13 @@ impl Node {
             }
             Manage::Move(server) => self.handovers.move_to(owner, &server).await.map(|()| Answer::Done)?,
             Manage::Unassign => self.handovers.assign(owner, None).await.map(|()| Answer::Done)?,
+            Manage::Storage(request) => {
+                admin::Answer::Storage(self.answer_for_storage(&requester.grant, owner, request).await?)
+                    .into()
+            }
             Manage::Collect(time) => {
                 history.vouch_for(time);
-                // A very short window ends before the pins that every snapshot is given unasked.
-                tokio::time::sleep(owner.reader().until_collectable(history.retention())).await;
-                // They age by a timer, which can run late. Under traffic there are always new ones.
-                tokio::time::sleep(owner.reader().until_collectable(history.retention()).min(PINS_LATENESS))
-                    .await;
+                let_brief_pins_lapse(owner).await;
                 history.collect_now().await.map(|()| Answer::Done).map_err(refusal::of)?
             }
         })
@@ -336,7 +340,8 @@ impl Node {
         // The groups that are known already can be reported on without it.
         let _ = self.groups.refresh().await;
         let groups = self.groups.all();
-        let (backup, packs, server_pools, nodes) = tokio::join!(
+        let (cells, backup, packs, server_pools, nodes) = tokio::join!(
+            self.status_of_cells(),
             self.backups.status(),
             pack_store_trouble(self.archive.pack_store(), &groups, PROBE_TIMEOUT),
             join_all(groups.iter().map(|group| members::all(group))),
@@ -350,13 +355,21 @@ impl Node {
         servers.sort();
         servers.dedup();
         let mut nodes = nodes.concat();
-        nodes.extend(packs.into_iter().chain(backup).chain(overload));
+        nodes.extend(packs.into_iter().chain(cells).chain(backup).chain(overload));
         if let Err(detail) = self.upgrader().check().await {
             // An upgrade goes on to the next machine when all is healthy, so this must not count against that.
             nodes.push(NodeStatus { name: "upgrade".into(), role: "cluster".into(), healthy: true, detail });
         }
         admin::Answer::Status(Status { nodes, supervisor: self.supervisor.clone() }, servers)
     }
+}
+
+pub async fn let_brief_pins_lapse(owner: &Owner) {
+    let history = owner.history();
+    // A very short window ends before the pins that every snapshot is given unasked.
+    tokio::time::sleep(owner.reader().until_collectable(history.retention())).await;
+    // They age by a timer, which can run late. Under traffic there are always new ones.
+    tokio::time::sleep(owner.reader().until_collectable(history.retention()).min(PINS_LATENESS)).await;
 }
 
 /// What the cluster's log says of a request, if it is one that is logged: a verb, and its arguments.
@@ -386,6 +399,9 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
         Manage::Move(server) => ("move", format!("to {server}")),
         Manage::Unassign => ("move", "to wherever it fits".into()),
         Manage::Collect(_) => ("gc", format!("at version {head}")),
+        Manage::Storage(storage::Request::Purge(_)) => ("gc", format!("with --purge, at version {head}")),
+        Manage::Storage(storage::Request::MoveToCell(cell)) => ("move", format!("to cell {cell}")),
+        Manage::Storage(storage::Request::Describe) => return None,
         // A restore is logged where it begins. There is no catch-all, so that each new request gets a decision.
         Manage::Differences { .. } => return None,
         Manage::Info

@@ -14,6 +14,7 @@ use futures::future::{BoxFuture, join_all, try_join_all};
 use pagefold_format::{DatabaseId, Version};
 use pagefold_history::{Archive, Checkpoint, Error, Folder, Options};
 use pagefold_protocol::Refusal;
+use pagefold_store::space::Space;
 use pagefold_store::{PackEntry, PackError, PackStore};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -395,12 +396,10 @@ impl Marked {
         for record in records.map_err(unavailable)? {
             let home = match archive.current_checkpoint(record.listing.id, record.label()).await {
                 Err(Error::Unavailable(why)) => return Err(unavailable(why)),
-                found => found.ok().and_then(|it| it.layers().next().map(|layer| layer.home())),
+                found => found.ok().and_then(|it| it.layers().next().map(|layer| layer.parent())),
             };
             if let Some(home) = home {
-                if !self.store.list(&home.to_string()).await?.is_empty()
-                    || self.has_tombstone(record.listing.id).await?
-                {
+                if !self.store.list(&home).await?.is_empty() || self.has_tombstone(record.listing.id).await? {
                     return Ok(Sample::Found);
                 }
                 has_packs = true;
@@ -502,8 +501,12 @@ impl PackStore for Marked {
         self.store.may_be_unmounted()
     }
 
-    fn space(&self, group: u16) -> Option<pagefold_store::space::Space> {
+    fn space(&self, group: u16) -> Option<Space> {
         self.store.space(group)
+    }
+
+    async fn measure_space(&self, group: u16) -> Option<Space> {
+        self.store.measure_space(group).await
     }
 
     fn cell_count(&self) -> usize {

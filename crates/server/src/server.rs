@@ -156,8 +156,6 @@ impl Server {
             _ = timeout(FIRST_CONTACT, node.store_contact()).await;
         }
         tasks.spawn(node.clone().keep_house());
-        let archive = node.archive.clone();
-        tasks.spawn(async move { archive.keep_disk_tidy().await });
         let noted = node.clone();
         tasks.spawn(async move { noted.run.keep_noted(&place).await });
         let reactors = net::Reactors::default();

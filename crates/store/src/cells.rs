@@ -190,6 +190,10 @@ impl PackStore for Cells {
         self.cells[self.cell_of_group(group)].store().ok()?.space(group)
     }
 
+    async fn measure_space(&self, group: u16) -> Option<Space> {
+        self.cells[self.cell_of_group(group)].store().ok()?.measure_space(group).await
+    }
+
     fn may_be_unmounted(&self) -> bool {
         self.cells.iter().any(|cell| !cell.location.starts_with("s3:"))
     }

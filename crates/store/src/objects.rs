@@ -16,6 +16,7 @@ use url::Url;
 use crate::endpoints::Endpoints;
 use crate::files;
 use crate::folder::Folder;
+use crate::gauge::Gauge;
 use crate::pack::{PackEntry, PackError, PackStore};
 use crate::{s3, space};
 
@@ -36,6 +37,7 @@ pub struct Objects {
     /// On a disk that is nearly full, packs are put one at a time, or each would count on the same room.
     near_the_end: tokio::sync::Mutex<()>,
     expiry: s3::Expiry,
+    gauge: Gauge,
 }
 
 impl Objects {
@@ -79,6 +81,7 @@ impl Objects {
             folder: Some(Folder(folder.into())),
             near_the_end: Default::default(),
             expiry: Default::default(),
+            gauge: Gauge::default(),
         })
     }
 
@@ -89,6 +92,7 @@ impl Objects {
             folder: None,
             near_the_end: Default::default(),
             expiry: Default::default(),
+            gauge: Gauge::default(),
         }
     }
 
@@ -106,6 +110,7 @@ impl Objects {
             folder: None,
             near_the_end: Default::default(),
             expiry,
+            gauge: Gauge::default(),
         })
     }
 
@@ -128,6 +133,7 @@ impl PackStore for Objects {
             .call(|store| store.put(&path, content.clone().into()))
             .await
             .map(drop)
+            .inspect_err(|error| self.gauge.note_failed_put(&error.to_string()))
             .map_err(unavailable)
     }
 
@@ -190,7 +196,14 @@ impl PackStore for Objects {
     }
 
     fn space(&self, _group: u16) -> Option<space::Space> {
-        space::of(&self.folder.as_ref()?.0)
+        self.folder.as_ref().map_or_else(|| self.gauge.space(), |folder| space::of(&folder.0))
+    }
+
+    async fn measure_space(&self, _group: u16) -> Option<space::Space> {
+        match &self.folder {
+            Some(folder) => space::of(&folder.0).or(folder.0.is_dir().then_some(space::Space::UNLIMITED)),
+            None => self.gauge.measure(self).await,
+        }
     }
 
     fn may_be_unmounted(&self) -> bool {

@@ -88,6 +88,11 @@ pub trait PackStore: Send + Sync + 'static {
         None
     }
 
+    /// The same, but it asks the cell unless it has lately. It waits for seconds at most. `None` if there is no answer.
+    async fn measure_space(&self, group: u16) -> Option<Space> {
+        self.space(group).or(Some(Space::UNLIMITED))
+    }
+
     /// How many parts it has that can fail on their own.
     fn cell_count(&self) -> usize {
         1
@@ -96,6 +101,13 @@ pub trait PackStore: Send + Sync + 'static {
     /// Which of those has a commit group's packs.
     fn cell_of_group(&self, _group: u16) -> usize {
         0
+    }
+
+    /// The first commit group of a cell.
+    fn group_in(&self, cell: usize) -> Option<u16> {
+        (0..=u16::MAX)
+            .take_while(|_| cell < self.cell_count())
+            .find(|group| self.cell_of_group(*group) == cell)
     }
 
     /// Whether a commit group's packs are where a server that has not been told of the group would look.

@@ -21,6 +21,24 @@ pub struct Space {
 }
 
 impl Space {
+    /// That of a store which gives no size.
+    pub const UNLIMITED: Self = Self { size: u64::MAX, free: u64::MAX };
+
+    /// Whether it has a size.
+    pub fn is_limited(&self) -> bool {
+        self.size < u64::MAX
+    }
+
+    /// In bytes.
+    pub fn used(&self) -> u64 {
+        self.size.saturating_sub(self.free)
+    }
+
+    /// Whether new data should go elsewhere, if it can.
+    pub fn is_nearly_full(&self) -> bool {
+        self.for_layers() < self.size / 10
+    }
+
     /// How much more collection may write.
     pub fn for_collection(&self) -> u64 {
         self.free.saturating_sub(LEFT_BY_PACKS)
@@ -33,7 +51,7 @@ impl Space {
 
     /// Collection can do with three packs, and is quicker with more.
     fn reserve(&self) -> u64 {
-        (self.size / 256).clamp(28 << 20, 1 << 30).min(self.size / 8)
+        (self.size / 256).clamp(28 << 20, 256 << 20).min(self.size / 8)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod bad_input;
+mod cells;
 mod clocks;
 mod copies;
 mod cut_off;

@@ -15,8 +15,8 @@ const DOCUMENTED: &str = "--max-request-bytes=9437184 --max-txn-ops=4096 --heart
     --election-timeout=300 --auto-compaction-mode=periodic --auto-compaction-retention=5s";
 
 /// A group of one member.
-struct OwnEtcd {
-    url: String,
+pub struct OwnEtcd {
+    pub url: String,
     command: Command,
     child: Child,
     _own: (TempDir, Ports),
@@ -57,7 +57,7 @@ impl Drop for OwnEtcd {
     }
 }
 
-fn small_etcd() -> OwnEtcd {
+pub fn small_etcd() -> OwnEtcd {
     OwnEtcd::start("http", &format!("{DOCUMENTED} --quota-backend-bytes={}", 32 << 20))
 }
 

@@ -23,7 +23,7 @@ use crate::{files, process};
 
 const USER: &str = "pagefold";
 /// The name that the gateway expects. It makes its other pools, which stay small, by itself.
-const DATA_POOL: &str = "default.rgw.buckets.data";
+pub const DATA_POOL: &str = "default.rgw.buckets.data";
 /// Comes into being with the bucket.
 pub const INDEX_POOL: &str = "default.rgw.buckets.index";
 /// With three copies, each OSD then holds 48 to 96: enough to fill them evenly, and few enough for its memory.

@@ -147,6 +147,8 @@ impl Archive {
         let (through, last) = (checkpoint.complete_through(), checkpoint.head());
         let Checkpoint { id: former, label, mut manifest, .. } = checkpoint;
         manifest.extras.gaps.retain(|gap| gap.resumes <= last.version);
+        // This may be another cluster, with other cells.
+        manifest.extras.cells = Default::default();
         // Each commit is at least a microsecond after the last, so no version is higher than its time. A version
         // that is the present time is therefore above all that were lost, however often this checkpoint is used.
         let taken =

@@ -83,6 +83,7 @@ impl Copies {
             let Some(&(id, is_damaged)) = self.0.get(&fingerprint) else {
                 let serial = layer.id.serial.wrapping_mul(FINGERPRINT_DIGITS);
                 layer.id.serial = serial.wrapping_add(fingerprint % FINGERPRINT_DIGITS);
+                layer.id.host = None;
                 continue;
             };
             layer.id = id;
@@ -159,8 +160,9 @@ impl Checkpoint {
     /// Whether this begins with the very layers of `other`, and so has its versions whatever else it says.
     pub fn begins_with(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.manifest, &other.manifest);
-        let outline =
-            |it: &Layer| (it.fingerprint(), it.root, it.kind, it.last, it.last_time, it.cut.clone());
+        let outline = |it: &Layer| {
+            (it.fingerprint(), it.root, it.kind, it.last, it.last_time, it.cut.clone(), it.inline.clone())
+        };
         let shared = ours.layers.iter().take_while(|it| it.first <= theirs.folded.version);
         let gaps = ours.extras.gaps.iter().filter(|it| it.after < theirs.folded.version);
         ours.gc_horizon == theirs.gc_horizon

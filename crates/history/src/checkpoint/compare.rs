@@ -71,6 +71,7 @@ fn outline(layer: &Layer) -> impl PartialEq + use<> {
         layer.bytes,
         layer.root,
         layer.cut.clone(),
+        layer.inline.clone(),
     )
 }
 
@@ -375,7 +376,7 @@ mod tests {
     }
 
     async fn layer(packs: &Arc<Packs>, parts: &Parts, versions: RangeInclusive<u64>) -> Layer {
-        let id = LayerId { home: DatabaseId(1), epoch: Epoch(1), serial: fastrand::u64(..) };
+        let id = LayerId { home: DatabaseId(1), epoch: Epoch(1), serial: fastrand::u64(..), host: None };
         let mut writer = LayerWriter::apart(packs.clone(), id, Blocking::Current);
         for (key, revision) in parts.revisions.iter().filter(|(key, _)| versions.contains(&key.1.0)) {
             writer.push(*key, revision).await.unwrap();

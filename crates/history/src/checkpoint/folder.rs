@@ -206,6 +206,25 @@ impl Folder {
         Ok(())
     }
 
+    /// Stores a checkpoint where there is no room for one more object. No pack can be deleted until that is done, so the
+    /// copy that is kept to fall back on gives way.
+    pub(crate) async fn store_in_place_of_spare(
+        &mut self,
+        store: &dyn PackStore,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), Error> {
+        let mut listed = Self::list(store, self.id).await?;
+        let newest = Self { entries: Vec::from_iter(listed.entries.last().cloned()), ..Self::empty(self.id) };
+        let is_sound = !newest.read_listed(store).await?.checkpoints.is_empty();
+        if !is_sound || listed.newest_sequence() > Some(checkpoint.sequence()) {
+            return Err(Error::Unavailable("the pack store has no room for a checkpoint".into()));
+        }
+        listed.keep_last(store, 1).await?;
+        self.entries = listed.entries;
+        self.store_copies(store, checkpoint, 1).await?;
+        self.keep_last(store, 1).await
+    }
+
     /// Whether it has listed both copies of a checkpoint.
     pub fn has(&self, checkpoint: &Checkpoint) -> bool {
         let hash = xxh3_64(&checkpoint.encode());

@@ -33,9 +33,14 @@ impl LayerFolder {
         self.0.home
     }
 
+    /// The name of that database's folder, in the cell that has this.
+    pub fn parent(&self) -> String {
+        self.0.parent_folder()
+    }
+
     /// That of a pack in `home`'s folder.
     pub fn of_pack(home: DatabaseId, name: &str) -> Option<Self> {
-        LayerId::of_pack(home, name).map(Self)
+        LayerId::of_pack(home, None, name).map(Self)
     }
 
     /// A number that puts folders in an order which has nothing to do with their age or their database.
@@ -70,8 +75,8 @@ struct Sizes(BTreeMap<String, u64>);
 impl Sizes {
     async fn list<'a>(store: &dyn PackStore, layers: impl Iterator<Item = &'a Layer>) -> Result<Self, Error> {
         let mut sizes = BTreeMap::new();
-        for home in layers.map(|layer| layer.id.home).collect::<BTreeSet<_>>() {
-            let packs = store.list(&home.to_string()).await?;
+        for folder in layers.map(|layer| layer.id.parent_folder()).collect::<BTreeSet<_>>() {
+            let packs = store.list(&folder).await?;
             sizes.extend(packs.into_iter().map(|PackEntry { name, size, .. }| (name, size)));
         }
         Ok(Self(sizes))
@@ -79,7 +84,7 @@ impl Sizes {
 
     fn is_whole(&self, layer: &Layer) -> bool {
         let sizes = layer.packs().map(|pack| self.0.get(&layer.id.pack_name(pack)));
-        sizes.sum::<Option<u64>>() == Some(layer.bytes)
+        layer.inline.is_some() || sizes.sum::<Option<u64>>() == Some(layer.bytes)
     }
 }
 
@@ -222,12 +227,16 @@ impl<'a> Mender<'a> {
 impl Checkpoint {
     /// The folders of its layers.
     pub fn layers(&self) -> impl Iterator<Item = LayerFolder> {
-        self.layer_ids().map(LayerFolder)
+        self.sized_layers().map(|(folder, _)| folder)
     }
 
     /// The same, each with the size of its packs.
     pub fn sized_layers(&self) -> impl DoubleEndedIterator<Item = (LayerFolder, u64)> {
-        self.manifest.layers.iter().map(|layer| (LayerFolder(layer.id), layer.bytes))
+        self.manifest
+            .layers
+            .iter()
+            .filter(|layer| layer.inline.is_none())
+            .map(|layer| (LayerFolder(layer.id), layer.bytes))
     }
 
     pub(crate) fn layer_ids(&self) -> impl Iterator<Item = LayerId> {
@@ -271,8 +280,11 @@ impl Checkpoint {
         let present = Sizes::list(store, self.manifest.layers.iter()).await?;
         let offered = supply.iter().flat_map(|it| it.checkpoints).flat_map(|it| &it.manifest.layers);
         let offered: BTreeMap<_, _> = offered.map(|layer| (layer.fingerprint(), layer)).collect();
-        let due =
-            self.manifest.layers.iter().filter(|it| !present.is_whole(it) || to_read(LayerFolder(it.id)));
+        let due = self
+            .manifest
+            .layers
+            .iter()
+            .filter(|it| !present.is_whole(it) || it.inline.is_none() && to_read(LayerFolder(it.id)));
         let due: Vec<_> = due.map(|layer| (layer, offered.get(&layer.fingerprint()).copied())).collect();
         let mut sizes = Sizes(BTreeMap::new());
         if let Some(supply) = supply {
@@ -302,7 +314,7 @@ impl Checkpoint {
             // No owner has this epoch, and a repeated copy picks the same names. A damaged copy has a name of its own,
             // so that it is never taken for a sound one.
             let serial = layer.fingerprint() ^ u64::from(self.manifest.is_damaged(layer));
-            layer.id = LayerId { home, epoch: Epoch(0), serial };
+            layer.id = LayerId { home, epoch: Epoch(0), serial, host: None };
         }
         moved
     }

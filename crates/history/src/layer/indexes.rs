@@ -153,7 +153,7 @@ mod tests {
             ..Root::default()
         };
         let layer = Layer {
-            id: LayerId { home: DatabaseId(1), epoch: Epoch(1), serial: 1 },
+            id: LayerId { home: DatabaseId(1), epoch: Epoch(1), serial: 1, host: None },
             kind: Kind::Changes,
             first: Version(5),
             first_time: parts.first_time,
@@ -163,6 +163,7 @@ mod tests {
             root: add(encode(&root)),
             cut: Default::default(),
             shares: Default::default(),
+            inline: None,
             reference: Default::default(),
         };
         let packs = Packs::new(Arc::new(Objects::memory()), None, 1 << 20);

@@ -22,7 +22,8 @@ mod write;
 use std::fmt;
 use std::ops::Range;
 
-use pagefold_format::{DatabaseId, Epoch, PageNo, PageSet, Timestamp, Version};
+use bytes::Bytes;
+use pagefold_format::{DatabaseId, Epoch, Locator, PageNo, PageSet, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,14 +39,50 @@ use crate::record::CommitMetadata;
 
 /// A layer's name, which is never used again. It is also the folder of its packs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "StoredId", into = "StoredId")]
 pub(crate) struct LayerId {
     /// The database that wrote it.
     pub home: DatabaseId,
     pub epoch: Epoch,
     pub serial: u64,
+    /// A commit group in the cell that has its packs, unless that is its home's.
+    pub host: Option<u16>,
+}
+
+/// The top bits of the epoch, which no epoch reaches, are one more than the host.
+#[derive(Serialize, Deserialize)]
+struct StoredId {
+    home: DatabaseId,
+    epoch: u64,
+    serial: u64,
+}
+
+const HOST_SHIFT: u32 = 48;
+
+impl From<StoredId> for LayerId {
+    fn from(StoredId { home, epoch, serial }: StoredId) -> Self {
+        let host = ((epoch >> HOST_SHIFT) as u16).checked_sub(1);
+        Self { home, epoch: Epoch(epoch % (1 << HOST_SHIFT)), serial, host }
+    }
+}
+
+impl From<LayerId> for StoredId {
+    fn from(LayerId { home, epoch, serial, host }: LayerId) -> Self {
+        Self { home, epoch: epoch.0 | host.map_or(0, |group| u64::from(group) + 1) << HOST_SHIFT, serial }
+    }
+}
+
+/// The folder of a database's layers in one cell. The pack store goes by the first id in a name.
+pub(crate) fn folder_of(home: DatabaseId, host: Option<u16>) -> String {
+    host.map_or_else(|| home.to_string(), |group| format!("guests/{}/{home}", Locator::start_of(group)))
 }
 
 impl LayerId {
+    /// The folder that has its own, and those of its home's other layers in the same cell.
+    pub fn parent_folder(&self) -> String {
+        folder_of(self.home, self.host)
+    }
+
     pub fn pack_name(&self, pack: u32) -> String {
         format!("{self}/{pack}.pack")
     }
@@ -56,15 +93,15 @@ impl LayerId {
     }
 
     /// The layer that one of `home`'s packs belongs to.
-    pub fn of_pack(home: DatabaseId, name: &str) -> Option<Self> {
-        let (epoch, serial) = name.split('/').nth(1)?.split_once('-')?;
-        Some(Self { home, epoch: Epoch(epoch.parse().ok()?), serial: serial.parse().ok()? })
+    pub fn of_pack(home: DatabaseId, host: Option<u16>, name: &str) -> Option<Self> {
+        let (epoch, serial) = name.split('/').nth(if host.is_some() { 3 } else { 1 })?.split_once('-')?;
+        Some(Self { home, epoch: Epoch(epoch.parse().ok()?), serial: serial.parse().ok()?, host })
     }
 }
 
 impl fmt::Display for LayerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{}-{}", self.home, self.epoch, self.serial)
+        write!(f, "{}/{}-{}", self.parent_folder(), self.epoch, self.serial)
     }
 }
 
@@ -106,11 +143,14 @@ pub(crate) struct Layer {
     /// The size of its packs.
     pub bytes: u64,
     pub root: Extent,
-    /// The manifest stores these two apart from the rest.
+    /// The manifest stores these three apart from the rest.
     #[serde(skip)]
     pub cut: Cut,
     #[serde(skip)]
     pub shares: Shares,
+    /// Its only pack, if that is in no store. See [`crate::inline`].
+    #[serde(skip)]
+    pub inline: Option<Bytes>,
     #[serde(skip)]
     pub reference: LayerRef,
 }
@@ -118,7 +158,7 @@ pub(crate) struct Layer {
 impl Layer {
     /// The numbers of its packs. The root is in the last one.
     pub fn packs(&self) -> Range<u32> {
-        self.cut.first_pack..self.root.pack.saturating_add(1)
+        if self.inline.is_some() { 0..0 } else { self.cut.first_pack..self.root.pack.saturating_add(1) }
     }
 
     pub fn has_commits(&self) -> bool {

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::Block;
+use super::check::read_inline;
 use super::{Extent, Layer, LayerId, Root};
 use crate::cache::{Bounded, SHARDS, Weighed, bounded};
 use crate::offload::Breaks;
@@ -131,6 +132,9 @@ impl Packs {
         for_reader: bool,
     ) -> Result<Vec<B>, Error> {
         let Some(first) = span.first() else { return Ok(Vec::new()) };
+        if let Some(pack) = &layer.inline {
+            return span.iter().map(|extent| read_inline(layer, pack, extent)).collect();
+        }
         let name = layer.id.pack_name(first.pack);
         let mut blocks: Vec<Option<B>> = span.iter().map(|_| None).collect();
         if let Some(disk) = &self.disk

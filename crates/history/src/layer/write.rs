@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use pagefold_format::{PageSet, Timestamp, Version};
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64;
@@ -94,7 +95,7 @@ pub(crate) struct LayerWriter {
 
 impl LayerWriter {
     pub fn new(history: &History) -> Self {
-        let (id, reference) = history.layer_refs.create(history.id, history.epoch);
+        let (id, reference) = history.new_layer();
         Self {
             layer_refs: history.layer_refs.clone(),
             reference,
@@ -218,7 +219,12 @@ impl LayerWriter {
     }
 
     /// Stores the rest. The caller dates the layer.
-    pub async fn finish(mut self, kind: Kind) -> Result<(Layer, Root), Error> {
+    pub async fn finish(self, kind: Kind) -> Result<(Layer, Root), Error> {
+        self.finish_or_inline(kind, false).await
+    }
+
+    /// The same, but a layer that `may_inline` keeps its pack with it, if it has only one.
+    pub async fn finish_or_inline(mut self, kind: Kind, may_inline: bool) -> Result<(Layer, Root), Error> {
         self.end_chain(true).await?;
         self.end_page_block();
         self.end_commit_block();
@@ -236,7 +242,11 @@ impl LayerWriter {
         })
         .await??;
         self.shares.add(pack.shares);
-        let bytes = self.stored_bytes + pack.store(&self.store, self.id).await?.length;
+        let bytes = self.stored_bytes + pack.length;
+        let inline = match may_inline && number == 0 {
+            true => Some(Bytes::copy_from_slice(&pack.bytes)),
+            false => pack.store(&self.store, self.id).await.map(|_| None)?,
+        };
         let (first, first_time, last, last_time) = Default::default();
         let layer = Layer {
             id: self.id,
@@ -249,6 +259,7 @@ impl LayerWriter {
             root: extent,
             cut: Cut::default(),
             shares: self.shares,
+            inline,
             reference: self.reference,
         };
         self.layer_refs.note_finished(&layer);

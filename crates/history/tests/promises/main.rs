@@ -1,5 +1,6 @@
 //! What a history promises, checked against an independent record of every version.
 
+mod cells;
 mod checkpoints;
 mod collection;
 mod faults;

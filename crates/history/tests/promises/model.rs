@@ -34,6 +34,7 @@ async fn run(mut world: World, seed: u64) {
     world.options.fold_bytes = [8 << 10, 1 << 20][seed as usize % 2];
     // With the smaller limits a base has many parts, and some layers are full.
     world.options.merge_bytes = [16 << 30, 1 << 20, 256 << 10, 4 << 20][seed as usize / 2 % 4];
+    world.options.fold_after = Duration::from_secs([45, 1][seed as usize / 3 % 2]);
     let mut readers = Vec::<(DatabaseId, Pin)>::new();
     let mut rng = fastrand::Rng::with_seed(seed);
     let mut databases = vec![world.create(0).await];
@@ -72,6 +73,8 @@ async fn run(mut world: World, seed: u64) {
             120..180 => databases[at].check(databases[at].head().version).await,
             180..186 => readers.extend(db.history.versions().pin_alone(old).map(|pin| (db.id, pin))),
             186..190 if !readers.is_empty() => drop(readers.swap_remove(rng.usize(..readers.len()))),
+            200..203 => db.history.move_to_cell(rng.usize(..3)).await.unwrap(),
+            203..206 => db.history.purge().await.unwrap(),
             190..200 => {
                 for (_, pin) in readers.iter().filter(|(id, _)| *id == db.id) {
                     db.check_in(db.history.versions(), pin.version()).await;

@@ -174,7 +174,7 @@ async fn a_collection_in_many_steps_survives_a_failure_at_each_with_its_readers_
 async fn a_full_disk_is_collected_although_every_layer_has_pages_in_use_and_no_copy_would_fit() {
     const MB: u64 = 1 << 20;
     let (world, size) = (World::new(), PageSize::new(65536).unwrap());
-    *world.stores.disk.lock() = Some(256 * MB);
+    *world.stores.disks.lock() = [256 * MB, 0, 0].map(Some);
     let mut db = world.create(1).await;
     db.history.close();
     // 100 MB, and then a random sixth of that at a time.

@@ -60,9 +60,10 @@ pub struct Stores {
     pub gets: AtomicU64,
     pub lists: AtomicU64,
     pub bytes_put: AtomicU64,
+    pub puts: AtomicU64,
     pub bytes_got: AtomicU64,
-    /// The size of the disk under the packs, if it has one, and what each of them takes.
-    pub disk: Mutex<Option<u64>>,
+    /// The size of each cell, if it has one, and what each object takes.
+    pub disks: Mutex<[Option<u64>; 3]>,
     sizes: Mutex<BTreeMap<String, u64>>,
     /// If set, it chooses how long each request and each answer is on its way.
     pub delays: Mutex<Option<Rng>>,
@@ -143,10 +144,14 @@ impl PackStore for Stores {
             self.hung_puts.fetch_add(1, SeqCst);
             return std::future::pending().await;
         }
-        if self.space(0).is_some_and(|space| space.for_collection() < content.len() as u64) {
+        if self.space(cell_of(name)).is_some_and(|space| {
+            (if content.len() > 16 << 10 { space.for_collection() } else { space.free })
+                < content.len() as u64
+        }) {
             return Err(PackError::Unavailable("the disk is full".into()));
         }
         self.sizes.lock().insert(name.into(), content.len() as u64);
+        self.puts.fetch_add(1, SeqCst);
         self.bytes_put.fetch_add(content.len() as u64, SeqCst);
         self.change_packs(self.reach_packs()?.put(name, content)).await
     }
@@ -174,9 +179,19 @@ impl PackStore for Stores {
         self.change_packs(self.reach_packs()?.delete(name)).await
     }
 
-    fn space(&self, _: u16) -> Option<space::Space> {
-        let size = (*self.disk.lock())?;
-        Some(space::Space { size, free: size.saturating_sub(self.sizes.lock().values().sum()) })
+    fn space(&self, group: u16) -> Option<space::Space> {
+        let size = self.disks.lock()[self.cell_of_group(group)]?;
+        Some(space::Space {
+            size,
+            free: size.saturating_sub(
+                self.sizes
+                    .lock()
+                    .iter()
+                    .filter(|(name, _)| cell_of(name) == group)
+                    .map(|(_, size)| size)
+                    .sum(),
+            ),
+        })
     }
 
     fn cell_count(&self) -> usize {
@@ -186,6 +201,10 @@ impl PackStore for Stores {
     fn cell_of_group(&self, group: u16) -> usize {
         if group < 3 { group.into() } else { 0 }
     }
+}
+
+fn cell_of(name: &str) -> u16 {
+    name.strip_prefix("guests/").map_or(0, |rest| rest[..4].parse().unwrap())
 }
 
 pub struct World {
@@ -208,7 +227,8 @@ impl World {
             lists: 0.into(),
             bytes_put: 0.into(),
             bytes_got: 0.into(),
-            disk: None.into(),
+            puts: 0.into(),
+            disks: Mutex::default(),
             sizes: Mutex::default(),
             delays: None.into(),
             next_read: None.into(),
@@ -245,7 +265,7 @@ impl World {
     }
 
     pub async fn packs(&self) -> Vec<PackEntry> {
-        let mut packs = Vec::new();
+        let mut packs = self.stores.packs.list("guests").await.unwrap();
         for id in 0..16 {
             packs.extend(self.stores.packs.list(&DatabaseId(id).to_string()).await.unwrap());
         }

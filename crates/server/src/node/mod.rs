@@ -106,10 +106,13 @@ impl Node {
         };
         let logged_fork =
             Actions::new(groups.clone(), packs.clone(), options.clock.clone()).into_logged_fork();
-        let upgrade = groups.upgrade();
+        let (upgrade, known, may_reshape) = (groups.upgrade(), groups.clone(), options.may_reshape.clone());
         let options = Options {
             every_store: Some(Arc::new(move || Box::pin(every_store()))),
-            may_reshape: Arc::new(move || upgrade.is_complete(ProtocolVersion::V5)),
+            is_out_of_reach: Arc::new(move |group| {
+                known.numbered(group).is_none() && known.numbers().contains(&group)
+            }),
+            may_reshape: Arc::new(move || upgrade.is_complete(ProtocolVersion::V5) && may_reshape()),
             logged_fork,
             ..options
         };
@@ -264,6 +267,8 @@ impl Node {
             ("recoveries", keep_listening(groups, archive, owners).boxed()),
             ("contact", self.keep_contact().boxed()),
             ("suspensions", self.keep_to_suspensions().boxed()),
+            ("space", self.keep_sampling_space().boxed()),
+            ("disk_cache", archive.keep_disk_tidy().boxed()),
             ("clocks", self.clocks.keep_comparing().boxed()),
         ];
         // A log at the debug level says which chore each line comes from.

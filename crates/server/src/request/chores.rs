@@ -4,7 +4,7 @@ use pagefold_access::Access;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::audit::Inquiry;
-use pagefold_protocol::{At, Name, recovery};
+use pagefold_protocol::{At, Name, recovery, storage};
 
 use super::cost::{BROWSING_BYTES, VERIFY_BYTES, WAITING_BYTES};
 use super::{Profile, Wait};
@@ -48,6 +48,8 @@ impl Profile {
             Inquire(Inquiry::Trace(trace)) => INQUIRE.at(trace.oldest),
             // It starts no earlier than the token's sight does.
             Feed(_) => Self { bytes: inquiry::feed::BYTES, needs_the_present: true, ..CHORE },
+            Storage(storage::Request::Describe) => BROWSE,
+            Storage(storage::Request::Purge(_) | storage::Request::MoveToCell(_)) => ADMINISTER,
             Fork { at, .. } => Self { reads: *at, ..ADMINISTER },
             Differences { from, to } => ADMINISTER.at(*from.min(to)),
             Drop | Discard | Hold(Some(_)) | Retain(_) | Collect(_) | Set(_) | Move(_) | Unassign => {
@@ -80,7 +82,7 @@ impl Profile {
                 (Self { bytes: recovery::READ_BYTES as usize, ..CHORE }, None)
             }
             Watch(_) => (BROWSE, Some(Sought::News)),
-            List { .. } | Status | Describe | Activity | Placement | Dropped(_) | Recovery(_) => {
+            List { .. } | Status | Describe | Activity | Placement | Forget(_) | Dropped(_) | Recovery(_) => {
                 (CHORE, None)
             }
         }
