@@ -173,10 +173,10 @@ impl History {
         loops.spawn(prove_loop(Pacer::new(self, &self.maintenance.prove_now)));
     }
 
-    async fn fold_and_merge(&self) -> Result<(), Error> {
+    async fn fold_and_merge(&self, may_inline: bool) -> Result<(), Error> {
         self.find_room().await?;
         self.require_room(1)?;
-        self.fold_or_inline(self.head().version, true).await?;
+        self.fold_or_inline(self.head().version, may_inline).await?;
         // Its cell may be full while the layers go to another, and they must not pile up there.
         let checkpointed = self.checkpoint().await;
         if self.has_enough_inline() {
@@ -238,6 +238,7 @@ impl History {
 
 async fn fold_loop(mut pacer: Pacer) {
     let (mut waiting_since, mut inline_since, mut checkpointed) = (None, None, None);
+    let mut last_fold = None::<Instant>;
     while let Some(history) = pacer.next().await {
         let (options, unfolded) = (&history.archive.options, history.versions.state.read().unfolded);
         waiting_since = (unfolded > 0).then(|| waiting_since.unwrap_or_else(Instant::now));
@@ -253,7 +254,10 @@ async fn fold_loop(mut pacer: Pacer) {
             || (unfolded > 0 && history.recovery_lag() >= time_limit);
         let is_quiet = unfolded == 0 && checkpointed == Some(history.manifest().sequence);
         let outcome = if due {
-            Box::pin(history.fold_and_merge()).await.inspect(|()| waiting_since = None)
+            // A fold that no other is likely to follow would need a pack of its own anyway.
+            let is_in_series =
+                last_fold.replace(Instant::now()).is_some_and(|last| last.elapsed() < LONGEST_INLINE / 3);
+            Box::pin(history.fold_and_merge(is_in_series)).await.inspect(|()| waiting_since = None)
         } else if inline_since.is_some_and(|since| since.elapsed() >= LONGEST_INLINE) {
             Box::pin(history.pack_inline()).await.inspect(|()| inline_since = None)
         } else {
