@@ -112,6 +112,11 @@ impl Options {
     pub(crate) fn small_merge_bytes(&self) -> u64 {
         (self.merge_bytes / 256).max(1)
     }
+
+    /// Less than this costs more in requests than in bytes.
+    pub(crate) fn few_bytes(&self) -> u64 {
+        self.small_merge_bytes() / 256
+    }
 }
 
 /// How the owner should treat new commits, so that the log cannot fill the commit store.

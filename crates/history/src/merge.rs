@@ -87,7 +87,7 @@ impl History {
         let left_open = *self.maintenance.left_open.lock();
         let is_calm = left_open.is_some_and(|when| options.clock.steady() >= when + CALM);
         let is_due = occasion.is_asked || is_calm && self.archive.closings.spend(0, 0, &*options.clock);
-        if !is_due || occasion.limit.is_some() || !(options.may_reshape)() {
+        if !is_due || occasion.limit.is_some() || !self.wants_images() {
             return Ok(None);
         }
         let layers = since_base(&manifest.layers[self.sound_from(manifest)..], manifest.folded.version);
@@ -154,10 +154,16 @@ impl History {
         Ok(if is_closed { Images::Fresh(open, last) } else { Images::None })
     }
 
+    /// A tiny database is read once and then stays in memory, so fresh images would only multiply its size.
+    fn wants_images(&self) -> bool {
+        let options = &self.archive.options;
+        self.head().shape.file_size() >= options.few_bytes() && (options.may_reshape)()
+    }
+
     /// Whether this many bytes of fresh images may be written now. If not, they are made up for later.
     pub(crate) fn affords_images(&self, bytes: u64) -> bool {
         let options = &self.archive.options;
-        let is_granted = (options.may_reshape)()
+        let is_granted = self.wants_images()
             && self.passed_limit().is_none()
             && bytes <= self.room() / 4
             && self.archive.images.spend(bytes, bytes, &*options.clock);

@@ -29,7 +29,7 @@ fn a_purge_leaves_nothing_of_an_expired_row_in_packs_forks_or_any_servers_disk()
     let db = pagefold.open("shop");
     db.run("PRAGMA secure_delete = ON; CREATE TABLE guests(name); INSERT INTO guests VALUES (randomblob(3000000))");
     db.run("INSERT INTO guests VALUES ('somebody')");
-    let before = db.number("PRAGMA pagefold_version").to_string();
+    let before = db.version().to_string();
     db.run(&format!("INSERT INTO guests VALUES ('{SECRET}')"));
     // It never had the row, but shares a pack that does.
     pagefold.command(&["fork", "shop", "trial", "--version", &before]);

@@ -15,9 +15,6 @@ const EXPIRED_SHARE: f64 = 1.0 / 6.0;
 const FRESH_SHARE: f64 = 1.0 / 4.0;
 /// The same when nothing else can make room.
 const SHARE_WHEN_FULL: f64 = 1.0 / 256.0;
-/// Fresh images are left alone while they take less than one part in this many of a small merge. They then cost more in
-/// requests than in bytes.
-const FEW_FRESH: u64 = 256;
 
 /// The bytes that a new horizon would free.
 #[derive(Default)]
@@ -46,7 +43,7 @@ impl History {
         // How many bytes it would pay to read.
         let worth = |end| {
             let fresh: u64 = layers[..end].iter().map(|it: &Layer| it.shares.fresh).sum();
-            let is_few = fresh < self.archive.options.small_merge_bytes() / FEW_FRESH;
+            let is_few = fresh < self.archive.options.few_bytes();
             expired.likely / EXPIRED_SHARE + if is_few { 0.0 } else { fresh as f64 / FRESH_SHARE }
         };
         let gain = |end: &usize| worth(*end) - bytes(*end) as f64;
