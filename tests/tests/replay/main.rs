@@ -7,6 +7,7 @@
 //! fails does not stop the others. `scripts/replay` makes a long run.
 
 pub(crate) mod actor;
+mod large;
 pub(crate) mod pauses;
 pub(crate) mod record;
 pub(crate) mod round;
