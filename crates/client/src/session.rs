@@ -176,7 +176,8 @@ impl ClientSession {
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Answer, Error> {
         // A reservation is kept from the moment at which it is granted, whenever this thread gets to read of that.
-        let is_for_reservation = matches!(request, Request::Lock { .. } | Request::PredicateLock(_));
+        let is_for_reservation =
+            matches!(request, Request::Lock { .. } | Request::LockFor { .. } | Request::PredicateLock(_));
         if is_for_reservation {
             self.remote.keep_alive()?;
         }

@@ -156,6 +156,13 @@ pub enum Request {
     SetAside(PagesWanted),
     /// As [`Request::CommitRows`], for a commit of pages that depends on only some rows of `sqlite_sequence`.
     CommitSequences(Commit, Rows, Box<SequenceUse>),
+    /// As [`Request::Lock`], to begin one statement, which need not wait for the large transactions in other trees.
+    LockFor {
+        /// As in [`Request::Begin`].
+        seen: Option<Version>,
+        /// The roots of the trees that it writes.
+        roots: PageSet,
+    },
 }
 
 impl Request {
@@ -176,6 +183,7 @@ impl Request {
             | Acquire(_)
             | PredicateLock(_)
             | Lock { .. }
+            | LockFor { .. }
             | Protect(_)
             | SetAside(_)
             | ConvertLock { .. } => false,

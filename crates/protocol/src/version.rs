@@ -73,7 +73,7 @@ impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
         match self {
             Self::Reclaim(_) | Self::PassLock(_) => V5,
-            Self::Protect(_) | Self::SetAside(_) | Self::CommitSequences(..) => V5,
+            Self::Protect(_) | Self::SetAside(_) | Self::CommitSequences(..) | Self::LockFor { .. } => V5,
             _ => V4,
         }
     }

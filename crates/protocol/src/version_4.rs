@@ -27,6 +27,10 @@ const LOST_STORE: &str = "marks";
 pub fn write_request<T: Borrow<transaction::Request>>(request: &Request<T>) -> Option<Request> {
     match request {
         Request::Transaction(database, handle, step) => match step.borrow() {
+            &transaction::Request::LockFor { seen, .. } => {
+                let step = transaction::Request::Lock { seen, position: None, is_reclaimable: true };
+                Some(Request::Transaction(*database, *handle, step))
+            }
             transaction::Request::Reclaim(claim) => Some(Request::Transaction(
                 *database,
                 *handle,

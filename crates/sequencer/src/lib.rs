@@ -53,6 +53,8 @@ pub enum Request<C = ()> {
     PredicateLock(Box<PredicateLock>),
     /// For the exclusive lock, with which to start a transaction or to go on with one.
     Lock(Option<Position>),
+    /// The same, for one statement that writes only the trees with these roots.
+    LockFor(PageSet),
     /// To turn a predicate lock into one that keeps all other commits out.
     ConvertLock,
     /// To have other commits keep out of its trees.
@@ -70,12 +72,12 @@ impl<C> Request<C> {
             Self::PredicateLock(wanted) => Some(wanted.snapshot),
             Self::Protect(wanted) => Some(wanted.snapshot),
             Self::Lock(position) => position.as_ref().map(|position| position.snapshot),
-            Self::Begin(_) | Self::ConvertLock | Self::Commit(..) => None,
+            Self::Begin(_) | Self::LockFor(_) | Self::ConvertLock | Self::Commit(..) => None,
         }
     }
 
     fn is_for_reservation(&self) -> bool {
-        matches!(self, Self::Lock(_) | Self::PredicateLock(_))
+        matches!(self, Self::Lock(_) | Self::LockFor(_) | Self::PredicateLock(_))
     }
 }
 
@@ -189,7 +191,9 @@ impl<T, C> Sequencer<T, C> {
         self.withdraw(id, now);
         match &request {
             // Either is the start of something new, which must not rest on what was reserved for the old.
-            Request::Begin(_) | Request::Lock(_) => self.validator.reservations.release(id),
+            Request::Begin(_) | Request::Lock(_) | Request::LockFor(_) => {
+                self.validator.reservations.release(id)
+            }
             _ => self.validator.reservations.renew(id, now),
         }
         match &mut request {
@@ -209,6 +213,10 @@ impl<T, C> Sequencer<T, C> {
             }
             Request::Lock(Some(_)) if self.scheduler.keep_turn_for_lock(id, now) => {}
             Request::Lock(_) => self.scheduler.queue_for_lock(id, now),
+            Request::LockFor(roots) => {
+                self.scheduler.queue_for_lock(id, now);
+                self.scheduler.foretell(id, roots.iter().map(PageNo));
+            }
             Request::Commit(proposal, _) => {
                 self.scheduler.ask_to_commit(id, now);
                 proposal
@@ -663,7 +671,7 @@ impl<T, C> Sequencer<T, C> {
             | Request::AdvisoryLock { advisory_lock: AdvisoryLock { want: Want::Protection, .. }, .. } => {
                 self.scheduler.is_sole(id) && saved < self.validator.head()
             }
-            Request::Lock(_) | Request::ConvertLock => saved < self.validator.head(),
+            Request::Lock(_) | Request::LockFor(_) | Request::ConvertLock => saved < self.validator.head(),
             Request::AdvisoryLock {
                 advisory_lock: AdvisoryLock { want: Want::Page { route, .. }, .. },
                 is_leaf,
@@ -737,10 +745,8 @@ impl<T, C> Sequencer<T, C> {
                 Some(outcome) => outcome,
                 None => return Err(request),
             },
-            Request::Lock(position) => self.validator.lock(id, position.as_ref(), past, now).map(|()| {
-                self.scheduler.note_reservation(id, now);
-                Answer::Locked
-            }),
+            Request::Lock(position) => self.lock(id, position.as_ref(), past, now),
+            Request::LockFor(_) => self.lock(id, None, past, now),
             Request::ConvertLock => Ok(Answer::Locked),
             Request::Protect(wanted) => match self.protect(id, wanted, past, now).transpose() {
                 Some(outcome) => outcome,
@@ -813,6 +819,18 @@ impl<T, C> Sequencer<T, C> {
         }
     }
 
+    fn lock(
+        &mut self,
+        id: WriterId,
+        position: Option<&Position>,
+        past: &impl Past,
+        now: Instant,
+    ) -> Result<Answer<C>, Rejection> {
+        self.validator.lock(id, position, past, now)?;
+        self.scheduler.note_reservation(id, now);
+        Ok(Answer::Locked)
+    }
+
     /// Validates a statement that is about to run, and keeps it valid. `None` if it has been made to wait.
     fn predicate_lock(
         &mut self,
@@ -834,6 +852,7 @@ impl<T, C> Sequencer<T, C> {
                     Ok(()) => {
                         self.check_allocations(id, &wanted.rows)?;
                         self.scheduler.note_reservation(id, now);
+                        self.scheduler.foretell(id, wanted.writes.iter().map(|it| it.tree.root));
                         return Ok(Some(Answer::PredicateLocked));
                     }
                     Err(Rejection::Reserved(holder)) => holder,

@@ -95,6 +95,9 @@ impl<T, C> Sequencer<T, C> {
         if wanted.is_large {
             self.scheduler.stop_being_alone(id, now);
         }
+        if newest.is_some() && !self.scheduler.has_outwaited_reserved(id, now) {
+            return Ok(None);
+        }
         if newest.is_some() && self.scheduler.protected_at(id) > newest {
             self.scheduler.await_log(id, now);
             return Ok(None);

@@ -397,7 +397,9 @@ impl Validator {
             return Err(self.why_stale(stale[0], snapshot, past).into());
         }
         let mut repairs = Repairs::default();
-        let makes_way = !footprint.reshapes && self.space.is_any_set_aside(&footprint.allocated);
+        let is_small = proposal.writes.len() * footprint.page_size.bytes() <= MOST_DELTA_BYTES / 2;
+        // One that could be refused for making way might have been promised its commit.
+        let makes_way = is_small && !footprint.reshapes && self.space.is_any_set_aside(&footprint.allocated);
         let keeps_numbers = is_alone && footprint.exact && !makes_way;
         self.merge_sequences(&mut proposal, &mut stale, &mut repairs, past)?;
         let mut page_count = if keeps_numbers {

@@ -262,3 +262,27 @@ fn vacuum_takes_the_whole_database_and_is_counted() {
     large.run(&format!("{}; VACUUM", fill()));
     assert_eq!((large.stat("locked_trees"), large.stat("locked_database")), (1, 1));
 }
+
+#[test]
+fn a_lone_statement_that_needs_the_lock_waits_only_for_a_large_transaction_in_its_own_table() {
+    in_both_views(|_, large, other| {
+        large.run(&format!("BEGIN; {}", fill()));
+        for id in 1..10 {
+            assert_eq!(other.number("INSERT INTO small(body) VALUES (zeroblob(900)) RETURNING id"), id);
+        }
+        assert_busy(other, "INSERT INTO big(body) VALUES (1) RETURNING id");
+        large.run("COMMIT");
+    });
+}
+
+#[test]
+fn an_owner_that_has_just_started_can_delete_a_long_row() {
+    let (mut pagefold, db, other) = shop();
+    db.run("INSERT INTO big(body) VALUES (randomblob(3000000)), (2)");
+    assert_eq!(db.number("SELECT length(hex(body)) FROM big"), 6_000_000);
+    pagefold.command(&["gc", "db"]);
+    pagefold.stop();
+    pagefold.start();
+    overlap(&db, &other);
+    db.run("BEGIN IMMEDIATE; DELETE FROM big WHERE id = 1; COMMIT");
+}

@@ -192,13 +192,15 @@ impl TransactionContext<'_> {
         self.advice.turn.note_request();
         match is_understood(self).then(|| self.session.remote.ask(&Request::SetAside(wanted))) {
             Some(Ok(Answer::FreePages(pages))) => Ok(pages),
-            Some(other) if is_understood(self) => other.and(Err(Error::unexpected_answer())),
+            Some(other) if is_understood(self) && !matches!(other, Err(Error::Busy(_))) => {
+                other.and(Err(Error::unexpected_answer()))
+            }
             _ if own.is_empty() => self.guess_places(file.snapshot(), count),
             _ => Ok(own.clone()),
         }
     }
 
-    /// The same from an owner of version 4.
+    /// The same from an owner of version 4, or one that has no room for the request.
     fn guess_places(&mut self, snapshot: Snapshot, count: u32) -> Result<PageSet, Error> {
         let newest = match self.newest_snapshot() {
             // An overloaded owner turns new readers away. That must not cost a large transaction its commit.

@@ -101,7 +101,7 @@ impl Scheduler {
         let obstacles = self.locks.obstacles(id, locks, rank.strict(), |other| {
             is_patient && self.is_worth_draining(id, other, now)
                 || self.cannot_be_passed(other, now)
-                || minds_protected && self.is_protected(other)
+                || minds_protected && self.could_undo(id, other)
         });
         let was_queued = self.is_queued(id);
         let is_inside = self.grant_or_queue(id, locks, rank, obstacles, now).is_none();

@@ -22,6 +22,8 @@ use super::{Scheduler, WriterId};
 /// Each commit is compared with all of them, and a client chooses how many trees it names. Any more go unprotected.
 const MOST_PROTECTED: usize = 64;
 const MOST_BYTES_EACH: usize = 64 << 10;
+/// A reservation that names more trees than this is taken to be for all.
+const MOST_FORETOLD: usize = 128;
 
 /// The protected writers, in the order in which they came.
 #[derive(Default)]
@@ -33,6 +35,7 @@ struct Holder {
     since: Instant,
     /// The last commit before it got its latest tree.
     granted_at: Version,
+    awaits_reserved: bool,
     /// Until when it may stay alone, if it has been let be so for a change of the schema.
     alone_until: Option<Instant>,
 }
@@ -100,7 +103,14 @@ impl Scheduler {
                 let sole = self.writers.get(&id).filter(|_| self.is_sole(id));
                 let alone_until =
                     sole.map(|it| if it.drains_since.is_some() { now } else { it.since } + self.lease);
-                self.protected.0.push(Holder { id, trees, since: now, granted_at, alone_until });
+                self.protected.0.push(Holder {
+                    id,
+                    trees,
+                    since: now,
+                    granted_at,
+                    awaits_reserved: false,
+                    alone_until,
+                });
                 // Its trees are all that it needs. The leaf of `sqlite_sequence`, for one, it must not keep.
                 self.leave_class(id, Outcome::Ended, now);
                 self.release_parts(id, |it| matches!(it, Resource::Page(_) | Resource::Tree(_)), now);
@@ -132,12 +142,46 @@ impl Scheduler {
         !self.wait_for_holder(id, holder, root, now)
     }
 
+    /// Notes the only trees that a writer will change under the reservation that it has, or asks for.
+    pub fn foretell(&mut self, id: WriterId, roots: impl Iterator<Item = PageNo>) {
+        let roots: Vec<_> = roots.take(MOST_FORETOLD + 1).collect();
+        if let Some(writer) = self.writers.get_mut(&id).filter(|_| roots.len() <= MOST_FORETOLD) {
+            writer.foretold = roots;
+        }
+    }
+
+    /// Whether a writer's commit under a reservation, which waits for nobody, could make a protected one lose.
+    pub(super) fn could_undo(&self, id: WriterId, holder: WriterId) -> bool {
+        self.writers.get(&id).zip(self.protected.get(holder)).is_some_and(|(writer, holder)| {
+            writer.foretold.is_empty()
+                || writer.foretold.iter().any(|root| holder.trees.used.contains(root.0))
+        })
+    }
+
+    /// Whether those have committed who had been promised that they could, in a protected writer's trees. If not, it has been
+    /// made to wait.
+    pub fn has_outwaited_reserved(&mut self, id: WriterId, now: Instant) -> bool {
+        let promised =
+            self.find(|other, it| it.is_reserved && !it.foretold.is_empty() && self.could_undo(other, id));
+        let has_to_wait =
+            promised.first().is_some_and(|other| self.follow(id, *other, Wait::Reservation, now));
+        for holder in self.protected.0.iter_mut().filter(|holder| holder.id == id) {
+            if std::mem::replace(&mut holder.awaits_reserved, has_to_wait) {
+                holder.granted_at = self.head;
+            }
+        }
+        !has_to_wait
+    }
+
     /// Whether all who were protected when a writer came have finished. If not, it has been made to wait.
     ///
     /// One who wants the whole database does so before it closes the entry queue, or everybody would wait with it.
     pub(super) fn has_outwaited_protected(&mut self, id: WriterId, now: Instant) -> bool {
         let arrived = self.writers.get(&id).map(|writer| writer.arrived);
-        let holder = self.rivals(id).find(|holder| Some(holder.since) <= arrived).map(|holder| holder.id);
+        let holder = self
+            .rivals(id)
+            .find(|holder| Some(holder.since) <= arrived && self.could_undo(id, holder.id))
+            .map(|holder| holder.id);
         !holder.is_some_and(|holder| self.wait_for_holder(id, holder, PageNo::FIRST, now))
     }
 

@@ -46,6 +46,8 @@ pub struct Writer {
     /// When it began to wait for those inside, for the sake of its change of the schema.
     pub drains_since: Option<Instant>,
     pub has_pages_set_aside: bool,
+    /// The roots of the only trees that it will write under its reservation. It is empty if they are not known.
+    pub foretold: Vec<PageNo>,
 }
 
 /// A writer's place in the queues of the lock table.
@@ -160,6 +162,7 @@ impl Writer {
             is_reserved: false,
             drains_since: None,
             has_pages_set_aside: false,
+            foretold: Vec::new(),
         }
     }
 

@@ -67,7 +67,12 @@ impl Owner {
             Turn::Acquire(acquire) => self.acquire(caller, acquire, reply),
             Turn::PredicateLock(wanted) => self.predicate_lock(caller, limits, wanted, reply),
             Turn::Lock { seen, position, is_reclaimable } => {
-                self.lock(position, Waiter { limits, is_reclaimable, ..Waiter::new(caller, reply, seen) })
+                let waiter = Waiter { limits, is_reclaimable, ..Waiter::new(caller, reply, seen) };
+                self.lock(pagefold_sequencer::Request::Lock(position), waiter)
+            }
+            Turn::LockFor { seen, roots } => {
+                let waiter = Waiter { limits, is_reclaimable: true, ..Waiter::new(caller, reply, seen) };
+                self.lock(pagefold_sequencer::Request::LockFor(roots), waiter)
             }
             Turn::ConvertLock { seen } => self.convert_lock(caller, limits, seen, reply),
             Turn::Protect(wanted) => {

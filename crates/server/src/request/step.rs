@@ -2,7 +2,7 @@
 
 use pagefold_access::Access;
 use pagefold_format::row::Chain;
-use pagefold_format::{CommitId, Epoch, PageNo, Version};
+use pagefold_format::{CommitId, Epoch, PageNo, PageSet, Version};
 use pagefold_protocol::fallbacks::StatementCounts;
 use pagefold_protocol::protection::{PagesWanted, Protection, SequenceUse};
 use pagefold_protocol::rows::{Acquire, Needs, PredicateLock, Rows};
@@ -45,6 +45,7 @@ pub enum Turn {
     PredicateLock(Box<PredicateLock>),
     Lock { seen: Option<Version>, position: Option<Position>, is_reclaimable: bool },
     ConvertLock { seen: Option<Version> },
+    LockFor { seen: Option<Version>, roots: PageSet },
     Protect(Box<Protection>),
     Confirm,
     Reclaim(HeldLock),
@@ -179,6 +180,11 @@ impl Step {
                 };
                 let profile = Profile { reserves: true, answer_bytes: opening(seen), ..profile };
                 (Self::Turn(Turn::Lock { seen, position, is_reclaimable }), profile)
+            }
+            Request::LockFor { seen, roots } => {
+                let (bytes, answer_bytes) = (size_of_set(&roots), opening(seen));
+                let profile = Profile { begins: true, reserves: true, bytes, answer_bytes, ..TURN };
+                (Self::Turn(Turn::LockFor { seen, roots }), profile)
             }
             Request::ConvertLock { seen } => {
                 let profile = Profile { owed: Owed::ToPredicateHolder, answer_bytes: opening(seen), ..TURN };
