@@ -49,7 +49,7 @@ use self::machine::{Machine, Setup};
 use self::paths::Paths;
 pub use self::program::{Program, ROOT_IN_REGISTER};
 pub use self::size::SizeBound;
-pub use self::sorting::SortColumn;
+pub use self::sorting::{SortColumn, Sorting};
 pub use self::value::Value;
 
 /// How much of a statement is worth following. One that needs more touches enough pages to be judged by those.

@@ -46,7 +46,7 @@ pub use pagefold_protocol::protection::TreeSet;
 pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::{Snapshot, TreeReport};
 pub use pagefold_protocol::{At, DatabaseSettings, Handle, Ids, Name, ProtocolVersion, Setting, Validation};
-pub use pagefold_transaction::{Error, FallbackReason, StatementInfo, may_show_sequences};
+pub use pagefold_transaction::{Error, FallbackReason, IndexRecipe, StatementInfo, may_show_sequences};
 pub use recovery::{DroppedDatabase, Partial};
 pub use session::Writers;
 pub use settings::{SCHEME, Settings, TLS_SCHEME};

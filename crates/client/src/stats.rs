@@ -44,6 +44,8 @@ pub struct Stats {
     pub locked_trees: u64,
     /// Large transactions that kept all other writers out, though they had not asked for the exclusive lock.
     pub locked_database: u64,
+    /// Indexes that were built while others could write their tables.
+    pub online_indexes: u64,
     /// Commits that were refused for a conflict.
     pub conflicts: u64,
 }

@@ -20,6 +20,15 @@ pub struct Staging {
     last: PageNo,
     checksum_change: Checksum,
     content_change: ContentHash,
+    new_pages: Option<NewPages>,
+}
+
+/// What lets pages be discarded again from a staging that replaces none.
+struct NewPages {
+    numbers: PageSet,
+    /// What each of them has added to the checksum, in order.
+    parts: Vec<Checksum>,
+    most: u64,
 }
 
 /// Pages that are durable in the pack store, and invisible until a record names them.
@@ -52,11 +61,28 @@ impl History {
             last: PageNo(0),
             checksum_change,
             content_change: ContentHash::default(),
+            new_pages: None,
         })
     }
 }
 
 impl Staging {
+    /// Takes every page for a new one, whatever the base has there. Any of the first `most` can then be discarded.
+    pub fn of_new_pages(self, most: u64) -> Self {
+        Self { new_pages: Some(NewPages { numbers: PageSet::new(), parts: Vec::new(), most }), ..self }
+    }
+
+    /// Takes some of those out of the checksum again. The commit's record must free them.
+    pub fn discard(&mut self, pages: &PageSet) -> Result<(), Error> {
+        let new_pages = self.new_pages.as_ref().filter(|it| pages.is_subset(&it.numbers));
+        let NewPages { numbers, parts, .. } =
+            new_pages.ok_or(Error::Invalid("those pages can't be discarded".into()))?;
+        for (_, part) in numbers.iter().zip(parts).filter(|(page, _)| pages.contains(*page)) {
+            self.checksum_change.0 ^= part.0;
+        }
+        Ok(())
+    }
+
     /// Adds pages, in rising order over all calls. `None` frees the page.
     pub async fn push(&mut self, pages: Vec<(PageNo, Option<Page>)>) -> Result<(), Error> {
         for (page, content) in &pages {
@@ -78,7 +104,14 @@ impl Staging {
         self.content_change.add(&offload(|| written.into_iter().collect()).await?);
         for (page, content) in pages {
             if let Some(content) = &content {
+                let before = self.checksum_change;
                 self.checksum_change.toggle(page, content);
+                if let Some(new_pages) =
+                    self.new_pages.as_mut().filter(|it| (it.parts.len() as u64) < it.most)
+                {
+                    new_pages.numbers.insert(page.0);
+                    new_pages.parts.push(Checksum(before.0 ^ self.checksum_change.0));
+                }
             }
             self.writer.push((page, Version(0)), &content.map_or(Revision::Free, Revision::Image)).await?;
         }
@@ -105,7 +138,11 @@ impl Staging {
 
     /// How many of the base's pages stay unless they are replaced or dropped.
     fn kept(&self) -> u32 {
-        if self.page_size == self.base.shape.page_size { self.base.shape.page_count } else { 0 }
+        if self.page_size == self.base.shape.page_size && self.new_pages.is_none() {
+            self.base.shape.page_count
+        } else {
+            0
+        }
     }
 
     async fn take_out(&mut self, pages: impl Iterator<Item = u32>) -> Result<ContentHash, Error> {

@@ -7,6 +7,15 @@ use serde::{Deserialize, Serialize};
 /// The most rows of `sqlite_sequence` that one [`SequenceUse`] may name.
 pub const MOST_SEQUENCES: usize = 256;
 
+/// The most staged pages that a commit may discard. Each takes a few bytes in the log.
+pub const MOST_DISCARDED: u64 = 96 << 10;
+
+/// The most bytes of pages that such a commit may carry itself.
+pub const MOST_BYTES_BESIDE_DISCARDED: usize = 384 << 10;
+
+/// An owner keeps eight bytes for each page that may be discarded, and does so only for an upload's first so many.
+pub const MOST_DISCARDABLE: u64 = 1 << 21;
+
 /// Some tables and indexes, by their roots. Page 1 is the root of the schema.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TreeSet {
@@ -70,6 +79,8 @@ pub struct PagesWanted {
     pub own: PageSet,
     /// How many it needs otherwise.
     pub count: u32,
+    /// Whether it needs that many besides its own, and above them. It then gets all or none.
+    pub is_more: bool,
 }
 
 /// All that a transaction has had to do with `sqlite_sequence`.

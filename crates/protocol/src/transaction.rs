@@ -163,6 +163,12 @@ pub enum Request {
         /// The roots of the trees that it writes.
         roots: PageSet,
     },
+    /// Lists the pages that have been written or freed after one version, up to another. [`Answer::FreePages`] has them.
+    Changed(Version, Version),
+    /// As [`Request::Stage`], for pages that are all new. They rest on no snapshot, and the commit may discard some.
+    StageNew(Batch),
+    /// As [`Request::Commit`] after such batches, of which it leaves these pages free.
+    CommitDiscarding(Commit, PageSet),
 }
 
 impl Request {
@@ -170,13 +176,17 @@ impl Request {
     pub fn may_commit(&self) -> bool {
         use Request::*;
         match self {
-            Commit(_) | CommitRows(..) | CommitLocked(..) | CommitSequences(..) => true,
+            Commit(_) | CommitRows(..) | CommitLocked(..) | CommitSequences(..) | CommitDiscarding(..) => {
+                true
+            }
             Begin { .. }
             | Fetch { .. }
             | Prefetch { .. }
             | LookUp { .. }
             | FreePages(_)
+            | Changed(..)
             | Stage(_)
+            | StageNew(_)
             | Resolve { .. } => false,
             BeginWriting { .. }
             | AdvisoryLock(..)

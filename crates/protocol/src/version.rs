@@ -74,6 +74,7 @@ impl transaction::Request {
         match self {
             Self::Reclaim(_) | Self::PassLock(_) => V5,
             Self::Protect(_) | Self::SetAside(_) | Self::CommitSequences(..) | Self::LockFor { .. } => V5,
+            Self::Changed(..) | Self::StageNew(_) | Self::CommitDiscarding(..) => V5,
             _ => V4,
         }
     }

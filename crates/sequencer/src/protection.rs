@@ -34,7 +34,11 @@ impl<T, C> Sequencer<T, C> {
         let mut pages =
             self.validator.unclaimed_pages(then.page_count.max(own_end), count.saturating_add(left));
         if !wanted.own.is_empty() && wanted.own.is_subset(&pages) {
-            pages.clone_from(&wanted.own);
+            pages -= pages_above(0, own_end);
+            pages.remove_biggest(pages.len().saturating_sub(if wanted.is_more { count.into() } else { 0 }));
+            pages |= &wanted.own;
+        } else if wanted.is_more {
+            pages.clear();
         } else {
             pages.remove_smallest(left.into());
             pages -= pages_above(0, then.page_count) - free;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use pagefold_bytecode::{Unsupported, Value};
 use pagefold_callbacks::{HostView, StatementView, sql};
-use pagefold_client::{Obstacle, Statements, TreeSet};
+use pagefold_client::{IndexRecipe, Obstacle, Statements, TreeSet};
 use pagefold_format::Key;
 
 use crate::api::{Api, optional};
@@ -447,6 +447,11 @@ impl Statements for Host {
         self.running().next()?;
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.
         self.running().all(|it| unsafe { layout.add_trees(it.raw, index, &mut trees) }).then_some(trees)
+    }
+
+    fn index_recipe(&self) -> Option<IndexRecipe> {
+        let statement = self.only_running()?;
+        crate::index_build::recipe(self.api, self, statement, &statement.listing().ok()?)
     }
 
     fn values(&self) -> Option<Key> {

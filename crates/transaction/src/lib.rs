@@ -27,7 +27,7 @@ mod view;
 mod write_set;
 
 pub use blocks::{OpenSpillFile, SpillFile};
-pub use commit::{Conversion, Parcel, Plan, Saved};
+pub use commit::{Conversion, EntryMaker, IndexBuild, IndexRecipe, Parcel, Plan, Saved};
 pub use error::Error;
 pub use file::{
     Advisor, Catalog, Context, Event, FileState, Movable, PageSource, SequenceTable, may_show_sequences,

@@ -463,7 +463,7 @@ impl Validator {
     }
 
     fn apply(&mut self, proposal: Proposal, page_count: u32, repairs: Repairs) -> Effects {
-        let Proposal { footprint, writes, staged, checksum_change, .. } = proposal;
+        let Proposal { footprint, writes, staged, discarded, checksum_change, .. } = proposal;
         let version = self.head().next();
         let mut unseen = staged | &footprint.freed;
         if footprint.page_size != self.space.page_size() {
@@ -483,7 +483,7 @@ impl Validator {
         }
         self.recent.push(unseen, writes.iter().map(|write| write.number));
         let (shape, checksum) = (self.space.shape(), self.checksum);
-        Effects { version, shape, checksum, writes, freed: footprint.freed, repairs }
+        Effects { version, shape, checksum, writes, freed: footprint.freed, discarded, repairs }
     }
 
     /// A page as of the head, if it has content that is at hand.

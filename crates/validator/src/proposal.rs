@@ -17,6 +17,8 @@ pub struct Proposal {
     pub writes: Vec<Rewrite>,
     /// The pages that it wrote whose content is already in the pack store, and so can't be altered.
     pub staged: PageSet,
+    /// Pages that are in the pack store with those, and that it has no use for. They must be vacant, and stay so.
+    pub discarded: PageSet,
     /// What the freed, dropped and staged pages do to the database's checksum.
     pub checksum_change: Checksum,
     /// What it read and changed as rows.

@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
-use pagefold_tests::{Pagefold, Sql, connect, is_busy};
+use pagefold_tests::{Pagefold, Sql, connect, is_busy, is_rerun_with};
 use rusqlite::{Connection, ErrorCode};
 
 use crate::play_rounds;
@@ -24,13 +24,13 @@ const TABLES: [(&str, &str, &str); 4] = [
     ("d", "PRIMARY KEY DESC", "WITHOUT ROWID"),
 ];
 const INDEXES: [&str; 7] = [
-    "INDEX i_@ ON @(n)",
-    "INDEX i_@ ON @(mark)",
-    "INDEX i_@ ON @(body COLLATE NOCASE DESC, n)",
-    "INDEX i_@ ON @(substr(body, -9), n + mark / 2.0)",
-    "INDEX i_@ ON @(twice) WHERE n % 3 = 0",
-    "UNIQUE INDEX i_@ ON @(n, id)",
-    "UNIQUE INDEX i_@ ON @(nullif(n, 0), id / 2)",
+    "INDEX IF NOT EXISTS i_@ ON @(n)",
+    "INDEX IF NOT EXISTS i_@ ON @(mark)",
+    "INDEX IF NOT EXISTS i_@ ON @(body COLLATE NOCASE DESC, n)",
+    "INDEX IF NOT EXISTS i_@ ON @(substr(body, -9), n + mark / 2.0)",
+    "INDEX IF NOT EXISTS i_@ ON @(twice) WHERE n % 3 = 0",
+    "UNIQUE INDEX IF NOT EXISTS i_@ ON @(n, id)",
+    "UNIQUE INDEX IF NOT EXISTS i_@ ON @(nullif(n, 0), id / 2)",
 ];
 const SMALL_WRITERS: usize = 4;
 const LARGE_WRITERS: usize = 2;
@@ -38,11 +38,17 @@ const LARGE_ACTS: usize = 12;
 
 #[test]
 fn large_transactions_and_migrations_beside_writers_match_a_serial_run() {
-    play(&[], 400..403).assert_some(&["locked_trees", "row_commits", "snapshot_moves"]);
+    if is_rerun_with("PAGEFOLD_ONLINE_INDEX", "1") {
+        return;
+    }
+    play(&[], 400..403).assert_some(&["locked_trees", "online_indexes", "row_commits", "snapshot_moves"]);
 }
 
 #[test]
 fn the_protection_of_trees_is_only_advice() {
+    if is_rerun_with("PAGEFOLD_ONLINE_INDEX", "1") {
+        return;
+    }
     play(&["--turn-lease=0"], 500..502).assert_some(&["locked_trees", "conflicts"]);
     play(&["--schedule-at-random"], 600..602).assert_some(&["locked_trees", "conflicts"]);
 }
@@ -115,7 +121,7 @@ fn act(db: &Connection, is_large: bool, is_over: &AtomicBool, mut rng: Rng) -> (
             (0..rng.u8(1..4)).map(|_| small(favourite, &mut rng)).collect()
         };
         if let [statement] = &script[..]
-            && let Some((_, rest)) = statement.split_once("INDEX ")
+            && let Some((_, rest)) = statement.split_once("INDEX IF NOT EXISTS ")
         {
             attempts.extend(attempt(db, &[format!("DROP INDEX IF EXISTS {}", &rest[..3])], &mut rng));
         }
@@ -126,7 +132,15 @@ fn act(db: &Connection, is_large: bool, is_over: &AtomicBool, mut rng: Rng) -> (
         }
         thread::sleep(Duration::from_millis(rng.u64(..20)));
     }
-    for stat in ["commits", "row_commits", "conflicts", "snapshot_moves", "locked_trees", "locked_database"] {
+    for stat in [
+        "commits",
+        "row_commits",
+        "conflicts",
+        "snapshot_moves",
+        "locked_trees",
+        "locked_database",
+        "online_indexes",
+    ] {
         counts.add(stat, db.stat(stat));
     }
     (attempts, counts)

@@ -77,7 +77,7 @@ fn changing(database: DatabaseId) -> Vec<Request> {
         Step::PredicateLock(predicate_lock.into()),
         Step::CommitRows(commit, Rows::default()),
         Step::Resolve { id, snapshot: SNAPSHOT, epoch },
-        Step::SetAside(PagesWanted { snapshot: SNAPSHOT, own: Default::default(), count: 1 }),
+        Step::SetAside(PagesWanted { snapshot: SNAPSHOT, own: Default::default(), count: 1, is_more: false }),
         Step::Protect(Box::new(Protection { snapshot: SNAPSHOT, ..Protection::default() })),
         Step::Renew,
         Step::Heartbeat,

@@ -11,7 +11,7 @@ use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{Page, PageNo, Version};
 use pagefold_protocol::protection::TreeSet;
 use pagefold_protocol::transaction::{LockHints, RENEW_AFTER, Request, WriterHints};
-use pagefold_transaction::FileState;
+use pagefold_transaction::{EntryMaker, FileState};
 
 /// A writer that has read or written this many pages has too much to lose.
 const LARGE: usize = 1024;
@@ -29,6 +29,12 @@ pub struct Protection {
     pub is_whole: bool,
     /// The statement for which it asks before it is known to be large.
     pub suspect: Option<u64>,
+    /// The fingerprint of a statement that builds an index, and the root of its table, which it leaves to others meanwhile.
+    pub spared: Option<(u64, PageNo)>,
+    /// Whether others have taken the pages that were set aside for it.
+    pub has_lost_places: bool,
+    /// What it needs to catch up with them, until its commit takes that.
+    pub entry_maker: Option<Box<EntryMaker>>,
 }
 
 /// Where a transaction stands with the owner's scheduler.
@@ -54,6 +60,7 @@ pub struct Turn {
     /// The tree in which it lost.
     blamed: Option<PageNo>,
     pub is_large: bool,
+    pub is_committing: bool,
 }
 
 impl Turn {

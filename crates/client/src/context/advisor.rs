@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use pagefold_format::row::Chain;
 use pagefold_format::{Key, PageNo, PageSet};
+use pagefold_protocol::protection::PagesWanted;
 use pagefold_protocol::transaction::{Answer, Fetched, Lookup, PREFETCH_BYTES, Request, Snapshot};
-use pagefold_transaction::{Advisor, Event, FileState, Movable};
+use pagefold_transaction::{Advisor, Event, FileState, Movable, PageSource};
 
 use super::TransactionContext;
 use crate::session::ClientSession;
@@ -88,6 +89,26 @@ impl Advisor for TransactionContext<'_> {
 
     fn places_for(&mut self, file: &FileState, own: &PageSet, count: u32) -> Result<PageSet, Error> {
         self.ask_for_places(file, own, count)
+    }
+
+    fn more_places(&mut self, file: &FileState, holds: &PageSet, count: u32) -> Result<PageSet, Error> {
+        let wanted =
+            PagesWanted { snapshot: file.snapshot().version, own: holds.clone(), count, is_more: true };
+        match self.session.remote.ask(&Request::SetAside(wanted))? {
+            // They go with a reset connection or a change of owner, and others have taken them since.
+            Answer::FreePages(pages) if pages.is_empty() => {
+                self.advice.turn.protection.has_lost_places = true;
+                Ok(pages)
+            }
+            Answer::FreePages(pages) => Ok(pages - holds),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    fn fetch_ahead(&mut self, snapshot: Snapshot, numbers: &[PageNo]) -> Result<(), Error> {
+        self.renew_turn();
+        let lacking = numbers.iter().filter(|number| self.cached(snapshot.version, **number).is_none());
+        self.fetch_early(snapshot, lacking.copied().map(Chain::single).collect())
     }
 
     fn observe(&mut self, event: Event<'_>) {

@@ -5,15 +5,14 @@
 
 use std::time::Instant;
 
-use pagefold_format::{CommitId, PageNo, PageSet};
+use pagefold_format::{CommitId, PageSet};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, Rows};
-use pagefold_protocol::transaction::{
-    AbortReason, Answer, BATCH_BYTES, Batch, Changes, Commit, Fetched, Request, Snapshot,
-};
-use pagefold_transaction::{Conversion, FileState, Parcel, Plan, Saved, Transaction};
+use pagefold_protocol::transaction::{AbortReason, Answer, Changes, Commit, Fetched, Request, Snapshot};
+use pagefold_transaction::{Conversion, EntryMaker, FileState, IndexBuild, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
+use super::upload::Upload;
 use crate::busy::WaitForRoom;
 use crate::net::{Deadline, Outcome, Retry};
 use crate::{At, BusyHandler, Error, cache};
@@ -146,7 +145,14 @@ impl TransactionContext<'_> {
         plan: &mut Plan,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Option<Saved>, Error> {
-        let Some(mut parcel) = plan.pack(transaction, self)? else { return Ok(None) };
+        self.advice.turn.is_committing = true;
+        let maker = self.advice.turn.protection.entry_maker.take().filter(|_| !self.reservation.is_held);
+        // Which pages an index has is settled only as it catches up.
+        let pack = |plan: &mut Plan, transaction: &mut Transaction, this: &mut Self| match maker {
+            Some(_) => Ok(Some(Parcel::default())),
+            None => plan.pack(transaction, this),
+        };
+        let Some(mut parcel) = pack(plan, transaction, self)? else { return Ok(None) };
         // The clock starts at the first failure, since a large commit can take any time.
         let (network, mut retries) = (self.session.process.network.clone(), None);
         let retry = |retries: &mut Option<Deadline>, reason: &str| {
@@ -155,7 +161,7 @@ impl TransactionContext<'_> {
         let (mut wait_for_room, mut holders_wait) = (WaitForRoom::default(), None);
         loop {
             let outcome =
-                self.attempt(transaction.file(), plan, &parcel, &mut wait_for_room, busy_handler)?;
+                self.attempt(transaction, plan, &parcel, maker.as_deref(), &mut wait_for_room, busy_handler)?;
             let was_cut_off = matches!(
                 outcome,
                 Outcome::Answered(Answer::NotSaved(_)) | Outcome::Again(Retry::Outage(_)) | Outcome::Lost(_)
@@ -163,6 +169,7 @@ impl TransactionContext<'_> {
             let may_retry = match outcome {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
                     self.session.stats.commits += 1;
+                    self.session.stats.online_indexes += u64::from(maker.is_some());
                     self.session.stats.count_changes(&plan.rows().changes);
                     cache::count_commit(self.session.remote.database());
                     self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
@@ -173,7 +180,7 @@ impl TransactionContext<'_> {
                 }
                 Outcome::Answered(Answer::NotSaved(epoch)) => {
                     // A new owner says so only after the whole upload, which was no time without service.
-                    if epoch > self.session.epoch && !parcel.staged.is_empty() {
+                    if epoch > self.session.epoch && (!parcel.staged.is_empty() || maker.is_some()) {
                         retries.iter_mut().for_each(Deadline::skip);
                     }
                     self.session.epoch = epoch;
@@ -200,7 +207,7 @@ impl TransactionContext<'_> {
             if was_cut_off && plan.is_placed() {
                 self.advice.turn.protection.is_due = true;
                 *plan = Plan::new(transaction, self)?;
-                parcel = plan.pack(transaction, self)?.ok_or_else(Error::unexpected_answer)?;
+                parcel = pack(plan, transaction, self)?.ok_or_else(Error::unexpected_answer)?;
             }
         }
     }
@@ -208,31 +215,46 @@ impl TransactionContext<'_> {
     /// Makes one attempt. Whatever is returned but `Saved` or [`Error::Unknown`], nothing was saved.
     fn attempt(
         &mut self,
-        file: &FileState,
-        plan: &Plan,
+        transaction: &mut Transaction,
+        plan: &mut Plan,
         parcel: &Parcel,
+        maker: Option<&EntryMaker>,
         wait_for_room: &mut WaitForRoom,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Outcome, Error> {
         self.session.remote.notice_hang_up();
         let id = self.session.process.commit_id();
         let began = Instant::now();
-        let staged = self.stage(file, id, plan, &parcel.staged, wait_for_room.has_paused);
+        let staged = match maker {
+            Some(maker) => {
+                let mut build = IndexBuild::new(maker, plan, transaction, self)?;
+                let batches = self.stage_index(&mut build, maker.table(), id, wait_for_room.has_paused);
+                let (footprint, Parcel { inline, staged }) = build.finish()?;
+                batches.map(|batches| (batches, Some(staged - &footprint.allocated), footprint, inline))
+            }
+            None => {
+                let (file, footprint) = (transaction.file(), plan.footprint().clone());
+                let mut upload = Upload::new(
+                    Request::Stage,
+                    id,
+                    file.snapshot().version,
+                    plan.page_size(),
+                    wait_for_room.has_paused,
+                );
+                let sent = upload.send(self.session, &parcel.staged, |page| plan.staged_page(file, page));
+                sent.map(|()| (upload.batches, None, footprint, parcel.inline.clone()))
+            }
+        };
         wait_for_room.upload_time = began.elapsed();
-        let batches = match staged {
-            Ok(batches) => batches,
+        let (batches, discarded, footprint, writes) = match staged {
+            Ok(staged) => staged,
             Err(interruption) => return Ok(*interruption),
         };
-        let commit = Commit {
-            id,
-            epoch: self.session.epoch,
-            seen: self.session.seen(),
-            footprint: plan.footprint().clone(),
-            writes: parcel.inline.clone(),
-            batches,
-        };
+        let (file, epoch, seen) = (transaction.file(), self.session.epoch, self.session.seen());
+        let commit = Commit { id, epoch, seen, footprint, writes, batches };
         let Rows { ranges, max_rowids, changes } = plan.rows();
         let request = match ranges.is_empty() && max_rowids.is_empty() && changes.is_empty() {
+            _ if let Some(pages) = discarded => Request::CommitDiscarding(commit, pages),
             _ if self.reservation.is_insisted_on => Request::CommitLocked(commit, plan.rows().clone()),
             _ if let Some(used) =
                 plan.sequences().filter(|_| self.session.remote.version() >= ProtocolVersion::V5) =>
@@ -260,36 +282,6 @@ impl TransactionContext<'_> {
             .remote
             .ask_until(&request, &mut deadline)
             .map_err(|error| Error::Unknown(error.to_string()))
-    }
-
-    /// Sends pages ahead, and returns the number of batches, or else what interrupted them. If the owner `was_full`, the first
-    /// batch is one page, so that it costs little to be put off again.
-    fn stage(
-        &mut self,
-        file: &FileState,
-        attempt: CommitId,
-        plan: &Plan,
-        pages: &PageSet,
-        was_full: bool,
-    ) -> Result<u32, Box<Outcome>> {
-        let (snapshot, page_size) = (file.snapshot().version, plan.page_size());
-        let (mut numbers, mut batches, mut sent) = (pages.iter().map(PageNo), 0, None);
-        loop {
-            // Each batch is read while the owner works on the one before.
-            let content = |page: PageNo| Ok((page, plan.staged_page(file, page)?));
-            let count = if was_full && batches == 0 { 1 } else { BATCH_BYTES / page_size.bytes() };
-            let pages = numbers.by_ref().take(count).map(content);
-            let pages: Vec<_> = pages.collect::<Result<_, _>>().map_err(Outcome::Failed)?;
-            let mut deadline = self.session.process.network.deadline();
-            match sent.take().map(|call| self.session.remote.answer(call, &mut deadline)) {
-                None | Some(Outcome::Answered(Answer::Staged)) if pages.is_empty() => return Ok(batches),
-                None | Some(Outcome::Answered(Answer::Staged)) => {}
-                Some(outcome) => return Err(outcome.into()),
-            }
-            let request = Request::Stage(Batch { attempt, number: batches, snapshot, page_size, pages });
-            sent = Some(self.session.remote.send(&request, &mut deadline).map_err(Outcome::Failed)?);
-            batches += 1;
-        }
     }
 
     /// Brings the cache up to the version just saved, so that the next transaction need not fetch it.
@@ -332,7 +324,10 @@ impl TransactionContext<'_> {
             && !std::mem::replace(&mut advice.has_counted_loss, true)
         {
             session.stats.conflicts += 1;
-            session.retry_state.lost(purpose, advice.turn.is_large);
+            // An index that could not catch up is next built under its table's lock, which is all that it needs.
+            let spared = advice.turn.protection.spared;
+            spared.inspect(|(statement, _)| session.prediction(*statement, |it| it.needs_its_table = true));
+            session.retry_state.lost(purpose, advice.turn.is_large && spared.is_none());
         }
     }
 }

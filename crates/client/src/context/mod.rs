@@ -2,9 +2,11 @@
 
 mod advisor;
 mod commit;
+mod index_build;
 mod needs;
 mod protection;
 mod statement;
+mod upload;
 
 use pagefold_format::{Page, PageNo, PageSet, Version};
 use pagefold_protocol::At;

@@ -114,6 +114,9 @@ impl TransactionContext<'_> {
         {
             return Ok(None);
         }
+        if !has_trees && self.advice.turn.is_alone && !self.advice.turn.is_committing {
+            self.spare_table(file)?;
+        }
         let mut trees = running.unwrap_or_default();
         trees.extend(&self.advice.turn.protection.trees);
         trees.extend(&file.trees_of_rows());
@@ -122,6 +125,9 @@ impl TransactionContext<'_> {
         if let Some(sequences) = file.sequence_table() {
             trees.used.remove(sequences.root().0);
             trees.written.remove(sequences.root().0);
+        }
+        if let Some((_, table)) = self.advice.turn.protection.spared {
+            trees.used.remove(table.0);
         }
         Ok(Some(trees))
     }
@@ -187,7 +193,8 @@ impl TransactionContext<'_> {
         own: &PageSet,
         count: u32,
     ) -> Result<PageSet, Error> {
-        let wanted = PagesWanted { snapshot: file.snapshot().version, own: own.clone(), count };
+        let wanted =
+            PagesWanted { snapshot: file.snapshot().version, own: own.clone(), count, is_more: false };
         let is_understood = |this: &Self| this.session.remote.version() >= ProtocolVersion::V5;
         self.advice.turn.note_request();
         match is_understood(self).then(|| self.session.remote.ask(&Request::SetAside(wanted))) {

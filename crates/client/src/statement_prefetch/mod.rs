@@ -44,6 +44,8 @@ pub trait Statements: Send {
     fn values(&self) -> Option<Key>;
     /// The trees that the running statements are seen to use. `None` if they can't be looked at, or rewrite the whole file.
     fn trees(&self) -> Option<TreeSet>;
+    /// What it takes to build its index for other rows, if it is such a statement.
+    fn index_recipe(&self) -> Option<pagefold_transaction::IndexRecipe>;
 }
 
 /// What a process has learned, by fingerprint. It serves every database: a fleet's have the same roots, and

@@ -20,7 +20,8 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub(super) fn new(number: PageNo, page: &Page, index: usize) -> Result<Self, Error> {
+    /// One of a page's cells.
+    pub fn new(number: PageNo, page: &Page, index: usize) -> Result<Self, Error> {
         node(page).row(index).ok_or(Error::Malformed)?;
         Ok(Self { number, page: page.clone(), index })
     }

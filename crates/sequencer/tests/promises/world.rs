@@ -52,6 +52,7 @@ impl Versions {
         };
         Proposal {
             sequences: None,
+            discarded: Default::default(),
             precheck: Default::default(),
             rows: Default::default(),
             footprint,

@@ -172,7 +172,7 @@ impl ClientSession {
         }
         let (caller, (step, profile)) = (Caller { peer: self.id, handle }, Step::of(request, &entry.owner));
         if let Err(refusal) = self.admit(Some(&entry.owner), Some(caller), profile, length, &mut reply) {
-            if refusal == Refusal::NoRoom && matches!(step, Step::Commit(CommitStep::Stage(_))) {
+            if refusal == Refusal::NoRoom && matches!(step, Step::Commit(CommitStep::Stage { .. })) {
                 // Or uploads that are each half done could hold all of the room, and wait for each other.
                 entry.owner.abandon_upload(caller);
             }

@@ -118,7 +118,7 @@ impl State {
         mut waiter: Waiter,
     ) {
         waiter.reply.timer.enter(Stage::Batch);
-        let Effects { version, shape, checksum, writes, freed, repairs } = effects;
+        let Effects { version, shape, checksum, writes, freed, discarded, repairs } = effects;
         counters::count(&repairs);
         form.count_in(&mut self.validation);
         let (mut changes, mut images) = (Vec::with_capacity(writes.len()), Vec::with_capacity(writes.len()));
@@ -127,6 +127,7 @@ impl State {
                 .push((number, if before.is_some() { Change::Delta(delta) } else { Change::Image(delta) }));
             images.push((number, after));
         }
+        changes.extend(discarded.iter().map(|page| (PageNo(page), Change::Free)));
         match &staged {
             Some(staged) => self.unsaved_uploads.note_saved(staged, shape.page_size),
             None => changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free))),

@@ -6,7 +6,6 @@ use pagefold_protocol::At;
 
 use super::Owner;
 use super::holders::Holder;
-use super::prepare::Conditions;
 use super::turns::now;
 use super::waiter::{Waiter, WaitingStatement};
 use crate::caller::Caller;
@@ -97,13 +96,16 @@ impl Owner {
             CommitStep::SetAside(wanted) => {
                 self.later(reply, async move |owner| owner.set_aside(caller, limits, wanted).await)
             }
-            CommitStep::Stage(batch) => {
-                let charge = reply.charge.take().expect("a batch is always charged");
-                self.later(reply, async move |owner| owner.stage(caller, limits, batch, charge).await)
+            CommitStep::Changed(from, to) => {
+                self.later(reply, async move |owner| owner.changed(from, to).await)
             }
-            CommitStep::Save { commit, rows, sequences, is_exclusive } => {
+            CommitStep::Stage { batch, is_new } => {
+                let charge = reply.charge.take().expect("a batch is always charged");
+                self.later(reply, async move |owner| owner.stage(caller, limits, batch, is_new, charge).await)
+            }
+            CommitStep::Save { commit, conditions } => {
                 reply.timer.set_out(Path::Commit);
-                self.commit(caller, limits, commit, Conditions { rows, sequences, is_exclusive }, reply)
+                self.commit(caller, limits, commit, conditions, reply)
             }
             CommitStep::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
         }

@@ -51,22 +51,24 @@ pub enum Turn {
     Reclaim(HeldLock),
 }
 
+/// What a commit counts on, and changes, apart from its pages.
+#[derive(Default)]
+pub struct Conditions {
+    pub rows: Rows,
+    pub sequences: Option<Box<SequenceUse>>,
+    /// Present if its staged pages are all new: those that it has no use for.
+    pub discarded: Option<Box<PageSet>>,
+    /// Whether it must fail if the writer has lost the exclusive lock and another has committed.
+    pub is_exclusive: bool,
+}
+
 /// It prepares a commit, makes it, or asks what became of it.
 pub enum CommitStep {
     SetAside(PagesWanted),
-    Stage(Batch),
-    /// With `is_exclusive`, it must fail if the writer has lost the exclusive lock and another has committed.
-    Save {
-        commit: Commit,
-        rows: Rows,
-        sequences: Option<Box<SequenceUse>>,
-        is_exclusive: bool,
-    },
-    Resolve {
-        id: CommitId,
-        snapshot: Version,
-        epoch: Epoch,
-    },
+    Changed(Version, Version),
+    Stage { batch: Batch, is_new: bool },
+    Save { commit: Commit, conditions: Conditions },
+    Resolve { id: CommitId, snapshot: Version, epoch: Epoch },
 }
 
 /// It tells the owner something, and gets no answer.
@@ -214,21 +216,29 @@ impl Step {
                 };
                 (Self::Commit(CommitStep::SetAside(wanted)), profile)
             }
-            Request::Stage(batch) => {
-                let profile = Profile {
-                    needs_the_present: true,
-                    owed: Owed::ToAnyHolder,
-                    bytes: size_of_batch(&batch),
-                    is_timed: false,
-                    ..ABOUT_A_COMMIT.at(batch.snapshot)
-                };
-                (Self::Commit(CommitStep::Stage(batch)), profile)
+            Request::Stage(batch) => Self::stage(batch, false),
+            Request::StageNew(batch) => Self::stage(batch, true),
+            Request::Commit(commit) => Self::save(commit, Conditions::default(), prices),
+            Request::CommitRows(commit, rows) => {
+                Self::save(commit, Conditions { rows, ..Conditions::default() }, prices)
             }
-            Request::Commit(commit) => Self::save(commit, Rows::default(), None, false, prices),
-            Request::CommitRows(commit, rows) => Self::save(commit, rows, None, false, prices),
-            Request::CommitLocked(commit, rows) => Self::save(commit, rows, None, true, prices),
-            Request::CommitSequences(commit, rows, used) => {
-                Self::save(commit, rows, Some(used), false, prices)
+            Request::CommitLocked(commit, rows) => {
+                Self::save(commit, Conditions { rows, is_exclusive: true, ..Conditions::default() }, prices)
+            }
+            Request::CommitSequences(commit, rows, used) => Self::save(
+                commit,
+                Conditions { rows, sequences: Some(used), ..Conditions::default() },
+                prices,
+            ),
+            Request::CommitDiscarding(commit, pages) => Self::save(
+                commit,
+                Conditions { discarded: Some(pages.into()), ..Conditions::default() },
+                prices,
+            ),
+            Request::Changed(from, to) => {
+                let profile =
+                    Profile { answer_bytes: BROWSING_BYTES, is_timed: false, ..ABOUT_A_COMMIT.at(from) };
+                (Self::Commit(CommitStep::Changed(from, to)), profile)
             }
             Request::Resolve { id, snapshot, epoch } => {
                 let profile = Profile { answer_bytes: BROWSING_BYTES, ..ABOUT_A_COMMIT.at(snapshot) };
@@ -249,23 +259,30 @@ impl Step {
         }
     }
 
-    fn save(
-        commit: Commit,
-        rows: Rows,
-        sequences: Option<Box<SequenceUse>>,
-        is_exclusive: bool,
-        prices: Prices,
-    ) -> (Self, Profile) {
+    fn stage(batch: Batch, is_new: bool) -> (Self, Profile) {
+        let profile = Profile {
+            needs_the_present: true,
+            owed: Owed::ToAnyHolder,
+            bytes: size_of_batch(&batch),
+            is_timed: false,
+            ..ABOUT_A_COMMIT.at(batch.snapshot)
+        };
+        (Self::Commit(CommitStep::Stage { batch, is_new }), profile)
+    }
+
+    fn save(commit: Commit, conditions: Conditions, prices: Prices) -> (Self, Profile) {
+        let Conditions { rows, sequences, discarded, is_exclusive } = &conditions;
         let profile = Profile {
             // The application of one that insists on the exclusive lock hears if it fails.
-            owed: if is_exclusive { Owed::ToPredicateHolder } else { Owed::ToAnyHolder },
+            owed: if *is_exclusive { Owed::ToPredicateHolder } else { Owed::ToAnyHolder },
             may_grow_file: true,
-            work: Some((Work::Commits, size_in_log(&commit, &rows))),
-            bytes: prices.commit(&commit, &rows)
+            work: Some((Work::Commits, size_in_log(&commit, rows))),
+            bytes: prices.commit(&commit, rows)
+                + discarded.as_deref().map_or(0, size_of_set)
                 + sequences.as_deref().map_or(0, |it| size_of_set(&it.pages) + it.row_bytes()),
             ..TURN.at(commit.footprint.snapshot)
         };
-        (Self::Commit(CommitStep::Save { commit, rows, sequences, is_exclusive }), profile)
+        (Self::Commit(CommitStep::Save { commit, conditions }), profile)
     }
 
     /// That of the commit which it makes, if it makes one.

@@ -1,6 +1,7 @@
 //! What a commit tells the owner, and what is left of the transaction once it is saved.
 
 mod conversion;
+mod index_build;
 mod plan;
 mod relocate;
 
@@ -11,6 +12,7 @@ use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{BATCH_BYTES, BATCH_PAGES, Footprint, MOST_CELLS, Snapshot};
 
 pub use self::conversion::Conversion;
+pub use self::index_build::{EntryMaker, IndexBuild, IndexRecipe};
 pub use self::plan::Plan;
 use crate::post_commit::PostCommitCursor;
 use crate::status::Mode;
@@ -22,6 +24,7 @@ use crate::{Context, Error, FileState, Transaction};
 const MERGEABLE: usize = 8;
 
 /// A commit's pages, sorted by how they travel.
+#[derive(Default)]
 pub struct Parcel {
     /// Those that go with the commit itself.
     pub inline: Vec<(PageNo, Delta)>,

@@ -68,6 +68,16 @@ pub trait Advisor {
         Ok(own.clone())
     }
 
+    /// Up to `count` more such numbers, all above those that it `holds`.
+    fn more_places(&mut self, _file: &FileState, _holds: &PageSet, _count: u32) -> Result<PageSet, Error> {
+        Ok(PageSet::new())
+    }
+
+    /// These pages of some version are about to be asked for.
+    fn fetch_ahead(&mut self, _snapshot: Snapshot, _numbers: &[PageNo]) -> Result<(), Error> {
+        Ok(())
+    }
+
     /// Something has happened that is worth counting, or learning from.
     fn observe(&mut self, _event: Event<'_>) {}
 }
