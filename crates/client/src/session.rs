@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use pagefold_format::{Epoch, Page, PageNo, Version};
+use pagefold_format::{Epoch, Page, PageNo, PageSet, Version};
 use pagefold_protocol::Crowding;
 use pagefold_protocol::rows::ValidationMode;
 use pagefold_protocol::transaction::{
@@ -79,6 +79,8 @@ pub struct ClientSession {
     /// Whether it needs the newest version, whatever staleness a reader would accept.
     pub wants_newest: bool,
     pub retry_state: RetryState,
+    /// The pages that the last large transaction to lose had read, and the roots of its other trees.
+    pub lost_reads: PageSet,
     pub fallbacks: Fallbacks,
     pub stats: Stats,
     /// What kept its last transaction from beginning, if that was more than other writers.
@@ -102,6 +104,7 @@ impl ClientSession {
             wants_exact_view: false,
             wants_newest: false,
             retry_state: RetryState::default(),
+            lost_reads: PageSet::new(),
             fallbacks: Fallbacks::default(),
             stats: Stats::default(),
             hindrance: "",

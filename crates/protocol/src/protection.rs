@@ -1,7 +1,8 @@
 //! What lets a large transaction, or a change of the schema, run beside the writers of other trees.
 
 use bytes::Bytes;
-use pagefold_format::{PageNo, PageSet, Version};
+use pagefold_format::tree::{self, Action, BTree, Change, Draft, Edits, Pages, SequenceRow};
+use pagefold_format::{PageNo, PageSet, PageSize, Version};
 use serde::{Deserialize, Serialize};
 
 /// The most rows of `sqlite_sequence` that one [`SequenceUse`] may name.
@@ -99,6 +100,37 @@ pub struct SequenceUse {
 }
 
 impl SequenceUse {
+    /// Checks its rows in a later version, and changes them there. That takes no new page, and frees none.
+    pub fn edits(&self, pages: impl Pages, page_size: PageSize) -> Result<Edits, tree::Error> {
+        let (Self { root, rows, added, .. }, tree) = (self, BTree::table(self.root));
+        if rows.len() + added.len() > MOST_SEQUENCES {
+            return Err(tree::Error::TooLarge);
+        }
+        let mut draft = Draft::new(pages, page_size, std::iter::empty()).leaving_sparse_pages();
+        // All are found first, since one table may be taking another's name.
+        let found: Result<Vec<_>, _> =
+            rows.iter().map(|it| SequenceRow::find(*root, &it.name, &mut draft)).collect();
+        for (UsedSequence { name, before, after }, found) in rows.iter().zip(found?) {
+            if found.map(|row| row.value) != *before {
+                return Err(tree::Error::Mismatch);
+            }
+            let change = match (found, after) {
+                (None, _) => continue,
+                (Some(row), Some((same, value))) if (same, *value) == (name, row.value) => continue,
+                (Some(row), Some((name, value))) => row.set_to(name, *value),
+                (Some(row), None) => Change { action: Action::Delete, ..row.set_to(name, row.value) },
+            };
+            draft.apply(&change)?;
+        }
+        for (name, value) in added {
+            let rowid =
+                tree.last_rowid(&mut draft)?.unwrap_or(0).checked_add(1).ok_or(tree::Error::TooLarge)?;
+            let row = SequenceRow { root: *root, rowid, value: *value };
+            draft.apply(&Change { action: Action::Insert, ..row.set_to(name, *value) })?;
+        }
+        Some(draft.finish()).filter(|edits| edits.freed.is_empty()).ok_or(tree::Error::Mismatch)
+    }
+
     /// About how much memory its rows take.
     pub fn row_bytes(&self) -> usize {
         let names =

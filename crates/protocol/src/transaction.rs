@@ -290,7 +290,7 @@ pub struct WriterHints {
 }
 
 /// What an owner tells a concurrent writer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LockHints {
     /// How many pages the file may grow by while the transaction runs.
     pub headroom: u32,

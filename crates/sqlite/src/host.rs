@@ -443,8 +443,6 @@ impl Statements for Host {
     fn trees(&self) -> Option<TreeSet> {
         let (layout, index, mut trees) =
             (Internals::of(self.api).layout()?, self.index()?, TreeSet::default());
-        // Only a backup writes with no statement at all.
-        self.running().next()?;
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.
         self.running().all(|it| unsafe { layout.add_trees(it.raw, index, &mut trees) }).then_some(trees)
     }

@@ -154,6 +154,8 @@ impl Transaction {
                 is_writing: false,
                 catalog: None,
                 hides_sequences: false,
+                has_savepoint: false,
+                is_settled: false,
             },
             phase,
         }
@@ -229,7 +231,7 @@ impl Transaction {
     }
 
     /// Lets the context wait for other writers, after which the snapshot may have moved.
-    pub(crate) fn between_pages<T>(&mut self, wait: impl FnOnce(&mut Movable<'_>) -> T) -> T {
+    pub fn between_pages<T>(&mut self, wait: impl FnOnce(&mut Movable<'_>) -> T) -> T {
         let before = self.file.snapshot.version;
         let rows = if let Phase::Rows(rows) = &mut self.phase { Some(&mut **rows as _) } else { None };
         let result = wait(&mut Movable { file: &mut self.file, rows });
@@ -380,6 +382,11 @@ impl Transaction {
         self.file.hides_sequences = hides_sequences;
     }
 
+    /// Says that one of them has opened a savepoint.
+    pub fn note_savepoint(&mut self) {
+        self.file.has_savepoint = true;
+    }
+
     /// Says that it is about to write.
     pub fn begin_write(&mut self) -> Result<(), Error> {
         if self.is_post_commit() {
@@ -446,7 +453,7 @@ impl Transaction {
     pub fn roll_back(&mut self) {
         self.file.write_set.take(self.file.view.shape());
         self.file.status.roll_back();
-        self.file.can_move = false;
+        (self.file.can_move, self.file.is_settled) = (false, true);
         if let Some((rows, _)) = self.rows_mut() {
             rows.roll_back();
         }

@@ -286,3 +286,64 @@ fn an_owner_that_has_just_started_can_delete_a_long_row() {
     overlap(&db, &other);
     db.run("BEGIN IMMEDIATE; DELETE FROM big WHERE id = 1; COMMIT");
 }
+
+#[test]
+fn a_migration_follows_the_ids_that_others_have_taken_in_a_table_that_it_comes_to_later() {
+    for begin in ["BEGIN IMMEDIATE", "BEGIN; CREATE TABLE more(n)"] {
+        let (pagefold, large, other) = shop();
+        overlap(&large, &other);
+        large.run(&format!("{begin}; {}", fill()));
+        (0..20).for_each(|_| other.run(PING));
+        other.run("DELETE FROM small WHERE id > 10");
+        assert_eq!(large.number("INSERT INTO small(body) VALUES (1) RETURNING id"), 21);
+        large.run("CREATE INDEX by_body ON small(body); COMMIT");
+        assert_eq!(other.text(SEQUENCES), "small=21,big=4000");
+        pagefold.open("db").check();
+    }
+}
+
+#[test]
+fn a_rollback_to_a_savepoint_takes_back_no_id_of_others() {
+    let (_pagefold, large, other) = shop();
+    other.run(PING);
+    overlap(&large, &other);
+    large.run(&format!("BEGIN IMMEDIATE; {}; SAVEPOINT s; {}", fill(), fill()));
+    other.run(PING);
+    large.run("UPDATE totals SET n = 1; ROLLBACK TO s; COMMIT");
+    assert_eq!(other.text(SEQUENCES), "small=2,big=4000");
+}
+
+#[test]
+fn the_retry_of_a_large_transaction_has_all_of_its_tables_from_the_start_and_no_others() {
+    let (_pagefold, large, other) = shop();
+    large.run(&format!("BEGIN; {}", fill()));
+    other.run(PING);
+    assert_busy(&large, &format!("{PING}; COMMIT"));
+    large.run(&format!("BEGIN; {}", fill()));
+    assert_busy(&other, PING);
+    other.run("UPDATE totals SET n = 1");
+    large.run(&format!("{PING}; COMMIT"));
+}
+
+#[test]
+fn a_migration_that_has_taken_an_id_builds_its_index_on_the_newest_rows() {
+    let (pagefold, migrator, other) = shop();
+    migrator.run(&format!("INSERT INTO big(body) VALUES (1); {PING}"));
+    overlap(&migrator, &other);
+    migrator.run("BEGIN IMMEDIATE; INSERT INTO big(body) VALUES (2)");
+    other.run(PING);
+    migrator.run("CREATE INDEX by_body ON small(body); COMMIT");
+    assert_eq!(other.text(SEQUENCES), "big=2,small=2");
+    pagefold.open("db").check();
+}
+
+#[test]
+fn ids_that_were_taken_as_rows_are_merged_once_the_transaction_is_large() {
+    let (_pagefold, large, other) = shop();
+    large.run(&format!("{}; {PING}", fill()));
+    overlap(&large, &other);
+    large.run("BEGIN IMMEDIATE; INSERT INTO big(body) VALUES (2); CREATE INDEX by_body ON big(body)");
+    other.run(PING);
+    large.run("COMMIT");
+    assert_eq!(other.text(SEQUENCES), "big=4001,small=2");
+}

@@ -19,7 +19,9 @@ const LARGE: usize = 1024;
 /// What a transaction that has much to lose has asked for.
 #[derive(Default)]
 pub struct Protection {
-    /// The trees that it has, or is about to ask for.
+    /// The trees that a change of the schema has named as it started.
+    pub foreseen: TreeSet,
+    /// The trees that it has.
     pub trees: TreeSet,
     /// When it last asked for them.
     pub asked: Option<Instant>,

@@ -19,6 +19,7 @@ use crate::{At, BusyHandler, Error, Purpose, Writers};
 /// It waits for nobody, and among other writers is shown a view that can move when it takes the lock.
 const TENTATIVE: WriterHints = WriterHints { losses: 0, alone: false, tentative: true };
 
+const MIGRATION_HEADROOM: u32 = 1024;
 const HEADROOM_FACTOR: u32 = 32;
 const MOST_HEADROOM_PAGES: u32 = 1 << 15;
 const MOST_HEADROOM_BYTES: usize = 256 << 20;
@@ -226,9 +227,16 @@ impl Connection {
     ) {
         let is_exact_by_request =
             writer_hints.is_some() && std::mem::take(&mut self.session.wants_exact_view);
-        let wants_exact_view =
-            is_exact_by_request || writer_hints.is_some_and(|writer_hints| writer_hints.alone);
-        let lock_hints = lock_hints.filter(|_| snapshot.shape.page_count > 0 && !wants_exact_view);
+        // A migration that takes long lets the others in again, and must then be able to follow them.
+        let may_share = self.expects_migration && validation_mode.is_some() && self.has_plain_pages;
+        let lock_hints = match writer_hints.filter(|writer_hints| writer_hints.alone) {
+            Some(WriterHints { losses: 0, .. }) if may_share => {
+                Some(LockHints { headroom: MIGRATION_HEADROOM, ..LockHints::default() })
+            }
+            Some(_) => None,
+            None => lock_hints,
+        };
+        let lock_hints = lock_hints.filter(|_| snapshot.shape.page_count > 0 && !is_exact_by_request);
         let headroom = lock_hints.as_ref().map(|lock_hints| self.headroom(snapshot, lock_hints.headroom));
         let start = Start { snapshot, is_reader: purpose == Purpose::Read, headroom, validation_mode };
         let advice = TransactionAdvice::new(purpose, writer_hints, lock_hints);

@@ -46,6 +46,7 @@ pub struct Connection {
     staleness: Duration,
     /// Whether the header that was last read is of a file whose pages can be renumbered.
     has_plain_pages: bool,
+    expects_migration: bool,
     /// What its lineage said of that when [`Connection::take_doubt`] last looked.
     kept_from: Version,
 }
@@ -108,6 +109,7 @@ impl Connection {
                 is_unproven: false,
                 staleness: Duration::ZERO,
                 has_plain_pages: false,
+                expects_migration: false,
             };
             // A name that was looked up just now needs no second proof that its database exists. Nor does
             // opening depend on one, if a missing database would be made.
@@ -281,6 +283,30 @@ impl Connection {
         if let Some((transaction, _)) = self.active_or_inherited() {
             transaction.set_hides_sequences(hides_sequences);
         }
+    }
+
+    /// Says that one of them has opened a savepoint.
+    pub fn note_savepoint(&mut self) {
+        if let Some((transaction, _)) = self.active_or_inherited() {
+            transaction.note_savepoint();
+        }
+    }
+
+    /// Whether the transaction is a large one, and has yet to lock some of the trees of the statement that is starting.
+    pub fn lacks_trees(&mut self) -> bool {
+        self.active().is_some_and(|(transaction, context)| context.lacks_trees(transaction.file()))
+    }
+
+    /// Has it lock them. Its snapshot is more likely to move if SQLite's cache has been emptied.
+    pub fn protect_ahead(&mut self, busy_handler: &mut dyn BusyHandler) {
+        if let Some((transaction, context)) = self.active() {
+            TransactionContext { busy_handler: Some(busy_handler), ..context }.protect_ahead(transaction);
+        }
+    }
+
+    /// Says whether the next transaction may go on after the change of the schema that begins it.
+    pub fn expect_migration(&mut self, is_migration: bool) {
+        self.expects_migration = is_migration;
     }
 
     /// Buffers a write.

@@ -324,6 +324,12 @@ impl TransactionContext<'_> {
             && !std::mem::replace(&mut advice.has_counted_loss, true)
         {
             session.stats.conflicts += 1;
+            if advice.turn.is_large {
+                let ranges = transaction.rows().into_iter().flat_map(|rows| rows.ranges());
+                session.lost_reads =
+                    transaction.file().read_set().reads() | &advice.turn.protection.trees.used;
+                session.lost_reads.extend(ranges.map(|(_, read)| read.tree.root.0));
+            }
             // An index that could not catch up is next built under its table's lock, which is all that it needs.
             let spared = advice.turn.protection.spared;
             spared.inspect(|(statement, _)| session.prediction(*statement, |it| it.needs_its_table = true));

@@ -2,7 +2,7 @@
 //!
 //! It asks the owner to keep other commits out of the trees that it has used and that the running statement names. From
 //! then on it asks again before it reads the root of any other tree, and its snapshot moves forward if it can. It takes the
-//! whole database instead if its trees can't be known, or if it has lost before.
+//! whole database instead if its trees can't be known, or if it has lost twice.
 
 use std::time::{Duration, Instant};
 
@@ -10,9 +10,10 @@ use pagefold_format::{PageNo, PageSet};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::protection::{PagesWanted, Protection, TreeSet};
 use pagefold_protocol::transaction::{AbortReason, Answer, Request, Snapshot, Want};
-use pagefold_transaction::{FileState, Movable, PageSource};
+use pagefold_transaction::{FileState, Footing, Movable, PageSource, Transaction};
 
 use super::TransactionContext;
+use crate::advice::Turn;
 use crate::{Error, Purpose};
 
 /// A change of the schema that has begun alone lets the others in again after this long.
@@ -31,8 +32,8 @@ impl TransactionContext<'_> {
     pub fn expect_bulk(&mut self) {
         self.advice.turn.is_large = true;
         // It may be over by the time that it first comes to the file.
-        if let Some(trees) = self.session.statement_prefetcher.statements().and_then(|it| it.trees()) {
-            self.advice.turn.protection.trees.extend(&trees);
+        if let Some(trees) = self.running_trees() {
+            self.advice.turn.protection.foreseen.extend(&trees);
         }
     }
 
@@ -71,7 +72,37 @@ impl TransactionContext<'_> {
         }
     }
 
-    /// The same before a page is read, which may be the root of a tree that it does not have yet.
+    /// Whether it is due to ask, and could move, now that a statement is starting.
+    pub fn lacks_trees(&self, file: &FileState) -> bool {
+        let Turn { protection, is_large, .. } = &self.advice.turn;
+        let is_new = |root| {
+            !protection.trees.used.contains(root)
+                && file.sequence_table().is_none_or(|it| it.root().0 != root)
+        };
+        (*is_large || protection.suspect.is_some())
+            && file.is_writing()
+            && !file.view().is_exact()
+            && !(protection.is_whole || self.reservation.is_held || file.status().has_failed())
+            && self.running_trees().is_some_and(|trees| {
+                (protection.asked.is_some() || !trees.written.is_empty()) && trees.used.iter().any(is_new)
+            })
+    }
+
+    /// Asks for that statement's trees before it has read a page, which is when the snapshot can best move.
+    pub fn protect_ahead(&mut self, transaction: &mut Transaction) {
+        if self.running_trees().is_some_and(|trees| !trees.written.is_empty())
+            && self.advice.turn.protection.asked.is_none()
+        {
+            transaction.go_as_pages(self);
+        }
+        transaction.between_pages(|file| self.protect(file, None));
+    }
+
+    fn running_trees(&self) -> Option<TreeSet> {
+        self.session.statement_prefetcher.statements()?.trees()
+    }
+
+    /// Asks before a page is read, which may be the root of a tree that it does not have yet.
     pub(super) fn protect_before(&mut self, file: &mut Movable<'_>, number: PageNo) {
         let protection = &self.advice.turn.protection;
         if protection.asked.is_some()
@@ -103,10 +134,13 @@ impl TransactionContext<'_> {
         next_root: Option<PageNo>,
     ) -> Result<Option<TreeSet>, Error> {
         let (session, turn) = (&*self.session, &self.advice.turn);
-        let running = session.statement_prefetcher.statements().and_then(|it| it.trees());
+        let running = self.running_trees();
         let may_share = running.is_some()
-            && !session.retry_state.needs_protection()
-            && (!turn.is_alone || self.advice.purpose == Some(Purpose::Bulk));
+            && match session.retry_state.needs_protection() {
+                // It has had all of the lost attempt's trees from its start.
+                true => turn.is_alone && turn.losses() == 1,
+                false => !turn.is_alone || self.advice.purpose == Some(Purpose::Bulk),
+            };
         let has_trees = turn.protection.asked.is_some();
         if !(has_trees || may_share)
             || session.remote.version() < ProtocolVersion::V5
@@ -119,8 +153,12 @@ impl TransactionContext<'_> {
         }
         let mut trees = running.unwrap_or_default();
         trees.extend(&self.advice.turn.protection.trees);
+        trees.extend(&self.advice.turn.protection.foreseen);
         trees.extend(&file.trees_of_rows());
         trees.used.extend(file.catalog().iter().flat_map(|it| &it.roots & file.read_set().reads()));
+        if self.session.retry_state.is_retry() {
+            trees.used.extend(file.catalog().iter().flat_map(|it| &it.roots & &self.session.lost_reads));
+        }
         trees.used.extend(next_root.map(|root| root.0));
         if let Some(sequences) = file.sequence_table() {
             trees.used.remove(sequences.root().0);
@@ -153,11 +191,8 @@ impl TransactionContext<'_> {
         let mut wanted =
             Protection { trees: trees.clone(), snapshot, seen, reads, anchors, ceiling: 0, is_large };
         if asked.is_none() {
-            let sequences =
-                file.sequence_table().map(|it| it.pages(file, self)).transpose()?.unwrap_or_default();
-            let ((anchors, ceiling), reads) = (file.anchors(), file.read_set().reads());
-            (wanted.reads, wanted.anchors) = (reads - &sequences, anchors | (sequences & reads));
-            wanted.ceiling = if self.advice.turn.can_move() { ceiling } else { 0 };
+            Footing { reads: wanted.reads, anchors: wanted.anchors, ceiling: wanted.ceiling } =
+                file.footing(self)?;
         }
         self.advice.turn.note_request();
         let (request, mut allowed) = (Request::Protect(wanted.into()), Some(UNASKED_WAIT));

@@ -59,6 +59,11 @@ impl TransactionContext<'_> {
         }
         if planned == Err(Unsupported::TooLong.into()) && statement.program.written_trees().next().is_some() {
             self.suspect_large(fingerprint);
+            if self.lacks_trees(transaction.file()) {
+                let Self { session, advice, reservation, .. } = self;
+                TransactionContext { session, advice, reservation, busy_handler: Some(busy_handler) }
+                    .protect_ahead(transaction);
+            }
         }
         planned
     }

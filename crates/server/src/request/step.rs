@@ -63,6 +63,7 @@ pub struct Conditions {
 }
 
 /// It prepares a commit, makes it, or asks what became of it.
+#[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 pub enum CommitStep {
     SetAside(PagesWanted),
     Changed(Version, Version),

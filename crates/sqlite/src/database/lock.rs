@@ -5,7 +5,7 @@ use std::process;
 use std::time::Instant;
 
 use pagefold_callbacks::{EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView};
-use pagefold_client::{Error, Purpose, Writers};
+use pagefold_client::{Error, Purpose, Statements, Writers};
 use pagefold_format::header;
 
 use super::{Database, MEASURES, TWO_DATABASES};
@@ -74,8 +74,11 @@ impl Database {
                 purpose = self.purpose(&host);
             }
         }
-        self.reads =
-            (purpose != Purpose::Bulk || self.host.is_some_and(|host| !host.autocommit())).then_some(0);
+        // `VACUUM` begins a transaction of its own, and has no list of trees.
+        let is_migration = purpose == Purpose::Bulk
+            && self.host.is_some_and(|host| !host.autocommit() && host.trees().is_some());
+        self.connection.expect_migration(is_migration);
+        self.reads = (purpose != Purpose::Bulk || is_migration).then_some(0);
         if purpose != Purpose::Read && self.may_measure_unseen() {
             self.connection.want_exact_view();
         }

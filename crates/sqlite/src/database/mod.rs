@@ -88,6 +88,8 @@ pub struct Database {
     reads: Option<u32>,
     /// Whether the connection may have a temporary view or trigger that uses `sqlite_sequence`.
     may_reach_sequences: bool,
+    /// Whether a savepoint has been opened since the connection was last outside a transaction.
+    has_savepoint: bool,
     rerun: Rerun,
     /// What the open transaction has asked for.
     pub named: Named,
@@ -132,6 +134,7 @@ impl Database {
             interrupted: None,
             reads: None,
             may_reach_sequences: false,
+            has_savepoint: false,
             rerun: Rerun::default(),
             backoff: Backoff::default(),
             unanswered: None,

@@ -79,6 +79,9 @@ impl Database {
         };
         if purpose != Purpose::Read && !self.may_reach_sequences && self.host.is_some_and(hides_them) {
             self.connection.set_hides_sequences(true);
+            if self.has_savepoint {
+                self.connection.note_savepoint();
+            }
         }
     }
 
@@ -86,6 +89,13 @@ impl Database {
     fn watch_for_sequences(&mut self, event: Event, statement: Statement<'_>) {
         let is_new = event == Event::Start
             || event == Event::NestedStart && self.machine.stepping() != Some(statement.id());
+        if is_new
+            && !statement.writes()
+            && statement.verb().is_some_and(|verb| sql::is_any(verb, &["savepoint"]))
+        {
+            self.has_savepoint = true;
+            self.connection.note_savepoint();
+        }
         // Those with no text load the schema, or open a blob, which an integer is not. `sqlite3_serialize` asks for the length.
         if is_new
             && statement.sql().is_some_and(|text| may_show_sequences(text) || text.ends_with(b".page_count"))
@@ -100,6 +110,7 @@ impl Database {
         let host = self.host?;
         if event == Event::Start && host.autocommit() {
             self.named = Named::by(statement);
+            self.has_savepoint = false;
         }
         self.backoff.hear(event, statement);
         self.watch_for_sequences(event, statement);

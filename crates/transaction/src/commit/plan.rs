@@ -46,6 +46,7 @@ impl Plan {
         }
         let mut start = [0; header::LENGTH];
         transaction.read(&mut start, 0, context)?;
+        transaction.file.is_settled = true;
         let header = Header::parse(&start).ok_or_else(|| damaged("page 1 has no SQLite header"))?;
         // SQLite shrinks the file only after the commit, so the header knows the size better than we do.
         let (page_size, page_count) = (header.page_size, header.page_count);

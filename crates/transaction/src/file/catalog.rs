@@ -6,11 +6,12 @@
 use bytes::Bytes;
 use pagefold_format::row::Value;
 use pagefold_format::schema_table::{self, SchemaRow};
-use pagefold_format::tree::{self, BTree, Bound, Direction, WorkBudget};
+use pagefold_format::tree::{self, BTree, Bound, Direction, Edits, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet, header};
 use pagefold_protocol::protection::{MOST_SEQUENCES, SequenceUse, UsedSequence};
+use pagefold_protocol::transaction::Snapshot;
 
-use super::{Context, FileState};
+use super::{Context, FileState, read_trees};
 use crate::Error;
 
 const NAME: &[u8] = b"sqlite_sequence";
@@ -29,6 +30,13 @@ pub struct SequenceTable {
     root: PageNo,
     /// The name and the root of each table that may have a row in it.
     tables: Vec<(Bytes, PageNo)>,
+}
+
+/// What makes a transaction's own version of it that of a later snapshot.
+pub(super) struct Renewal {
+    /// Its pages in both snapshots.
+    pages: PageSet,
+    edits: Edits,
 }
 
 /// One version of it.
@@ -125,6 +133,26 @@ impl SequenceTable {
         Ok(is_plain.then_some(SequenceUse { root: self.root, pages: own.pages, rows, added }))
     }
 
+    /// `None` if a row that the transaction depends on differs in the later snapshot.
+    pub(super) fn renewal(
+        &self,
+        file: &FileState,
+        later: Snapshot,
+        context: &mut dyn Context,
+    ) -> Result<Option<Renewal>, Error> {
+        let Some(used) = self.used_by(file, file.read_set.reads(), context)? else { return Ok(None) };
+        read_trees(
+            |number| context.page_of(later, number),
+            |read| {
+                let pages = self.content(&mut *read)?.pages | &used.pages;
+                Ok(Renewal {
+                    pages,
+                    edits: used.edits(WorkBudget::UNLIMITED.on(read), later.shape.page_size)?,
+                })
+            },
+        )
+    }
+
     /// Fails unless each row has a name of its own and an integer, as SQLite leaves them.
     fn content(
         &self,
@@ -157,6 +185,17 @@ impl SequenceTable {
         }
         drop(pages);
         Ok(Content { pages: numbers, rows })
+    }
+}
+
+impl Renewal {
+    pub(super) fn install(self, file: &mut FileState) -> Result<(), Error> {
+        file.read_set.renew(&self.pages);
+        self.pages.iter().for_each(|number| file.write_set.blocks.remove(PageNo(number)));
+        self.edits
+            .written
+            .into_iter()
+            .try_for_each(|(number, (_, page))| file.write_set.blocks.insert(number, page))
     }
 }
 

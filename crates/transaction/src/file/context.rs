@@ -8,6 +8,7 @@ use pagefold_protocol::transaction::{AbortReason, Snapshot};
 
 use super::{Catalog, FileState};
 use crate::Error;
+use crate::status::Mode;
 
 /// Where stored pages come from. Its answers must be true. Each page comes with the version that wrote it.
 pub trait PageSource {
@@ -123,6 +124,16 @@ pub struct Movable<'a> {
     pub(crate) rows: Option<&'a mut dyn RowReads>,
 }
 
+/// What a transaction rests on.
+pub struct Footing {
+    /// The pages whose change would, as a rule, cost it its commit.
+    pub reads: PageSet,
+    /// Those whose change only keeps its snapshot where it is.
+    pub anchors: PageSet,
+    /// The longest file that it could move to. 0 if it must stay.
+    pub ceiling: u32,
+}
+
 /// What the part of a transaction that is about rows has to say about a move.
 pub(crate) trait RowReads {
     /// Whether it has read or written anything as rows.
@@ -130,6 +141,12 @@ pub(crate) trait RowReads {
 
     /// The trees in which it has.
     fn trees(&self) -> TreeSet;
+
+    /// Whether SQLite has no page but the first.
+    fn has_empty_cache(&self) -> bool;
+
+    /// Pages are being changed behind SQLite's back, so that those in its journal no longer fit.
+    fn outlive_journal(&mut self);
 
     /// The pages that must not change for it to move, besides its read set, and the longest file that it could move to.
     fn anchors(&self, file: &FileState) -> (PageSet, u32);
@@ -172,22 +189,54 @@ impl Movable<'_> {
         self.rows.as_ref().map(|rows| rows.trees()).unwrap_or_default()
     }
 
-    /// For a move that checks its rows too: the pages that must not have changed besides its read set, and its ceiling.
-    pub fn anchors(&self) -> (PageSet, u32) {
-        match &self.rows {
-            Some(rows) if rows.has_begun() && self.file.can_move => rows.anchors(self.file),
+    /// What the owner must know for [`Movable::move_with_rows`].
+    pub fn footing(&self, context: &mut dyn Context) -> Result<Footing, Error> {
+        let FileState { view, snapshot, read_set, can_move, is_settled, .. } = &*self.file;
+        let (mut anchors, ceiling) = match &self.rows {
+            _ if *is_settled => (PageSet::new(), 0),
+            Some(rows) if rows.has_begun() && *can_move => rows.anchors(self.file),
+            // It fits another version only if that has the same length, and neither has a free list.
+            _ if view.is_exact() && snapshot.shape.free_count == 0 => {
+                (PageSet::new(), snapshot.shape.page_count)
+            }
             _ => (PageSet::new(), self.ceiling()),
+        };
+        let sequences =
+            self.sequence_table().map(|it| it.pages(self, context)).transpose()?.unwrap_or_default();
+        match self.can_renew_sequences() {
+            true => anchors -= &sequences,
+            false => anchors |= &sequences & read_set.reads(),
         }
+        Ok(Footing { reads: read_set.reads() - sequences, anchors, ceiling })
     }
 
-    /// Goes on from a later version in which the owner has found all of those to be the same, if its rows are too.
-    pub fn move_with_rows(&mut self, snapshot: Snapshot, context: &mut dyn Context) -> Result<(), Error> {
-        let fits = snapshot.shape.page_count <= self.anchors().1;
+    /// Goes on from a later version in which the owner has found its footing to be the same, if its rows are too.
+    pub fn move_with_rows(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<(), Error> {
+        let view = &self.file.view;
+        if later.shape.page_count > self.footing(context)?.ceiling
+            || view.is_exact() && later.shape != view.shape()
+        {
+            return Ok(());
+        }
+        let table = self.sequence_table().filter(|_| self.can_renew_sequences());
+        let renewal = table.map(|it| it.renewal(self, later, context)).transpose()?;
         let rows = self.rows.as_mut().filter(|rows| rows.has_begun());
-        if fits && rows.map_or(Ok(true), |rows| rows.follow(snapshot, context))? {
-            self.move_unchecked(snapshot, context);
+        if !matches!(renewal, Some(None)) && rows.map_or(Ok(true), |rows| rows.follow(later, context))? {
+            self.move_unchecked(later, context);
+            if let Some((renewal, rows)) = renewal.flatten().zip(self.rows.as_mut()) {
+                rows.outlive_journal();
+                renewal.install(self.file)?;
+            }
         }
         Ok(())
+    }
+
+    /// Whether it has used `sqlite_sequence`, and SQLite has no copy of that which it could go on with or go back to.
+    fn can_renew_sequences(&self) -> bool {
+        self.sequence_table().is_some_and(|table| self.read_set.reads().contains(table.root().0))
+            && self.status.mode() == Mode::Pages
+            && !self.has_savepoint
+            && self.rows.as_ref().is_some_and(|rows| rows.has_empty_cache())
     }
 
     /// The same for a caller who has seen that the view fits that version.

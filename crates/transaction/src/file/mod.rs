@@ -10,7 +10,7 @@ use pagefold_protocol::transaction::{AbortReason, Snapshot};
 
 pub use self::catalog::{Catalog, SequenceTable, may_show_sequences};
 pub(crate) use self::context::RowReads;
-pub use self::context::{Advisor, Context, Event, Movable, PageSource};
+pub use self::context::{Advisor, Context, Event, Footing, Movable, PageSource};
 use crate::write_set::WriteSet;
 use crate::{Error, ReadSet, Status, View};
 
@@ -28,6 +28,10 @@ pub struct FileState {
     pub(crate) catalog: Option<Box<Catalog>>,
     /// Whether every statement has been heard of, and none of them can have shown `sqlite_sequence`.
     pub(crate) hides_sequences: bool,
+    /// Whether one of those has opened a savepoint.
+    pub(crate) has_savepoint: bool,
+    /// Whether its commit has been planned, or it has been rolled back.
+    pub(crate) is_settled: bool,
 }
 
 /// What the code for trees gets its pages from.

@@ -25,6 +25,14 @@ impl RowReads for RowTransaction {
         trees
     }
 
+    fn has_empty_cache(&self) -> bool {
+        !self.cache.has_pages
+    }
+
+    fn outlive_journal(&mut self) {
+        self.overlay.outlive_journal();
+    }
+
     fn anchors(&self, file: &FileState) -> (PageSet, u32) {
         if self.running.is_some() || !self.playback.is_empty() || self.is_predicate_locked {
             return (PageSet::new(), 0);

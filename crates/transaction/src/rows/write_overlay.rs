@@ -35,6 +35,10 @@ impl WriteOverlay {
         self.generation
     }
 
+    pub fn outlive_journal(&mut self) {
+        self.generation += 1;
+    }
+
     pub fn is_synthetic(&self) -> bool {
         self.is_synthetic
     }
