@@ -20,7 +20,8 @@ const FEWEST_FILES: u64 = 16_384;
 const GB: u64 = 1_000_000_000;
 
 /// Those of Ceph's warnings that `status` does not show, and that get worse.
-const CEPH_WARNINGS: [(&[&str], &str); 3] = [
+const CEPH_WARNINGS: [(&[&str], &str); 4] = [
+    (&["OSD_UPGRADE_FINISHED"], "an upgrade is unfinished; run `ceph osd require-osd-release` with its name"),
     (&["OSD_NEARFULL", "OSD_BACKFILLFULL", "OSD_FULL"], "an OSD is nearly full; add OSDs to its cell"),
     (&["MON_CLOCK_SKEW"], "the monitors' clocks differ; run NTP, such as chrony, on their machines"),
     (

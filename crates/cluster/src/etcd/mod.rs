@@ -79,7 +79,7 @@ pub struct Member {
 impl Service for Member {
     async fn prepare(&self, node: &Node, failures: Failures) -> Result<Command> {
         let release = Release::parse(&process::release(node.me.role).await?.unwrap_or_default())?;
-        check_format(node)?;
+        written_by(node).map_or(Ok(()), |last| release.check_follows(&last))?;
         let others = node.plan.client_urls(node.plan.peers(&node.me));
         let others = Etcd::with_credentials(&others, &node.plan.credentials(node.machine()))?;
         // A write that changes nothing still goes through the log, after every earlier one.
@@ -235,8 +235,11 @@ async fn disk(node: &Node) -> Result<Disk> {
 
 /// Fails if a member has files from a release that we don't know, as a later Pagefold may have run.
 fn check_format(node: &Node) -> Result<()> {
-    let written_by = control::last_release(node).filter(|_| node.folder().join("member").exists());
-    written_by.map_or(Ok(()), |release| Release::parse(&release).map(drop))
+    written_by(node).map_or(Ok(()), |release| Release::parse(&release).map(drop))
+}
+
+fn written_by(node: &Node) -> Option<String> {
+    control::last_release(node).filter(|_| node.folder().join("member").exists())
 }
 
 /// What a member's log says, and its store, which outlives a log that was cut short.
