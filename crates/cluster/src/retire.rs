@@ -42,11 +42,11 @@ pub async fn retire(
         plan = plan.after(&retirement)?;
     }
     let retirement = plan.retirements.iter().find(|it| it.machine == name).expect("it is retired");
-    until(&waiting, async || announce(&plan, machine, &others).await).await;
-    until(&waiting, async || drain(&plan, machine, Drain::Identities).await).await;
     // Servers of other cells may have to be restarted too.
     let reached: Vec<_> =
         (0..answers.len()).filter(|it| answers[*it].is_ok() && !plan.is_retired(*it)).collect();
+    until(&waiting, async || announce(&plan, machine, &reached).await).await;
+    until(&waiting, async || drain(&plan, machine, Drain::Identities).await).await;
     until(&waiting, async || check_health(&plan, &reached).await).await;
 
     let change = |(role, successor): &(Role, String)| match role {
@@ -74,12 +74,14 @@ async fn ask_consent(plan: &Plan, machines: &[usize], retirement: &Retirement) -
     Ok(())
 }
 
-/// Fails until the whole cell has heard, and the machine itself has stopped its nodes or does not answer.
-async fn announce(plan: &Plan, machine: usize, cell: &[usize]) -> Result<()> {
+/// Fails until the others have heard, and the machine itself has stopped its nodes or does not answer.
+async fn announce(plan: &Plan, machine: usize, others: &[usize]) -> Result<()> {
     // The rest must not ask a voter about its disk once it has a successor.
     _ = report::announce(plan, machine).await;
-    let told = join_all((0..plan.machines.len()).map(|other| report::announce(plan, other))).await;
-    told.into_iter().enumerate().filter(|(other, _)| cell.contains(other)).try_for_each(|(_, told)| told)?;
+    join_all(others.iter().map(|other| report::announce(plan, *other)))
+        .await
+        .into_iter()
+        .collect::<Result<()>>()?;
     let left = report::machine_health(plan, machine).await.unwrap_or_default();
     ensure!(left.iter().all(|it| it.role == "machine"), "it is handing over its databases");
     Ok(())
