@@ -22,13 +22,19 @@ pub const FIRST_BYTE: u8 = 0x16;
 
 /// A server's certificate and private key.
 #[derive(Clone)]
-pub struct Identity(Arc<ServerConfig>);
+pub struct Identity {
+    config: Arc<ServerConfig>,
+    /// When the first certificate of the chain to end does so, in seconds since 1970.
+    pub expiry: Option<i64>,
+}
 
 impl Identity {
     /// Reads a chain of certificates and its key, both in PEM.
     pub fn new(certificates: &[u8], key: &[u8]) -> io::Result<Self> {
-        let chain = CertificateDer::pem_slice_iter(certificates).collect::<Result<_, _>>();
+        let chain = CertificateDer::pem_slice_iter(certificates).collect::<Result<Vec<_>, _>>();
         let chain = chain.map_err(|_| io::Error::other("the certificate is not in PEM"))?;
+        let parsed = chain.iter().filter_map(|der| x509_parser::parse_x509_certificate(der).ok());
+        let expiry = parsed.map(|(_, certificate)| certificate.validity().not_after.timestamp()).min();
         // The parser's own message could quote the key.
         let key =
             PrivateKeyDer::from_pem_slice(key).map_err(|_| io::Error::other("the key is not in PEM"))?;
@@ -40,17 +46,17 @@ impl Identity {
         let mut config = config.map_err(io::Error::other)?;
         // Connections last, so there is nothing to gain from resuming one.
         config.send_tls13_tickets = 0;
-        Ok(Self(Arc::new(config)))
+        Ok(Self { config: Arc::new(config), expiry })
     }
 
     /// For a server that speaks another protocol, such as HTTP.
     pub fn config(&self) -> Arc<ServerConfig> {
-        self.0.clone()
+        self.config.clone()
     }
 
     /// Starts a server's side. The handshake happens as bytes are decrypted and encrypted.
     pub fn accept(&self) -> io::Result<Session> {
-        Ok(Session::new(ServerConnection::new(self.0.clone()).map_err(io::Error::other)?.into()))
+        Ok(Session::new(ServerConnection::new(self.config.clone()).map_err(io::Error::other)?.into()))
     }
 }
 

@@ -114,7 +114,7 @@ fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
 fn cell(object: &Value, name: &str) -> String {
     let value = &object[name];
     let text = match (value, value.as_u64()) {
-        (_, Some(bytes)) if ["size", "stored"].contains(&name) => size(bytes),
+        (_, Some(bytes)) if ["size", "stored"].contains(&name) || name.starts_with("bytes_") => size(bytes),
         (Value::String(text), _) => text.clone(),
         (Value::Null, _) => "-".into(),
         _ => value.to_string(),
@@ -141,6 +141,10 @@ pub fn table(rows: impl IntoIterator<Item = Vec<String>>) -> String {
 
 pub fn size(bytes: u64) -> String {
     bytesize::ByteSize(bytes).display().si().to_string()
+}
+
+pub fn milliseconds(time: Duration) -> f64 {
+    time.as_micros() as f64 / 1000.0
 }
 
 pub fn commit(commit: &Attested, last_recovered: Version) -> Value {

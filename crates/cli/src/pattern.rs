@@ -47,7 +47,7 @@ impl Pattern {
             static SCRATCH: rusqlite::Connection = rusqlite::Connection::open_in_memory().expect("there is memory");
         }
         let glob = |db: &rusqlite::Connection| {
-            db.query_row("SELECT ? GLOB ?", [name.as_str(), &self.0], |row| row.get(0))
+            db.prepare_cached("SELECT ? GLOB ?")?.query_row([name.as_str(), &self.0], |row| row.get(0))
         };
         (!name.as_str().ends_with(REHEARSAL) || self.0.ends_with(REHEARSAL))
             && SCRATCH.with(glob).unwrap_or(false)

@@ -14,16 +14,7 @@ use crate::net::{Deadline, LONGEST_WORK, Network, Outcome, Remote};
 use crate::{Activity, At, Client, Error, Info, Inspector, Listing, LogEntry, LogPart, NodeStatus, Status};
 
 /// How many servers are asked at a time.
-const PROBES_AT_ONCE: usize = 64;
-
-/// What the servers say of themselves, each part with its server's address.
-#[derive(Default)]
-pub struct Survey {
-    /// For each database that has an owner.
-    pub activities: Vec<(String, Activity)>,
-    /// For each server that is up, unless it is of protocol version 4.
-    pub servers: Vec<(String, ServerPlacement)>,
-}
+pub(crate) const PROBES_AT_ONCE: usize = 64;
 
 /// The operations behind the `pagefold` command.
 pub struct Admin {
@@ -267,39 +258,34 @@ impl Admin {
         }
     }
 
-    /// The [`Admin::activity`] of every database that has an owner, with its address. A server that is down adds none.
-    pub fn activities(&self) -> Result<Vec<(String, Activity)>, Error> {
-        Ok(self.survey(&[Cluster::Activity])?.activities)
-    }
-
-    /// The same, along with how full each server is and why its databases are there.
-    pub fn activities_and_placement(&self) -> Result<Survey, Error> {
-        self.survey(&[Cluster::Activity, Cluster::Placement])
-    }
-
-    fn survey(&self, questions: &[Cluster]) -> Result<Survey, Error> {
-        let network = &self.client.process()?.network;
-        let admin::Answer::Status(_, servers) = network.ask_any(Cluster::Status)?? else {
-            return Err(Error::unexpected_answer());
-        };
-        let ask = |server: &str| {
-            let ask =
-                |it: &Cluster| network.ask_at(server, &Request::Cluster(it.clone()), &mut network.deadline());
-            Vec::from_iter(questions.iter().map_while(|it| Some((server.to_owned(), ask(it).ok()?.ok()?))))
-        };
-        let mut survey = Survey::default();
-        for (server, answer) in for_each(&servers, ask).into_iter().flatten() {
-            match answer {
-                Answer::Admin(admin::Answer::Activity(all)) => {
-                    survey.activities.extend(all.into_iter().map(|it| (server.clone(), it)));
-                }
-                Answer::Admin(admin::Answer::Placement(placement)) => {
-                    survey.servers.push((server, placement))
-                }
-                _ => return Err(Error::unexpected_answer()),
-            }
+    /// Every server's address. That takes a token for all databases.
+    pub fn servers(&self) -> Result<Vec<String>, Error> {
+        match self.client.process()?.network.ask_any(Cluster::Status)?? {
+            admin::Answer::Status(_, servers) => Ok(servers),
+            _ => Err(Error::unexpected_answer()),
         }
-        Ok(survey)
+    }
+
+    /// How full each of these is, and why its databases are there. One that is down, or of protocol version 4, is left out.
+    pub fn placements(&self, servers: &[String]) -> Vec<(String, ServerPlacement)> {
+        let ask = |server: &str| match self.ask_server(server, Cluster::Placement)? {
+            Ok(admin::Answer::Placement(placement)) => Some((server.into(), placement)),
+            _ => None,
+        };
+        for_each(servers, ask).into_iter().flatten().collect()
+    }
+
+    /// `None` if it can't be reached.
+    pub(crate) fn ask_server(
+        &self,
+        server: &str,
+        question: Cluster,
+    ) -> Option<Result<admin::Answer, pagefold_protocol::Refusal>> {
+        let network = &self.client.process().ok()?.network;
+        match network.ask_at(server, &Request::Cluster(question), &mut network.deadline()).ok()? {
+            Ok(Answer::Admin(answer)) => Some(Ok(answer)),
+            response => response.err().map(Err),
+        }
     }
 
     pub(crate) fn manage(&self, name: &str, request: Manage) -> Result<Answer, Error> {

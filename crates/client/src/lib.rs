@@ -27,10 +27,11 @@ mod statement_prefetch;
 mod statement_stats;
 mod stats;
 mod storage;
+pub mod usage;
 mod validation_mode;
 mod write_predictor;
 
-pub use admin::{Admin, Examination, Examinations, Survey};
+pub use admin::{Admin, Examination, Examinations};
 pub use busy::BusyHandler;
 pub use client::Client;
 pub use connection::{Connection, Target};

@@ -33,6 +33,7 @@ mod retirement;
 mod secret;
 mod server;
 mod supervisor;
+mod vitals;
 
 pub use doctor::{Surroundings, examine_certificate, examine_clock};
 pub use layout::Layout;
@@ -41,3 +42,4 @@ pub use plan::Plan;
 pub use report::{Health, Mended, configuration_file, examine_machines, mend, refound, survey};
 pub use retire::retire;
 pub use supervisor::Supervisor;
+pub use vitals::{Checker, Vitals};

@@ -109,8 +109,9 @@ pub fn check_metrics_port(plan: &Plan, machine: usize) -> Result<()> {
     let Ok(wish) = std::env::var("PAGEFOLD_METRICS") else { return Ok(()) };
     let Some(Ok(number)) = wish.rsplit(':').next().map(str::parse::<u16>) else { return Ok(()) };
     let nodes = || plan.nodes.iter().filter(|node| node.machine == machine);
-    for server in nodes().filter(|node| node.role == Role::Server) {
-        let port = if wish.starts_with('+') { server.port.saturating_add(number) } else { number };
+    let servers = nodes().filter(|node| node.role == Role::Server).map(|node| node.port);
+    for own in servers.chain([plan.machines[machine].port]) {
+        let port = if wish.starts_with('+') { own.saturating_add(number) } else { number };
         let is_taken = port == plan.machines[machine].port
             || nodes().any(|node| (node.port..node.port + node.role.ports()).contains(&port));
         ensure!(!is_taken, "the cluster needs port {port} itself; try PAGEFOLD_METRICS=+2000");

@@ -139,6 +139,11 @@ impl Supervisor {
         write_list(&self.data, &self.nodes.borrow());
     }
 
+    /// For its metrics.
+    pub fn checker(&self) -> crate::Checker {
+        crate::Checker(self.nodes.clone())
+    }
+
     /// Stops every node, and waits until they are gone.
     pub async fn stop(mut self) {
         _ = self.stop.send(());

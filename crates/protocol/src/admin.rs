@@ -90,6 +90,8 @@ pub enum Cluster {
     },
     /// Has this one server delete what a purge has left in its disk cache.
     Forget(crate::storage::Forget),
+    /// Reports on those of this one server's databases that are in the token's scope, and whose names start with this.
+    Usage(String),
 }
 
 impl Cluster {
@@ -169,6 +171,8 @@ pub enum Manage {
     Unassign,
     /// Describes, purges or moves what is stored of it.
     Storage(crate::storage::Request),
+    /// Reports on its load, and on its statements.
+    Usage,
 }
 
 impl Manage {
@@ -180,7 +184,7 @@ impl Manage {
             // The server does these unasked too.
             Collect(_) | Storage(_) | Move(_) | Unassign | Lend | RenewLoan { .. } => false,
             Info | Log { .. } | Differences { .. } | Verify(_) | VerifyIndexes | Inquire(_) => false,
-            Activity | Settings | Validation | Hold(None) | Feed(_) => false,
+            Activity | Settings | Validation | Hold(None) | Feed(_) | Usage => false,
         }
     }
 }
@@ -241,6 +245,10 @@ pub enum Answer {
     Examined(Timestamp, Vec<NodeStatus>),
     /// For `Storage`.
     Storage(crate::storage::Report),
+    /// For [`Cluster::Usage`].
+    Usage(Vec<crate::usage::Usage>),
+    /// For [`Manage::Usage`], after the owner's address.
+    OwnUsage(String, crate::usage::Usage, crate::usage::Costs),
 }
 
 /// Where a client should go.

@@ -22,6 +22,7 @@ pub mod rows;
 mod settings;
 pub mod storage;
 pub mod transaction;
+pub mod usage;
 mod version;
 pub mod version_4;
 

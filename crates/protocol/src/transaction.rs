@@ -169,6 +169,8 @@ pub enum Request {
     StageNew(Batch),
     /// As [`Request::Commit`] after such batches, of which it leaves these pages free.
     CommitDiscarding(Commit, PageSet),
+    /// Tells what the connection's statements have cost. It needs no answer.
+    ReportCosts(crate::usage::Costs),
 }
 
 impl Request {
@@ -198,7 +200,7 @@ impl Request {
             | SetAside(_)
             | ConvertLock { .. } => false,
             ConfirmReservation | ReclaimLock(_) | Reclaim(_) => false,
-            Renew | Heartbeat | GiveUp | End { .. } | Report(_) | PassLock(_) => false,
+            Renew | Heartbeat | GiveUp | End { .. } | Report(_) | ReportCosts(_) | PassLock(_) => false,
         }
     }
 }

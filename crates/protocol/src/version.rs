@@ -51,6 +51,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             )) => V5,
             Self::Cluster(Cluster::RouteHolder { .. } | Cluster::Examine { .. }) => V5,
             Self::Cluster(Cluster::Watch(_)) | Self::Manage(_, Manage::Feed(_)) => V5,
+            Self::Cluster(Cluster::Usage(_)) | Self::Manage(_, Manage::Usage) => V5,
             Self::Cluster(Cluster::Placement) | Self::Manage(_, Manage::Unassign) => V5,
             Self::Cluster(Cluster::Forget(_)) | Self::Manage(_, Manage::Storage(_)) => V5,
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
@@ -72,6 +73,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
 impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
         match self {
+            Self::ReportCosts(_) => V5,
             Self::Reclaim(_) | Self::PassLock(_) => V5,
             Self::Protect(_) | Self::SetAside(_) | Self::CommitSequences(..) | Self::LockFor { .. } => V5,
             Self::Changed(..) | Self::StageNew(_) | Self::CommitDiscarding(..) => V5,
@@ -95,6 +97,7 @@ impl Answer {
             Self::Identity(_) | Self::Compared(_) | Self::Admin(admin::Answer::Examined(..)) => V5,
             Self::Admin(admin::Answer::Placement(_) | admin::Answer::Storage(_)) => V5,
             Self::Admin(admin::Answer::Heads(_) | admin::Answer::Fed(_)) => V5,
+            Self::Admin(admin::Answer::Usage(_) | admin::Answer::OwnUsage(..)) => V5,
             Self::Admin(admin::Answer::Recovery(recovery::Answer::Order(_))) => V5,
             _ => V4,
         }

@@ -77,6 +77,13 @@ impl Node {
             {
                 return Err(denied("the cluster's status needs a token for all databases, *"));
             }
+            Cluster::Usage(prefix) => {
+                let is_wanted = |name: &str| name.starts_with(&prefix) && grant.databases.covers(name);
+                let mut owners = self.owners.serving();
+                owners.retain(|owner| is_wanted(owner.ownership().listing.name.as_str()));
+                let reports = stream::iter(owners).map(|owner| async move { owner.usage().await });
+                admin::Answer::Usage(reports.buffered(REPORTS_AT_ONCE).collect().await)
+            }
             Cluster::Watch(watch) => admin::Answer::Heads(self.watch(grant, watch).await?),
             Cluster::Placement => admin::Answer::Placement(self.placement()),
             Cluster::Examine { .. } if !grant.databases.is_everything() => {
@@ -223,8 +230,14 @@ impl Node {
                 admin::Answer::Pages(inquiry::changed(history, from, to).await?).into()
             }
             Manage::Inquire(inquiry) => admin::Answer::Finding(inquiry::answer(sight, inquiry).await?).into(),
+            Manage::Usage => {
+                let statements = owner.traffic.statements.lock().clone();
+                admin::Answer::OwnUsage(self.address.clone(), owner.usage().await, statements).into()
+            }
             Manage::Feed(read) => {
-                let commits = inquiry::feed::read(sight, listing.created, &self.address, read).await;
+                let reading =
+                    std::pin::pin!(inquiry::feed::read(sight, listing.created, &self.address, read));
+                let commits = owner.work_time.count_task(reading).await;
                 admin::Answer::Fed(commits.map_err(|error| owner.reader().refusal(error))?).into()
             }
             Manage::Verify(at) => {
@@ -413,6 +426,7 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
         | Manage::Validation
         | Manage::Hold(None)
         | Manage::Feed(_)
+        | Manage::Usage
         | Manage::Lend
         | Manage::RenewLoan { .. }
         | Manage::Inquire(_) => {

@@ -4,7 +4,6 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use axum::extract::State;
@@ -16,6 +15,7 @@ use pagefold_protocol::admin::Activity;
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::obstacle::Obstacle;
 use pagefold_protocol::placement::ServerPlacement;
+use pagefold_protocol::usage::Load;
 use pagefold_sequencer::Gauges;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
@@ -81,17 +81,28 @@ const SCHEDULER: [Figure<Gauges>; 6] = [
     }),
 ];
 
-const WORK: [Figure<Duration>; 1] = [(
-    "work_seconds",
-    MetricType::Counter,
-    "Time spent on its requests, under this owner",
-    Duration::as_secs_f64,
-)];
+const LOAD: [Figure<Load>; 4] = [
+    ("work_seconds", MetricType::Counter, "Time spent on its requests, under this owner", |it| {
+        it.work.as_secs_f64()
+    }),
+    ("reads", MetricType::Counter, "Transactions that began as readers, under this owner", |it| {
+        it.reads as f64
+    }),
+    ("read_bytes", MetricType::Counter, "The size of its answers, under this owner", |it| {
+        it.bytes_read as f64
+    }),
+    ("written_bytes", MetricType::Counter, "The size of its requests, under this owner", |it| {
+        it.bytes_written as f64
+    }),
+];
+
+/// Adds the metrics that only the server's caller knows.
+pub type Addition = Arc<dyn Fn(&mut Registry) + Send + Sync>;
 
 /// Answers until it is cancelled.
-pub async fn serve(listener: TcpListener, node: Arc<Node>) {
+pub async fn serve(listener: TcpListener, node: Arc<Node>, addition: Addition) {
     let routes = Router::new()
-        .route("/metrics", get(metrics))
+        .route("/metrics", get(move |node| metrics(node, addition)))
         .route("/healthz", get(async || "alive\n"))
         .route("/readyz", get(ready));
     if let Err(error) = axum::serve(crate::visitors::Visitors::new(listener), routes.with_state(node)).await {
@@ -113,7 +124,7 @@ async fn ready(State(node): State<Arc<Node>>) -> (StatusCode, String) {
     }
 }
 
-async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl IntoResponse {
     let databases = node.owners.serving();
     let mut registry = Registry::with_prefix("pagefold");
     let gauges = [
@@ -184,11 +195,27 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     registry.register_collector(Box::new(Databases::of(&databases, &ACTIVITY, Owner::totals)));
     registry.register_collector(Box::new(Databases::of(&databases, &VALIDATION, Owner::validation)));
     registry.register_collector(Box::new(Databases::of(&databases, &SCHEDULER, Owner::gauges)));
-    registry.register_collector(Box::new(Databases::of(&databases, &WORK, |it| it.work_time.total())));
+    registry.register_collector(Box::new(Databases::of(&databases, &LOAD, Owner::total_load)));
     registry.register_collector(Box::new(Obstacles::of(&databases)));
     registry.register_collector(Box::new(StageMetrics));
+    if let Some(space) =
+        node.archive.pack_store().space(node.members.home.number).filter(|it| it.is_limited())
+    {
+        registry.register(
+            "pack_store_free_bytes",
+            "The room left in its cell",
+            ConstGauge::new(space.free as f64),
+        );
+        registry.register("pack_store_size_bytes", "That cell's size", ConstGauge::new(space.size as f64));
+    }
+    addition(&mut registry);
+    metrics_response(&registry)
+}
+
+/// What `/metrics` answers.
+pub fn metrics_response(registry: &Registry) -> impl IntoResponse + use<> {
     let mut body = String::new();
-    text::encode(&mut body, &registry).expect("a String takes any text");
+    text::encode(&mut body, registry).expect("a String takes any text");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
 }
 

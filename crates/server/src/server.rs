@@ -181,10 +181,14 @@ impl Server {
         *self.node.heartbeat.gauge.lock() = Box::new(move || Some(gauge()));
     }
 
-    /// Also serves `/metrics`, `/healthz` and `/readyz` over HTTP.
-    pub fn monitor(&mut self, address: SocketAddr) -> Result<(), StartError> {
+    /// Also serves `/metrics`, `/healthz` and `/readyz` over HTTP. At each scrape, `add` can add metrics.
+    pub fn monitor(
+        &mut self,
+        address: SocketAddr,
+        add: impl Fn(&mut prometheus_client::registry::Registry) + Send + Sync + 'static,
+    ) -> Result<(), StartError> {
         let listener = net::listen(address).map_err(|error| StartError::Listen(address, error))?;
-        self.tasks.spawn(monitor::serve(listener, self.node.clone()));
+        self.tasks.spawn(monitor::serve(listener, self.node.clone(), Arc::new(add)));
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 mod changes;
 mod create;
+mod load;
 mod migrate;
 mod query;
 mod warehouse;

@@ -96,6 +96,8 @@ fn a_file_that_was_changed_renamed_or_slipped_in_is_refused() {
     for (name, sql, words) in [
         ("10_late.sql", "SELECT 1", "sorts before 11_cents.sql"),
         ("12_both.sql", "SELECT 1;\n-- migrate:down\nDROP TABLE prices", "would be applied too"),
+        ("12_mac.sql", "-- note\rDELETE FROM log\r", "end in CR alone"),
+        ("12_empty.sql", "\n", "it is empty"),
         ("11_cents.sql", "UPDATE prices SET price = 0", "11_cents.sql was changed"),
         ("11_renamed.sql", CENTS, "has been applied as 11_cents.sql"),
     ] {

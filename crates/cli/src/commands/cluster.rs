@@ -7,7 +7,7 @@ use pagefold_cluster::{Layout, Local, Plan, Supervisor, configuration_file};
 
 use super::serve::resolve;
 use crate::options::admin;
-use crate::{daemon, output, security};
+use crate::{daemon, machine_metrics, output, security};
 
 /// Run a replicated cluster on this machine, plan one of many, or retire a machine
 #[derive(clap::Args)]
@@ -144,9 +144,12 @@ pub async fn supervise(mut plan: Plan, machine: &str, security: &security::Optio
         security.load(resolve(address)?)?;
     }
     plan.server_arguments = security.arguments();
+    let metrics = plan.supervisor(machine).map(|address| machine_metrics::address(&address)).transpose()?;
     let stop = daemon::stop_signal()?;
     let url = plan.url().replace(pagefold_client::SCHEME, security.scheme());
     let supervisor = Supervisor::start(plan, machine, &std::env::current_exe()?).await?;
+    let _metrics =
+        metrics.flatten().map(|address| tokio::spawn(machine_metrics::serve(address, supervisor.checker())));
     let announce = async {
         supervisor.ready().await;
         // The cluster is of use even if nobody reads this.

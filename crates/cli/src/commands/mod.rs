@@ -25,18 +25,20 @@ mod log;
 mod migrate;
 mod r#move;
 mod node;
+mod queries;
 mod query;
 mod recover;
 mod restore;
 mod retention;
 mod run;
-mod serve;
+pub mod serve;
 mod set;
 mod sql;
 mod status;
 mod token;
 mod top;
 mod undrop;
+mod usage;
 mod verify;
 
 #[derive(clap::Subcommand)]
@@ -75,6 +77,8 @@ pub enum Command {
     Recover(recover::Args),
     Hot(hot::Args),
     Top(top::Args),
+    Usage(usage::Args),
+    Queries(queries::Args),
     Console(console::Args),
     Token(token::Args),
     Bench(Box<bench::Args>),
@@ -121,6 +125,8 @@ impl Command {
             Self::Recover(args) => recover::run(args),
             Self::Hot(args) => hot::run(args),
             Self::Top(args) => top::run(args),
+            Self::Usage(args) => usage::run(args),
+            Self::Queries(args) => queries::run(args),
             Self::Console(args) => console::run(args),
             Self::Token(args) => token::run(args),
             Self::Bench(args) => bench::run(*args),

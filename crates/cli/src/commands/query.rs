@@ -102,9 +102,7 @@ fn ask(admin: &Admin, name: &Name, args: &Args) -> anyhow::Result<Answer> {
         );
         let own = (1..columns.len()).map(|at| value::datum(row.get_ref_unwrap(at - 1)));
         let values = Vec::from_iter([Datum::Text(name.as_str().into())].into_iter().chain(own));
-        let text = |value: &Datum| {
-            if args.csv && *value == Datum::Null { String::new() } else { value::text(value) }
-        };
+        let text = if args.csv { value::field } else { value::text };
         match args.json {
             true => serde_json::to_writer(
                 &mut spool,

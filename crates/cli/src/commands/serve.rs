@@ -10,10 +10,10 @@ use futures::FutureExt;
 use pagefold_client::RENEW_AFTER;
 use pagefold_cluster::Surroundings;
 use pagefold_server::{CommitStores, Config, DiskCache, Examiner, Options, Server};
-use pagefold_store::{Cells, Embedded, Etcd, Objects, files};
+use pagefold_store::{Cells, Embedded, Etcd, Objects, files, space};
 
 use super::status::of_health;
-use crate::{daemon, output, security};
+use crate::{daemon, machine_metrics, output, security};
 
 /// Run one page server
 ///
@@ -114,7 +114,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let probe_socket = args.probe_socket.clone();
         let surroundings = args.surroundings();
         let unchecked = args.etcd.get(usize::from(args.home)).filter(|_| !args.etcd_is_supervised).cloned();
-        let mut server = Server::start(args.config()?).await?;
+        let (own_disk, config) = (args.supervisor.is_none().then(|| args.data.clone()), args.config()?);
+        let identity = config.security.identity.clone();
+        let add_metrics = move |registry: &mut _| {
+            own_disk.iter().for_each(|folder| machine_metrics::add_lone_server(registry, space::of(folder)));
+            let expiry = identity.as_ref().and_then(|identity| identity.borrow().expiry);
+            expiry.into_iter().for_each(|expiry| machine_metrics::add_certificate(registry, expiry));
+        };
+        let mut server = Server::start(config).await?;
         // Only now has an etcd that was started at the same moment come up.
         let warning = match unchecked {
             Some(home) => Etcd::new(&home)?.misfit().await?,
@@ -122,7 +129,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         };
         warning.iter().for_each(|warning| tracing::warn!("{warning}"));
         server.examine_with(examiner(surroundings, server.address().into(), warning));
-        metrics.map(|address| server.monitor(address)).transpose()?;
+        metrics.map(|address| server.monitor(address, add_metrics)).transpose()?;
         if let Some(socket) = probe_socket {
             server.answer_probes(&socket).context("cannot listen for the supervisor's probes")?;
         }
@@ -154,10 +161,7 @@ impl Args {
     }
 
     fn metrics_address(&self) -> anyhow::Result<Option<SocketAddr>> {
-        let Some(text) = &self.metrics else { return Ok(None) };
-        let Some(offset) = text.strip_prefix('+') else { return resolve(text).map(Some) };
-        let port = self.listen.port().checked_add(offset.parse()?).context("there is no such port")?;
-        Ok(Some(SocketAddr::new(self.listen.ip(), port)))
+        self.metrics.as_ref().map(|wish| machine_metrics::beside(self.listen, wish)).transpose()
     }
 
     /// A server does without a cache that it can't have.

@@ -453,6 +453,13 @@ impl Connection {
         Stats { round_trips: traffic.round_trips, bytes_sent, bytes_received, ..self.session.stats }
     }
 
+    /// Tells the owner what its statements have cost, if that can be done at once.
+    pub fn report_costs(&mut self, costs: crate::usage::Costs) {
+        if self.session.process.is_current() {
+            self.session.remote.tell(&Request::ReportCosts(costs));
+        }
+    }
+
     /// What the database's owner understands. It is exact from a transaction's first answer until a failover.
     pub fn server_version(&self) -> ProtocolVersion {
         self.own_session().map_or(ProtocolVersion::OLDEST, |session| session.remote.version())

@@ -25,7 +25,7 @@ use crate::owner::{Owner, Parting};
 use crate::owner_table::OwnerEntry;
 use crate::refusal;
 use crate::reply::{Peer, Reply};
-use crate::request::{CommitStep, Notice, Owed, Profile, Sought, Step, Turn, WAITING_BYTES, Wait};
+use crate::request::{CommitStep, Notice, Owed, Profile, Read, Sought, Step, Turn, WAITING_BYTES, Wait};
 use crate::sight::Sight;
 use crate::throttle::{give_way, measure};
 
@@ -179,6 +179,10 @@ impl ClientSession {
             return reply.refuse(refusal);
         }
         entry.count_request();
+        reply.traffic.insert(entry.owner.traffic.clone()).request_bytes.fetch_add(length as u64, Relaxed);
+        if let Step::Read(Read::Begin { .. }) = step {
+            entry.owner.traffic.reads.fetch_add(1, Relaxed);
+        }
         reply.process = self.process;
         if let Step::Commit(_) = step {
             reply.author.subject = self.authorization.subject.clone();
@@ -281,6 +285,9 @@ impl ClientSession {
         if let Err(refusal) = self.admit(owner.as_deref(), None, profile, length, &mut reply) {
             return reply.refuse(refusal);
         }
+        // Looking at a database's load must not add to it.
+        reply.traffic =
+            owner.as_ref().filter(|_| matches!(request, Manage::Feed(_))).map(|it| it.traffic.clone());
         let line = (Kind::Other, self.group_of(database));
         match owner {
             Some(owner) => self.start_chore(line, reply, async move |node, requester| {

@@ -119,6 +119,7 @@ impl Owner {
                 self.state.lock().sequencer.renew(caller.into(), now());
             }
             Notice::Heartbeat => self.state.lock().sequencer.note_heartbeat(caller.into(), now()),
+            Notice::Costs(costs) => self.traffic.statements.lock().add(&costs),
             Notice::Report(counts) => self.add_report(&counts),
             Notice::GiveUp => {
                 let mut state = self.state_after_request_of(caller);

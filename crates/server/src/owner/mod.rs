@@ -63,6 +63,7 @@ use crate::reader::{Reader, snapshot_of};
 use crate::reply::Reply;
 use crate::sizes::Sizes;
 use crate::throttle::{Throttle, measure_task};
+use crate::traffic::Traffic;
 use crate::work_time::WorkTime;
 
 /// How long an owner that is leaving waits for the writers under way.
@@ -98,6 +99,7 @@ pub struct Owner {
     /// Held while an admin's change is made, so that changes take effect in the order of their counts.
     pub changing: tokio::sync::Mutex<()>,
     pub work_time: WorkTime,
+    pub traffic: Arc<Traffic>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -225,6 +227,7 @@ impl Owner {
             storing_generation: Default::default(),
             changing: Default::default(),
             work_time: WorkTime::default(),
+            traffic: Arc::default(),
         })
     }
 

@@ -46,6 +46,7 @@ impl Profile {
             Inquire(Inquiry::Changed { from, to }) => INQUIRE.at(*from.min(to)),
             Inquire(Inquiry::Writers(_, version)) => INQUIRE.at(*version),
             Inquire(Inquiry::Trace(trace)) => INQUIRE.at(trace.oldest),
+            Usage => BROWSE,
             // It starts no earlier than the token's sight does.
             Feed(_) => Self { bytes: inquiry::feed::BYTES, needs_the_present: true, ..CHORE },
             Storage(storage::Request::Describe) => BROWSE,
@@ -81,6 +82,7 @@ impl Profile {
             Recovery(recovery::Request::ReadPack { .. }) => {
                 (Self { bytes: recovery::READ_BYTES as usize, ..CHORE }, None)
             }
+            Usage(_) => (BROWSE, None),
             Watch(_) => (BROWSE, Some(Sought::News)),
             List { .. } | Status | Describe | Activity | Placement | Forget(_) | Dropped(_) | Recovery(_) => {
                 (CHORE, None)

@@ -80,6 +80,7 @@ pub enum Notice {
     PassLock(Handle),
     End { blamed: Option<PageNo> },
     Report(StatementCounts),
+    Costs(pagefold_protocol::usage::Costs),
 }
 
 const READ: Profile =
@@ -256,6 +257,7 @@ impl Step {
                 let access = if blamed.is_some() { Access::Write } else { Access::Read };
                 (Self::Notice(Notice::End { blamed }), Profile { access, owed: Owed::ToAnyHolder, ..NOTICE })
             }
+            Request::ReportCosts(costs) => (Self::Notice(Notice::Costs(costs)), Profile::AT_ONCE),
             Request::Report(counts) => (Self::Notice(Notice::Report(counts)), NOTICE),
         }
     }

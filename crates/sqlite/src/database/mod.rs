@@ -15,6 +15,7 @@ use pagefold_client::Connection;
 use crate::attached::Mailbox;
 use crate::backoff::Backoff;
 use crate::busy_handler::Waiter;
+use crate::costs::StatementCosts;
 use crate::guards::Guards;
 use crate::hearing::Hearing;
 use crate::host::Host;
@@ -41,6 +42,7 @@ pub struct Database {
     pub machine: Machine<Host>,
     pub dry_runs: DryRuns,
     pub last_error: String,
+    costs: StatementCosts,
     /// Whether it is attached where nothing can refuse `locking_mode=EXCLUSIVE`.
     is_unguarded: bool,
     /// Whether SQLite has yet to be told to call for each page, as it must then.
@@ -109,6 +111,7 @@ impl Database {
             machine: Machine::default(),
             dry_runs: DryRuns::default(),
             last_error: String::new(),
+            costs: StatementCosts::default(),
             is_unguarded: false,
             needs_every_read: false,
             hears_every_read: false,
@@ -153,5 +156,11 @@ impl Database {
         if let Some(account) = account {
             self.accounts().account(account);
         }
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.costs.close(&mut self.connection);
     }
 }

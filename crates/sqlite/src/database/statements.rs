@@ -113,6 +113,7 @@ impl Database {
             self.has_savepoint = false;
         }
         self.backoff.hear(event, statement);
+        self.costs.hear(event, statement, &mut self.connection);
         self.watch_for_sequences(event, statement);
         match event {
             Event::End => {

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use anyhow::ensure;
 use pagefold_client::{At, Name};
 use pagefold_format::Version;
 use pagefold_format::search::Datum;
@@ -21,20 +22,44 @@ const ROWS_OF_EACH_TABLE: usize = 100;
 const MOST_CHANGES: usize = 200;
 const MOST_CELLS: usize = 20_000;
 const VALUE_LENGTH: usize = 400;
+const MOST_SAVED_BYTES: usize = 128 << 20;
 const SQLITE_MEMORY_BYTES: u64 = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "run", rename_all = "snake_case")]
 pub enum Job {
-    Query { database: Name, version: Version, sql: String },
-    Diff { database: Name, from: String, to: Version, table: Option<String> },
-    Blame { database: Name, table: String, key: Vec<String>, until: Option<Version> },
-    Hot { database: Name },
+    Query {
+        database: Name,
+        version: Version,
+        sql: String,
+    },
+    /// The same, with a header, every row, and whole values as text, for saving.
+    AllRows {
+        database: Name,
+        version: Version,
+        sql: String,
+    },
+    Diff {
+        database: Name,
+        from: String,
+        to: Version,
+        table: Option<String>,
+    },
+    Blame {
+        database: Name,
+        table: String,
+        key: Vec<String>,
+        until: Option<Version>,
+    },
+    Hot {
+        database: Name,
+    },
 }
 
 impl Job {
     pub fn database(&self) -> &Name {
         let (Self::Query { database, .. }
+        | Self::AllRows { database, .. }
         | Self::Diff { database, .. }
         | Self::Blame { database, .. }
         | Self::Hot { database }) = self;
@@ -45,6 +70,7 @@ impl Job {
         let inspect = || anyhow::Ok(admin()?.inspect(self.database().as_str())?);
         match &self {
             Self::Query { database, version, sql } => query(&open(database, *version)?, sql),
+            Self::AllRows { database, version, sql } => all_rows(&open(database, *version)?, sql),
             Self::Diff { from, to, table, .. } => {
                 let diff = Diff::open(inspect()?, parse_moment(from)?, At::Version(*to), table.as_deref())?;
                 differences(diff, if table.is_some() { MOST_ROWS } else { ROWS_OF_EACH_TABLE })
@@ -79,6 +105,19 @@ fn query(db: &Connection, sql: &str) -> anyhow::Result<Value> {
     let has_more = rows.len() > most;
     rows.truncate(most);
     Ok(json!({"columns": columns, "rows": rows, "has_more": has_more}))
+}
+
+fn all_rows(db: &Connection, sql: &str) -> anyhow::Result<Value> {
+    let mut statement = read_only::prepare(db, sql)?;
+    let (mut lines, mut bytes) = (vec![Value::from_iter(statement.column_names())], 0);
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let cells =
+            (0..row.as_ref().column_count()).map(|at| value::field(&value::datum(row.get_ref_unwrap(at))));
+        lines.push(cells.inspect(|cell| bytes += size_of::<Value>() + cell.len()).collect());
+        ensure!(bytes <= MOST_SAVED_BYTES, "that is too much to save here; use `pagefold query --csv`");
+    }
+    Ok(lines.into())
 }
 
 fn differences(mut diff: Diff, most_rows: usize) -> anyhow::Result<Value> {

@@ -44,6 +44,12 @@ impl Step {
     fn read(path: &Path, name: String) -> anyhow::Result<Self> {
         let sql = fs::read_to_string(path)?;
         ensure!(!sql.contains('\0'), "it has a NUL, at which SQLite would stop reading");
+        // Either would be recorded as applied, though it has done nothing.
+        ensure!(!sql.trim().is_empty(), "it is empty; if that is meant, write a comment in it");
+        ensure!(
+            sql.contains('\n') || !sql.contains('\r'),
+            "its lines end in CR alone, which does not end a comment; save it with LF"
+        );
         let undoes =
             |line: &&str| UNDO_MARKS.iter().any(|mark| line.trim().to_ascii_lowercase().starts_with(mark));
         if let Some(mark) = sql.lines().find(undoes) {
