@@ -136,3 +136,25 @@ fn a_recovery_is_reported_whether_or_not_it_takes_back_printed_commits() {
     assert_eq!(lines[0]["changes"].as_array().unwrap().len(), 1);
     assert_eq!(fleet.lines("changes tenants/* --cursor early")[0]["lost"]["after_version"], 2);
 }
+
+#[test]
+fn a_bulk_change_is_matched_by_key_though_its_rows_have_moved_far() {
+    let fleet = Fleet::serve();
+    fleet.open("tenants/a").run(
+        "CREATE TABLE t(k TEXT PRIMARY KEY, v);
+         WITH s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT 9000)
+         INSERT INTO t SELECT n, printf('%.*c', iif(n % 100, 1, 9000), 'v') FROM s;
+         BEGIN; UPDATE t SET rowid = 20000 - rowid, v = v || iif(k % 3 = 1, '!', ''); DELETE FROM t WHERE k % 3 = 2; COMMIT",
+    );
+    let changes = fleet.lines("changes tenants/a --from 2")[0]["changes"].take();
+    assert_eq!(changes.as_array().unwrap().len(), 6000);
+    for change in changes.as_array().unwrap() {
+        let [key, old] = ["k", "v"].map(|column| change["before"][column].as_str().unwrap());
+        let key: usize = key.parse().unwrap();
+        assert_eq!(old.len(), if key.is_multiple_of(100) { 9000 } else { 1 });
+        assert_eq!(
+            change["after"]["v"],
+            [json!("unchanged"), json!(format!("{old}!")), Value::Null][key % 3]
+        );
+    }
+}

@@ -11,6 +11,7 @@ mod rows;
 mod script;
 mod steps;
 mod subtrees;
+mod unmatched;
 
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;

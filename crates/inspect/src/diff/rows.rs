@@ -1,6 +1,5 @@
 //! Comparing the two versions of one table.
 
-use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use pagefold_format::btree::{Malformed, Node};
@@ -10,6 +9,7 @@ use pagefold_format::tree::Pages;
 use pagefold_format::{PageNo, PageSet};
 
 use super::dirty::Dirty;
+use super::unmatched::Unmatched;
 use super::{RowChange, Side, TableDiff};
 use crate::reader::{Cells, Reader};
 use crate::table::{Affinity, Storage};
@@ -92,9 +92,8 @@ struct Comparison<'a> {
     readers: [&'a mut Reader; 2],
     cursors: [Cells; 2],
     next: [Option<Cell>; 2],
-    /// By their keys, the cells whose other version may be still to come, and the order in which they came.
     /// Matching by key needs no collation, and rows that did not move find each other at once.
-    unmatched: [HashMap<Vec<u8>, (u64, Cell)>; 2],
+    unmatched: [Unmatched; 2],
     /// How many cells each side has given.
     taken: [u64; 2],
     /// Without rowids, how many more one side must give to be level with the other, as the last match has shown.
@@ -121,10 +120,8 @@ impl Comparison<'_> {
             }
         }
         for side in [0, 1] {
-            let mut rest: Vec<_> = self.unmatched[side].drain().map(|(_, entry)| entry).collect();
-            rest.sort_unstable_by_key(|(order, _)| *order);
-            for (_, cell) in rest {
-                if let Some(change) = self.change(pair(side, cell, None))?
+            for cell in std::mem::take(&mut self.unmatched[side]).into_cells() {
+                if let Some(change) = self.change(pair(side, cell?, None))?
                     && visit(change)?.is_break()
                 {
                     return Ok(());
@@ -155,14 +152,15 @@ impl Comparison<'_> {
         for (side, cell) in [0, 1].into_iter().zip(cells) {
             let Some(cell) = cell else { continue };
             let key = self.key(side, &cell)?;
-            match self.unmatched[1 - side].remove(&key) {
+            match self.unmatched[1 - side].remove(&key)? {
                 Some((order, other)) => {
                     (self.behind[side], self.behind[1 - side]) = (self.taken[1 - side] - order, 0);
                     pairs.push(pair(side, cell, Some(other)));
                 }
                 None if is_to_come[side] => {
                     // Only a corrupt table has a key twice.
-                    let twin = self.unmatched[side].insert(key, (self.taken[side], cell));
+                    let twin = self.unmatched[side].remove(&key)?;
+                    self.unmatched[side].insert(key, self.taken[side], cell)?;
                     pairs.extend(twin.map(|(_, twin)| pair(side, twin, None)));
                 }
                 None => pairs.push(pair(side, cell, None)),
