@@ -9,7 +9,6 @@ mod inherited;
 #[allow(unsafe_code)]
 mod library;
 mod log_queue;
-mod machine_metrics;
 mod options;
 mod output;
 mod pattern;

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use pagefold_protocol::admin::Usage;
 use pagefold_protocol::admin::{self, Cluster, Manage};
-pub use pagefold_protocol::usage::{Cost, Costs, Load, MOST_STATEMENTS, Usage};
+pub use pagefold_protocol::usage::{Cost, Costs, Load, MOST_STATEMENTS};
 use pagefold_protocol::{Answer, Name, Refusal};
 
 use crate::admin::{PROBES_AT_ONCE, for_each};

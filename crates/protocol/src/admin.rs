@@ -246,9 +246,9 @@ pub enum Answer {
     /// For `Storage`.
     Storage(crate::storage::Report),
     /// For [`Cluster::Usage`].
-    Usage(Vec<crate::usage::Usage>),
+    Usage(Vec<Usage>),
     /// For [`Manage::Usage`], after the owner's address.
-    OwnUsage(String, crate::usage::Usage, crate::usage::Costs),
+    OwnUsage(String, Usage, crate::usage::Costs),
 }
 
 /// Where a client should go.
@@ -311,6 +311,15 @@ pub struct Activity {
     pub conflicts: u64,
     /// The tables and indexes with most of those, worst first, each in words such as `table bookings`.
     pub trees: Vec<(String, TreeReport)>,
+}
+
+/// One database's size and load.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    /// Its name, its size, and what its writers have met with.
+    pub activity: Activity,
+    /// An owner of protocol version 4 has counted none.
+    pub load: Option<crate::usage::Load>,
 }
 
 /// The cluster's health, as one server sees it.

@@ -5,7 +5,6 @@ use std::time::Duration;
 use pagefold_format::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::admin::Activity;
 use crate::fallbacks::LONGEST_STATEMENT;
 
 /// The most statements that are told apart in one database.
@@ -26,15 +25,6 @@ pub struct Load {
     pub bytes_written: u64,
     /// How long the server's threads have worked on them.
     pub work: Duration,
-}
-
-/// One database's size and load.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Usage {
-    /// Its name, its size, and what its writers have met with.
-    pub activity: Activity,
-    /// An owner of protocol version 4 has counted none.
-    pub load: Option<Load>,
 }
 
 /// What some runs of a statement have cost. A client says so, and nothing but `pagefold queries` rests on it.

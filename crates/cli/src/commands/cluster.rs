@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use pagefold_cluster::{Layout, Local, Plan, Supervisor, configuration_file};
 
+use super::machine_metrics;
 use super::serve::resolve;
 use crate::options::admin;
-use crate::{daemon, machine_metrics, output, security};
+use crate::{daemon, output, security};
 
 /// Run a replicated cluster on this machine, plan one of many, or retire a machine
 #[derive(clap::Args)]

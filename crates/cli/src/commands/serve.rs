@@ -12,8 +12,9 @@ use pagefold_cluster::Surroundings;
 use pagefold_server::{CommitStores, Config, DiskCache, Examiner, Options, Server};
 use pagefold_store::{Cells, Embedded, Etcd, Objects, files, space};
 
+use super::machine_metrics;
 use super::status::of_health;
-use crate::{daemon, machine_metrics, output, security};
+use crate::{daemon, output, security};
 
 /// Run one page server
 ///

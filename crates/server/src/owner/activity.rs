@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
 
 use pagefold_format::{PageNo, schema};
-use pagefold_protocol::admin::Activity;
+use pagefold_protocol::admin::{Activity, Usage};
 use pagefold_protocol::fallbacks::{StatementCounts, ValidationReport};
 use pagefold_protocol::rows::{MaxRowid, Rows};
-use pagefold_protocol::usage::{Load, Usage};
+use pagefold_protocol::usage::Load;
 
 use super::Owner;
 

@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
-use crate::commands::serve::resolve;
+use super::serve::resolve;
 
 /// Anyone may ask, and a check makes work for the stores.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
