@@ -209,7 +209,7 @@ impl ClientSession {
                     deadline = self.process.network.deadline();
                     wait.check(&Hindrance::Overload { is_lasting: false }, &self.process.network, || false)
                 }
-                Outcome::Again(why @ Retry::Crowded(_, after)) => {
+                Outcome::Again(why @ Retry::Crowded(Crowding::Log, after)) => {
                     let paused = wait_for_room.pause_for(after, wait);
                     deadline.skip();
                     paused.ok_or(why.busy())
