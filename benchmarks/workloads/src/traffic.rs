@@ -158,15 +158,20 @@ impl<'a> Traffic<'a> {
             (Some(companion), _) => Instant::now() + companion.pause,
             (None, None) => Instant::now(),
             (None, Some(rate)) => {
-                let to_go = start.saturating_duration_since(Instant::now()).div_duration_f64(self.job.warmup);
+                let mut last = self.last_due.lock().expect("no holder panics");
+                // Idle threads take arrivals that are far ahead, so the rate is that of the last one's time.
+                let after = last.unwrap_or_else(Instant::now);
+                let to_go = start.saturating_duration_since(after).div_duration_f64(self.job.warmup);
                 let share = if to_go > 0.5 { (2.0 - 2.0 * to_go).max(0.1) } else { 1.0 };
                 let middle = self.job.duration / 3..self.job.duration * 2 / 3;
-                let surge = if middle.contains(&start.elapsed()) { self.job.surge } else { 1.0 };
+                let surge = if middle.contains(&after.saturating_duration_since(start)) {
+                    self.job.surge
+                } else {
+                    1.0
+                };
                 let mean_gap = self.job.processes as f64 / (rate * share * surge);
                 let gap = Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() * mean_gap);
-                let mut last = self.last_due.lock().expect("no holder panics");
-                let due = last.unwrap_or_else(Instant::now) + gap;
-                *last.insert(due)
+                *last.insert(after + gap)
             }
         }
     }
