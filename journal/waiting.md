@@ -34,3 +34,42 @@ and that grows with the refusals of the last second. The window is for each data
 **Early refusals are narrow.** With the usual busy timeout of 5 s, waiting it out would still take 83 threads in the case above. So beyond eight, a process refuses
 at once. That is only a loss where it frees nothing, and so it is not done if the process has no other work, or if its threads come straight back. At first each thread
 was refused twice before it could wait (09ff438b). For an application that always retries, that would have been two aborts for every transaction at a saturated server.
+
+## Measured
+
+Each figure is from one run on seven cores of a shared machine. The parts were built together, so only the cases below tell them apart.
+
+| case | the part that it tries | 23cab19 | now |
+| --- | --- | --- | --- |
+| 5,760 threads wait for an owner that is slow for 10 s: packets a second at that owner meanwhile | probes, searches and the gate | 60,000 | 4,400 |
+| the same: transactions a second 10 to 20 s later, of 1,200 | | 186 and 577 | 1,169 |
+| the first reads of 20 databases whose machine died, and that have new owners | the shared dial | 702 ms or more each | 47 ms for one, and up to 4 for the rest |
+| a group with 6% of the traffic stops: the other requests that are served | stuck groups | 19% | 100% |
+| 62 servers and a limit of 64 files: databases taken from healthy owners | the bound on sockets, and blame | 10 | 0 |
+
+In the first case the slowed owner still lost its lease after 3 s, so the packets are those of three seconds. The database's next owner carried the backlog at once.
+
+For overload, 16 processes of 64 threads gave up at a busy error, and dropped what was a second late (`bench fleet --give-up --deadline 1s`). The server shared its core with busy loops.
+Its capacity C is the better of two runs with 64 threads back to back, one before and one after.
+
+| offered | busy timeout | a lone server's goodput, of C | beside a second server: its own goodput | the second server's load that committed, and its p99 of reads |
+| --- | --- | --- | --- | --- |
+| 2 C | 0.1 s | 1.09 | 0.90 | 97%, 19 ms |
+| 2 C | 5 s | 1.07 | 0.78 | 98%, 86 ms |
+| 4 C | 0.1 s | 0.98 | | |
+
+About 2% of requests find nothing to commit, and the load was set by the first of the two runs. The pair of servers was of 23cab19, whose refusals name no time, because
+today's planner moved the databases off the slow one within seconds.
+
+## What went wrong
+
+- At first no answer ended an outage of reads. Under overload the slow ones added up to 3 s, and transactions got I/O errors for a pack store that was well. Only the run above showed it.
+- A holder's heartbeat makes each try afresh, and only a *repeated* request asked whether an ailing owner had been replaced. So a holder that was thinking could have lost its lock.
+- A new owner waits 3 s for a holder of the lock, which by itself made the database stuck. That wait now has a refusal of its own.
+- The new layers took enough stack to overflow a thread of 40 KB. Most of that stack was copies of the connection, which is now boxed.
+
+## Left open
+
+- A process only learns of an overload from a refusal. One with few threads can have them all at a slow server that never has to refuse.
+- A heartbeat is one write, but still has a few bytes for each connection that waits for the lock.
+- A process takes a database's group from its id. For one that has moved to another group, it would share outages with the wrong neighbours.
