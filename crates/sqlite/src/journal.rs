@@ -12,10 +12,9 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::process;
 
 use pagefold_callbacks::{FORKED, Failure};
-use pagefold_client::fill_standard_streams;
+use pagefold_client::{fill_standard_streams, process_id};
 
 use crate::ffi;
 use crate::file::Contents;
@@ -44,7 +43,7 @@ struct Spilled {
 impl Spilled {
     /// A forked child has a copy of what is in memory, but would share this with its parent.
     fn file(&self) -> io::Result<&File> {
-        (self.writer == process::id()).then_some(&self.file).ok_or_else(|| io::Error::other(FORKED))
+        (self.writer == process_id()).then_some(&self.file).ok_or_else(|| io::Error::other(FORKED))
     }
 
     /// Reads from within one chunk.
@@ -77,7 +76,7 @@ impl Journal {
             Some(spilled) => spilled,
             none => {
                 fill_standard_streams();
-                none.insert(Spilled { file: tempfile::tempfile()?, length: 0, writer: process::id() })
+                none.insert(Spilled { file: tempfile::tempfile()?, length: 0, writer: process_id() })
             }
         };
         while let Some(chunk) = self.recent.first_entry() {
@@ -177,7 +176,7 @@ mod tests {
         let named = tempfile::NamedTempFile::new().unwrap();
         let mut grow_with = |file: File| {
             let length = journal.spilled.as_ref().map_or(0, |it| it.length);
-            journal.spilled = Some(Spilled { file, length, writer: process::id() });
+            journal.spilled = Some(Spilled { file, length, writer: process_id() });
             (0..10).for_each(|_| grow(&mut journal, &mut model));
             check(&mut journal, &model);
             journal.recent.len() < CHUNKS_BETWEEN_SPILLS

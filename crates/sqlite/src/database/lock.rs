@@ -1,11 +1,10 @@
 //! `xLock` and `xUnlock`: taking a snapshot, beginning a write, and ending either.
 
 use std::ffi::c_int;
-use std::process;
 use std::time::Instant;
 
 use pagefold_callbacks::{EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView};
-use pagefold_client::{Error, Purpose, Statements, Writers};
+use pagefold_client::{Error, Purpose, Statements, Writers, process_id};
 use pagefold_format::header;
 
 use super::{Database, MEASURES, TWO_DATABASES};
@@ -290,7 +289,7 @@ impl Database {
             let statement = host.running().find(|it| it.answers_before_it_ends() && it.sql().is_some())?;
             Some((statement.id(), statement.steps()))
         });
-        (self.writer, self.unanswered) = (process::id(), reserver);
+        (self.writer, self.unanswered) = (process_id(), reserver);
         self.look_for_bulk();
         Ok(())
     }
