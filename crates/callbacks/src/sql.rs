@@ -3,7 +3,7 @@
 //! It runs as each transaction begins, usually reads one word. A library's
 //! parser would read and allocate the whole statement.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::iter;
 
 /// The words and signs of `sql`, without spaces, comments, numbers and strings.
@@ -51,6 +51,7 @@ pub fn unquoted(token: &[u8]) -> &[u8] {
 }
 
 /// Whether `token` is one of `words`, in any case.
+#[inline]
 pub fn is_any(token: &[u8], words: &[&str]) -> bool {
     words.iter().any(|word| token.eq_ignore_ascii_case(word.as_bytes()))
 }
@@ -65,7 +66,7 @@ pub fn savepoint(sql: &[u8]) -> Option<&[u8]> {
 
 /// A hash that is the same for statements that differ only in their literals.
 pub fn fingerprint(sql: &[u8]) -> u64 {
-    let mut hasher = DefaultHasher::new();
+    let mut hasher = foldhash::quality::FixedState::default().build_hasher();
     tokens(sql).for_each(|token| token.hash(&mut hasher));
     hasher.finish()
 }

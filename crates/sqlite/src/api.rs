@@ -176,12 +176,12 @@ impl Api {
         unsafe { self.routine::<Progress>(75).map(|set| set(db, c_int::MAX, callback, null_mut())) };
     }
 
-    /// Clears the callback of `sqlite3_profile`, which a build may leave out, but not the context that it hands back.
+    /// Sets the callback of `sqlite3_profile`, which a build may leave out, but not the context that it hands back.
     /// The connection must be open.
-    pub unsafe fn forget_profile_callback(self, db: *mut Db) {
+    pub unsafe fn set_profile_callback(self, db: *mut Db, callback: *const c_void) {
         type Profile = Option<unsafe extern "C" fn(*mut Db, *const c_void, *mut c_void) -> *mut c_void>;
         // SAFETY: sqlite3ext.h gives this slot this signature, or null.
-        unsafe { self.routine::<Profile>(74).map(|set| set(db, null(), set(db, null(), null_mut()))) };
+        unsafe { self.routine::<Profile>(74).map(|set| set(db, callback, set(db, null(), null_mut()))) };
     }
 
     /// A copy of `text` for SQLite to free, or null if memory has run out.

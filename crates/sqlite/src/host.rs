@@ -1,11 +1,11 @@
 //! The SQLite connection that a file belongs to, as its public API shows it.
 
-use std::ffi::{CStr, OsStr, c_int};
+use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::iter;
 use std::marker::PhantomData;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::ptr::{self, null_mut};
+use std::ptr::{self, NonNull, null_mut};
 use std::sync::Arc;
 
 use pagefold_bytecode::{Unsupported, Value};
@@ -18,7 +18,7 @@ use crate::database::Database;
 use crate::internals::{Counters, ForeignCode, Internals, Listing, Pager};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
-use crate::{exclusive, ffi, file, trace, values};
+use crate::{exclusive, ffi, file, running, trace, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
 const LONGEST_EXPANSION: usize = 8 << 10;
@@ -48,7 +48,8 @@ pub struct Statement<'a> {
 /// One of a connection's databases: main, temp, or an attached one.
 pub struct Schema<'a> {
     host: &'a Host,
-    name: &'a CStr,
+    /// A C string, whose length is seldom needed.
+    name: NonNull<c_char>,
     file: *mut ffi::File,
 }
 
@@ -156,7 +157,10 @@ impl Host {
             // SAFETY: SQLite holds the connection's mutex.
             place.map_or(stepping == Some(it.id()), |place| unsafe { place.is_timed(it.raw) })
         };
-        self.prepared().any(|it| is_untold(it) && !it.is_running())
+        // SAFETY: SQLite holds the connection's mutex.
+        let may_be_profiled = unsafe { trace::may_be_profiled(self.api, self.db()) };
+        // A callback that has just removed itself was called before we heard of that end.
+        (may_be_profiled || stepping.is_some()) && self.prepared().any(|it| is_untold(it) && !it.is_running())
     }
 
     /// Whether the application is known to have set a trace callback. Some statements may then have gone unheard.
@@ -195,7 +199,7 @@ impl Host {
     fn index(&self) -> Option<usize> {
         let own = self.schema()?;
         // SAFETY: the connection is open, and SQLite holds its mutex.
-        unsafe { names(self.api, self.db()).position(|name| name == own.name) }
+        unsafe { names(self.api, self.db()).position(|name| name == own.name()) }
     }
 
     fn status(&self, which: c_int) -> c_int {
@@ -270,7 +274,7 @@ impl Host {
     /// This file's pager, unless we must keep out of SQLite's memory.
     pub fn pager(&self) -> Option<Pager> {
         // SAFETY: the file is that database's, and SQLite holds the connection's mutex.
-        unsafe { Pager::find(self.api, self.db(), self.schema()?.name, self.file) }
+        unsafe { Pager::find(self.api, self.db(), self.schema()?.name(), self.file) }
     }
 
     /// Whether the main database is not Pagefold's, so that no file of ours is shown a pragma that names no database.
@@ -358,7 +362,7 @@ impl Host {
     fn prepare(&self, sql: impl FnOnce(&str) -> String) -> (*mut ffi::Stmt, c_int) {
         let (mut statement, mut code) = (null_mut(), ffi::OK);
         if let Some(schema) = self.schema() {
-            let sql = sql(&format!("\"{}\"", schema.name.to_string_lossy().replace('"', "\"\"")));
+            let sql = sql(&format!("\"{}\"", schema.name().to_string_lossy().replace('"', "\"\"")));
             let length = sql.len() as c_int;
             // SAFETY: the connection is open.
             code = unsafe {
@@ -412,10 +416,17 @@ unsafe fn status(api: Api, db: *mut ffi::Db, which: c_int) -> c_int {
     now
 }
 
-unsafe fn databases<'a>(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = (&'a CStr, *mut ffi::File)> {
+unsafe fn databases(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = (NonNull<c_char>, *mut ffi::File)> {
     // SAFETY: the connection is open.
     unsafe {
-        names(api, db).filter_map(move |name| Some((name, pointer(api, db, name, ffi::FCNTL_FILE_POINTER)?)))
+        let most =
+            if Internals::if_proved(api).is_some_and(|it| it.has_only_main(db)) { 1 } else { usize::MAX };
+        let file = move |name| pointer(api, db, name, ffi::FCNTL_FILE_POINTER);
+        // SQLite finds the main database quickest by no name.
+        let names = (0..).map(move |index| (index, api.db_name(db, index))).take(most);
+        names.map_while(|(index, name)| Some((index, NonNull::new(name.cast_mut())?))).filter_map(
+            move |(index, name)| Some((name, file(if index == 0 { ptr::null() } else { name.as_ptr() })?)),
+        )
     }
 }
 
@@ -425,10 +436,15 @@ unsafe fn names<'a>(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = &'a CStr
     (0..).map_while(move |index| unsafe { optional(api.db_name(db, index)) })
 }
 
-unsafe fn pointer(api: Api, db: *mut ffi::Db, schema: &CStr, operation: c_int) -> Option<*mut ffi::File> {
+unsafe fn pointer(
+    api: Api,
+    db: *mut ffi::Db,
+    schema: *const c_char,
+    operation: c_int,
+) -> Option<*mut ffi::File> {
     let mut file: *mut ffi::File = null_mut();
     // SAFETY: both operations store one pointer, and neither calls the file.
-    unsafe { api.file_control(db, schema.as_ptr(), operation, (&raw mut file).cast()) };
+    unsafe { api.file_control(db, schema, operation, (&raw mut file).cast()) };
     (!file.is_null()).then_some(file)
 }
 
@@ -493,7 +509,8 @@ impl HostView for Host {
     }
 
     fn running(&self) -> impl Iterator<Item = Statement<'_>> {
-        self.prepared().filter(|statement| statement.is_running())
+        // SAFETY: SQLite holds the connection's mutex, and the file outlives its host.
+        unsafe { running::of(self.api, self.db(), file::last_started(self.file)) }
     }
 
     fn has_other_writer(&self) -> bool {
@@ -542,6 +559,16 @@ impl<'a> StatementView<'a> for Statement<'a> {
     fn sql(self) -> Option<&'a [u8]> {
         // SAFETY: the text lasts as long as the statement.
         unsafe { optional(self.api.sql(self.raw)).map(CStr::to_bytes) }
+    }
+
+    /// The first letter usually settles it, and then the text need not be measured.
+    #[inline]
+    fn has_verb(self, verbs: &[&str]) -> bool {
+        // SAFETY: the text lasts as long as the statement, and has at least its closing zero.
+        let Some(first) = (unsafe { self.api.sql(self.raw).cast::<u8>().as_ref() }) else { return false };
+        (!first.is_ascii_alphabetic()
+            || verbs.iter().any(|verb| verb.as_bytes()[0].eq_ignore_ascii_case(first)))
+            && self.verb().is_some_and(|verb| sql::is_any(verb, verbs))
     }
 
     fn is_running(self) -> bool {
@@ -666,13 +693,18 @@ impl Statement<'_> {
     }
 }
 
-impl Schema<'_> {
+impl<'a> Schema<'a> {
+    fn name(&self) -> &'a CStr {
+        // SAFETY: a name lasts until its database is detached.
+        unsafe { CStr::from_ptr(self.name.as_ptr()) }
+    }
+
     pub fn is_this_file(&self) -> bool {
         ptr::eq(self.file, self.host.file)
     }
 
     pub fn is_temp(&self) -> bool {
-        self.name == c"temp"
+        self.name() == c"temp"
     }
 
     pub fn is_pagefold(&self) -> bool {
@@ -682,7 +714,7 @@ impl Schema<'_> {
 
     /// Whether the statement is that of `sqlite3_serialize` for this database.
     pub fn is_serialized_by(&self, statement: Statement<'_>) -> bool {
-        let text = format!("PRAGMA \"{}\".page_count", self.name.to_string_lossy());
+        let text = format!("PRAGMA \"{}\".page_count", self.name().to_string_lossy());
         statement.sql() == Some(text.as_bytes())
     }
 
@@ -723,7 +755,7 @@ impl Schema<'_> {
 
     /// Runs `PRAGMA journal_mode` with this ending, and says whether the mode is then `OFF`.
     pub fn is_off_after(&self, change: &str) -> Option<bool> {
-        let name = self.name.to_string_lossy().replace('"', "\"\"");
+        let name = self.name().to_string_lossy().replace('"', "\"\"");
         let sql = format!("PRAGMA \"{name}\".journal_mode{change}");
         // SAFETY: the connection is open, and the statement is ours alone.
         let mode = self.host.with_prepared(sql.as_bytes(), |it| unsafe {
@@ -750,7 +782,8 @@ impl Schema<'_> {
     pub fn has_journal(&self) -> bool {
         // SAFETY: a journal's `sqlite3_file` lasts as long as its database's, open or not.
         unsafe {
-            let journal = pointer(self.host.api, self.host.db(), self.name, ffi::FCNTL_JOURNAL_POINTER);
+            let journal =
+                pointer(self.host.api, self.host.db(), self.name.as_ptr(), ffi::FCNTL_JOURNAL_POINTER);
             journal.is_some_and(|journal| !(*journal).methods.is_null())
         }
     }

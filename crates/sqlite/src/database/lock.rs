@@ -156,9 +156,17 @@ impl Database {
 
     /// Whether SQLite could take a padded file's length or free list for the true ones, where that can't be refused. A
     /// file is shown a pragma only as it is prepared, and is told nothing of a limit that is reached.
-    fn may_measure_unseen(&self) -> bool {
-        let is_ready = |it: Statement<'_>| MEASURES.iter().any(|name| it.is_pragma(name)) && !it.is_expired();
-        self.is_near_page_limit() || self.host.is_some_and(|host| host.prepared().any(is_ready))
+    fn may_measure_unseen(&mut self) -> bool {
+        // An attached file is not shown a pragma that names no database.
+        let host = self.host.filter(|host| self.may_have_measure || host.other_main_file().is_some());
+        let Some(host) = host else { return self.is_near_page_limit() };
+        let mut measures =
+            host.prepared().filter(|it| MEASURES.iter().any(|name| it.is_pragma(name))).peekable();
+        // One that is still being prepared has no text yet. Only a module runs statements meanwhile.
+        let is_applications =
+            || host.only_running().is_some_and(|it| it.writes() && !it.looks_like_a_modules());
+        self.may_have_measure &= measures.peek().is_some() || !is_applications();
+        measures.any(|it| !it.is_expired()) || self.is_near_page_limit()
     }
 
     /// Whether the padding could be what takes the file past `max_page_count`. Many programs set that to its maximum.

@@ -54,6 +54,8 @@ pub struct Database {
     pub writer_rule: WriterRule,
     /// What `max_page_count` has been set to.
     pub page_limit: Option<u64>,
+    /// Whether one of the [`MEASURES`] has been prepared, and may not have been finalized.
+    pub may_have_measure: bool,
     hearing: Hearing,
     mailbox: Mailbox,
     /// The `COMMIT` that has begun with this database still empty, beside another of Pagefold's.
@@ -118,6 +120,7 @@ impl Database {
             guards: Guards::default(),
             leftover: Leftover::default(),
             page_limit: None,
+            may_have_measure: false,
             hearing: Hearing::default(),
             mailbox: Mailbox::default(),
             blank_at: None,

@@ -1,6 +1,6 @@
 //! What the trace callback tells of each statement, and what is done when it tells nothing.
 
-use pagefold_callbacks::{During, Event, FORBID_WRITES, Failure, HostView, Recovery, StatementView, sql};
+use pagefold_callbacks::{During, Event, FORBID_WRITES, Failure, HostView, Recovery, StatementView};
 use pagefold_client::{Error, Obstacle, Purpose, may_show_sequences};
 
 use super::Database;
@@ -89,10 +89,7 @@ impl Database {
     fn watch_for_sequences(&mut self, event: Event, statement: Statement<'_>) {
         let is_new = event == Event::Start
             || event == Event::NestedStart && self.machine.stepping() != Some(statement.id());
-        if is_new
-            && !statement.writes()
-            && statement.verb().is_some_and(|verb| sql::is_any(verb, &["savepoint"]))
-        {
+        if is_new && !statement.writes() && statement.has_verb(&["savepoint"]) {
             self.has_savepoint = true;
             self.connection.note_savepoint();
         }
@@ -100,7 +97,7 @@ impl Database {
         if is_new
             && statement.sql().is_some_and(|text| may_show_sequences(text) || text.ends_with(b".page_count"))
         {
-            self.may_reach_sequences |= statement.verb().is_some_and(|verb| sql::is_any(verb, &["create"]));
+            self.may_reach_sequences |= statement.has_verb(&["create"]);
             self.connection.set_hides_sequences(false);
         }
     }
@@ -166,7 +163,7 @@ impl Database {
     /// SQLite would tell this file of the commit only once the others are saved, and might ignore the answer.
     fn check_lock_before(&mut self, statement: Statement<'_>, host: &Host) {
         let is_due = self.machine.is_above(ffi::LOCK_RESERVED)
-            && statement.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end"]))
+            && statement.has_verb(&["commit", "end"])
             && host.has_other_writer()
             && (self.had_journal || host.schema().is_some_and(|it| !it.has_journal()))
             && self.machine.check().is_ok();
