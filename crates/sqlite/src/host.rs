@@ -662,6 +662,11 @@ impl Statement<'_> {
         self.has_same_schema() == Some(false)
     }
 
+    /// Whether the opposite is known, and nothing else makes SQLite prepare it again.
+    pub fn has_current_schema(self) -> bool {
+        self.has_same_schema() == Some(true) && !self.is_expired()
+    }
+
     fn has_same_schema(self) -> Option<bool> {
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.
         unsafe { Internals::of(self.api).layout()?.has_same_schema(self.raw) }
@@ -678,6 +683,19 @@ impl Statement<'_> {
         let layout = Internals::of(self.api).layout().ok_or(Unsupported::Malformed)?;
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.
         unsafe { layout.listing(self.api, self.raw) }
+    }
+
+    /// Whether those are the same as in a listing that was made in its own copy of SQLite.
+    pub fn has_program(self, listing: &Listing) -> bool {
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        Internals::of(self.api)
+            .layout()
+            .is_some_and(|it| unsafe { it.has_program(self.api, self.raw, listing) })
+    }
+
+    /// Tells that copy from any other in the process.
+    pub fn sqlite(self) -> usize {
+        self.api.as_ptr().addr()
     }
 
     fn status(self, which: c_int) -> u32 {

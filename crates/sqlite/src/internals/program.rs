@@ -56,20 +56,28 @@ pub struct Listing {
     pub routines: Vec<Vec<Listed>>,
     /// The memory that it takes, roughly.
     pub bytes: usize,
+    /// The instructions of all routines as they were read, which is a fifth of the memory to go through.
+    heads: Vec<Head>,
 }
 
-impl Listing {
-    /// Whether a later listing is of the same program. That one may lack the tables, if the schema has been
-    /// dropped meanwhile. They are the same all the same, since `Transaction` names the schema that they are from.
-    pub fn is_same_program(&self, later: &Self) -> bool {
-        let is_same = |(own, later): (&Listed, &Listed)| match (&own.p4, &later.p4) {
-            (P4::Table(_) | P4::TableWithOtherKey, P4::Other) => {
-                (own.opcode, own.operands, own.p5) == (later.opcode, later.operands, later.p5)
-            }
-            _ => own == later,
-        };
-        self.routines.iter().map(Vec::len).eq(later.routines.iter().map(Vec::len))
-            && self.routines.iter().flatten().zip(later.routines.iter().flatten()).all(is_same)
+/// All of an instruction but its `p4`.
+#[derive(Debug, PartialEq)]
+struct Head(u8, i8, u16, [c_int; 3]);
+
+impl From<VdbeOp> for Head {
+    fn from(raw: VdbeOp) -> Self {
+        Self(raw.opcode, raw.p4_type, raw.p5, raw.operands)
+    }
+}
+
+/// Whether a later reading is of the same instruction. That one may lack its table, if the schema has been dropped
+/// meanwhile. The table is the same all the same, since `Transaction` names the schema that it is from.
+fn is_same_instruction(own: &Listed, later: &Listed) -> bool {
+    match (&own.p4, &later.p4) {
+        (P4::Table(_) | P4::TableWithOtherKey, P4::Other) => {
+            (own.opcode, own.operands, own.p5) == (later.opcode, later.operands, later.p5)
+        }
+        _ => own == later,
     }
 }
 
@@ -113,11 +121,40 @@ impl Layout {
             }
             let statement = statement.cast::<Vdbe>();
             let mut reader = Reader { api, layout: self, statement, called: Vec::new(), bytes: 0 };
-            let mut routines = vec![reader.routine((*statement).instructions, (*statement).count)?];
+            let mut heads = Vec::new();
+            let mut routines =
+                vec![reader.routine((*statement).instructions, (*statement).count, &mut heads)?];
             while let Some(&next) = reader.called.get(routines.len() - 1) {
-                routines.push(reader.routine((*next).instructions, (*next).count)?);
+                routines.push(reader.routine((*next).instructions, (*next).count, &mut heads)?);
             }
-            Ok(Listing { routines, bytes: reader.bytes })
+            Ok(Listing { routines, bytes: reader.bytes, heads })
+        }
+    }
+
+    /// Whether a statement has the program that this layout has once listed. Otherwise it is like [`Layout::listing`].
+    pub unsafe fn has_program(&self, api: Api, statement: *mut ffi::Stmt, listing: &Listing) -> bool {
+        // SAFETY: the caller's promise. A statement owns its routines.
+        unsafe {
+            if self.is_in_routine(statement) {
+                return false;
+            }
+            let (statement, mut heads) = (statement.cast::<Vdbe>(), listing.heads.iter());
+            let mut reader = Reader { api, layout: self, statement, called: Vec::new(), bytes: 0 };
+            let mut next = Some(((*statement).instructions, (*statement).count));
+            for (index, routine) in listing.routines.iter().enumerate() {
+                let Some((first, _)) = next.filter(|(_, count)| *count as usize == routine.len()) else {
+                    return false;
+                };
+                for ((address, own), head) in routine.iter().enumerate().zip(&mut heads) {
+                    let raw = self.instruction(first, address).read();
+                    let is_plainly_same = raw.p4_type == 0 && *head == raw.into();
+                    if !is_plainly_same && !is_same_instruction(own, &reader.instruction(raw)) {
+                        return false;
+                    }
+                }
+                next = reader.called.get(index).map(|&called| ((*called).instructions, (*called).count));
+            }
+            next.is_none()
         }
     }
 
@@ -274,13 +311,22 @@ impl Layout {
 }
 
 impl Reader<'_> {
-    unsafe fn routine(&mut self, first: *mut VdbeOp, count: c_int) -> Result<Vec<Listed>, Unsupported> {
+    unsafe fn routine(
+        &mut self,
+        first: *mut VdbeOp,
+        count: c_int,
+        heads: &mut Vec<Head>,
+    ) -> Result<Vec<Listed>, Unsupported> {
         let count = usize::try_from(count).map_err(|_| Unsupported::Malformed)?;
         self.bytes += count.saturating_mul(size_of::<Listed>());
         let mut routine = Vec::with_capacity(count.min(LARGEST_LISTING / size_of::<Listed>()));
         for address in 0..count {
             // SAFETY: the routine has that many.
-            routine.push(unsafe { self.instruction(self.layout.instruction(first, address).read()) });
+            unsafe {
+                let raw = self.layout.instruction(first, address).read();
+                heads.push(raw.into());
+                routine.push(self.instruction(raw));
+            }
             if self.bytes > LARGEST_LISTING {
                 return Err(Unsupported::TooLong);
             }
