@@ -68,6 +68,7 @@ struct Cell {
 
 impl<'a> Node<'a> {
     /// Looks at a page of a file that has no page above `highest` and no reserved bytes.
+    #[inline]
     pub fn new(number: PageNo, bytes: &'a [u8], highest: PageNo) -> Self {
         let start = if number == PageNo::FIRST { header::LENGTH } else { 0 };
         let may_overflow = start == 0 && read_u32(bytes, 0).is_some_and(|next| next <= highest.0);
@@ -86,6 +87,7 @@ impl<'a> Node<'a> {
 
     /// Takes a page for what its first byte says. That is right for one that was reached through a b-tree. For
     /// any other it is a guess, which will do for scheduling and prefetching, but never for validation.
+    #[inline]
     pub fn guess(number: PageNo, bytes: &'a [u8]) -> Self {
         Self::new(number, bytes, PageNo(0))
     }
@@ -132,6 +134,7 @@ impl<'a> Node<'a> {
     }
 
     /// How many cells the page says that it has.
+    #[inline]
     pub fn cell_count(&self) -> usize {
         let has_cells = matches!(self.kind, Kind::Interior(_) | Kind::Leaf(_));
         read_u16(self.bytes, self.start + 3).filter(|_| has_cells).unwrap_or(0)
@@ -150,6 +153,7 @@ impl<'a> Node<'a> {
     }
 
     /// The child before divider `index`, or the last one.
+    #[inline]
     pub fn child(&self, index: usize) -> Option<PageNo> {
         if index >= self.cell_count() || !self.is_interior() {
             return self.last_child();
@@ -158,10 +162,20 @@ impl<'a> Node<'a> {
     }
 
     /// One of [`Node::cells`].
+    #[inline]
     pub fn body(&self, index: usize) -> Option<&'a [u8]> {
         Some(&self.bytes[self.body_range(index)?])
     }
 
+    /// Whether one of its cells has the body of a cell from a page of the same kind and size. A body says where it ends,
+    /// so this one need not be parsed.
+    #[inline]
+    pub(crate) fn has_body(&self, index: usize, body: &[u8]) -> bool {
+        let start = self.cell_offset(index) + if self.is_interior() { LINK } else { 0 };
+        index < self.cell_count() && self.bytes.get(start..).is_some_and(|rest| rest.starts_with(body))
+    }
+
+    #[inline]
     pub(crate) fn body_range(&self, index: usize) -> Option<Range<usize>> {
         Some(self.cell(self.cell_offset(index)).filter(|_| index < self.cell_count())?.body)
     }
@@ -260,11 +274,13 @@ impl<'a> Node<'a> {
         (0..count).map(move |index| node.cell_offset_among(count, index))
     }
 
+    #[inline]
     fn cell_offset(&self, index: usize) -> usize {
         self.cell_offset_among(self.cell_count(), index)
     }
 
     /// A pointer array that runs off the page yields an offset that no cell can have.
+    #[inline]
     fn cell_offset_among(&self, count: usize, index: usize) -> usize {
         let array = self.start + if self.is_interior() { INTERIOR_HEADER } else { LEAF_HEADER };
         read_u16(self.bytes, array + 2 * index)
@@ -272,6 +288,7 @@ impl<'a> Node<'a> {
             .unwrap_or(self.bytes.len())
     }
 
+    #[inline]
     fn cell(&self, at: usize) -> Option<Cell> {
         let start = if self.is_interior() { at + LINK } else { at };
         let (payload, mut end) = read_varint(self.bytes, start)?;

@@ -1,14 +1,17 @@
 //! Integers as SQLite stores them: big-endian, with a fixed length or a variable one.
 
+#[inline]
 pub(crate) fn read_u32(bytes: &[u8], at: usize) -> Option<u32> {
     bytes.get(at..)?.first_chunk().copied().map(u32::from_be_bytes)
 }
 
+#[inline]
 pub(crate) fn read_u16(bytes: &[u8], at: usize) -> Option<usize> {
     bytes.get(at..)?.first_chunk().copied().map(|pair| u16::from_be_bytes(pair).into())
 }
 
 /// SQLite's variable-length integer at `at`, and where it ends.
+#[inline]
 pub(crate) fn read_varint(bytes: &[u8], at: usize) -> Option<(u64, usize)> {
     let mut value = 0;
     for end in at + 1..at + 9 {

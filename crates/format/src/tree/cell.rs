@@ -57,6 +57,7 @@ impl Entry {
 }
 
 /// A page that was reached through a tree, which never leads to page 1.
+#[inline]
 pub(super) fn node(page: &[u8]) -> Node<'_> {
     Node::guess(PageNo(0), page)
 }

@@ -293,6 +293,9 @@ impl RowTransaction {
         context: &mut dyn Context,
         header: Option<&Header>,
     ) -> Result<(), Error> {
+        if file.write_set.blocks.numbers().is_empty() && self.log.changes().is_empty() {
+            return Ok(());
+        }
         let mut numbers = file.write_set.blocks.numbers().clone();
         if let Some(header) = header {
             let own = |number| file.write_set.blocks.get(number);
