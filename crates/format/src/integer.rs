@@ -29,13 +29,16 @@ pub(crate) fn varint_length(number: u64) -> usize {
 }
 
 /// Appends SQLite's variable-length integer.
-pub(crate) fn push_varint(out: &mut Vec<u8>, number: u64) {
+pub(crate) fn push_varint(out: &mut impl Extend<u8>, number: u64) {
+    if number < 0x80 {
+        return out.extend([number as u8]);
+    }
     let length = varint_length(number);
     if length == 9 {
         out.extend((0..8).map(|byte| (number >> (57 - 7 * byte)) as u8 | 0x80));
-        out.push(number as u8);
+        out.extend([number as u8]);
     } else {
         out.extend((1..length).rev().map(|byte| (number >> (7 * byte)) as u8 | 0x80));
-        out.push(number as u8 & 0x7f);
+        out.extend([number as u8 & 0x7f]);
     }
 }

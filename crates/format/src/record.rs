@@ -1,13 +1,14 @@
 //! Writing values as SQLite writes a row.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use crate::integer::{push_varint, varint_length};
 use crate::row::{Row, Value};
 
 /// The record that holds these values.
 pub fn encode<'a>(values: impl IntoIterator<Item = Value<'a>>) -> Bytes {
-    let (mut types, mut body) = (Vec::with_capacity(8), Vec::with_capacity(32));
+    let (mut types, mut body) = (SmallVec::<[u8; 16]>::new(), SmallVec::<[u8; 64]>::new());
     for value in values {
         let serial_type = match value {
             Value::Null => 0,
@@ -38,8 +39,8 @@ pub fn encode<'a>(values: impl IntoIterator<Item = Value<'a>>) -> Bytes {
     let own = (1..).find(|own| varint_length((types.len() + own) as u64) == *own).unwrap_or(1);
     let mut record = Vec::with_capacity(own + types.len() + body.len());
     push_varint(&mut record, (types.len() + own) as u64);
-    record.extend(types);
-    record.extend(body);
+    record.extend_from_slice(&types);
+    record.extend_from_slice(&body);
     record.into()
 }
 

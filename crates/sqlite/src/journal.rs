@@ -26,7 +26,7 @@ const CHUNKS_BETWEEN_SPILLS: usize = 256;
 #[derive(Default)]
 pub struct Journal {
     size: u64,
-    /// By their offsets. These override the file, and what neither has is zeros.
+    /// By their offsets. These override the file, and end with the last byte that was written. The rest is zeros.
     recent: BTreeMap<u64, Vec<u8>>,
     spilled: Option<Spilled>,
 }
@@ -54,7 +54,7 @@ impl Spilled {
 }
 
 impl Journal {
-    fn chunk_to_change(&mut self, start: u64) -> io::Result<&mut [u8]> {
+    fn chunk_to_change(&mut self, start: u64) -> io::Result<&mut Vec<u8>> {
         if self.recent.len() % CHUNKS_BETWEEN_SPILLS == CHUNKS_BETWEEN_SPILLS - 1
             && !self.recent.contains_key(&start)
         {
@@ -63,8 +63,11 @@ impl Journal {
         Ok(match self.recent.entry(start) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let mut chunk = vec![0; CHUNK_BYTES];
-                Spilled::read(self.spilled.as_ref(), &mut chunk, start)?;
+                let mut chunk = Vec::with_capacity(CHUNK_BYTES);
+                if self.spilled.as_ref().is_some_and(|it| start < it.length) {
+                    chunk.resize(CHUNK_BYTES, 0);
+                    Spilled::read(self.spilled.as_ref(), &mut chunk, start)?;
+                }
                 entry.insert(chunk)
             }
         })
@@ -90,7 +93,7 @@ impl Journal {
     fn cut(&mut self, size: u64) -> io::Result<()> {
         let end = size.next_multiple_of(CHUNK_BYTES as u64);
         for (start, within, _) in pieces(size, (end - size) as usize) {
-            self.chunk_to_change(start)?[within].fill(0);
+            self.chunk_to_change(start)?.truncate(within.start);
         }
         self.recent.split_off(&end);
         self.spilled.take_if(|_| end == 0);
@@ -107,7 +110,12 @@ impl Contents for Journal {
     fn read(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize, Failure> {
         for (start, within, part) in pieces(offset, buffer.len()) {
             match self.recent.get(&start) {
-                Some(chunk) => buffer[part].copy_from_slice(&chunk[within]),
+                Some(chunk) => {
+                    let written = &chunk[within.start.min(chunk.len())..within.end.min(chunk.len())];
+                    let (known, rest) = buffer[part].split_at_mut(written.len());
+                    known.copy_from_slice(written);
+                    rest.fill(0);
+                }
                 None => Spilled::read(self.spilled.as_ref(), &mut buffer[part], start + within.start as u64)
                     .map_err(cannot_read)?,
             }
@@ -117,7 +125,13 @@ impl Contents for Journal {
 
     fn write(&mut self, bytes: &[u8], offset: u64) -> Result<(), Failure> {
         for (start, within, part) in pieces(offset, bytes.len()) {
-            self.chunk_to_change(start).map_err(cannot_read)?[within].copy_from_slice(&bytes[part]);
+            let chunk = self.chunk_to_change(start).map_err(cannot_read)?;
+            if within.end <= chunk.len() {
+                chunk[within].copy_from_slice(&bytes[part]);
+            } else {
+                chunk.resize(within.start, 0);
+                chunk.extend_from_slice(&bytes[part]);
+            }
         }
         self.size = self.size.max(offset + bytes.len() as u64);
         Ok(())

@@ -21,6 +21,7 @@
 
 mod change_log;
 mod check;
+mod few_pages;
 mod ids;
 mod moving;
 mod planning;

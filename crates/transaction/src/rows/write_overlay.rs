@@ -125,5 +125,5 @@ fn draft(
     let mut draft = Draft::new(pages, view.page_size, scratch).leaving_sparse_pages();
     let edits = changes.iter().try_for_each(|change| draft.apply(change)).map(|()| draft.finish());
     source.check()?;
-    Ok(edits.ok().map(|edits| (edits, source.used)))
+    Ok(edits.ok().map(|edits| (edits, source.used.iter().collect())))
 }
