@@ -19,6 +19,9 @@ use crate::net::{Hindrance, Remote};
 use crate::session::ClientSession;
 use crate::{At, BusyHandler, Client, Error, Purpose, Statements, Stats, fill_standard_streams};
 
+/// A reader keeps a few pages between its transactions only once it has met the same version so many more times.
+const REPEATS_TO_KEEP: u32 = 4;
+
 /// What to open.
 #[derive(Clone, Debug)]
 pub struct Target {
@@ -49,6 +52,8 @@ pub struct Connection {
     expects_migration: bool,
     /// What its lineage said of that when [`Connection::take_doubt`] last looked.
     kept_from: Version,
+    /// How many transactions in a row could have used what SQLite had cached for the one before.
+    repeats: u32,
 }
 
 enum State {
@@ -110,6 +115,7 @@ impl Connection {
                 staleness: Duration::ZERO,
                 has_plain_pages: false,
                 expects_migration: false,
+                repeats: 0,
             };
             // A name that was looked up just now needs no second proof that its database exists. Nor does
             // opening depend on one, if a missing database would be made.
@@ -178,7 +184,8 @@ impl Connection {
     /// Makes a transaction.
     fn activate(&mut self, start: Start, advice: TransactionAdvice) {
         let idle = std::mem::take(&mut self.state).into_idle();
-        if !idle.keeps_cache(&start) {
+        self.repeats = if idle.keeps_cache(&start) { self.repeats.saturating_add(1) } else { 0 };
+        if self.repeats == 0 {
             self.session.predictor = Default::default();
         }
         let (transaction, reservation) = (idle.begin(start), Reservation::default());
@@ -190,9 +197,17 @@ impl Connection {
         self.state = State::Idle(std::mem::take(&mut self.state).into_idle(), None);
     }
 
+    /// Whether the next transaction is likely to use the pages that SQLite has cached for the open one. If not, their memory
+    /// is better given back at once, for whichever connection is used next.
+    pub fn is_cache_worth_keeping(&self) -> bool {
+        self.file().is_some_and(|file| {
+            !file.is_writing() && (self.repeats >= REPEATS_TO_KEEP || !file.read_set().is_short())
+        })
+    }
+
     /// Drops the buffered writes and the snapshot.
     pub fn end(&mut self) {
-        let fixed = self.fixed;
+        let (fixed, keeps_cache) = (self.fixed, self.is_cache_worth_keeping());
         let Some((transaction, mut context)) = self.active_or_inherited() else { return };
         let file = transaction.file();
         if context.session.process.is_current() {
@@ -216,7 +231,10 @@ impl Connection {
             context.session.fallbacks.report_if_due(&mut context.session.remote);
         }
         context.release_turn();
-        self.session.predictor.rest();
+        match keeps_cache {
+            true => self.session.predictor.rest(),
+            false => self.session.predictor = Default::default(),
+        }
         self.deactivate();
     }
 

@@ -332,6 +332,9 @@ impl Database {
         host.filter(|host| self.machine.leaves_savepoint(host, host.others().next().is_some()))
             .inspect(|host| host.execute(c"BEGIN"));
         let is_mixed = self.connection.has_outlived_journal() || self.connection.has_committed_rows();
+        if level == ffi::LOCK_NONE && !self.connection.is_cache_worth_keeping() {
+            host.filter(|host| host.others().next().is_none()).inspect(Host::release_memory);
+        }
         match level {
             ffi::LOCK_NONE => self.connection.end(),
             _ => self.connection.rollback(),
