@@ -111,6 +111,8 @@ pub struct Job {
     pub threads: usize,
     /// How many idle connections each process keeps open.
     pub connections: usize,
+    /// How many statements each connection keeps prepared, and never runs.
+    pub idle_statements: usize,
     /// Transactions offered a second. Without it, each thread runs them back to back.
     pub rate: Option<f64>,
     /// Databases that have a timeline of their own, such as those of a machine that will be killed.
@@ -158,6 +160,7 @@ impl Job {
             processes: scenario.processes,
             threads: 1,
             connections: 256,
+            idle_statements: 0,
             rate: scenario.rate,
             apart: Vec::new(),
             only: None,

@@ -39,6 +39,9 @@ pub struct Args {
     /// How many idle connections each process keeps open [default: 256]
     #[arg(long)]
     connections: Option<usize>,
+    /// Have each SQLite connection keep so many more statements prepared, as an ORM does
+    #[arg(long, value_name = "COUNT", default_value = "0")]
+    idle_statements: usize,
     /// How many databases
     #[arg(long)]
     databases: Option<NonZeroUsize>,
@@ -168,6 +171,7 @@ impl Args {
             from: self.from.clone(),
             threads: self.threads.get(),
             connections: self.connections.unwrap_or(defined.connections),
+            idle_statements: self.idle_statements,
             rate: self.rate.or(defined.rate),
             apart: self.apart.clone(),
             only: self.only.clone(),
