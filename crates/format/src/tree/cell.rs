@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::work_budget::{PAGE, VALUE};
 use super::{BTree, Error, Order, Pages};
@@ -81,7 +82,7 @@ impl BTree {
         &self,
         values: impl Iterator<Item = Value<'a>>,
         pages: &mut impl Pages,
-    ) -> Result<Vec<Value<'a>>, Error> {
+    ) -> Result<SmallVec<[Value<'a>; 4]>, Error> {
         pages.spend(VALUE * self.order.key_length())?;
         Ok(values.take(self.order.key_length()).collect())
     }

@@ -135,10 +135,7 @@ impl Difference {
             after.flatten(tree, number, depth, &mut later, &mut self.involved)?;
             return Ok([before, after]);
         }
-        let is_same = |&(a, b): &(usize, usize)| old.body(a).is_some_and(|body| new.has_body(b, body));
-        let (old_count, new_count) = (old.cell_count(), new.cell_count());
-        let head = (0..old_count).zip(0..new_count).take_while(is_same).count();
-        let tail = (head..old_count).rev().zip((head..new_count).rev()).take_while(is_same).count();
+        let (head, tail) = old.common_ends(&new);
         self.involved.push(number);
         Ok(pages.map(|page| Side {
             items: (head..node(&page).cell_count() - tail)
