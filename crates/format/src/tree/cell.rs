@@ -37,6 +37,11 @@ impl Entry {
         node(&self.page).body(self.index).expect("it was read when the entry was made")
     }
 
+    /// Whether it is not one of an index's dividers.
+    pub fn is_in_leaf(&self) -> bool {
+        !node(&self.page).is_interior()
+    }
+
     /// Whether both are the same cell of the same page.
     pub fn is_at(&self, other: &Self) -> bool {
         (self.number, self.index) == (other.number, other.index)

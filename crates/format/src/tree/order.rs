@@ -179,8 +179,12 @@ impl Bound {
 impl KeyRange {
     /// All keys that start with these values.
     pub fn prefix<'a>(values: impl IntoIterator<Item = Value<'a>>) -> Self {
-        let low = Bound::new(values, false);
-        Self { high: Bound { is_after: true, ..low.clone() }, low }
+        Self::around(Bound::new(values, false))
+    }
+
+    /// All keys that start with the values of a place.
+    pub fn around(place: Bound) -> Self {
+        Self { low: Bound { is_after: false, ..place.clone() }, high: Bound { is_after: true, ..place } }
     }
 
     /// One row of a table with rowids.
