@@ -32,6 +32,8 @@ const QUICK_TO_COUNT: u64 = 256;
 const RACES: usize = 16;
 /// Less than it takes for a new name to vanish from one replica, and for that to fill both the others.
 const OWNED_NAMES_LAST: Duration = Duration::from_secs(10);
+/// Where they are many, they last this long for each. A name that is given meanwhile has its echo.
+const LAST_FOR_EACH_NAME: Duration = Duration::from_millis(10);
 
 /// How many databases a scope has. It changes in one write with each name that the scope's tokens add, so no race
 /// between servers can pass the limit. Drops leave it too high, which a count mends before anyone is refused.
@@ -91,10 +93,27 @@ impl Catalog {
         Ok(true)
     }
 
+    /// Whether the ownership record of a live database in the first group has this name, unless it has only just got it.
+    pub async fn is_owned(&self, name: &Name) -> Result<bool, Refusal> {
+        if self
+            .owned_names
+            .lock()
+            .await
+            .as_ref()
+            .is_none_or(|(_, names)| names.len() < QUICK_TO_COUNT as usize)
+        {
+            let (began, names) = (Instant::now(), self.read_owned_names().await?);
+            return Ok(self.owned_names.lock().await.insert((began, names)).1.contains_key(name));
+        }
+        let Some(id) = self.lately_owned(name).await? else { return Ok(false) };
+        Ok(OwnershipRecord::key(&self.groups.first(), id).get().await?.is_some_and(|it| is_live(&it)))
+    }
+
     /// The database in the first group whose ownership record had this name a moment ago.
     async fn lately_owned(&self, name: &Name) -> Result<Option<DatabaseId>, Refusal> {
         let mut known = self.owned_names.lock().await;
-        if known.as_ref().is_none_or(|(read, _)| read.elapsed() > OWNED_NAMES_LAST) {
+        let lasts = |names: usize| OWNED_NAMES_LAST.max(LAST_FOR_EACH_NAME * names as u32);
+        if known.as_ref().is_none_or(|(read, names)| read.elapsed() > lasts(names.len())) {
             let names = match self.read_owned_names().await {
                 // One damaged record must not stop all creation.
                 Err(Refusal::Damaged(_)) => HashMap::new(),
@@ -106,7 +125,7 @@ impl Catalog {
     }
 
     /// The live databases of the first group, by their ownership records.
-    pub async fn read_owned_names(&self) -> Result<HashMap<Name, DatabaseId>, Refusal> {
+    async fn read_owned_names(&self) -> Result<HashMap<Name, DatabaseId>, Refusal> {
         let first = self.groups.first();
         let (mut names, mut after) = (HashMap::new(), Some(first.database_id(0)));
         while let Some(id) = after {

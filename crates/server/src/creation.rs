@@ -108,7 +108,7 @@ impl Node {
             Some(false) => {
                 Ok(self.catalog.put_back(name).await? || echoes::put_back(&self.groups, name).await?)
             }
-            None => Ok(self.catalog.read_owned_names().await?.contains_key(name)
+            None => Ok(self.catalog.is_owned(name).await?
                 || echoes::find(&self.groups, name).await?.is_some()
                 || self.follow_signpost(name).await.is_some()),
         }

@@ -1,7 +1,7 @@
-//! Putting back a name that damage has taken from every replica of the catalog, if its database is in another group.
+//! Putting back a name that damage has taken from every replica of the catalog.
 //!
-//! That group may be down, and so may the signpost's. So the first group repeats each such name in an *echo*. Like a
-//! signpost, an echo counts only if its database's ownership record agrees.
+//! Its database's group may be down, and so may the signpost's, and reading every ownership record takes long. So the first group
+//! repeats each name in an *echo*. Like a signpost, an echo counts only if its database's ownership record agrees.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -28,9 +28,6 @@ fn key<'a>(first: &'a Group, name: &str) -> Key<'a, Echo> {
 
 /// Repeats what the catalog has just said of a name.
 pub async fn note(groups: &Groups, name: &Name, database: Option<DatabaseId>) {
-    if database.map_or(groups.numbers().len() == 1, |id| groups.number_of(id) == 0) {
-        return;
-    }
     let echo = database.map(|id| (name.clone(), id));
     if let Err(refusal) = key(&groups.first(), name.as_str()).set(echo.as_ref()).await {
         tracing::debug!(%name, %refusal, "could not repeat a name");
