@@ -31,9 +31,8 @@ const MOST_REMEMBERED: usize = 4096;
 const INTRODUCTIONS_AT_ONCE: usize = 8;
 const READS_AT_ONCE: usize = 4;
 const PEERS_WATCHED: usize = 8;
-/// A group that replaces a lost one has no runs. So the home is looked at this often, and the others in every so many rounds.
+/// A group that replaces a lost one has no runs. So the home is looked at this often, and one of the others in turn.
 const LOOK_EVERY: Duration = Duration::from_secs(8);
-const ROUNDS_BETWEEN_ALL_GROUPS: u32 = 8;
 /// A rival shows itself in every round, but not in step with this server's.
 const RIVALRY_LASTS: Duration = LOOK_EVERY.saturating_mul(3);
 
@@ -136,15 +135,17 @@ impl Run {
 
     /// Keeps this run in every group, so that no group's outage makes it a stranger to the others' servers.
     pub async fn keep_noted(&self, place: &str) {
-        let mut due = Vec::new();
-        for round in (0..ROUNDS_BETWEEN_ALL_GROUPS).cycle().take_while(|_| !self.is_alone()) {
-            if round == 0 {
-                due = self.groups.all();
-            }
+        let mut due = self.groups.all();
+        for round in (self.id.position as u16 as usize..).take_while(|_| !self.is_alone()) {
             let noted = join_all(due.iter().map(|group| self.note_in(group, place))).await;
             let failed = due.into_iter().zip(noted).filter(|(_, noted)| noted.is_err());
-            due = failed.map(|(group, _)| group).filter(|group| group.number != self.home.number).collect();
-            due.push(self.home.clone());
+            let all = self.groups.all();
+            due = failed
+                .map(|(group, _)| group)
+                .chain([self.home.clone(), all[round % all.len()].clone()])
+                .collect();
+            due.sort_by_key(|group| group.number);
+            due.dedup_by_key(|group| group.number);
             sleep(LOOK_EVERY).await;
         }
     }
