@@ -145,6 +145,7 @@ impl Service for Server {
         command.env("PAGEFOLD_PACKS", plan.packs(&node.machine().name).context("it has no pack store")?);
         command.env("PAGEFOLD_PACKS_ARE_GIVEN", plan.own_packs.is_some().to_string());
         command.env("PAGEFOLD_PROBE_SOCKET", &self.probe_socket);
+        command.envs(node.machine().rack.as_ref().map(|rack| ("PAGEFOLD_RACK", rack)));
         command.envs(credentials.into_env());
         command.args(["--supervisor", &node.machine().address()]);
         command.args(&plan.server_arguments);

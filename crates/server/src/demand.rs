@@ -10,7 +10,7 @@ use crate::ownership::{Appointment, Arrival};
 use crate::placement::{Demand, ServerKey, UNTIL_MEASURED, smooth};
 
 /// A database comes into use with requests in so many of eight seconds, and goes out of use after a minute without any.
-const SECONDS_UNTIL_IN_USE: u32 = 3;
+const SECONDS_UNTIL_IN_USE: u32 = 4;
 /// After so many easy seconds in a row, a later strain is not of the database's making.
 const SECONDS_UNTIL_CLEARED: u8 = 20;
 const LONGEST_BLAME: Duration = Duration::from_secs(600);

@@ -17,7 +17,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::keys::{Key, Records, Upgrade};
 use crate::log::Log;
-use crate::ownership::{Conditions, Leases, on_lease_thread};
+use crate::ownership::{Conditions, Leases, on_lease_thread, piggyback};
 
 /// In the list of groups, this precedes the URLs of one whose packs are in a cell of its own. A server that has not
 /// been told where that is must not use the group, and one of the previous release cannot.
@@ -93,11 +93,14 @@ impl Group {
         stores: [Arc<dyn CommitStore>; 3],
         Common { host, upgrade, conditions }: &Common,
     ) -> Arc<Self> {
-        let [store, log_store, lease_store] = stores.map(|store| -> Arc<dyn CommitStore> {
-            let upgrade = upgrade.clone();
-            // From when the records are rewritten, so that those of version 2 get checksums too.
-            Arc::new(Checksummed::new(store, move || upgrade.oldest_admitted() >= ProtocolVersion::V3))
-        });
+        let [store, for_log, for_leases] = stores;
+        let [for_log, for_leases] = piggyback::join([for_log, for_leases], host.uptime);
+        let [store, log_store, lease_store] =
+            [store, for_log, for_leases].map(|store| -> Arc<dyn CommitStore> {
+                let upgrade = upgrade.clone();
+                // From when the records are rewritten, so that those of version 2 get checksums too.
+                Arc::new(Checksummed::new(store, move || upgrade.oldest_admitted() >= ProtocolVersion::V3))
+            });
         let records = Records::new(store.clone(), upgrade.clone());
         let for_renewals = records.through(lease_store);
         let leases =

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::gauge::Gauge;
 use crate::groups::Groups;
-use crate::members::{Members, QUICK_BEAT};
+use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::owner_table::OwnerTable;
 use crate::placement::{Assessor, Headroom, Report, Server, ServerKey, Strain, Usage, host};
 
@@ -118,10 +118,9 @@ impl Heartbeat {
     pub async fn keep_telling_news(&self, follows: impl Fn() -> Follows) {
         loop {
             self.owners.news.notified().await;
-            let began = Instant::now();
             let _ = self.report(follows()).await;
-            // A report looks at every database.
-            sleep(QUICK_BEAT.max(began.elapsed().min(QUICK_BEAT) * 10)).await;
+            // A report looks at every database, and where there are many, a few more make no difference.
+            sleep((QUICK_BEAT * (1 + self.owners.count() as u32 / 256)).min(HEARTBEAT)).await;
         }
     }
 
@@ -155,6 +154,7 @@ impl Heartbeat {
         entries.iter().for_each(|entry| entry.weigh(period, overhead, is_at_ease));
 
         let [was_strained, is_strained] = [before, after].map(|strain| strain > Some(Strain::Calm));
+        self.groups.conditions().lag.expect_delays(self.assessment.lock().0.is_crowded_out());
         match (was_strained, is_strained) {
             (false, true) => tracing::info!(?usage, "this server is overloaded"),
             (true, false) => tracing::info!("this server is no longer overloaded"),

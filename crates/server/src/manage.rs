@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use pagefold_access::{Access, Grant};
 use pagefold_format::{Version, words};
 use pagefold_history::{Commit, History};
@@ -477,12 +477,12 @@ pub async fn pack_store_trouble(
 }
 
 async fn put_and_delete(store: &dyn PackStore, name: &str) -> Result<(), PackError> {
-    // Another's delete may remove the folder just then, and more than once.
+    // Another's delete may remove the folder or the object just then, and more than once.
     let mut tries = 1..=8;
-    while let Err(error) = store.put(name, "probe".into()).await {
+    while let Err(error) = store.put(name, "probe".into()).and_then(|()| store.delete(name)).await {
         tries.next().ok_or(error)?;
     }
-    store.delete(name).await
+    Ok(())
 }
 
 async fn health(group: &Group) -> Vec<NodeStatus> {

@@ -9,7 +9,7 @@ mod record;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, Timestamp};
@@ -41,6 +41,8 @@ const SAMPLE: usize = 64;
 const FEW: usize = 16;
 /// A commit store can't be copied, used and put back in less than this.
 const LATELY: Duration = Duration::from_secs(15);
+/// After a power cut, the servers that start first wait this long for the others.
+const TO_START_AGAIN: Duration = Duration::from_secs(15);
 const MAX_MEMBERS: usize = 10_000;
 
 /// What a server says of itself.
@@ -95,6 +97,8 @@ pub struct Members {
     samples: Mutex<BTreeMap<u16, Sample>>,
     sampling: SingleFlight<u16, Result<(), Refusal>>,
     started: Instant,
+    /// The date of this server's last report before it crashed, if it did, and the date at which it started again.
+    outage: OnceLock<Option<(Timestamp, Timestamp)>>,
     clock: Arc<dyn Clock>,
     /// For its trusted clock. By one that is ahead, all the others would be forgotten, and could not overrule it.
     archive: Arc<Archive>,
@@ -102,6 +106,10 @@ pub struct Members {
 
 fn key(home: &Group, position: u64) -> Key<'_, Member> {
     Key::new(&home.records, format!("member/{position:016x}"))
+}
+
+fn apart(one: Timestamp, other: Timestamp) -> Duration {
+    Duration::from_micros(one.0.abs_diff(other.0))
 }
 
 /// Where a server comes in the order of keys.
@@ -121,6 +129,7 @@ impl Members {
             samples: Mutex::default(),
             sampling: SingleFlight::default(),
             started: Instant::now(),
+            outage: OnceLock::new(),
             clock,
             archive,
         }
@@ -131,7 +140,42 @@ impl Members {
         let Server { address, count: databases, is_starved, report, .. } = server;
         let (reported, version) = (self.clock.wall(), ProtocolVersion::CURRENT);
         let member = Member { address, load, is_starved, databases, reported, version, report };
-        key(&self.home, position(&member.address)).set(Some(&member)).await
+        let key = key(&self.home, position(&member.address));
+        if self.outage.get().is_none() {
+            let last = match key.get().await {
+                Err(Refusal::Damaged(_)) => None,
+                last => last?,
+            };
+            _ = self.outage.set(last.map(|last| (last.reported, reported)));
+        }
+        key.set(Some(&member)).await
+    }
+
+    /// When this server fell silent and when it started again, if it has only just done so after more than a moment.
+    pub fn recent_outage(&self) -> Option<(Timestamp, Timestamp)> {
+        let (down, up) = (*self.outage.get()?)?;
+        (apart(down, up) > LONGEST_BEAT && apart(up, self.clock.wall()) < TO_START_AGAIN)
+            .then_some((down, up))
+    }
+
+    /// Whether another server fell silent at the start of that outage with a database in use, and still is.
+    pub async fn went_down_together(&self, home: &Group, other: &str, database: DatabaseId) -> bool {
+        let Some((down, _)) = self.recent_outage() else { return false };
+        let Ok(Some(Member { reported, report, .. })) = key(home, position(other)).get().await else {
+            return false;
+        };
+        apart(reported, down) < LONGEST_BEAT
+            && report.databases.iter().any(|it| it.id == database && it.is_in_use)
+    }
+
+    /// False if a server's last report shows that it does not follow a database, or may be from before a power cut.
+    pub fn may_follow(&self, address: &str, database: DatabaseId) -> bool {
+        let samples = self.samples.lock();
+        let member = samples.values().flat_map(|sample| &sample.members).find(|it| it.address == address);
+        self.recent_outage().is_none()
+            && member.is_none_or(|it| {
+                it.version < ProtocolVersion::V5 || it.report.follows.iter().any(|(id, _)| *id == database)
+            })
     }
 
     pub async fn leave(&self, address: &str) -> Result<(), Refusal> {
@@ -306,6 +350,18 @@ impl Members {
     /// Whether a server has reported lately.
     pub async fn is_reporting(&self, home: &Group, address: &str) -> Result<bool, Refusal> {
         Ok(key(home, position(address)).get().await?.is_some_and(|member| !self.is_silent(&member, STALE)))
+    }
+
+    /// Whether it has done so since it lost a database. A report that still names it may be a dead server's last.
+    pub async fn reports_without(
+        &self,
+        home: &Group,
+        address: &str,
+        database: DatabaseId,
+    ) -> Result<bool, Refusal> {
+        let member =
+            key(home, position(address)).get().await?.filter(|member| !self.is_silent(member, LONGEST_BEAT));
+        Ok(member.is_some_and(|it| it.report.databases.iter().all(|it| it.id != database)))
     }
 
     /// Whether a sample shows that a server has lately said so.

@@ -25,7 +25,9 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
-use crate::counters::{HELD_IN_QUEUE, LOG_WRITES, LONG_REQUESTS, OVERDUE_COMMIT_TRIES, REFUSED, REPAIRS};
+use crate::counters::{
+    FAILED_TAKEOVERS, HELD_IN_QUEUE, LOG_WRITES, LONG_REQUESTS, OVERDUE_COMMIT_TRIES, REFUSED, REPAIRS,
+};
 use crate::node::Node;
 use crate::overload::Work;
 use crate::owner::Owner;
@@ -182,6 +184,7 @@ async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl Into
         "Requests and rounds of background work that failed because stored data is damaged",
         ConstCounter::new(refusal::damage_met() + node.archive.damage_met()),
     );
+    registry.register("failed_takeovers", "Takeovers that failed", FAILED_TAKEOVERS.clone());
     registry.register("promotions", "Takeovers as a standby", ConstCounter::new(node.standbys.promotions()));
     registry.register(
         "lag_seconds",

@@ -49,6 +49,7 @@ impl OwnerEntry {
     pub fn count_request(&self) {
         self.requests.fetch_add(1, Relaxed);
         self.was_asked.store(true, Relaxed);
+        self.owner.lease().note_use();
     }
 
     pub fn id(&self) -> DatabaseId {

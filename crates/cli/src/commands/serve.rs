@@ -40,6 +40,9 @@ pub struct Args {
     /// The number of the etcd group whose databases this server is given first, counting from 0
     #[arg(long, value_name = "GROUP", default_value_t = 0)]
     home: u16,
+    /// The rack of this machine. Standbys are put in other racks than their owners
+    #[arg(long, value_name = "NAME", env = "PAGEFOLD_RACK")]
+    rack: Option<String>,
     /// Where to keep packs, which all servers must share; or a line for each etcd group [default: DIR/packs]
     #[arg(long, value_name = "PATH|s3://BUCKET", env = "PAGEFOLD_PACKS", hide_env_values = true)]
     packs: Option<String>,
@@ -113,6 +116,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let scheme = args.security.scheme();
         let metrics = args.metrics_address().context("cannot use --metrics")?;
         let probe_socket = args.probe_socket.clone();
+        let rack = args.rack.clone();
         let surroundings = args.surroundings();
         let unchecked = args.etcd.get(usize::from(args.home)).filter(|_| !args.etcd_is_supervised).cloned();
         let (own_disk, config) = (args.supervisor.is_none().then(|| args.data.clone()), args.config()?);
@@ -131,6 +135,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         warning.iter().for_each(|warning| tracing::warn!("{warning}"));
         server.examine_with(examiner(surroundings, server.address().into(), warning));
         metrics.map(|address| server.monitor(address, add_metrics)).transpose()?;
+        rack.into_iter().for_each(|rack| server.set_rack(rack));
         if let Some(socket) = probe_socket {
             server.answer_probes(&socket).context("cannot listen for the supervisor's probes")?;
         }

@@ -1,5 +1,7 @@
 //! A server without its sockets, on one thread. Nothing else runs until a test waits, so requests pile up at will.
 
+mod placement;
+
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 

@@ -20,6 +20,10 @@ use crate::owner_table::OwnerEntry;
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 /// How many of a server's databases, the busiest, are followed closely.
 const MOST_FOLLOWED_CLOSELY: usize = 3;
+/// The load of a quiet database jumps by up to so many requests a second.
+const NOISE: u64 = 20;
+/// When many databases come into use at once, so many of the quiet ones get a standby at each review.
+const NEW_AT_ONCE: usize = 2;
 
 /// What an owner remembers of its standby.
 #[derive(Clone)]
@@ -34,7 +38,10 @@ pub async fn keep_standbys(handovers: &Handovers) {
     loop {
         sleep(REVIEW_EVERY).await;
         if handovers.planner.has_fast_failover() && handovers.owners.accepting().is_ok() {
-            let duties = duties(handovers);
+            let (mut duties, mut new) = (duties(handovers), 0..NEW_AT_ONCE);
+            duties.retain(|(entry, duty)| {
+                *duty != Some(Duty::Light) || entry.tracker.lock().standby.is_some() || new.next().is_some()
+            });
             join_all(duties.iter().map(|(entry, duty)| review(handovers, entry, *duty))).await;
         }
     }
@@ -50,7 +57,7 @@ fn duties(Handovers { planner, owners, .. }: &Handovers) -> Vec<(Arc<OwnerEntry>
         let (duty, is_in_use) = (tracker.standby.as_ref().map(|it| it.duty), tracker.is_in_use());
         // What it has already counts double, or two with the same load would take turns.
         let load = tracker.load() << u32::from(duty > Some(Duty::Light));
-        let rank = (load + 1) << u32::from(duty.is_some());
+        let rank = if duty.is_some() { 2 * tracker.load() + NOISE } else { load };
         (is_in_use || duty.is_some() || load >= busy_load).then(|| (entry.clone(), rank, load, is_in_use))
     };
     let mut all = Vec::from_iter(owners.serving_entries().into_iter().filter_map(weigh));

@@ -6,15 +6,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::DatabaseId;
-use pagefold_history::Archive;
 use pagefold_protocol::Refusal;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::failures::Failures;
 use super::planner::Successor;
 use super::standby::{Beats, Duty, Standby};
 use super::{OwnershipRecord, OwnershipState, Placed, Planner};
 use crate::heartbeat::Heartbeat;
-use crate::manage::pack_store_trouble;
 use crate::owner::{Owner, Suspension};
 use crate::owner_table::{OwnerEntry, OwnerTable};
 use crate::placement::{Reason, ServerKey, Task};
@@ -27,9 +26,7 @@ const HOLDERS_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for a move that the planner has ordered. If that fails, the planner leaves the database alone for a while.
 const PLANNED_HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(10);
-/// How long such a move waits for the pack store to show that it is up.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long it lets the new owner warm up. An urgent one then goes ahead, and any other is left for later.
+/// How long such a move lets the new owner warm up. An urgent one then goes ahead, and any other is left for later.
 const URGENT_TIMEOUT: Duration = Duration::from_secs(3);
 const LEISURELY_TIMEOUT: Duration = Duration::from_secs(8);
 const MOVE_POLL: Duration = Duration::from_millis(50);
@@ -46,7 +43,7 @@ pub struct Handovers {
     pub(super) planner: Arc<Planner>,
     pub(super) owners: Arc<OwnerTable>,
     pub(super) heartbeat: Arc<Heartbeat>,
-    archive: Arc<Archive>,
+    pub(super) failures: Failures,
     /// The takeovers and releases under way. A database has one at a time, and it says whether it is now this server's.
     pub(super) takeovers: SingleFlight<DatabaseId, Result<bool, Refusal>>,
 }
@@ -75,13 +72,8 @@ impl Drop for Moving<'_> {
 }
 
 impl Handovers {
-    pub fn new(
-        planner: Arc<Planner>,
-        owners: Arc<OwnerTable>,
-        heartbeat: Arc<Heartbeat>,
-        archive: Arc<Archive>,
-    ) -> Self {
-        Self { planner, owners, heartbeat, archive, takeovers: SingleFlight::default() }
+    pub fn new(planner: Arc<Planner>, owners: Arc<OwnerTable>, heartbeat: Arc<Heartbeat>) -> Self {
+        Self { planner, owners, heartbeat, failures: Failures::default(), takeovers: SingleFlight::default() }
     }
 
     /// Carries out `pagefold move`.
@@ -170,20 +162,8 @@ impl Handovers {
             entry.tracker.lock().settle_after(rest);
             Err(Refusal::Unavailable(why.into()))
         };
-        let group = [self.planner.groups.of(entry.id()).await?];
-        let (trouble, is_warm) = tokio::join!(
-            pack_store_trouble(self.archive.pack_store(), &group, PROBE_TIMEOUT),
-            self.warm_up(
-                entry,
-                successor,
-                if reason.is_urgent() { URGENT_TIMEOUT } else { LEISURELY_TIMEOUT }
-            )
-        );
-        // It may be served from memory here, while its successor would need the pack store.
-        if let Some(trouble) = trouble {
-            return give_up(&format!("the pack store is unwell: {}", trouble.detail), Duration::ZERO);
-        }
-        if !is_warm? && !reason.is_urgent() {
+        let time_limit = if reason.is_urgent() { URGENT_TIMEOUT } else { LEISURELY_TIMEOUT };
+        if !self.warm_up(entry, successor, time_limit).await? && !reason.is_urgent() {
             return give_up("the other server is still warming up", Duration::ZERO);
         }
         let suspension = Suspension::of(&entry.owner);

@@ -71,9 +71,9 @@ async fn read(node: &Arc<Node>, tasks: &mut JoinSet<()>) -> Result<(), Refusal> 
         tasks.spawn(async move {
             match subject.unwrap_or(Subject::Invitation(Duty::Succeed)) {
                 Subject::Invitation(duty) => {
-                    // No client may come for a long time, and only an owner folds.
-                    if node.standbys.stand_by(database, duty).await {
-                        _ = Box::pin(node.route(database, Vec::new(), false, Access::Admin)).await;
+                    // Clients find it sooner so. And none may come for a long time, while only an owner folds.
+                    if let Some(failed) = node.standbys.stand_by(database, duty).await {
+                        _ = Box::pin(node.route(database, failed, false, Access::Admin)).await;
                         node.standbys.forget(database);
                     }
                 }

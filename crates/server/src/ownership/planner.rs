@@ -11,18 +11,22 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_store::PackStore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::inbox::{self, Subject};
 use crate::groups::{Group, Groups};
+use crate::manage::pack_store_trouble;
 use crate::members::{HEARTBEAT, LONGEST_BEAT, Members, QUICK_BEAT};
-use crate::placement::{Demand, Plan, Server, ServerKey, Step, choice, host};
+use crate::placement::{Demand, Plan, Server, ServerKey, Step, Task, choice, host};
 
 const PLAN_EVERY: Duration = Duration::from_secs(1);
 /// How many other pools a planner looks at in one round, for each of its two reasons to.
 const OTHER_POOLS: usize = 3;
 /// A cell that is down holds up another's round for no longer than this.
 const TO_READ_OTHER_POOL: Duration = Duration::from_millis(500);
+/// How long a move waits for the pack store to show that it is up.
+const TO_PROBE: Duration = Duration::from_secs(3);
 
 /// A server that may be given a database.
 #[derive(Clone)]
@@ -47,12 +51,12 @@ pub struct Planner {
 
 impl Planner {
     /// Plans for this server's pool whenever that falls to it, until it is cancelled.
-    pub async fn keep_planning(&self) {
+    pub async fn keep_planning(&self, packs: &dyn PackStore) {
         let (mut plan, began) = (Plan::default(), Instant::now());
         loop {
             sleep(PLAN_EVERY).await;
             if self.is_in_charge()
-                && let Err(refusal) = self.plan_once(&mut plan, began.elapsed()).await
+                && let Err(refusal) = self.plan_once(&mut plan, began.elapsed(), packs).await
             {
                 tracing::debug!(%refusal, "could not plan");
             }
@@ -67,7 +71,7 @@ impl Planner {
             && first.is_some_and(|it| it.address == self.address)
     }
 
-    async fn plan_once(&self, plan: &mut Plan, now: Duration) -> Result<(), Refusal> {
+    async fn plan_once(&self, plan: &mut Plan, now: Duration, packs: &dyn PackStore) -> Result<(), Refusal> {
         let home = &self.members.home;
         // In a pool that is larger than a sample, many take themselves for the first until they have read all of it.
         self.members.read_whole(home).await?;
@@ -86,15 +90,23 @@ impl Planner {
             .await;
         servers.extend(others.iter().flat_map(|it| self.members.servers_heard_within(it, LONGEST_BEAT)));
 
+        let mut steps = plan.next_steps(now, home.number, &servers);
+        // A database may be served from memory where it is, while its successor would need the pack store.
+        let moved = steps.iter().filter(|it| it.task != Task::AppointStandby);
+        let groups = BTreeSet::from_iter(moved.map(|it| self.groups.number_of(it.database)));
+        for group in groups.into_iter().filter_map(|number| self.groups.numbered(number)) {
+            if let Some(trouble) = pack_store_trouble(packs, std::slice::from_ref(&group), TO_PROBE).await {
+                tracing::info!(group = group.number, why = trouble.detail, "moves wait for the pack store");
+                let is_of_group = |it: &mut Step<'_>| self.groups.number_of(it.database) == group.number;
+                steps.extract_if(.., is_of_group).for_each(|it| plan.withdraw(it.database));
+            }
+        }
         let send = async |Step { database, owner, other, task }: Step<'_>| {
             let order = Subject::Order { task, address: other.address.clone(), home: other.key.home };
             inbox::send(&Successor { address: owner.address.clone(), home: home.clone() }, database, order)
                 .await
         };
-        join_all(plan.next_steps(now, home.number, &servers).into_iter().map(send))
-            .await
-            .into_iter()
-            .collect()
+        join_all(steps.into_iter().map(send)).await.into_iter().collect()
     }
 
     /// A server for a database that has no owner: of its group's pool, or else of ours.

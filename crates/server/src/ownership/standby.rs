@@ -31,7 +31,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const FOLLOW_CLOSELY_EVERY: Duration = Duration::from_millis(15);
 const FOLLOW_CLOSELY_FOR: Duration = Duration::from_millis(700);
 /// How often a successor raises its counter, and how often any other standby looks whether it is still wanted.
-const BEAT_EVERY: Duration = Duration::from_secs(1);
+pub(super) const BEAT_EVERY: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_secs(10);
 /// A successor whose counter stands still for this long is given up.
 pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(4);
@@ -173,24 +173,25 @@ impl Standbys {
     }
 
     /// Follows a database until this server is promoted or dismissed, or only changes its duty if it does so already.
-    /// True if it is now to take the database over.
-    pub async fn stand_by(&self, database: DatabaseId, duty: Duty) -> bool {
-        let Ok(group) = self.planner.groups.of(database).await else { return false };
-        let Some((followed, _at_work)) = self.accept(database, duty) else { return false };
-        let mut last_record = None;
-        let is_due = tokio::select! {
+    /// If it is now to take the database over, it names the owner that has failed, if one has.
+    pub async fn stand_by(&self, database: DatabaseId, duty: Duty) -> Option<Vec<String>> {
+        let group = self.planner.groups.of(database).await.ok()?;
+        let ((followed, _at_work), mut last_record) = (self.accept(database, duty)?, None);
+        let due = tokio::select! {
             biased;
-            () = followed.promoted.notified() => false,
-            is_due = self.keep_answering(&group, database, &followed, &mut last_record) => is_due,
-            () = self.keep_following(database, &followed) => false,
-            () = self.keep_reading_lease(&group, database, &followed) => false,
+            () = followed.promoted.notified() => None,
+            is_due = self.keep_answering(&group, database, &followed, &mut last_record) => is_due.then(Vec::new),
+            () = self.keep_following(database, &followed) => None,
+            owner = self.outlive_owner(&group, database, &followed) => Some(vec![owner]),
         };
-        self.followed.lock().retain(|_, other| is_due || !Arc::ptr_eq(other, &followed));
-        if last_record.is_some() {
-            // If it is left, the next owner to want a standby replaces it.
-            _ = Standby::key(&group, database).swap(last_record.as_ref(), None).await;
+        if due.is_none() {
+            self.followed.lock().retain(|_, other| !Arc::ptr_eq(other, &followed));
+            if last_record.is_some() {
+                // If it is left, the next owner to want a standby replaces it.
+                _ = Standby::key(&group, database).swap(last_record.as_ref(), None).await;
+            }
         }
-        is_due
+        due
     }
 
     /// Notes an invitation. If it is the first, the caller is to follow, and to keep the receiver for as long as it does.
@@ -236,20 +237,25 @@ impl Standbys {
         }
     }
 
-    /// Revokes the lease of a busy database's owner as soon as that is safe, if it dies.
-    async fn keep_reading_lease(&self, group: &Group, database: DatabaseId, followed: &Followed) {
+    /// Returns the address of a database's owner once its lease is over. The standby of a busy database revokes that as soon as
+    /// is safe, if the owner dies. Any other waits to hear of it from this server's other work.
+    async fn outlive_owner(&self, group: &Group, database: DatabaseId, followed: &Followed) -> String {
         let mut duties = followed.duty.subscribe();
         loop {
-            _ = duties.wait_for(|duty| *duty > Duty::Light).await;
             if let Ok(Some(OwnershipRecord { state: OwnershipState::Held { server, lease, .. }, .. })) =
                 OwnershipRecord::key(group, database).get().await
             {
-                let read = group
-                    .leases
-                    .revoke_when_dead(lease, || (self.planner.groups.host().is_refusing)(server.clone()));
-                // The ownership record may pass to another owner while that lease goes on.
-                if timeout(SAME_OWNER_FOR, read).await.is_err() {
-                    continue;
+                let read = async {
+                    _ = duties.wait_for(|duty| *duty > Duty::Light).await;
+                    let is_refusing = || (self.planner.groups.host().is_refusing)(server.clone());
+                    group.leases.revoke_when_dead(lease, is_refusing).await
+                };
+                tokio::select! {
+                    biased;
+                    () = group.leases.until_known_to_be_over(lease) => return server,
+                    outcome = read => if outcome.is_ok() { return server },
+                    // The ownership record may pass to another owner while that lease goes on.
+                    () = sleep(SAME_OWNER_FOR) => continue,
                 }
             }
             sleep(FOLLOW_EVERY).await;

@@ -15,6 +15,7 @@ const NEARLY_FULL: f32 = 0.85;
 const IN_DEMAND: f32 = 0.3;
 const LIMITING: f32 = 0.5;
 const NEVER_RESTING: f32 = 0.9;
+const MOSTLY_WAITING: f32 = 0.6;
 /// A server that is often late, and yet uses less than this, is not late for work of its own.
 const STARVED_CORES: f32 = 0.25;
 /// A pause makes a server late once.
@@ -55,6 +56,7 @@ pub struct Assessor {
     /// A bit for each second, the latest lowest.
     nearly_full: u16,
     never_resting: u16,
+    crowded_out: u8,
     late_seconds: u8,
 }
 
@@ -76,6 +78,7 @@ impl Assessor {
         let is_in_demand = busy >= IN_DEMAND || load >= usage.cores / 2.0;
         self.nearly_full = self.nearly_full << 1 | u16::from(is_in_demand && load >= NEARLY_FULL * capacity);
         self.never_resting = self.never_resting << 1 | u16::from(busy >= NEVER_RESTING);
+        self.crowded_out = self.crowded_out << 1 | u8::from(usage.waiting >= MOSTLY_WAITING);
         // Even a starved server has a good second now and then.
         let change = if was_late && usage.used < STARVED_CORES { 1 } else { -1 };
         self.late_seconds = self.late_seconds.saturating_add_signed(change).min(MOST_LATE_SECONDS);
@@ -92,6 +95,11 @@ impl Assessor {
     /// Whether the last second gave no sign of strain.
     pub fn is_at_ease(&self) -> bool {
         self.nearly_full & 1 == 0 && self.late_seconds == 0
+    }
+
+    /// Whether a reactor has spent most of one of the last eight seconds waiting for a core.
+    pub fn is_crowded_out(&self) -> bool {
+        self.crowded_out != 0
     }
 
     /// A fold fills a small machine for a second or two, which is no reason to move anything.

@@ -124,6 +124,12 @@ impl Plan {
         steps
     }
 
+    /// Forgets a step that was not ordered after all.
+    pub fn withdraw(&mut self, database: DatabaseId) {
+        self.moves.remove(&database);
+        self.standbys_kept_until.remove(&database);
+    }
+
     /// A move counts as under way until both servers' reports show what it has done.
     fn follow_moves(&mut self, now: Duration, servers: &[Server]) {
         for server in servers {
