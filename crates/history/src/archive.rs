@@ -64,7 +64,8 @@ pub struct Options {
     pub log_bytes: u64,
     /// A database whose memtable turns out to be larger than this is not opened.
     pub replay_bytes: u64,
-    /// No merge makes a larger layer, which bounds the size of a root. The other sizes of rewrites follow from it.
+    /// No merge makes a layer larger than this, or than four times its database, which bounds the size of a root. The other
+    /// sizes of rewrites follow from it.
     pub merge_bytes: u64,
     /// Collection waits this long after a takeover, for readers to pin their versions again.
     pub pin_grace: Duration,

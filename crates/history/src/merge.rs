@@ -64,10 +64,27 @@ pub(crate) fn choose(
                 || run.iter().map(|layer| layer.bytes).sum::<u64>() <= negligible)
     };
     let mut runs = FAN_IN.rev().flat_map(|count| layers.windows(count).rev());
-    runs.find(worthwhile).map(<[Layer]>::to_vec)
+    // Pages compress to about half, and the merged layer has one fresh image of each at most.
+    let images = manifest.folded.shape.file_size() / 2;
+    let frees_images = |run: &&[Layer]| {
+        let total: u64 = run.iter().map(|layer| layer.bytes).sum();
+        let freed = run.iter().map(|layer| layer.shares.fresh).sum::<u64>().saturating_sub(images);
+        run.iter().all(can_merge)
+            && freed >= (total / GROWTH).max(options.few_bytes()).max(1)
+            && total <= most_bytes.saturating_add(freed)
+    };
+    let mut any_runs = (2..FAN_IN.end).rev().flat_map(|count| layers.windows(count).rev());
+    runs.find(worthwhile).or_else(|| any_runs.find(frees_images)).map(<[Layer]>::to_vec)
 }
 
 impl History {
+    /// A layer must be able to dwarf its fresh images.
+    pub(crate) fn largest_merge(&self) -> u64 {
+        let options = &self.archive.options;
+        let least = if self.wants_images() { HISTORY_PER_FULL * self.head().shape.file_size() } else { 0 };
+        options.merge_bytes.max(least)
+    }
+
     /// The layers to merge so that the present is read from closed layers only, or so that a purge leaves nothing of the
     /// versions that a fork has not got.
     pub(crate) async fn choose_to_close(
@@ -139,8 +156,9 @@ impl History {
         }
         let (manifest, bytes) = (self.manifest(), layers.iter().map(|it| it.bytes).sum::<u64>());
         let older = since_base(&manifest.layers[..manifest.place_of(layers).start], Version(u64::MAX));
-        let history: u64 = older.iter().map(|it| it.bytes - it.flat_bytes()).sum();
-        if bytes > self.archive.options.merge_bytes / FAN_IN.start as u64
+        let history: u64 =
+            older.iter().map(|it| it.bytes.saturating_sub(it.flat_bytes() + it.shares.fresh)).sum();
+        if bytes > self.largest_merge() / FAN_IN.start as u64
             && older.len() >= FAN_IN.start
             && let Some(before) = older.last().filter(|it| it.last < layers[0].first)
             && let Some(before) = self.versions.commit_up_to(before.last).await?

@@ -77,7 +77,7 @@ impl History {
             )?;
             judged.needless = outline.filter(|_| plan.is_none());
         }
-        let most_bytes = self.archive.options.merge_bytes.min(room / 2);
+        let most_bytes = self.largest_merge().min(room / 2);
         let rewrite = if let Some(plan) = plan {
             Rewrite::Collect(plan)
         } else if let Some(layer) =

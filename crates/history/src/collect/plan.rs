@@ -8,6 +8,8 @@ use crate::{Commit, Error, History};
 
 /// The most layers that are read side by side, which bounds the memory.
 const MOST_LAYERS: usize = 32;
+/// How many layers inside the window count for their fresh images.
+const MOST_JUDGED: usize = 256;
 
 /// What a collection goes by, apart from the manifest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -76,7 +78,7 @@ impl History {
         let reached = layers.iter().rposition(|it| it.first <= horizon.version).map_or(0, |at| at + 1);
         let bottom = unread + layers[unread..].iter().take_while(|it| it.kind == Kind::Part).count();
         let least = reached.max(unfinished).max(bottom + 1);
-        let most = run_end(layers, unread).min(sound).min(least.max(bottom + MOST_LAYERS));
+        let most = run_end(layers, unread).min(sound).min(least + MOST_JUDGED);
         let ends = (least..=most).filter(|end| manifest.whole_commits(*end) == *end);
         let ends: Vec<_> = ends.collect();
 

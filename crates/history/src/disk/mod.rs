@@ -53,8 +53,9 @@ const SMALL_PACK: f64 = 1.0 / 64.0;
 const MOST_BLOCKS: usize = 4 << 20;
 /// Unless it is told a size, the cache takes this share of what it has and what is free.
 const SHARE_OF_DISK: f64 = 0.5;
-/// It gives way so that a tenth of the disk, or this much, stays free for the stores that share it.
-const MOST_LEFT_FREE: u64 = 16 << 30;
+/// It gives way so that a tenth of the disk, or this much, stays free for the stores that share it. They write less than
+/// that between two looks.
+const MOST_LEFT_FREE: u64 = 2 << 30;
 const BLOCKS_SUFFIX: &str = ".blocks";
 
 /// A folder of copies that stays within a size.

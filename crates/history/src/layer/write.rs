@@ -1,5 +1,6 @@
 //! Writing a layer of any size in bounded memory.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -60,6 +61,25 @@ enum Label {
     Commits(Version, Timestamp),
 }
 
+/// The next pack's blocks, end to end. They are freed on another thread, and an allocator would keep thousands of small
+/// ones in reserve for each thread that has made any.
+#[derive(Default)]
+struct Blocks {
+    raw: Vec<u8>,
+    places: Vec<(Label, Range<usize>)>,
+}
+
+impl Blocks {
+    fn push(&mut self, label: Label, raw: &[u8]) {
+        let end = self.raw.len() + raw.len();
+        if end > self.raw.capacity().max(PACK_BYTES / 16) {
+            self.raw.reserve_exact((PACK_BYTES + PACK_BYTES / 16).saturating_sub(self.raw.len()));
+        }
+        self.places.push((label, self.raw.len()..end));
+        self.raw.extend_from_slice(raw);
+    }
+}
+
 /// Takes revisions in key order and commits in version order. Dropping it leaves garbage for the sweep.
 pub(crate) struct LayerWriter {
     store: Arc<Packs>,
@@ -85,9 +105,7 @@ pub(crate) struct LayerWriter {
     commit_bytes: usize,
     /// The free pages after the last commit, once there is one.
     free: Option<PageSet>,
-    /// The next pack's blocks, and their size.
-    blocks: Vec<(Label, Vec<u8>)>,
-    block_bytes: usize,
+    blocks: Blocks,
     packs: u32,
     storing: JoinSet<Result<Pack, Error>>,
     stored_bytes: u64,
@@ -124,8 +142,7 @@ impl LayerWriter {
             commit_pages: 0,
             commit_bytes: 0,
             free: None,
-            blocks: Vec::new(),
-            block_bytes: 0,
+            blocks: Blocks::default(),
             packs: 0,
             storing: JoinSet::new(),
             stored_bytes: 0,
@@ -268,8 +285,7 @@ impl LayerWriter {
 
     fn end_page_block(&mut self) {
         if let Some((first, raw)) = self.pages.take() {
-            self.block_bytes += raw.len();
-            self.blocks.push((Label::Pages(first, std::mem::take(&mut self.block_shares)), raw));
+            self.blocks.push(Label::Pages(first, std::mem::take(&mut self.block_shares)), &raw);
         }
     }
 
@@ -278,20 +294,19 @@ impl LayerWriter {
         (self.commit_pages, self.commit_bytes) = (0, 0);
         if let Some(CommitMetadata { commit, .. }) = block.commits.first() {
             let raw = block.encode();
-            self.block_bytes += raw.len();
-            self.blocks.push((Label::Commits(commit.version, commit.time), raw));
+            self.blocks.push(Label::Commits(commit.version, commit.time), &raw);
         }
     }
 
     async fn store_if_full(&mut self) -> Result<(), Error> {
-        if self.block_bytes >= PACK_BYTES {
+        if self.blocks.raw.len() >= PACK_BYTES {
             self.wait_until_storing(PARALLEL_PACKS - 1).await?;
             let (store, id, number, blocks) =
                 (self.store.clone(), self.id, self.packs, std::mem::take(&mut self.blocks));
             self.storing.spawn(async move {
                 offload(move || Pack::of(number, blocks)).await??.store(&store, id).await
             });
-            (self.packs, self.block_bytes) = (number + 1, 0);
+            self.packs += 1;
         }
         Ok(())
     }
@@ -341,7 +356,7 @@ struct Pack {
 }
 
 impl Pack {
-    fn of(number: u32, blocks: Vec<(Label, Vec<u8>)>) -> Result<Self, Error> {
+    fn of(number: u32, blocks: Blocks) -> Result<Self, Error> {
         let mut pack = Self {
             number,
             bytes: MAGIC.to_vec(),
@@ -350,11 +365,11 @@ impl Pack {
             directory: None,
             commits: Vec::new(),
         };
-        pack.bytes.reserve(blocks.iter().map(|(_, raw)| raw.len()).sum());
+        pack.bytes.reserve(blocks.raw.len());
         let mut compressor = compressor()?;
         let mut directory = Directory(Vec::new());
-        for (label, raw) in blocks {
-            let extent = pack.add(&mut compressor, &raw)?;
+        for (label, place) in blocks.places {
+            let extent = pack.add(&mut compressor, &blocks.raw[place])?;
             match label {
                 Label::Pages(first, shares) => {
                     directory.0.push((first, extent));

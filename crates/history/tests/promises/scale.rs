@@ -82,6 +82,25 @@ async fn a_first_read_needs_the_roots_of_few_layers_however_many_there_are() {
     assert!(db.history.usage().layers < 30);
 }
 
+#[tokio::test]
+async fn fresh_images_stay_a_small_part_of_a_history_that_dwarfs_its_database() {
+    let mut stored = Vec::new();
+    for may_reshape in [false, true] {
+        let mut world = World::new();
+        (world.options.merge_bytes, world.options.may_reshape) =
+            (32 << 10, std::sync::Arc::new(move || may_reshape));
+        let mut db = loaded(&world, 200).await;
+        for _ in 0..400 {
+            db.edit(1..=40).await;
+            world.clock.pass(HOUR);
+            db.history.collect_now().await.unwrap();
+        }
+        db.check(Version(200)).await;
+        stored.push(world.pack_bytes().await);
+    }
+    assert!(stored[1] * 2 < stored[0] * 3, "{stored:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_disk_cache_that_is_too_small_fetches_no_more_than_none() {
     let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
