@@ -22,6 +22,7 @@ pub mod schema_table;
 pub mod search;
 pub mod tree;
 pub mod words;
+pub mod zeroing;
 
 pub use author::{Author, Label, LongLabel};
 pub use checksum::Checksum;

@@ -20,6 +20,7 @@ pub struct Staging {
     last: PageNo,
     checksum_change: Checksum,
     content_change: ContentHash,
+    is_altered: bool,
     new_pages: Option<NewPages>,
 }
 
@@ -39,6 +40,7 @@ pub struct Staged {
     checksum_change: Checksum,
     /// These pages, less those that they replace. It spares reading them back, and is not logged.
     pub(crate) content_change: Option<ContentHash>,
+    is_altered: bool,
 }
 
 impl History {
@@ -61,6 +63,7 @@ impl History {
             last: PageNo(0),
             checksum_change,
             content_change: ContentHash::default(),
+            is_altered: false,
             new_pages: None,
         })
     }
@@ -81,6 +84,11 @@ impl Staging {
             self.checksum_change.0 ^= part.0;
         }
         Ok(())
+    }
+
+    /// Notes that some page is not as its writer sent it.
+    pub fn note_altered(&mut self) {
+        self.is_altered = true;
     }
 
     /// Adds pages, in rising order over all calls. `None` frees the page.
@@ -132,6 +140,7 @@ impl Staging {
             layer,
             root: Arc::new(root),
             checksum_change: self.checksum_change,
+            is_altered: self.is_altered,
             content_change: Some(self.content_change),
         })
     }
@@ -161,12 +170,18 @@ impl Staged {
             layer,
             checksum_change: Checksum::default(),
             content_change: None,
+            is_altered: false,
         })
     }
 
     /// The pages written or freed.
     pub fn pages(&self) -> &PageSet {
         &self.root.pages
+    }
+
+    /// See [`Staging::note_altered`]. It is not logged.
+    pub fn is_altered(&self) -> bool {
+        self.is_altered
     }
 
     /// The pages freed.

@@ -85,7 +85,7 @@ impl transaction::Request {
 impl Setting {
     /// The oldest version whose servers honour this.
     pub fn since(self) -> ProtocolVersion {
-        V4
+        if matches!(self, Self::SecureDelete(_)) { V5 } else { V4 }
     }
 }
 

@@ -61,7 +61,7 @@ impl Node {
         Ok(Report {
             oldest_bytes: Some(storage.oldest.1).filter(|_| sight.first() <= storage.oldest.0),
             pinned_versions: storage.pinned_versions as u32,
-            zeroes: false,
+            zeroes: owner.zeroes(),
             cell: history.cell() as u16,
             cells: storage.cells.into_iter().map(|(cell, bytes)| (cell as u16, bytes)).collect(),
             copies,

@@ -39,6 +39,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "retention": output::duration(retention),
         "validation": validation,
         "ids": ids,
+        "secure_delete": if storage.is_some_and(|it| it.zeroes) { "on" } else { "off" },
         "held_until": hold.map(output::time),
         "stored": stored_bytes,
         "owner": owner,

@@ -13,14 +13,16 @@ use crate::pattern::Pattern;
 /// and commit out of order, so that no writer waits for another's id. `ids declared`
 /// allows that only of the hidden rowids of a table with another PRIMARY KEY.
 ///
+/// `secure_delete on` clears the bytes of whatever is deleted from then on, so that `pagefold gc --purge` can erase it.
+///
 /// `pagefold info` shows the settings, and a fork starts with those of its parent.
 #[derive(clap::Args)]
 pub struct Args {
     /// The databases: a name, or a pattern such as 'tenants/*'
     pattern: Pattern,
-    /// `validation` or `ids`
+    /// `validation`, `ids` or `secure_delete`
     setting: String,
-    /// `columns`, `rows` or `pages` for validation, `exact`, `declared` or `loose` for ids
+    /// `columns`, `rows` or `pages` for validation, `exact`, `declared` or `loose` for ids, `on` or `off` for secure_delete
     value: String,
     #[command(flatten)]
     each: Each,

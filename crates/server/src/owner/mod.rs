@@ -25,6 +25,7 @@ mod tenure;
 mod tests;
 mod turns;
 mod waiter;
+mod zeroing;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -260,6 +261,9 @@ impl Owner {
     pub async fn set(self: &Arc<Self>, setting: Setting) -> Result<(), Refusal> {
         if setting == Setting::Ids(Ids::Loose) {
             self.store_setting(LOOSE_IN_EVERY_TABLE).await?;
+        }
+        if setting == Setting::SecureDelete(true) {
+            self.check_zeroing().await?;
         }
         self.store_setting(setting.words()).await
     }

@@ -121,7 +121,7 @@ impl Owner {
         is_new: bool,
         charge: Charge,
     ) -> Result<Answer, Refusal> {
-        let Batch { attempt, number, snapshot, page_size, pages } = batch;
+        let Batch { attempt, number, snapshot, page_size, mut pages } = batch;
         if snapshot > self.history.head().version {
             return Err(behind());
         }
@@ -173,6 +173,7 @@ impl Owner {
             .lock()
             .unsaved_uploads
             .add(bytes, limits.history_size.saturating_add(most).saturating_add(UNSAVED_SLACK_BYTES))?;
+        self.zero_batch(&mut pages, &mut upload.staging);
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
         upload.progress.batches += 1;
         if is_growing {

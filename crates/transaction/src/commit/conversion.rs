@@ -82,6 +82,7 @@ fn plan_pages(
         is_placed: false,
         edited: Default::default(),
         relocation: None,
+        unclean_ends: Default::default(),
         sequences: None,
         rows: Rows { max_rowids: rows.max_rowids.clone(), ..Rows::default() },
     })

@@ -1,5 +1,6 @@
 //! What a commit tells the owner, and what is left of the transaction once it is saved.
 
+mod chain_ends;
 mod conversion;
 mod index_build;
 mod plan;
@@ -118,6 +119,7 @@ impl Plan {
         transaction.between_pages(|file| context.before_staging(file));
         transaction.file.status.check()?;
         self.relocate(transaction, context)?;
+        self.find_unclean_ends(transaction, context)?;
         self.find_sequences(&transaction.file, context)?;
         let Plan { footprint, written, .. } = &*self;
         let is_mergeable = |page: &u32| {

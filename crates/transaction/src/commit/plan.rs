@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use pagefold_format::header::{self, Header};
+use pagefold_format::zeroing::zero_after;
 use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_protocol::protection::SequenceUse;
 use pagefold_protocol::rows::Rows;
@@ -29,6 +30,8 @@ pub struct Plan {
     pub(super) edited: BTreeMap<PageNo, Page>,
     /// Where its new pages have moved. The sets above have their new numbers.
     pub(super) relocation: Option<Relocation>,
+    /// The last pages of overflow chains that are stored only up to some byte.
+    pub(super) unclean_ends: BTreeMap<PageNo, usize>,
     /// What it depends on of `sqlite_sequence`, if that is known.
     pub(super) sequences: Option<SequenceUse>,
     /// What it read as rows, and what it changes as rows if it writes no pages.
@@ -136,6 +139,7 @@ impl Plan {
             is_placed: false,
             edited: BTreeMap::new(),
             relocation: None,
+            unclean_ends: Default::default(),
             sequences: None,
             rows,
             is_of_changes: false,
@@ -161,6 +165,7 @@ impl Plan {
             is_placed: false,
             edited: BTreeMap::new(),
             relocation: None,
+            unclean_ends: Default::default(),
             sequences: None,
             rows,
             is_of_changes: true,
@@ -180,6 +185,7 @@ impl Plan {
         } else {
             file.write_set.page(origin, self.header.page_size)?
         };
+        let page = self.unclean_ends.get(&number).map(|used| zero_after(&page, *used)).unwrap_or(page);
         Ok(match &self.relocation {
             Some(relocation) => relocation.mend(number, &page),
             None => page,
