@@ -61,8 +61,7 @@ enum Label {
     Commits(Version, Timestamp),
 }
 
-/// The next pack's blocks, end to end. They are freed on another thread, and an allocator would keep thousands of small
-/// ones in reserve for each thread that has made any.
+/// The next pack's blocks, end to end.
 #[derive(Default)]
 struct Blocks {
     raw: Vec<u8>,
