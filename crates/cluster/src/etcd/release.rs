@@ -26,12 +26,11 @@ impl Release {
         })
     }
 
-    /// Fails unless it can go on from the files of the release that this line names.
+    /// Fails if it would misread the files of the release that this line names. Other steps are left for etcd to judge.
     pub fn check_follows(self, line: &str) -> Result<()> {
         let (last, patch) = (Self::parse(line)?.0, line.rsplit('.').next().and_then(|it| it.parse().ok()));
-        ensure!(self.0 <= last + 1, "its files are from \"{line}\", so run etcd 3.{} first", last + 1);
         // Earlier ones note a learner's promotion only where 3.6 does not look, and every replaced member was a learner.
-        let is_ready = self.0 < 6 || (last, patch) >= (5, Some(20));
+        let is_ready = self.0 < 6 || last != 5 || patch >= Some(20);
         ensure!(is_ready, "its files are from \"{line}\", so run the latest etcd 3.5 first");
         Ok(())
     }
@@ -55,10 +54,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_upgrade_leaves_out_no_step() {
+    fn an_early_3_5_does_not_lead_straight_to_3_6() {
         let may = |(from, to)| Release(to).check_follows(&format!("etcd Version: {from}")).is_ok();
         assert_eq!([("3.4.23", 5), ("3.5.30", 6), ("3.6.0", 6), ("3.6.2", 7)].map(may), [true; 4]);
-        assert_eq!([("3.4.23", 6), ("3.5.16", 6), ("3.5.30", 7), ("3.8.0", 7)].map(may), [false; 4]);
+        assert_eq!([("3.5.16", 6), ("3.5.19", 7), ("3.8.0", 7)].map(may), [false; 3]);
     }
 
     #[test]
