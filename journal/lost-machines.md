@@ -48,12 +48,16 @@ on the same cores, and the script now says what other programs took. A first run
 **The server that is cut off is not understood.** All of its databases were taken over within a quarter of a second of each other, and six of the eight waited 0.8 to 1.1 s. The busiest had 232 calls of up to
 3.1 s. It may have been waiting for the holder of a lock, or its new owner may have been short of time.
 
+On six machines in three racks, while other programs took a third to a half of their cores, a kill cost 0.66 s and a cut 1.18 s. **The loss of a rack cost 7.3 s,** and stopped the
+whole application for about two. Twelve of its fourteen databases were taken over within 0.2 s each, and two quiet ones took 1.8 and 4.3 s. The fault came 11 s after the load began, so their
+standbys had probably not finished their first copies. A run with a longer `--warmup` would show that.
+
 ## What went wrong
 
 - After the power cut, two servers had 40 takeovers and the other three had three. The first to start did wait for the last owners. But once those were back, clients
   still named them as suspects. For 15 s after an outage, a server now believes a fresh report over a client. That has a test, and has not been measured.
 - With 4,000 databases that each had a request or two a second, the 32 busiest were different ones at each look. Three members of etcd used 3.9 cores in the seconds after
-  the load, against 1.0 without light standbys. A database now keeps its standby until another is clearly busier, and a server appoints four a second at most.
+  the load, against 1.0 without light standbys. A database now keeps its standby until another is clearly busier, and a server appoints four a second at most. That has not been measured again.
 
 ## Costs that grow with the cluster
 
@@ -64,3 +68,6 @@ on the same cores, and the script now says what other programs took. A first run
 | the listing of `recoveries/` every 5 s | Left, but for servers that own nothing. It grows with the square of a cell's size, and not with the cluster. One object that changes would do, but a name in the pack store keeps its bytes. |
 | suspensions, marks, a copy's question, the scan of logs | Left. Each goes to the server's own cell, or to those that it has used. |
 | a server's first creation, which lists every cell | Left. It ends as soon as a witness is heard, within about 2 s. |
+
+With 48 creators, four servers and one group, creation had fallen from 190 a second to 4 near 33,000 databases. It now made 55 to 93 a second all the way to 70,000, with no failure, on a machine
+with a load average of 120 to 240. The run's time ended there. etcd's processor time for each creation still rose from 17 ms to 33, and the servers' from 12 to 26. That includes what the idle databases cost.
