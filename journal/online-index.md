@@ -28,3 +28,9 @@ The discarded pages are holes, which later commits fill. The owner keeps eight b
 
 It is also built under that lock if it uses a function or a collation of the application's, if the file is in UTF-16 or an old format, and after an attempt that could not catch up. A duplicate in a UNIQUE index is such a case, and the next attempt gives SQLite's own error.
 If the writers are faster than the catch-up, the table is locked after three rounds that were hardly shorter than the one before.
+
+## Under load
+
+Beside `bench peak`, an index of 1.4 GB on `bookings` was lost after 76 s: the owner could no longer tell what had changed since its snapshot.
+From reading the code, it had looked that up only as far as the validator's horizon, which moves with each commit. It now looks as far as the head, and a request for protection never loses for this.
+The next build took 25 s and one attempt, but on a quieter machine, so that does not prove the cause. No test in the suite covers it.

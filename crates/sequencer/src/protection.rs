@@ -5,7 +5,7 @@ use std::time::Instant;
 use pagefold_format::btree::{DEEPEST, Kind, Node};
 use pagefold_format::{PageNo, PageSet, Shape, pages_above};
 use pagefold_protocol::protection::{PagesWanted, Protection};
-use pagefold_protocol::transaction::Want;
+use pagefold_protocol::transaction::{AbortReason, Want};
 use pagefold_validator::{Past, Proposal, Rejection, WriterId};
 
 use crate::scheduling::tuning::protection::{MOST_LEFT_BYTES, PAGES_FOR_EACH_COMMIT};
@@ -89,7 +89,11 @@ impl<T, C> Sequencer<T, C> {
     ) -> Result<Option<Answer<C>>, Rejection> {
         let &Protection { ref trees, snapshot, ref reads, ref anchors, ceiling, .. } = wanted;
         // One that is sure to lose would only keep others waiting.
-        let newest = self.newest_snapshot(snapshot, reads, ceiling, past)?.ok();
+        let newest = match self.newest_snapshot(snapshot, reads, ceiling, past) {
+            // What has changed may yet be looked up by the time that it commits.
+            Err(AbortReason::SnapshotTooOld) => None,
+            newest => newest?.ok(),
+        };
         let newest = newest.filter(|_| self.validator.stale(snapshot, anchors, past).is_empty());
         // To wait is of no use to one that could not go on from what the other commits.
         if newest.is_some() && !self.scheduler.may_have_trees(id, trees, now) {

@@ -295,6 +295,8 @@ fn a_migration_follows_the_ids_that_others_have_taken_in_a_table_that_it_comes_t
         large.run(&format!("{begin}; {}", fill()));
         (0..20).for_each(|_| other.run(PING));
         other.run("DELETE FROM small WHERE id > 10");
+        // It is then due to ask for its trees again.
+        thread::sleep(Duration::from_millis(300));
         assert_eq!(large.number("INSERT INTO small(body) VALUES (1) RETURNING id"), 21);
         large.run("CREATE INDEX by_body ON small(body); COMMIT");
         assert_eq!(other.text(SEQUENCES), "small=21,big=4000");

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{CommitId, PageNo, PageSet};
 use pagefold_protocol::protection::Protection;
-use pagefold_protocol::transaction::{Answer, Request};
+use pagefold_protocol::transaction::{AbortReason, Answer, Request};
 use pagefold_transaction::{EntryMaker, FileState, IndexBuild};
 
 use super::TransactionContext;
@@ -95,6 +95,10 @@ impl TransactionContext<'_> {
             _ => return Err(Error::unexpected_answer()),
         };
         match self.session.remote.ask(&Request::Changed(from, newest.version))? {
+            Answer::FreePages(changed) if build.has_lost_places(newest, &changed, self)? => {
+                self.advice.turn.protection.has_lost_places = true;
+                Err(file.refusal(AbortReason::TooHardToFit, self))
+            }
             Answer::FreePages(changed) => build.catch_up(newest, &changed, self),
             Answer::Lost(loss) => Err(file.refusal(loss, self)),
             _ => Err(Error::unexpected_answer()),

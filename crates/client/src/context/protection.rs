@@ -95,6 +95,9 @@ impl TransactionContext<'_> {
         {
             transaction.go_as_pages(self);
         }
+        // It may have asked for them while SQLite's cache was being flushed, when it could not move.
+        let protection = &mut self.advice.turn.protection;
+        protection.foreseen.extend(&std::mem::take(&mut protection.trees));
         transaction.between_pages(|file| self.protect(file, None));
     }
 

@@ -133,6 +133,18 @@ impl<'a> IndexBuild<'a> {
         self.table.snapshot
     }
 
+    /// Whether a later version uses one of the numbers that were set aside for it. `changed` is as for [`Self::catch_up`].
+    pub fn has_lost_places(
+        &self,
+        later: Snapshot,
+        changed: &PageSet,
+        context: &mut dyn Context,
+    ) -> Result<bool, Error> {
+        let mut touched = changed & &self.held;
+        touched.remove_range(later.shape.page_count.saturating_add(1)..);
+        Ok(!touched.is_empty() && !touched.is_subset(&context.free_pages(later.version)?))
+    }
+
     /// Makes it the index of a later version. `changed` has the pages that have been written or freed since the last.
     pub fn catch_up(
         &mut self,
