@@ -4,7 +4,7 @@
 
 At 23cab19 a commit of `hot` took about 1,400 µs of the client's CPU, and a transaction of `fleet` about 700.
 The aim was half of each, and no cost for idle prepared statements. **The halving was missed:** the changes here give about
-0.9 for `hot` and 0.95 for `fleet`.
+0.9 for each.
 
 All times are from a shared machine with a load average above 100 on 32 cores. Builds ran side by side against one server, or
 in turns, a few times each. A difference under 3% means nothing. Counts of instructions are callgrind's, for one writer.
@@ -40,9 +40,12 @@ check of what commits from 180,000 to 118,000. No check was removed.
 | in all | 23cab19 | after |
 | --- | --- | --- |
 | `hot`, 160 processes, in turns, µs | 1,319; 1,248 | 1,162; 1,133 |
-| `fleet`, side by side, µs | 773 | 734 |
+| `hot`, side by side, µs | 1,683; 1,686; 1,333 | 1,509; 1,526; 1,152 |
+| `fleet`, side by side, µs | 773; 1,105 | 734; 965 |
+| `hot` with 1,000 idle statements, beside none | +61% | +0.2%; +0.5%; +0.8% |
 | round trips, `hot` and `fleet` | 4.35; 2.23 | the same |
 
+Preparing the idle statements takes about 5 ms, once. With a warm-up too short to hold that, it looked like 6 to 16%.
 With a cursor open beside the running statement, SQLite's list is still walked as far as the older of the two.
 
 ## The allocator
