@@ -50,7 +50,7 @@ pub enum P4Type {
 }
 
 /// A copy of a statement's program. It is the same before, during and after a run.
-#[derive(Debug, PartialEq)]
+#[derive(Debug)]
 pub struct Listing {
     /// The statement's own, and then those of its triggers, in the order in which they are first called.
     pub routines: Vec<Vec<Listed>>,
@@ -58,6 +58,13 @@ pub struct Listing {
     pub bytes: usize,
     /// The instructions of all routines as they were read, which is a fifth of the memory to go through.
     heads: Vec<Head>,
+}
+
+/// The heads are left out. They hold the counters that SQLite keeps in `Init` and `Once`, which each run changes.
+impl PartialEq for Listing {
+    fn eq(&self, other: &Self) -> bool {
+        self.routines == other.routines && self.bytes == other.bytes
+    }
 }
 
 /// All of an instruction but its `p4`.
