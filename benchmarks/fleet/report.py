@@ -164,7 +164,10 @@ def show_log(machines: list[pack.Machine], start: int, times: range) -> None:
         for time, count, words in machine.log:
             if time in times and not words.startswith(("load took", "check took")):
                 kinds[pack.kind_of(words)].append((time, count, machine.name, words))
-    commonest = sorted(kinds.values(), key=len, reverse=True)[:MOST_LINES]
+    # etcd and Ceph say much as they start, which must not crowd out what the servers say.
+    ranked = sorted(kinds, key=lambda it: len(kinds[it]), reverse=True)
+    halves = ([it for it in ranked if it.startswith("server") == is_ours] for is_ours in (True, False))
+    commonest = [kinds[it] for half in halves for it in half[:MOST_LINES]]
     for entries in sorted(commonest, key=min):
         time, _, name, words = min(entries)
         lines, where = sum(it[1] for it in entries), len({it[2] for it in entries})
