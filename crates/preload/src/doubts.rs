@@ -54,7 +54,7 @@ pub fn raise(path: &Path) {
 }
 
 /// Whether no process of this `run` has a doubt about this resolved file.
-pub fn is_answered(file: &Path) -> bool {
+pub fn has_none(file: &Path) -> bool {
     let is_unmarked =
         |path| mark_of(path).is_some_and(|it| rustix::fs::lstat(it).is_err_and(|it| it == Errno::NOENT));
     file.ancestors().all(|path| !own().contains(path) && is_unmarked(path))

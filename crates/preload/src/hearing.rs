@@ -17,8 +17,13 @@ use crate::entry::Text;
 
 const READING: OFlags = OFlags::CLOEXEC.union(OFlags::NONBLOCK);
 
+/// Whether the cluster has answered each look that any process of this `run` may have taken at this resolved file.
+pub fn has_answered(file: &std::path::Path) -> bool {
+    is_heard() && doubts::has_none(file)
+}
+
 /// Whether we hear this process and each under `pagefold run` that has led to it, since one may ask and its child open.
-pub fn is_heard() -> bool {
+fn is_heard() -> bool {
     static IS_HEARD: OnceLock<bool> = OnceLock::new();
     // Not `get_or_init`, which a fork could leave waiting for ever.
     IS_HEARD.get().copied().unwrap_or_else(|| {
