@@ -26,11 +26,10 @@ fn a_server_and_a_group_can_be_added_while_running() {
     let old = cluster.pagefold.open("old");
     old.run("CREATE TABLE t(x)");
 
-    // Another cluster, whose servers have been given no databases, lends its etcd group.
-    let lender = Cluster::with(&["--servers", "1", "--groups", "2"]);
-    let spare = etcd(&lender).splitn(4, ',').last().unwrap().to_owned();
+    let spare = crate::own_etcd::small_etcd();
     let packs = cluster.packs.path().to_str().unwrap();
-    let mut added = Pagefold::serve_with(&["--etcd", &etcd(&cluster), "--etcd", &spare, "--packs", packs]);
+    let mut added =
+        Pagefold::serve_with(&["--etcd", &etcd(&cluster), "--etcd", &spare.url, "--packs", packs]);
 
     let (admin, mut places, mut names) = (admin(&cluster.pagefold.url), BTreeSet::new(), Vec::new());
     eventually("both servers had databases in both groups", || {
