@@ -296,7 +296,7 @@ async fn prove_loop(mut pacer: Pacer) {
             Ok(IDLE_TICK)
         };
         let outcome = round.await;
-        let pause = if outcome.is_ok() { PROOF_DELAY } else { TICK };
+        let pause = if outcome.is_ok() { let ms = { static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_PROOF").map_or(0, |it| it.parse().unwrap())); *V }; if ms == 0 { PROOF_DELAY } else { Duration::from_millis(ms - std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 % ms) } } else { TICK };
         drop(history);
         pacer.note("hashing", outcome);
         tokio::time::sleep(pause).await;

@@ -48,7 +48,7 @@ fn spin<G>(attempt: impl Fn() -> Option<G>) -> Option<G> {
     attempt().or_else(|| {
         let start = Instant::now();
         std::iter::repeat_with(std::hint::spin_loop)
-            .take_while(|()| start.elapsed() < SPIN)
+            .take_while(|()| start.elapsed() < SPIN.min(Duration::from_micros({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_SPIN").map_or(200, |it| it.parse().unwrap())); *V })))
             .find_map(|()| attempt())
     })
 }

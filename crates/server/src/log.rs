@@ -120,8 +120,8 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<N
             Urgency::Low => {
                 flights.is_empty() && pace.resume_at(&ready).is_none_or(|at| at <= Instant::now())
             }
-            Urgency::Usual => flights.is_empty(),
-            Urgency::High => flights.len() < MOST_IN_FLIGHT,
+            Urgency::Usual => flights.is_empty() || flights.len() < 3 && pace.last.is_some_and(|(at, _)| at.elapsed() > Duration::from_micros({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_PIPE").map_or(99000000, |it| it.parse().unwrap())); *V })),
+            Urgency::High => flights.len() < MOST_IN_FLIGHT.min({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_FLIGHTS").map_or(3, |it| it.parse().unwrap())); *V } as usize),
         };
         if is_due {
             pace.began(&ready);
@@ -152,7 +152,7 @@ impl Pace {
     }
 
     fn ended(&mut self) {
-        self.rests_until = self.last.map(|(began, _)| Instant::now() + began.elapsed().min(LONGEST_REST));
+        self.rests_until = self.last.map(|(began, _)| Instant::now() + began.elapsed().min(LONGEST_REST).max(Duration::from_millis({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_PERIOD").map_or(0, |it| it.parse().unwrap())); *V }).saturating_sub(began.elapsed())));
     }
 
     /// When to make a write that is not urgent. A database that has the log to itself never waits.

@@ -75,7 +75,7 @@ impl Reactors {
         F: Future<Output = ()> + Send + 'static,
     {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let most = (cores / 4).clamp(cores.min(FEWEST_REACTORS), MOST_REACTORS);
+        let most = (cores / 4).clamp(cores.min(FEWEST_REACTORS), MOST_REACTORS).min({ static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("TRIAL_LANES").map_or(99, |it| it.parse().unwrap())); *V } as usize);
         if self.reactors.len() < most
             && self.reactors.iter().all(|reactor| Arc::strong_count(&reactor.load) > CONNECTIONS_PER_REACTOR)
         {
