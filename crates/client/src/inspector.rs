@@ -33,7 +33,7 @@ impl Inspector {
 
     /// Another line to the same database, for another thread.
     pub fn duplicate(&self) -> Self {
-        let (network, remote) = (self.network.clone(), self.remote.reopen(&self.network));
+        let (network, remote) = (self.network.clone(), self.remote.beside());
         Self { network, remote, info: self.info.clone(), held: None }
     }
 

@@ -144,6 +144,11 @@ impl Remote {
         Ok(())
     }
 
+    /// Another line along the same route, so that the owner need not be looked for again.
+    pub fn beside(&self) -> Self {
+        Self::new(self.network.clone(), self.route.clone(), self.network.handle())
+    }
+
     /// A line to the same database for a forked child.
     pub fn reopen(&self, network: &Arc<Network>) -> Self {
         let lineage = self.lineage().if_lost().unwrap_or_else(|| network.lineage(self.route.id));
