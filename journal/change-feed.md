@@ -29,4 +29,25 @@ Otherwise a mistyped URL would empty the warehouse.
 
 ## Figures
 
-`scripts/bench-feed` takes them.
+`scripts/bench-feed` takes them. Three servers, etcd, the writers and the feed shared seven cores of a busy machine, with their data in memory. Each row is one run, but for `hot`.
+
+| workload | commits a second | lag, median and p99 | the feed's CPU for each | its memory |
+| --- | --- | --- | --- | --- |
+| `hot`, four runs | 1,724 to 2,670 | 33 to 41 ms, 67 to 217 ms | 102 to 114 µs | 79 MiB |
+| `text-keys` | 1,581 | 37 ms, 74 ms | 59 µs | 59 MiB |
+| `fts5` | 535 | 29 ms, 54 ms | 92 µs | 43 MiB |
+| `tpcc` | 340 | 44 ms, 84 ms | 514 µs | 72 MiB |
+| `blobs` | 812 | 850 ms, 2,352 ms | 823 µs | 195 MiB |
+
+Four pairs of `hot`, alone and followed, gave 2,120 and 2,670, 2,418 and 2,028, 2,216 and 1,724, 1,670 and 2,233 commits a second. The means differ by 3%, in the feed's favour, so the
+noise is larger than its cost.
+
+`blobs` falls behind. The likely cause is that a value which is rewritten in place changes no page with a key, which leaves its commit to the search of `diff`.
+
+With single inserts offered at 2,000 a second to 4,000 databases, three runs had a median lag of 0.6 to 2.0 s and a p99 of 3.2 to 4.9 s, in 85 MiB. **That misses the aim.** etcd took three of
+the seven cores with or without the feed, as standbys came and went, and the feed asked it for the owner several times for each database that woke up. It now asks once.
+
+## Checks
+
+The suite holds each line against brute force, and a warehouse against a cluster under faults. Besides, 24 random histories of 400 commits each were replayed into the example and compared after every commit,
+with renamed and dropped columns, rebuilt tables, restores, `auto_vacuum` and a collation of the application's. None differed.
