@@ -61,6 +61,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [A lost machine, for every database in use](lost-machines.md)
 - [A manual of today's product](manual.md)
 - [A thousand servers](many-servers.md)
+- [Migrating, creating and measuring many tenants](many-tenants.md)
 - [Columns and merges](merges.md)
 - [Order comes from counts](name-counts.md)
 - [No request is run again](no-request-is-run-again.md)
