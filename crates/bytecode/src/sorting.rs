@@ -23,7 +23,6 @@ pub struct SortColumn {
 }
 
 impl Sorting {
-    /// One that starts with these columns.
     pub fn new(columns: &[SortColumn]) -> Self {
         Self(columns.into())
     }
@@ -36,11 +35,11 @@ impl Sorting {
         self.0.iter().map(column).collect()
     }
 
-    pub(crate) fn is_rowid(&self) -> bool {
+    pub fn is_rowid(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub(crate) fn key_length(&self) -> usize {
+    pub fn key_length(&self) -> usize {
         self.0.len().max(1)
     }
 

@@ -31,9 +31,7 @@ impl<'a> Cell<'a> {
 
     /// Indexes into [`Plan::machines`].
     pub fn machines(self) -> impl Iterator<Item = usize> {
-        let is_in =
-            move |it: &usize| self.plan.machines[*it].cell == self.number && !self.plan.is_retired(*it);
-        (0..self.plan.machines.len()).filter(is_in)
+        (0..self.plan.machines.len()).filter(move |machine| self.plan.machines[*machine].cell == self.number)
     }
 
     pub fn with_role(self, role: Role) -> impl Iterator<Item = &'a NodePlan> {

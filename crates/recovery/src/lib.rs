@@ -10,7 +10,6 @@ mod cluster;
 mod histories;
 mod lock;
 mod recover;
-mod remembering;
 mod rescue;
 mod runs;
 mod scrub;

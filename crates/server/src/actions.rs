@@ -7,7 +7,6 @@
 //! A recovery brings entries from elsewhere, which its operator could have made up. They are kept apart for good.
 
 mod batches;
-mod forks;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;

@@ -10,8 +10,6 @@ use pagefold_protocol::{Name, Refusal};
 use crate::authorization::Requester;
 use crate::catalog::key;
 use crate::counts::Mandate;
-use crate::echoes;
-use crate::fullness::first_with_room;
 use crate::groups::Group;
 use crate::keys::Swap;
 use crate::node::Node;
@@ -75,7 +73,7 @@ impl Node {
         creator: &Requester,
     ) -> Result<DatabaseId, Refusal> {
         self.groups.refresh().await?;
-        let mut group = first_with_room(self.archive.pack_store(), self.catalog.groups_for(name)).await;
+        let mut group = self.catalog.group_for(name);
         if group.check_number().await.is_err() {
             group = self.groups.first();
         }
@@ -105,11 +103,8 @@ impl Node {
     pub async fn is_used(&self, name: &Name) -> Result<bool, Refusal> {
         match key(&self.groups.first(), name.as_str()).is_on_any_replica().await {
             Some(true) => Ok(true),
-            Some(false) => {
-                Ok(self.catalog.put_back(name).await? || echoes::put_back(&self.groups, name).await?)
-            }
-            None => Ok(self.catalog.is_owned(name).await?
-                || echoes::find(&self.groups, name).await?.is_some()
+            Some(false) => self.catalog.put_back(name).await,
+            None => Ok(self.catalog.read_owned_names().await?.contains_key(name)
                 || self.follow_signpost(name).await.is_some()),
         }
     }
@@ -150,7 +145,7 @@ impl Node {
         let named = if is_added == Ok(true) { Some(listing.clone()) } else { key.get().await? };
         let Some(named) = named else { return Ok(is_added) };
         if named == *listing {
-            futures::join!(self.catalog.post(&listing.name, Some(listing.id)), self.seeder.outdate_copies());
+            self.catalog.post(&listing.name, Some(listing.id)).await;
         }
         Ok(Ok(named == *listing))
     }

@@ -96,8 +96,4 @@ impl BusyHandler for Waiter {
             }
         }
     }
-
-    fn bounds_outages(&self) -> bool {
-        true
-    }
 }

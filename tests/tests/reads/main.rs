@@ -2,7 +2,6 @@
 
 mod caches;
 mod disk;
-mod erasure;
 mod prefetch;
 mod staleness;
 mod statement_prefetch;

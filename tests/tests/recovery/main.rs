@@ -17,7 +17,6 @@ mod mounts;
 mod neighbours;
 mod pack_store;
 mod record;
-mod rehearsals;
 mod shrinking;
 
 use std::collections::BTreeMap;

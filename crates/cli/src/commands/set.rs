@@ -1,8 +1,7 @@
-use pagefold_client::Setting;
+use pagefold_client::{Name, Setting};
 
-use crate::each::Each;
 use crate::options::admin;
-use crate::pattern::Pattern;
+use crate::output;
 
 /// Change one of a database's settings while it runs
 ///
@@ -13,22 +12,19 @@ use crate::pattern::Pattern;
 /// and commit out of order, so that no writer waits for another's id. `ids declared`
 /// allows that only of the hidden rowids of a table with another PRIMARY KEY.
 ///
-/// `secure_delete on` clears the bytes of whatever is deleted from then on, so that `pagefold gc --purge` can erase it.
-///
 /// `pagefold info` shows the settings, and a fork starts with those of its parent.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The databases: a name, or a pattern such as 'tenants/*'
-    pattern: Pattern,
-    /// `validation`, `ids` or `secure_delete`
+    /// The database
+    name: Name,
+    /// `validation` or `ids`
     setting: String,
-    /// `columns`, `rows` or `pages` for validation, `exact`, `declared` or `loose` for ids, `on` or `off` for secure_delete
+    /// `columns`, `rows` or `pages` for validation, `exact`, `declared` or `loose` for ids
     value: String,
-    #[command(flatten)]
-    each: Each,
 }
 
-pub fn run(Args { pattern, setting, value, each }: Args) -> anyhow::Result<()> {
-    let (setting, admin) = (Setting::parse(&setting, &value)?, admin()?);
-    each.run_on(&admin, &pattern, |name| Ok(admin.set(name, setting).map(|()| format!("has {setting}"))?))
+pub fn run(Args { name, setting, value }: Args) -> anyhow::Result<()> {
+    let setting = Setting::parse(&setting, &value)?;
+    admin()?.set(name.as_str(), setting)?;
+    output::print(format!("{name} has {setting}."))
 }

@@ -1,6 +1,5 @@
 //! What a history promises, checked against an independent record of every version.
 
-mod cells;
 mod checkpoints;
 mod collection;
 mod faults;
@@ -10,6 +9,5 @@ mod log;
 mod mend;
 mod model;
 mod proof;
-mod scale;
 mod time;
 mod world;

@@ -51,8 +51,6 @@ impl Versions {
             ..Footprint::default()
         };
         Proposal {
-            sequences: None,
-            discarded: Default::default(),
             precheck: Default::default(),
             rows: Default::default(),
             footprint,

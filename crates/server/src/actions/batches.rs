@@ -126,8 +126,7 @@ impl Batches {
         Ok(batches.iter().map(|(digest, _)| *digest).filter(|digest| !named.contains(digest)).collect())
     }
 
-    /// All of the objects after a name.
-    pub async fn objects(
+    async fn objects(
         &self,
         after: &str,
     ) -> Result<impl Stream<Item = Result<(String, LogPart), Refusal>> + Send + use<'_>, Refusal> {

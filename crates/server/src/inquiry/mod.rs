@@ -1,6 +1,5 @@
 //! An auditor's questions about one database's history.
 
-pub mod feed;
 mod trace;
 
 use std::time::Duration;

@@ -6,15 +6,13 @@
 //!
 //! Nothing here measures speed, so a slow machine with few clients refuses nobody.
 
-mod absence;
 mod admission_queue;
 mod lines;
 mod quota;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use pagefold_protocol::{Crowding, Refusal};
+use pagefold_protocol::Refusal;
 
 pub use self::admission_queue::AdmissionQueue;
 pub use self::quota::{Backlog, DatabaseQuota, Size, Work, WorkPermit};
@@ -42,13 +40,9 @@ pub struct Arrival {
     pub reply: Reply,
 }
 
-/// Their processes are told to stay away for `absence`.
-fn refuse(arrivals: Vec<Arrival>, absence: Duration) {
+fn refuse(arrivals: Vec<Arrival>) {
     if !arrivals.is_empty() {
         REFUSED.inc_by(arrivals.len() as u64);
-        Reply::refuse_all(
-            arrivals.into_iter().map(|arrival| arrival.reply).collect(),
-            Refusal::Crowded(Crowding::Requests, absence),
-        );
+        Reply::refuse_all(arrivals.into_iter().map(|arrival| arrival.reply).collect(), Refusal::Overloaded);
     }
 }

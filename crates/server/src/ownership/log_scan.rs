@@ -24,7 +24,6 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::lease::Verdict;
-use super::orphan_scan::give_way_to_successor;
 use super::{OwnershipRecord, OwnershipState};
 use crate::groups::Group;
 use crate::members::{self, Member};
@@ -243,9 +242,7 @@ impl Node {
                     return Ok(());
                 }
             }
-            OwnershipState::Held { .. } | OwnershipState::Vacant { .. } => {
-                give_way_to_successor(&ownership.state).await
-            }
+            OwnershipState::Held { .. } | OwnershipState::Vacant { .. } => {}
             OwnershipState::Discarding(_) => return self.settle_drop(&group, ownership).await.map(drop),
             _ => return Ok(()),
         }

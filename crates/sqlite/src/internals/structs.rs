@@ -24,8 +24,7 @@ pub struct Connection {
 #[repr(C)]
 pub struct Db {
     pub name: *const c_char,
-    /// Null until the database is opened.
-    pub btree: Pointer,
+    _btree: Pointer,
     _safety: [u8; 2],
     pub schema: *const Schema,
 }

@@ -130,8 +130,7 @@ fn notice(tables: &[String], name: &Name) -> String {
     )
 }
 
-/// Fills a new or empty database in one commit.
-pub fn copy(
+fn copy(
     source: &Source,
     client: Client,
     name: &Name,
