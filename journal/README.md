@@ -12,8 +12,10 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Caches](caches.md)
 - [A recovery calls the old cluster](calling-the-old-cluster.md)
 - [Racks, cells and broken links](cells.md)
+- [The change feed](change-feed.md)
 - [What changed between 0f4ad6b and 23cab19](changes-in-23cab19.md)
 - [Classifying a request once](classifying-requests.md)
+- [What a transaction costs its client](client-path.md)
 - [No name is created, and no pack store taken, on a guess](cold-starts.md)
 - [Checking what commits, instead of inferring it](commit-check.md)
 - [Where a transaction commits, and how SQLite hears of a conflict](commit-point.md)
@@ -35,6 +37,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Runs on separate machines](fleet-runs.md)
 - [The fleet on separate machines](fleet.md)
 - [Who may read a fork's past](fork-past.md)
+- [A full etcd, and one with low limits](full-etcd.md)
 - [How much of a real application is validated by rows](generality.md)
 - [Generated workloads](generated-workloads.md)
 - [Six doubts about the stores, and what came of them](guard-suspicions.md)
@@ -47,6 +50,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Ids that SQLite assigns](ids.md)
 - [A replaced etcd store is kept](kept-stores.md)
 - [Transactions of any size](large-transactions.md)
+- [Layers for a history that fits no cache](layers-by-range.md)
 - [How history is laid out, and collected](layers.md)
 - [A leader that can't reach one of its voters](leaders.md)
 - [Who says whether a listed file exists](listed-files.md)
@@ -54,18 +58,23 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Keeping the lock through a failover](lock-recovery.md)
 - [The log says what to fold](log-scan.md)
 - [Loose rowids in any table](loose-rowids.md)
+- [A lost machine, for every database in use](lost-machines.md)
 - [A manual of today's product](manual.md)
 - [A thousand servers](many-servers.md)
+- [Migrating, creating and measuring many tenants](many-tenants.md)
 - [Columns and merges](merges.md)
 - [Order comes from counts](name-counts.md)
 - [No request is run again](no-request-is-run-again.md)
 - [Saying why a connection is slow, and what would help](obstacles.md)
 - [Working with one earlier release only](one-release-back.md)
+- [An index that is built while its table is written](online-index.md)
+- [Other releases of etcd and Ceph, names and certificates](other-releases.md)
 - [Overload](overload.md)
 - [Following the program that really runs](own-instructions.md)
 - [Making the busiest database faster](owner-lock.md)
 - [Who owns a database](ownership.md)
 - [Keeping a snapshot pinned while it is in use](pins.md)
+- [Placing databases by capacity](placement.md)
 - [Comparing with PostgreSQL](postgres.md)
 - [Prefetch](prefetch.md)
 - [Checking the promises](promise-check.md)
@@ -75,12 +84,15 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Recovery from the pack store, and backups](recovery.md)
 - [Replicas that come back](rejoin.md)
 - [The replay of rows](replay-of-rows.md)
+- [Retiring a machine](retiring.md)
 - [Validating by rows](rows.md)
 - [Scheduling: concurrency limits, lock escalation and plain BEGIN](scheduling.md)
 - [Tokens, TLS and hostile clients](security.md)
 - [The serial replay](serial-replay.md)
+- [Why the fleet stalls, and what more or fewer threads gain](server-cost.md)
 - [Taking reading, location and placement out of owning](server-parts.md)
 - [Simulating the servers](simulation.md)
+- [Slow and stalled requests to S3](slow-s3.md)
 - [What a fault costs](stalls.md)
 - [The standard workloads, and a round trip that holds under load](standard-workloads.md)
 - [Keeping one tenant from taking the others down](tenants.md)
@@ -95,6 +107,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Programs that nobody has changed](unchanged-programs.md)
 - [Upgrading without stopping](upgrades.md)
 - [Validation: strict snapshots, and new pages renumbered at commit](validation.md)
+- [Waiting costs nothing, and an outage stays where it is](waiting.md)
 
 ## Bugs
 

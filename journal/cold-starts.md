@@ -21,7 +21,12 @@ At first a witness did not remember its own raise, and so raised only every seco
 A bare mount point has no names, so it does not count as read. Two tests of missing mounts created a database on one after a restart. They now create it before, and one checks the refusal.
 A test that a creation goes on without the names is replaced by one that it goes on by a witness, and one that it waits without.
 
-**What is left.** A copy that is under 2 s old, and is put back within 15 s under running servers, goes unnoticed.
+**A count alone missed two copies,** if they were swapped in within 15 s under running servers: one under 2 s old, and one that had run on to a higher count. The record now has a random number for each of the last 64 looks,
+and a witness must find the last that it saw. A server also raises it after each name that it gives. One that finds a copy clears the record, so the other witnesses resign too. That costs a creation a read and a write.
+Names at first raised the same count as looks, and a test showed that a fresh copy soon passes that. They now have their own.
+
+**What is left.** Another server may create the name in the 2 s before the one that gave it looks again, or after that one has died, if it has itself read nothing that the copy lacks. It then sees just what it would
+if the name had never been made, as a program does whose folder of local files has been put back. Only asking the pack store at each creation could tell, and an outage of that must not stop creation. If the first database has reached the pack store, `recover` brings it back beside the second.
 
 ## Pack stores
 
@@ -48,6 +53,6 @@ the same date, so chance is all that can differ between them. Refusing such a da
 - The two tests of missing mounts assert all that they did, and the two tests of creation in an outage assert more than the one that they replace.
   The test of a repair gave `--new-pack-store` in both of its cases. A store that has only gone back needs none, and is tested without it again.
 - That a group waits for one that is down before it marks a store now has a test, which 23cab19 fails.
-- From reading alone: the count does not say which history it belongs to. If a group is swapped within 15 s, under running servers, for a copy with a higher count, witnesses do not notice.
+- From reading alone: the count does not say which history it belongs to. If a group is swapped within 15 s, under running servers, for a copy with a higher count, witnesses did not notice. That is fixed above.
 - The test that idle databases cost no traffic failed, since it took the witnesses' count for a database's key. It now leaves that one key out, as it does the servers' reports.
   The scan for suspensions did make idle databases cost traffic, and now stops while a lease is idle.

@@ -24,8 +24,29 @@ Only the run that left a contact answers for it. Otherwise a copy at a crashed s
 **Cost.** A start takes a listing and a read of the pool's contacts, one write to the commit store, and a call to each contact until a peer answers. Each server lists an empty folder every 2 s.
 After a crash of a whole pool on other machines, or a reboot, a server writes no packs for its first 7 to 10 s. Commits go on meanwhile.
 
-**What is left.**
+## An original that does not answer
 
-- An original that is stopped or paused, or of version 4, gives no answer. The copy then sees just what a cold copy that is put back sees, which must work.
-- A copy that can't call its original does not forget the copied runs. Neither does one whose pack store has no contacts.
-- Supervised servers on a bucket use no marks, and so do not ask.
+It was wrong to set etcd's URLs aside. The same URLs prove nothing, but new ones show that the store has either moved or been copied, and a server can then do what is harmless after a move (`whereabouts.rs`).
+Each of these lost packs or took a stranger's commit in a test, now in `recovery/rehearsals.rs`:
+
+- **The original is paused.** Its kernel still takes connections, which no dead machine does. A server whose store has moved stores nothing while such a contact is silent, and goes on once that has ended.
+  Without the move it would also wait for a hung peer, and fold nothing just when a failover needs it to.
+- **The original is stopped, and the copy has one of its old addresses.** A server whose store has moved, and that sees no peer report, forgets the copied runs. After a true move, clients follow their URLs with their connections still open.
+- **A lone original restarts beside its copy.** Its own folder said that it was the last to use the pack store, so it did not ask, and both deleted packs. A server that takes a store over now says so in that store too. Whichever starts second keeps out.
+
+Supervised servers now use marks, and so ask and answer, on any bucket that they were given. Their own Ceph still has none, since it may be founded anew. A copy of their machines has a copy of that, so only a server that is given its key by hand meets the original's.
+Marks there would cost every server of a large cluster a listing every 2 s. So those servers note `supervised-packs` in their group instead, and any other server that finds the note makes no first mark until an operator has put `marks/GROUP/accepted` in the store.
+
+## What nothing can do
+
+To move a store, one stops the server, copies the folder, and starts it there with the same `--packs`. To rehearse wrongly, one does the very same. The two differ only in whether the original is started again later.
+A frozen machine likewise looks like one that is off, and a server of version 4 leaves no contact and answers no question. An original that is cut off from the pack store is just the case in which a recovery must go on.
+
+| option | why it was not built |
+| --- | --- |
+| A store that has moved deletes no earlier pack. | After every move, and every reboot of a lone server, `drop --forever` and collection would free nothing until an operator said so. Both sides would still give out the same epochs, and so the same names of packs. |
+| It does so for a day. | The original may be stopped for two. |
+| It recovers every database under a new id. | A move would end every connection, and need `recover --release`. |
+| An original that wakes from a freeze keeps out. | The packs are gone by then, and the one that stops would be production. |
+
+A copy whose etcd has the original's URLs, and that can't call the original, sees what the original sees after a restart. Its clients could refuse all but their URL's addresses, which is the second option in the first table.

@@ -29,7 +29,16 @@ a backup after a year's downtime. A copy that refused the times in one would ref
 
 **An independent check found a wrong answer that was left.** A date was an hour ahead for four hours. When it was put right, the dates of the first three hours' commits had come, so those
 passed for sound, and `at=` gave a state that was an hour old. If the date is back where it was before its jumps, the interval now starts where the owner saw the first of them.
-An owner that did not see the jump, as after a restart, has only the dates to go by, and still answers by those.
+
+**A jump that the owner did not see,** as at a restart, still gave that wrong answer. So did one that it saw, if the database was idle for longer than the lead before the date was put right.
+Either way the date gains on collection's count, so the manifest now keeps each gain of over five minutes as a *leap* (`history/src/leaps.rs`). A downtime is one too, and by itself puts nothing in doubt. When the
+date goes back by over five minutes, the last leap that is large enough is taken for the error, and `at=` is refused from there to the newest commit.
+
+To blame the first such leap would need no guess. But on a server that is shut down each night, a date that was wrong for one commit would then cost `at=` for the whole window.
+The price of the rule as it is: if a lone server's date goes wrongly back, by less than an earlier downtime, the times since that downtime are refused for good.
+
+**Not cured:** `unseen_wrong_date_gives_old_state`. If the date is put right during an outage that is longer than its lead, no server sees it go back. Every reading of both clocks is then the same as with a right date
+and two outages of other lengths. Only a refusal of all times after any downtime would cover it. The same holds for a date that was wrong before the database was made: its correction looks like a clock that falls behind.
 
 ## The false refusals
 
@@ -45,4 +54,4 @@ Instead a server keeps one more fact: its date at its start, counted on by the s
 `slow_clock_refuses_window` refused a version after 35.2 to 38.5 s of a window of 40, and now does after 40.0. A server that *starts* with a date that is ahead still refuses up to
 five minutes of the oldest part until two other machines overrule it or it is put right, since that looks just like downtime. Nothing is deleted.
 
-The tests are the last seven in `crates/history/tests/promises/time.rs`.
+The tests are the last nine in `crates/history/tests/promises/time.rs`.

@@ -34,17 +34,22 @@ which a test of forged answers caught.
 
 They have no list, and neither has one whose manifest a server of protocol version 4 has rewritten. The parent's name is not to be had without
 searching the cluster's log, which an admin can add to by a recovery. So their inherited past is for `*` alone. Where it ends is found at each
-takeover, as the later of two signs:
+takeover until it is saved, as the latest of four signs:
 
-- The last commit that is dated before the database was created. It costs one read if a merge has joined the parent's last layer with the fork's
-  first, and none otherwise.
+- The last commit that is dated before the database was created.
 - The last layer that another database has written. That needs no clock, but merges remove it, and so does a recovery from a backup.
+- The last commit that a lender has too. That is exact, but needs the parent, and does not outlast a recovery.
+- The version in the fork's entry in the cluster's log, which formats 3 and 4 have. A forged entry can only hide more. The parent may have gone on between
+  the entry and the fork, so if that version is dated ahead of the creation, the next minute's commits are hidden too. `recover` brings the log in before the databases for this.
 
-What is found goes into the next manifest, so that later merges and recoveries lose nothing.
+The first two were all at first. With them, a fork of 23cab19 that had merged its layers showed a deleted row of its parent's, which was dated two minutes ahead.
 
-Two cases remain, and both need a wrong clock. If the parent's last commits were dated ahead of the fork's creation and the fork merged those
-layers or was recovered from a backup before this release first wrote its manifest, those commits count as the fork's. And a recovered database whose first commits are dated before its own creation
-hides them from scopes narrower than `*`.
+What is found goes into the next manifest, so that later merges and recoveries lose nothing. If a sign can't be read, that owner hides all that is folded, and saves nothing.
+
+Two cases remain, and both need a wrong clock. A recovered database whose first commits are dated before its own creation hides them from scopes narrower than `*`.
+And commits that were dated ahead count as the fork's if its parent and its entry are both gone (`backups/old_fork_shows_misdated_commits`). Its bytes are then those of a fork
+that was made at an earlier version and made those commits itself. Two ways round that were weighed, and not built. To hide all the past of such a database would take their own history from the tenants of every
+database that is recovered by name from an old backup, under right clocks too. To bring in the log under `recover --only` would put all other databases' entries in a cluster for good.
 
 ## What an independent check found
 

@@ -92,4 +92,8 @@ same address, with 23cab19 on either side and through an upgrade. By reading: an
 ## What is left
 
 - **A copy that starts while its original is stopped or paused** can't be told from stores that have moved. [A copy of a cluster](copies-of-a-cluster.md) says what is done otherwise.
-- **An extension of version 4** compares nothing. If it first comes to an owner with a version that this owner has made, its cache is emptied, unless it is at the newest. Its schema and its open transactions are not protected.
+- **An extension of version 4** compares nothing, and a store that was put back looks to its server like one that crashed. So no server can act in just that case. Every owner empties the cache of such a client
+  when they first meet, which costs a cold cache at each failover. At first it did so only for versions that it had made itself, which missed a copy that had been restarted since. A link that was ahead of an owner
+  is refused by it for good: before, it was let in once the copy drew level, and wrote a page of the lost history into the new one.
+  What is left is `backups/old_extension_mixes_histories`. That extension ignores any change up to the version that it has, so a cache that is level at the first meeting can't be emptied. An empty commit at each meeting would do it,
+  but readers would then add versions, and SQLite would still keep a schema with the same cookie. To refuse all that come with a cache would stop every application at a rolling upgrade.

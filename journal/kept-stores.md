@@ -34,11 +34,23 @@ suite has `lost_commits_come_back_from_a_replaced_store_by_themselves_or_on_requ
 - Only commits are put back. A manifest, a fence or a name can change or be deleted, so an old copy proves nothing about it. If all three members lose a name outside the first
   group, whoever opens it may still create an empty database.
 - A head names no version between a takeover and its first commit. If the last record vanishes from two members just then, nothing shows the gap.
-- A disk from a history that an operator gave up could fill a gap with the wrong commit, if the gap is in the middle of the log, and covers all that the disk has of that history.
-  To rule that out, the log would have to be replayed and its checksums compared.
+- A gap is not filled if the record or head after it was written by a server of protocol version 4, which leaves no link.
 
 **An independent check** (`history/tests/promises/mend.rs`) found that records were matched by their versions alone, and got a commit of a history that had been given up put into the new one.
-A copy is now refused for a log if any record that both have differs, and for its end unless the copy has the same owner in its head. A folded or dropped log stayed gone. A commit that was fenced
+A folded or dropped log stayed gone. A commit that was fenced
 or never agreed on can't come back, since etcd's store has only what was applied and passed its guards. A search can be asked for only from one of the cluster's machines, and the caller supplies no data.
+
+**Telling two histories apart.** The first cure refused a copy if any record that both had differed, and for a log's end unless the heads had the same epoch. A test got past both: the gap can
+cover all that differs, and each history takes the next epoch after they part.
+
+| option | why not |
+| --- | --- |
+| replay the log, and compare checksums | It needs the pack store, proves nothing at the log's end, and passes if the next commit overwrites the pages that differ. |
+| a key for each takeover, with its first commit | Version 4 writes none, so its commits would be ascribed to the owner before. |
+| **each write links to the one before** | chosen, and the only one built |
+
+An owner draws a random *term*, and puts it in each write and in the head. Its first write also names the commit that it follows. A gap is filled only if what comes after it links to the
+copy's last record. One owner writes one commit for each version, so that record is the lost one, and the copy's earlier records are its past. That replaces both of the earlier rules, and
+a history that was given up now still gives the records from before it parted. By the format it adds about 35 bytes to a group commit and no request; it was not timed. Version 4 ignores those bytes.
 
 `drop --forever` did not say that a kept store can have the database's last commits. It does now. To blank them there would gain little, since etcd's log and free pages have the same bytes for an unbounded time.

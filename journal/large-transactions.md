@@ -1,93 +1,61 @@
-# Transactions of any size
+# Large transactions and changes of the schema beside other writers
 
 ## The problem
 
-A 3 GB index build fits neither a client's memory nor a record of the log, and it has read so much that any
-other commit would make it lose.
+A writer took the whole database after 1,024 pages, or as it changed the schema. Three scripts showed what that cost the writers of an unrelated table. Each figure is from one run of optimized programs on a busy machine,
+the first column at 23cab19 on six cores, and the second on seven.
 
-## What was built
-
-- **The client spills.** Above 16 MB, written pages go to an unnamed temporary file, each at its own offset.
-  A bitmap is the only index.
-- **The commit streams.** Pages go to the owner in order, and into a layer like any other, in packs that no
-  manifest names. One small record in the log publishes it. If either side dies first, the sweep deletes it.
-- **Other writers wait**, from the moment that the transaction is known to be large until it is saved.
-- **`restore` is such a transaction**, made by the command from a snapshot and the list of pages changed since.
-
-## What was set aside
-
-| | why |
-| --- | --- |
-| Streaming pages while SQLite writes them | It would shorten the commit, but SQLite rewrites pages, reads them back and rolls them back. The owner would need a mutable store for each transaction. |
-| Letting writers of other tables go on | Staged pages cannot be renumbered, so any other commit that grows the file would take their places. That needs reservations, which the commit path does without. So all writers stall, for as long as the table below says. |
-| Restoring inside the owner (built in cf55b41, removed in 06d8c67) | It saves sending the changed pages twice, but needed its own way through scheduling and exactly-once commits. |
-
-Batches were at first matched to their commit by connection, snapshot and count. A batch that was held up by the
-pack store could then finish after its client had rolled back and begun again, and its pages were committed in the
-next transaction's place. Each batch now names the attempt that it belongs to.
-
-A restore at first relied on its turn to keep other writers out. But turns are advice: one lapsed, a writer changed
-a page that the restore had no reason to read, and validation passed both. A restore now commits only directly after
-its snapshot, as a `VACUUM` does, and otherwise starts again.
-
-A restore cannot copy page 1 exactly. A connection that slept through it would later meet a schema cookie
-that it had seen before, on a different schema, and write to the wrong tables. So the cookie goes forward if
-the schema goes back.
-
-## Figures
-
-`cargo run --release -p pagefold-tests --example large -- 3000 serve --cache 256MB`, and the same with
-`cluster`. Sixteen writers run throughout, half of them updating the very table, and one reader. The machine's
-load average was 55 to 90, and all files, Ceph's included, were in memory for lack of disk. So the times say
-little about a real disk.
-
-| | embedded | cluster with Ceph |
+| beside | before | now |
 | --- | --- | --- |
-| insert of 3.2 GB | 19 s | 30 s |
-| `CREATE INDEX` of 3.0 GB | 54 s | 73 s |
-| `VACUUM` of 6.1 GB | 129 s | 227 s |
-| attempts lost | 0 | 0 |
-| writers' longest stall, on any table | the whole statement | the whole statement |
-| the reader's slowest query | 72 ms | 127 ms |
-| the client's peak memory, with a cache of 256 MB | 534 MB | 489 MB |
-| the server's, with a cache of 256 MB | 622 MB | **870 MB** |
+| five commits of 1 MB a second, 100 writers | 24% aborts | 0% |
+| an insert, an index build, an update and a `DROP INDEX` of 300 MB, 16 writers | stalls of 3.0, 5.4, 4.2 and 4.1 s | 0.07, 0.07, 0.03 and 0.07 s |
+| `ALTER TABLE` after a `SELECT`, or `PRAGMA application_id`, 100 writers | 14% and 21% aborts | 0% and 0% |
 
-The limit is 512 MB beyond the cache, and the cluster's server missed it by about 100 MB. Run again at 0a3a86a, with
-`PAGEFOLD_SERVER_CACHE=256MB` and on a quieter machine, it is well inside:
+Each row has a cause of its own, and so shows what one change gains by itself.
 
-| cluster with Ceph | time | the reader's slowest query | client's peak | server's peak |
-| --- | --- | --- | --- | --- |
-| insert of 3.2 GB | 23 s | 40 ms | 47 MB | 133 MB |
-| `CREATE INDEX` of 3.0 GB | 55 s | 51 ms | 477 MB | 391 MB |
-| `VACUUM` of 6.1 GB | 201 s | 93 ms | 547 MB | **464 MB** |
+1. A staged commit sent page 1 though its stored form was the same, and every transaction has read that page. It is now left out.
+2. The whole database was taken only to keep the transaction from losing. Validation had always let it commit beside others. It now asks for its trees.
+3. The owner let the open writers finish only if the change could then move its snapshot. It now does so at the commit, while the change's own trees are protected.
 
-Nothing had been changed for the sake of memory, and I did not isolate the cause. In between, blocks shrank from 64 KB to
-16, reads stopped moving between threads, and new packs went straight to the disk cache.
+## Which trees
 
-In the first runs most of the excess was the allocator's reserve, not data. With 700 MB tables the server peaked at 714 MB under
-glibc, and at 347 MB when glibc was held to one arena. With 400 MB tables and mimalloc:
+Reading them from each statement's program is not enough. It misses the tables of a virtual table, and would cost every small transaction a scan of every program, just in case it became large.
+But a tree has been used exactly if its root is in the read set. So nothing is recorded until a transaction is large. It then takes the roots that it has read and those that the running program names, and asks again before it reads any other root.
 
-| | peak |
-| --- | --- |
-| blocks decompressed on the pool of blocking threads | 1,041 MB |
-| the same, without huge pages | 682 MB |
-| blocks decompressed on the reader's thread | 1,184 MB |
-| **the same, without huge pages** (the runs above) | **527 MB** |
+At 1,024 pages a large `UPDATE` of a busy table has often lost already. So a write that is too long for a dry run asks at once. To do that every time would put all updates of a few hundred rows in one line,
+where page locks let them run side by side. So a process does it once for each statement, and again only if that turned out to be large.
 
-I had blamed the number of worker threads, and was wrong: with 4 instead of 32 the peak was 1,200 MB.
+## New pages and roots
 
-Ordering a commit used to index each of its pages under the owner's lock, and the reader's slowest query then
-took 104 to 232 ms. A very large commit's pages are now kept as a set.
+Staged pages can't be renumbered, and the client used to leave others 16 MB and hope. Now the owner sets numbers aside. That is not logged, so after a failover the client asks again, and moves its pages again.
 
-One database of 20.0 GB, on the embedded server under glibc with a cache of 256 MB. Its rows were made to
-generate quickly and pack into 2.5 GB, four times better than Quayline's.
+A root could have been reserved as its statement starts. But nobody knows which number SQLite will pick for the second table of a migration, and each root stayed behind its view's padding, which became free pages.
+So roots move too: the client rewrites their rows in the schema. Its own SQLite must then forget the old numbers. Showing it a skewed cookie would do that only for some kinds of statement, so the stored cookie is raised once more instead.
+The price is that `PRAGMA schema_version` can rise by 2. With that, padding costs nothing, and views have 32 times as much, so that a long transaction's snapshot can still move.
 
-| | |
-| --- | --- |
-| `import`, with its check of the file | 82 s, in 28 MB of memory; the server's peak was 236 MB |
-| `fork` | 0.01 s |
-| a cold point query, and an update, at random | 1.8 ms each |
-| `verify` | 28 s |
-| `export`, identical to the source past the header | 114 s; the server's peak was 539 MB |
+## `sqlite_sequence`
 
-An import needs room in `TMPDIR` for the whole file, and a `VACUUM` for three times the database.
+It is one leaf for all tables. Sending a `Raise` for the transaction's own row fails in the commonest case, a bulk load into a new table, since that row does not exist yet and two writers would pick the same rowid for theirs.
+So the commit names rows by their table, and the owner merges them only if the page has changed. A lone writer's commit is thus byte for byte what it was.
+
+## Wrong guesses
+
+The first version passed all three scripts. Seventeen shapes of ordinary SQL were then run beside five writers, with and without `AUTOINCREMENT`, and counted.
+
+| shape | first version | now |
+| --- | --- | --- |
+| `BEGIN`, an index on a quiet table, and one on a busy table | lost, and then took the whole database | commits at once: it begins in a view that can move |
+| a large insert, and then a small one into a busy table, with `AUTOINCREMENT` | the same | commits at once: its copy of the sequences is renewed between statements |
+| 20,000 small statements in a busy table | the same | loses once, and then takes only its trees |
+| a small insert into a busy table, and then a large statement | the same | the same |
+
+The first two had not been able to lose while they had the whole database. The last two still use pages of a busy table before anything shows that they will be large.
+To cure those, the transaction's own pages would have to be made anew on a later snapshot in a form that can be committed as pages.
+
+A transaction that began with nobody beside it sees the file's true length. Others then give their new pages the very numbers that it has given its own, and there is no spare number under which to show it theirs. So it can move only if they have taken no page.
+Padding every transaction would cure that, and would make `PRAGMA integrity_check` busy inside any transaction.
+
+## What was left out
+
+- **A writer never commits across a change of the schema,** even if its own trees are untouched. A new foreign key changes the program of a `DELETE` from another table, and reads of the schema do not come to the file.
+- **A large `UPDATE` does not run beside writers of its own table.** It must act on their rows, and has already told the application how many it changed.

@@ -80,8 +80,10 @@ These were weighed and left as they are:
 
 - **The wait in an outage has no limit,** and a signal that the program handles does not end it. With a limit, `stat` would have to say "missing" of a database that exists.
 - **`syscall` stays replaced.** It now answers `newfstatat`, `faccessat` and `getdents64` too, and passes all others straight to the kernel.
-- **Looks that never come to us** are those outside `run`, those of a static or Go child, and raw system calls in other languages. Refusing after every such child would also refuse
-  whatever is started through a launcher in Go. Only seccomp would hear them.
+- **Looks that never come to us** are those outside `run`, and raw system calls in other languages. None of our code runs at the first, and only seccomp would hear the second
+  (`unseen_look_takes_database_for_new`). The looks of a static or Go child were left too at first, since refusing after every such child also refuses whatever is started through a launcher in Go.
+  But a helper of three lines emptied a database, and a refusal that names its cure is the lesser harm. So the library now reads each program's header as it is started, and doubts every file after one that it can't hear.
+  `ldconfig` is static on Debian, and Python's `ctypes.util.find_library` starts it, so that one program is let off.
 - **Another `run` can leave the note between a listing and its open.** The open can't tell that note from one by `pagefold link`, which must work for a running program.
 - **Without `run` nothing answers,** as on 23cab19.
 

@@ -119,8 +119,28 @@ smaller wart: SQLite sees a blank header on opening, so the VFS has it read the 
   ran in its table's order. Now only the best is. Guessing is still the larger part of the client's work in a
   cold query through an index, at a few thousand instructions for each row.
 
+## Other orders, and reads that skip leaves
+
+At 23cab19 these shapes still took a round trip for most pages. Three rules were added, again with no schema and no SQL.
+
+- **A tree's order is inferred** from its own entries: the plainest choice of direction and built-in collation in which
+  the pages at hand are sorted.
+- **A scan may have gaps.** After twelve leaves in order, with no gap above 64, the leaves ahead are fetched.
+- **The rest of a parent's children** are fetched, once, when they cost less than the misses under it already have.
+  A round trip counts as 16 pages.
+
+| case in `bench cold` | round trips at 23cab19 | now |
+| --- | --- | --- |
+| `index-desc-key` | 4,042 | 62 |
+| `index-nocase-key` | 4,019 | 64 |
+| `in-select` | 689 | 47 |
+| `in-select-sparse` | 867 | 45 |
+| `join-computed` | 3,543 | 314 |
+
+The other cases did not change. The price is in bytes: `in-select-sparse` receives 20 MB where it received 4.
+
 ## What is not predicted
 
-These take about one round trip for each page: a computed key; a join from rows that were themselves looked
-up; an index scan that skips most rows by a filter (5,111); and lookups into a `WITHOUT ROWID` table whose
-primary key is `DESC` (3,895) or has a collation of its own (4,212), since keys are compared in the default order.
+Lookups by a computed key, from rows that were themselves looked up, from an index scan that filters out most rows, or
+by the application's own collation are not followed. They gain only from the last rule above, so where they touch few
+of a tree's leaves they take a round trip for each.

@@ -4,6 +4,7 @@ const { AsyncLocalStorage } = require("node:async_hooks");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { isAsyncFunction, isGeneratorFunction } = require("node:util").types;
 const { BEGIN_CONCURRENT, beginAlone, busy, currentRequest, nextEnd, state, transactions } = require("./driver");
+const { beginUnlessHindered, isHindered, pause } = require("./hindered");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
@@ -49,6 +50,13 @@ function mustWait(db, { deadline }) {
   const holders = [...transactions()].filter(([other, its]) => isInTheWay(other) && !its.isConcurrent && !(request && its.request === request));
   return state.isLocking && holders.length > 0 && performance.now() < deadline;
 }
+
+/**
+ * What an attempt has to wait for before it may look again whether it can begin, if anything.
+ * @param {Database} db
+ * @param {Attempt} attempt
+ */
+const waitBefore = (db, attempt) => (mustWait(db, attempt) ? nextEnd() : isHindered(db, attempt.deadline) && pause());
 
 /**
  * @param {any} source A connection of better-sqlite3, Drizzle's round one, or Knex.
@@ -99,9 +107,9 @@ async function repeat(run, timeout) {
  * @param {Attempt} attempt
  */
 async function atOnce(db, work, attempt) {
-  while (mustWait(db, attempt)) await nextEnd();
+  for (let wait; (wait = waitBefore(db, attempt)); ) await wait;
   if (db.inTransaction) throw busy("the connection is in another request's transaction");
-  beginAlone(db, beginning(attempt));
+  beginUnlessHindered(db, () => beginAlone(db, beginning(attempt)));
   try {
     const result = work();
     if (typeof result?.then === "function") throw new TypeError(CANNOT_AWAIT);
@@ -129,8 +137,8 @@ async function inKnex(knex, work, attempt) {
     try {
       // Knex can only send a plain BEGIN, which has done nothing yet.
       connection.exec("ROLLBACK");
-      while (mustWait(connection, attempt)) await nextEnd();
-      connection.exec(beginning(attempt));
+      for (let wait; (wait = waitBefore(connection, attempt)); ) await wait;
+      beginUnlessHindered(connection, () => connection.exec(beginning(attempt)));
       const result = await work(trx);
       while (!attempt.hasLock && mustWait(connection, attempt)) await nextEnd();
       if (attempt.needsLock) throw busy(NEEDS_LOCK);

@@ -12,10 +12,9 @@ Its new root can't be renumbered. It stays behind the padding, which becomes fre
 
 **Fix.** The statement's own program says which databases it opens for writing. A change of the schema that writes this one runs alone, with or without `IF NOT EXISTS`.
 
-**Still open** in a transaction that has begun with something else, such as `BEGIN IMMEDIATE`, and where programs can't be read. The file is padded by then, and refusing the change would make migrations busy.
-The growth is bounded: once the free pages are 1 GiB more than the rest, such a change is busy, and its retry runs alone. `BEGIN EXCLUSIVE` avoids it.
+In a transaction that has begun with something else, the file is padded by then, and [the new roots are moved](../large-transactions.md).
 
-**Test.** `a_new_table_beside_other_writers_and_an_attached_database_leaves_no_free_pages`. What is left is shown by `client/attached_schema_change_leaves_free_pages`, which is expected to fail.
+**Test.** `a_new_table_beside_other_writers_and_an_attached_database_leaves_no_free_pages`, and `writers/trees.rs`.
 
 **Cost.** `CREATE … IF NOT EXISTS` waits for its turn as a plain `CREATE` does, if there is something to make. 600 connections that started at once, each with ten such
 statements for the same new tables, all succeeded within 4 s, where it had taken 0.5 s. That was a debug build against a release build, on a busy machine.

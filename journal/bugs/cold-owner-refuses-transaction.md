@@ -8,7 +8,7 @@ in memory the pages with which to check this transaction". So were 700 updates o
 **Cause.** The client has the pages in its cache, and so never asks the new owner for them. That first misses them as it validates the rows, loads one, and judges the
 request again. After 512 (`MOST_LOADS`) it gives up, to bound the work of one request. Each attempt leaves that many more in memory.
 
-**Still open.** Two cures were weighed from the code, and neither was built:
+**Still open** for many single rows. A long row's pages are now loaded together. Two cures were weighed from the code, and neither was built:
 
 - A higher limit. The work grows with its square, and the loads come one after another while the writer keeps its locks. From a slow pack store they could outlast
   `PAGEFOLD_TIMEOUT`, and turn a busy error into an unknown outcome.

@@ -6,5 +6,7 @@
 
 **Cause.** Collection writes the whole database anew before it deletes anything, and commits leave it about 10 MB.
 
-**Still open** (`server/full_disk_is_never_collected`). Deleting first could lose pages. Keeping room for a copy of the largest database would refuse commits on disks that are half empty,
-and collecting in parts needs another format. Neither was tried. Nothing is lost, and more room ends it.
+**Fix.** Collection goes a range of pages at a time, and deletes the packs behind it, so a reserve of three packs is enough ([layers-by-range.md](../layers-by-range.md)).
+Deleting first could lose pages, and keeping room for a copy of the largest database would refuse commits on disks that are half empty.
+
+**Test.** `a_full_disk_is_collected_although_every_layer_has_pages_in_use_and_no_copy_would_fit` and `a_disk_that_is_full_of_expired_history_empties_by_itself`.

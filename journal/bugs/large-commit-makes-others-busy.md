@@ -8,5 +8,6 @@ file's header first". An insert of 1 MB does it too, and one of 800 KB does not.
 **Cause**, from reading the code. SQLite writes page 1 in every commit. A small commit leaves it out unless more than its counters have changed. One that is staged in batches sends all that
 was written (`Plan::parcel`), and every transaction has read page 1.
 
-**Still open** (`client/large_commit_makes_others_busy`). Leaving page 1 out is a small change, but was not tried. Today that page ends every transaction that began before a staged commit,
-so validation against one has hardly been exercised, and a mistake there would save a wrong result in place of a busy error. Nothing is lost, and the transaction can be run again.
+**Fix.** A staged commit leaves page 1 out too. The serial replay now has such commits beside other writers.
+
+**Test.** `a_staged_commit_leaves_the_open_writers_of_other_tables_alone`.

@@ -7,12 +7,12 @@ for as long as the token lasted. A shorter window and `gc`, which the error advi
 
 **Cause.** A pin counts the same whoever holds it, and what it keeps counts against the writers' limit.
 
-**Fix.** None. b90b8ec5 made a read token's pin weak: once a commit had been refused for the history's size, collection passed over it. An independent tester then found that one refused commit
+**Fix.** A pin keeps only the pages of its own version, and those do not count against the limit ([layers-by-range.md](../layers-by-range.md)).
+
+**What failed.** b90b8ec5 made a read token's pin weak: once a commit had been refused for the history's size, collection passed over it. An independent tester then found that one refused commit
 ended an auditor's snapshot, and the writer was still refused. 2ab280aa spared tokens for `*`, but a tenant's honest reader could still lose its snapshot. That breaks
 [promise 4](../../docs/promises.md#4-exact-history), and is worse than this bug, so both were undone. A server can't tell an honest long reader from a hostile one.
 
-Not to count what a pin keeps was not tried. A tenant with a reader could then store without limit.
+**Test.** `a_reader_past_the_window_does_not_fill_the_history`, and `a_history_that_is_over_its_limit_ends_no_readers_snapshot`.
 
-**Test.** `server/pin_fills_history`, which is expected to fail. `a_history_that_is_over_its_limit_ends_no_readers_snapshot` is the tester's case.
-
-**Cost.** None.
+**Cost.** A tenant's readers can keep up to 256 versions of a database beside its limit.

@@ -16,3 +16,8 @@ An admin's commands, such as `list` and `info`, may still miss the name until th
 
 **Cost.** One more read from each member for each creation, and for each open of a name that does not exist. While a member of the first group is down or slow, those also take up to 100 ms more, and one read for each 1,000
 of that group's databases. Otherwise a server makes those reads for one of them in 10 s, and keeps the names in memory. Not measured.
+
+**A database in another group** was still created anew, if no signpost was where its name now points, as after a group is added. Reading every group's ownership records would make each creation wait for all groups, and a signpost's group may be down.
+So the first group repeats such a name in an *echo* (`echoes.rs`), and the name is put back if that leads to a live ownership record. The name's count guards the write, so it undoes no drop.
+It costs a creation or a drop one more write, and a creation or the open of a missing name one more read. Servers at home in the first group add missing echoes within a minute of their start, and every hour.
+The test is `a_name_that_has_vanished_is_put_back_though_its_database_is_in_another_group`.

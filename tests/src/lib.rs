@@ -24,7 +24,7 @@ pub use built::{binary, extension, repository, rust_example};
 pub use mixed_load::MixedLoad;
 pub use ports::Ports;
 pub use release::Release;
-pub use running::{Pagefold, files_in, output};
+pub use running::{Pagefold, files_in, is_rerun_with, output};
 pub use skip::skip;
 pub use sql::{Sql, code, connect, is_busy, retry};
 pub use wrong_clock::WrongClock;

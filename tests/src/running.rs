@@ -254,3 +254,17 @@ pub fn output(command: &mut Command) -> String {
     assert!(result.status.success(), "{command:?} ended with {}:\n{out}\n{errors}", result.status);
     out.into()
 }
+
+/// Runs the calling test again in a process that has a variable, unless this one has it. Says whether it has done so.
+#[track_caller]
+pub fn is_rerun_with(variable: &str, value: &str) -> bool {
+    let is_missing = std::env::var_os(variable).is_none();
+    if is_missing {
+        let (test, mut again) = (std::thread::current(), Command::new(std::env::current_exe().unwrap()));
+        print!(
+            "{}",
+            output(again.args([test.name().unwrap(), "--exact", "--nocapture"]).env(variable, value))
+        );
+    }
+    is_missing
+}

@@ -324,3 +324,20 @@ fn a_cursor_keeps_its_snapshot_when_a_write_beside_it_is_rolled_back() {
     let read: Vec<_> = [first].into_iter().chain(rows).map(Result::unwrap).collect();
     assert_eq!(read.join(","), digest);
 }
+
+#[test]
+fn a_reader_past_the_window_does_not_fill_the_history() {
+    let pagefold = Pagefold::serve_with(&["--max-history-size", "1MB"]);
+    let [db, reader] = ["shop"; 2].map(|name| pagefold.open(name));
+    db.run(
+        "CREATE TABLE t(v); CREATE TABLE unread(v); INSERT INTO t VALUES (1); INSERT INTO unread VALUES (1)",
+    );
+    reader.run("BEGIN");
+    assert_eq!(reader.number("SELECT v FROM t"), 1);
+    pagefold.command(&["retention", "shop", "1s"]);
+    db.run("UPDATE unread SET v = 2");
+    db.run(&"UPDATE t SET v = randomblob(400000);".repeat(3));
+    pagefold.command(&["gc", "shop"]);
+    db.run("UPDATE t SET v = 2");
+    assert_eq!(reader.number("SELECT v FROM unread"), 1);
+}

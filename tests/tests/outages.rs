@@ -75,8 +75,16 @@ fn without_the_pack_store_commits_go_on_until_a_bound_and_none_is_lost() {
     assert!(saved > 300 && why.contains("pack store"), "after {saved} commits: {why}");
     assert_eq!(db.number("SELECT count(*) FROM t"), saved);
 
-    mend_pack_store(&pagefold);
-    check_recovery(pagefold, db, saved);
+    // A commit that finds the log full waits for as long as its busy timeout says.
+    db.busy_timeout(Duration::from_secs(120)).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            thread::sleep(Duration::from_secs(1));
+            mend_pack_store(&pagefold);
+        });
+        db.run("INSERT INTO t VALUES (randomblob(700000))");
+    });
+    check_recovery(pagefold, db, saved + 1);
 }
 
 #[test]
@@ -191,6 +199,29 @@ fn a_server_whose_disk_fills_refuses_commits_serves_reads_and_recovers() {
 
     ballast.set_len(0).unwrap();
     check_recovery(pagefold, db, saved);
+}
+
+#[test]
+fn a_disk_that_is_full_of_expired_history_empties_by_itself() {
+    if !is_on_small_disk() {
+        return;
+    }
+    let pagefold = Pagefold::serve();
+    let db = pagefold.open("shop");
+    db.run("CREATE TABLE t(body)");
+    // 70 MB, of which no second copy would fit once the disk is full.
+    let write =
+        |row: u32| db.execute("REPLACE INTO t(rowid, body) VALUES (?, randomblob(200000))", [row % 350]);
+    assert!((0..5000).any(|row| write(row).is_err_and(|error| is_busy(&error))));
+    pagefold.command(&["retention", "shop", "2s"]);
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(180);
+    for row in 0..200 {
+        while let Err(error) = write(row) {
+            assert!(is_busy(&error) && std::time::Instant::now() < deadline, "{error}");
+            thread::sleep(std::time::Duration::from_millis(200));
+        }
+    }
+    pagefold.command(&["verify", "shop"]);
 }
 
 #[test]

@@ -24,12 +24,18 @@ const DATA: &str = "
     CREATE INDEX bookings_by_day ON bookings(day);
     CREATE TABLE parcels(depot, code, day, cents, note, PRIMARY KEY(depot, code)) WITHOUT ROWID;
     CREATE INDEX parcels_by_day ON parcels(day);
+    CREATE TABLE tickets(code COLLATE NOCASE, day, cents, note, PRIMARY KEY(code)) WITHOUT ROWID;
+    CREATE INDEX tickets_by_day ON tickets(day);
+    CREATE TABLE visits(site, time, day, cents, note, PRIMARY KEY(site, time DESC)) WITHOUT ROWID;
+    CREATE INDEX visits_by_day ON visits(day);
     CREATE TABLE films(id INTEGER PRIMARY KEY, body);
     CREATE TABLE letters(id INTEGER PRIMARY KEY, day, body);
     CREATE INDEX letters_by_day ON letters(day);
     INSERT INTO customers SELECT i, 'Customer ' || i, note FROM numbers;
     INSERT INTO bookings SELECT n << 30, 1 + n % 139999, n % 3001, i, note || '1234' FROM numbers;
     INSERT INTO parcels SELECT n % 7, printf('%010d', n), n % 3001, i, note FROM numbers;
+    INSERT INTO tickets SELECT char(65 + n % 13 + n % 2 * 32) || printf('%010d', n), n % 3001, i, note FROM numbers;
+    INSERT INTO visits SELECT n % 7, printf('%010d', n), n % 3001, i, note FROM numbers;
     INSERT INTO films SELECT i, randomblob(1000000) FROM numbers LIMIT 20;
     INSERT INTO letters SELECT n, n % 3001, randomblob(10000) FROM numbers LIMIT 2000;
     COMMIT";
@@ -65,6 +71,22 @@ pub const CASES: &[Case] = &[
     cold(
         "index-without-rowid",
         "SELECT cents FROM parcels INDEXED BY parcels_by_day WHERE day BETWEEN 1000 AND 1600",
+    ),
+    cold(
+        "index-nocase-key",
+        "SELECT cents FROM tickets INDEXED BY tickets_by_day WHERE day BETWEEN 1000 AND 1600",
+    ),
+    cold(
+        "index-desc-key",
+        "SELECT cents FROM visits INDEXED BY visits_by_day WHERE day BETWEEN 1000 AND 1600",
+    ),
+    cold(
+        "in-select",
+        "SELECT cents FROM bookings WHERE id IN (SELECT id FROM bookings WHERE day BETWEEN 1000 AND 1300)",
+    ),
+    cold(
+        "in-select-sparse",
+        "SELECT cents FROM bookings WHERE id IN (SELECT id FROM bookings WHERE day BETWEEN 1000 AND 1020)",
     ),
     cold("values-1MB", "SELECT unicode(substr(body, -1)) FROM films"),
     cold("values-10KB", "SELECT unicode(substr(body, -1)) FROM letters"),

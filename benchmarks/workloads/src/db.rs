@@ -16,6 +16,8 @@ use crate::tally::Wire;
 
 const NOT_ONE_ROW: Stop = Stop::Wrong("a query did not give exactly one row");
 
+const CACHED_STATEMENTS: usize = 64;
+
 pub(crate) enum Db {
     Sqlite(Connection),
     Postgres(Box<RefCell<Session>>),
@@ -24,10 +26,18 @@ pub(crate) enum Db {
 impl Db {
     pub fn open(uri: &str, busy_timeout: Duration, pragmas: &str) -> anyhow::Result<Self> {
         let connection = Connection::open(uri).with_context(|| format!("cannot open {uri}"))?;
-        connection.set_prepared_statement_cache_capacity(64);
+        connection.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
         connection.busy_timeout(busy_timeout)?;
         connection.execute_batch(pragmas)?;
         Ok(Self::Sqlite(connection))
+    }
+
+    /// Prepares statements that are never run, and keeps them.
+    pub fn prepare_idle(&self, count: usize) -> anyhow::Result<()> {
+        let Self::Sqlite(connection) = self else { return Ok(()) };
+        connection.set_prepared_statement_cache_capacity(CACHED_STATEMENTS + count);
+        Ok((0..count)
+            .try_for_each(|number| connection.prepare_cached(&format!("SELECT {number}")).map(drop))?)
     }
 
     /// For what only SQLite can do.
@@ -215,7 +225,7 @@ impl Db {
         self.pragma("pagefold_stats").and_then(|json| serde_json::from_str(&json).ok()).unwrap_or_default()
     }
 
-    fn pragma(&self, name: &str) -> Option<String> {
+    pub fn pragma(&self, name: &str) -> Option<String> {
         self.sqlite().ok()?.pragma_query_value(None, name, |row| row.get(0)).ok()
     }
 }

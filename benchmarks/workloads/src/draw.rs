@@ -133,11 +133,20 @@ impl Draw {
     }
 }
 
+pub(crate) const USUAL_SKEW: f64 = 0.9;
+
 /// Turns a uniform number into a rank in `0..count` whose weight is near `(rank + 1)^-0.9`, by
 /// inverting the integral of the weights. That needs no table, whatever the count.
 pub(crate) fn zipf_rank(uniform: f64, count: i64) -> i64 {
-    let (first, last) = (0.5_f64.powf(0.1), (count as f64 + 0.5).powf(0.1));
-    let place = (first + uniform * (last - first)).powi(10);
+    skewed_rank(uniform, count, USUAL_SKEW)
+}
+
+/// The same for weights of `(rank + 1)^-skew`.
+pub(crate) fn skewed_rank(uniform: f64, count: i64, skew: f64) -> i64 {
+    // The integral has another form at exactly 1.
+    let power = if skew == 1.0 { 1e-6 } else { 1.0 - skew };
+    let (first, last) = (0.5_f64.powf(power), (count as f64 + 0.5).powf(power));
+    let place = (first + uniform * (last - first)).powf(power.recip());
     (place.round() as i64 - 1).clamp(0, count - 1)
 }
 

@@ -17,7 +17,7 @@ use crate::record::Run;
 use crate::tally::Tally;
 use crate::traffic::Role;
 use crate::worker::{DIED_ON_PURPOSE, Request, Worker, instant_of};
-use crate::{Job, Record};
+use crate::{Engine, Job, Record};
 
 /// Runs jobs on worker processes.
 pub struct Driver<'a> {
@@ -68,10 +68,17 @@ impl Driver<'_> {
     pub fn run(&self, record: &mut Record, at: Option<SystemTime>) -> anyhow::Result<()> {
         let job = &record.job;
         let used = Part::ALL.numbers(job).filter(|_| job.processes > 0);
-        let sizes: Vec<Sizes> = self.ask_about(job, used, "opening", Request::Sizes)?.into_values().collect();
+        let sizes: Vec<Sizes> =
+            match job.scenario()?.sizes.filter(|_| job.from.is_none() && job.engine == Engine::Pagefold) {
+                Some(sizes) => used.map(|number| sizes(job.mb_of(number), job.keys)).collect(),
+                None => self.ask_about(job, used, "opening", Request::Sizes)?.into_values().collect(),
+            };
 
         let spawn = |place| self.spawn_traffic(job, &sizes, Role::Application(place));
         let mut workers = (0..job.processes).map(spawn).collect::<anyhow::Result<Vec<_>>>()?;
+        if job.past_reads.is_some() {
+            workers.push(self.spawn_traffic(job, &sizes, Role::ReaderOfThePast)?);
+        }
         workers.iter_mut().try_for_each(Worker::answer::<()>)?;
         if let Some(at) = at {
             let late = |_| anyhow!("the starting time passed during the preparations; choose a later one");
@@ -86,7 +93,8 @@ impl Driver<'_> {
             pid: Some(worker.child.id()),
             forks: false,
         };
-        let processes: Vec<_> = workers.iter().map(client).chain(self.servers.iter().cloned()).collect();
+        let processes: Vec<_> =
+            workers[..job.processes].iter().map(client).chain(self.servers.iter().cloned()).collect();
         let (companions, sizes) = (job.companions()?.len(), &sizes);
         let (accompanied, cpu_seconds) = thread::scope(|scope| {
             let from = instant_of(start);
@@ -105,6 +113,7 @@ impl Driver<'_> {
             tally.add(worker.answer()?);
         }
         tally.ids.check_order(job.ids).into_iter().for_each(|complaint| tally.violation(complaint));
+        tally.ids.forget_order();
         record.runs.push(Run { job: job.clone(), start, tally, cpu_seconds });
         Ok(())
     }
@@ -118,7 +127,11 @@ impl Driver<'_> {
     }
 
     fn spawn_traffic(&self, job: &Job, sizes: &[Sizes], role: Role) -> anyhow::Result<Worker> {
-        let mut worker = Worker::spawn((self.worker)()?, job)?;
+        let mut command = (self.worker)()?;
+        if let Role::ReaderOfThePast = role {
+            command.env("PAGEFOLD_CACHE", "16KB");
+        }
+        let mut worker = Worker::spawn(command, job)?;
         worker.tell(&Request::Run { sizes: sizes.to_vec(), role })?;
         Ok(worker)
     }

@@ -77,6 +77,14 @@ impl IdLog {
         self.complain(|table| table.disorder(ids))
     }
 
+    /// Forgets the times that only that check needs, which are most of what a saved run takes.
+    pub fn forget_order(&mut self) {
+        for table in self.0.values_mut().filter(|table| table.source != Source::Recycled) {
+            table.commits =
+                table.by_id().into_iter().map(|it| Committed(it.0, Moment(0), Moment(0))).collect();
+        }
+    }
+
     /// Complains of ids that were given twice or skipped. The log must have all the traffic, apart from `unknown`
     /// commits whose outcome was never learned.
     pub fn check_coverage(&self, ids: Ids, unknown: u64) -> Vec<String> {

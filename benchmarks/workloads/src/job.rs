@@ -7,6 +7,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::db::Db;
+use crate::draw::{USUAL_SKEW, skewed_rank};
 use crate::postgres::Session;
 use crate::scenario::{Begin, Companion, Kind};
 use crate::scenarios::schema_changes;
@@ -96,6 +97,12 @@ pub struct Job {
     pub mb: f64,
     /// How many databases. Their sizes fall to 1/400 of the largest, which is the busiest.
     pub databases: usize,
+    /// The exponent of Zipf's law by which they are drawn, if it is not the usual one.
+    pub skew: Option<f64>,
+    /// How long they keep their history, if that is to be set.
+    pub retention: Option<Duration>,
+    /// The pause between reads of the past, if one more process is to make them.
+    pub past_reads: Option<Duration>,
     /// A local database to copy, in place of generating rows.
     pub from: Option<PathBuf>,
     /// How many application processes.
@@ -104,6 +111,8 @@ pub struct Job {
     pub threads: usize,
     /// How many idle connections each process keeps open.
     pub connections: usize,
+    /// How many statements each connection keeps prepared, and never runs.
+    pub idle_statements: usize,
     /// Transactions offered a second. Without it, each thread runs them back to back.
     pub rate: Option<f64>,
     /// Databases that have a timeline of their own, such as those of a machine that will be killed.
@@ -122,6 +131,9 @@ pub struct Job {
     pub surge: f64,
     /// A request that is this late is dropped, where it would otherwise be tried.
     pub deadline: Option<Duration>,
+    /// Whether a request is dropped at its first busy error.
+    #[serde(default)]
+    pub gives_up: bool,
     /// SQLite's busy timeout.
     pub busy_timeout: Duration,
     /// Traffic that is not counted, before the part that is.
@@ -141,10 +153,14 @@ impl Job {
             ids: Ids::Exact,
             mb: scenario.mb,
             databases: scenario.databases,
+            skew: None,
+            retention: None,
+            past_reads: None,
             from: None,
             processes: scenario.processes,
             threads: 1,
             connections: 256,
+            idle_statements: 0,
             rate: scenario.rate,
             apart: Vec::new(),
             only: None,
@@ -154,6 +170,7 @@ impl Job {
             schema_changes: None,
             surge: 1.0,
             deadline: None,
+            gives_up: false,
             busy_timeout: Duration::from_secs(5),
             warmup: Duration::from_secs(3),
             duration: Duration::from_secs(20),
@@ -199,6 +216,10 @@ impl Job {
         Ok(self.scenario()?.companion.into_iter().chain(alterer).collect())
     }
 
+    pub(crate) fn draw_database(&self) -> usize {
+        skewed_rank(fastrand::f64(), self.databases as i64, self.skew.unwrap_or(USUAL_SKEW)) as usize
+    }
+
     pub(crate) fn mb_of(&self, number: usize) -> f64 {
         let place = number as f64 / (self.databases - 1).max(1) as f64;
         self.mb * (1.0 - place.powi(3) * 399.0 / 400.0)
@@ -217,6 +238,11 @@ impl Job {
     }
 
     pub(crate) fn open(&self, number: usize) -> anyhow::Result<Db> {
+        self.open_with(number, "")
+    }
+
+    /// With more parameters for Pagefold's URI.
+    pub(crate) fn open_with(&self, number: usize, parameters: &str) -> anyhow::Result<Db> {
         const EVERYWHERE: &str = "PRAGMA foreign_keys = ON;";
         let name = self.database_name(number)?;
         match &self.engine {
@@ -226,7 +252,9 @@ impl Job {
                     Session::open(url, &name, is_serializable, self.busy_timeout)?.into(),
                 )))
             }
-            Engine::Pagefold => Db::open(&format!("file:{name}?vfs=pagefold"), self.busy_timeout, EVERYWHERE),
+            Engine::Pagefold => {
+                Db::open(&format!("file:{name}?vfs=pagefold{parameters}"), self.busy_timeout, EVERYWHERE)
+            }
             Engine::Files(folder) => Db::open(
                 &folder.join(name).to_string_lossy(),
                 self.busy_timeout,

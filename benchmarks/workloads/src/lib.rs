@@ -12,7 +12,9 @@ mod draw;
 mod driver;
 pub mod generated;
 mod ids;
+mod incidents;
 mod job;
+mod past;
 mod pool;
 mod postgres;
 mod record;
@@ -27,6 +29,7 @@ pub mod worker;
 
 pub use cost::Process;
 pub use driver::{Driver, Part};
+pub use incidents::Incident;
 pub use job::{Engine, Ids, Isolation, Job, Keys};
 pub use postgres::Replicas;
 pub use record::Record;

@@ -7,6 +7,9 @@ use crate::Job;
 use crate::db::Db;
 use crate::tally::Wire;
 
+/// A connection's idle statements are prepared at this use. SQLite's list then has them before the ones that run.
+const USES_BEFORE_IDLE_STATEMENTS: u64 = 20;
+
 pub(crate) struct Pool {
     most_idle: usize,
     /// The one used last is at the back.
@@ -16,6 +19,7 @@ pub(crate) struct Pool {
 pub(crate) struct Pooled {
     pub db: Db,
     number: usize,
+    uses: u64,
     /// What it had sent and received when counting began. Nothing, if it has not been used since.
     wire_before: Option<Wire>,
 }
@@ -32,8 +36,17 @@ impl Pool {
             idle.iter().rposition(|pooled| pooled.number == number).and_then(|place| idle.remove(place))
         };
         let Some(mut pooled) = found else {
-            return Ok(Pooled { db: job.open(number)?, number, wire_before: counting.then(Wire::default) });
+            return Ok(Pooled {
+                db: job.open(number)?,
+                number,
+                uses: 0,
+                wire_before: counting.then(Wire::default),
+            });
         };
+        pooled.uses += 1;
+        if pooled.uses == USES_BEFORE_IDLE_STATEMENTS {
+            pooled.db.prepare_idle(job.idle_statements)?;
+        }
         if counting {
             pooled.wire_before.get_or_insert_with(|| pooled.db.wire());
         }

@@ -9,7 +9,7 @@ use crate::record::Run;
 use crate::tally::Counts;
 use crate::timeline::{self, SecondReport};
 use crate::worker::Survey;
-use crate::{Engine, Ids, Isolation, Keys, cost};
+use crate::{Engine, Ids, Incident, Isolation, Keys, cost};
 
 /// The figures of one run.
 #[derive(Serialize)]
@@ -28,6 +28,7 @@ pub struct Report {
     pub seconds: f64,
 
     pub goodput: f64,
+    pub served: f64,
     pub write_goodput: f64,
     pub abort_rate: f64,
     pub aborts: u64,
@@ -60,6 +61,10 @@ pub struct Report {
     pub unfinished: u64,
     pub dropped: u64,
     pub busy_p99_ms: f64,
+    pub failures: Vec<Incident>,
+    pub slow_databases: Vec<Incident>,
+    pub past_reads: u64,
+    pub past_failures: u64,
     pub checked: bool,
     pub violations: u64,
     pub complaints: Vec<String>,
@@ -120,6 +125,7 @@ impl Report {
             seconds,
 
             goodput: rounded(commits / seconds, 1),
+            served: rounded((commits + tally.nothing_to_do as f64) / seconds, 1),
             write_goodput: rounded(writes.commits as f64 / seconds, 1),
             abort_rate: rounded(writes.aborts as f64 / writes.attempts.max(1) as f64, 4),
             aborts: writes.aborts,
@@ -152,6 +158,10 @@ impl Report {
             unfinished: tally.unfinished,
             dropped: tally.dropped,
             busy_p99_ms: tally.until_busy.quantile_ms(0.99),
+            failures: tally.incidents.errors(),
+            slow_databases: tally.incidents.slow_databases(),
+            past_reads: tally.past_reads,
+            past_failures: tally.past_failures,
             checked,
             violations: tally.violations,
             complaints: tally.complaints,

@@ -8,7 +8,7 @@ use rusqlite::types::Value;
 
 use crate::Keys;
 use crate::db::Db;
-use crate::draw::Draw;
+use crate::draw::{Draw, Sizes};
 
 /// Data, the transactions that run on it, and what must hold afterwards.
 pub struct Scenario {
@@ -21,6 +21,8 @@ pub struct Scenario {
     pub(crate) companion: Option<Companion>,
     /// How PostgreSQL gets its tables, if it can run this at all.
     pub(crate) postgres: Option<Tables>,
+    /// What [`Data::sizes`] selects from a database of so many megabytes. It spares each driver opening them all.
+    pub(crate) sizes: Option<fn(f64, Keys) -> Sizes>,
     pub(crate) mb: f64,
     pub(crate) databases: usize,
     pub(crate) processes: usize,
@@ -44,6 +46,7 @@ impl Scenario {
             kinds,
             companion: None,
             postgres: None,
+            sizes: None,
             mb: 50.0,
             databases: 1,
             processes: 200,

@@ -7,12 +7,14 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::IdLog;
+use crate::incidents::Incidents;
 use crate::timeline::Timeline;
 
 /// The first few complaints say what is wrong; the rest are only counted.
 const COMPLAINTS_KEPT: usize = 20;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Tally {
     pub kinds: BTreeMap<String, Counts>,
     pub ledgers: BTreeMap<usize, Ledger>,
@@ -32,6 +34,12 @@ pub(crate) struct Tally {
     pub dropped: u64,
     /// How long the attempts took that ended in a busy error.
     pub until_busy: Latency<2>,
+    /// Requests that were served, and found nothing to change.
+    pub nothing_to_do: u64,
+    /// Reads of the past that were right, and those that could not be made.
+    pub past_reads: u64,
+    pub past_failures: u64,
+    pub incidents: Incidents,
     pub violations: u64,
     pub complaints: Vec<String>,
 }
@@ -60,6 +68,10 @@ impl Tally {
         self.unfinished += other.unfinished;
         self.dropped += other.dropped;
         self.until_busy.add(&other.until_busy);
+        self.nothing_to_do += other.nothing_to_do;
+        self.past_reads += other.past_reads;
+        self.past_failures += other.past_failures;
+        self.incidents.add(other.incidents);
         self.violations += other.violations;
         self.complaints.extend(other.complaints);
         self.complaints.truncate(COMPLAINTS_KEPT);

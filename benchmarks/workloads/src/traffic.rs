@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Job;
 use crate::db::Db;
-use crate::draw::{Draw, Sizes, Writer, log_normal, zipf_rank};
+use crate::draw::{Draw, Sizes, Writer, log_normal};
 use crate::ids::Moment;
-use crate::pool::Pool;
+use crate::incidents::{Incident, SLOW};
+use crate::pool::{Pool, Pooled};
 use crate::scenario::{Begin, Companion, Kind, Step, Stop};
 use crate::tally::Tally;
 use crate::timeline::Timeline;
@@ -36,12 +37,15 @@ pub(crate) enum Role {
     Application(usize),
     /// This one of [`Job::companions`].
     Companion(usize),
+    /// See [`crate::past`].
+    ReaderOfThePast,
 }
 
 pub(crate) struct Traffic<'a> {
     job: &'a Job,
     sizes: &'a [Sizes],
     kinds: Vec<Kind>,
+    role: Role,
     companion: Option<Companion>,
     /// The numbers of its threads.
     writers: Range<usize>,
@@ -63,21 +67,39 @@ enum Ending {
     Violation(String),
 }
 
+impl Ending {
+    /// Adds the words for it, if it is an error.
+    fn explained_by(self, db: &Db) -> (Self, Option<String>) {
+        let kind = match self {
+            Self::Busy => "busy",
+            Self::NotSaved => "I/O error",
+            Self::Unknown => "unknown outcome",
+            Self::Committed(_) | Self::NothingToDo | Self::Violation(_) => return (self, None),
+        };
+        (self, Some(db.last_failure().map_or(kind.into(), |why| format!("{kind}: {why}"))))
+    }
+}
+
 impl<'a> Traffic<'a> {
     pub fn connect(job: &'a Job, sizes: &'a [Sizes], role: Role) -> anyhow::Result<Self> {
         let (companion, writers) = match role {
             Role::Application(place) => (None, place * job.threads..(place + 1) * job.threads),
             Role::Companion(place) => (Some(job.companions()?[place]), 0..1),
+            Role::ReaderOfThePast => (None, 0..0),
         };
         let kinds = companion.map_or_else(|| job.kinds(), |companion| Ok(vec![companion.kind]))?;
         let pool = Pool::new(job.connections);
         pool.give_back(pool.take(job, 0, false)?, &mut Default::default());
         let (last_due, timelines) = Default::default();
-        Ok(Self { job, sizes, kinds, companion, writers, pool, last_due, timelines })
+        Ok(Self { job, sizes, kinds, role, companion, writers, pool, last_due, timelines })
     }
 
     /// Runs from now until the job's duration after `start`, and counts what happens after `start`.
     pub fn run(self, start: Instant) -> anyhow::Result<Tally> {
+        if let (Role::ReaderOfThePast, Some(pause)) = (self.role, self.job.past_reads) {
+            seed_afresh();
+            return Ok(crate::past::read(self.job, pause, start));
+        }
         let mut total = Tally::default();
         thread::scope(|scope| {
             let this = &self;
@@ -96,8 +118,7 @@ impl<'a> Traffic<'a> {
     }
 
     fn work(&self, writer: usize, start: Instant) -> anyhow::Result<Tally> {
-        // The default seed is the time and the thread's number, which two workers that start together can share.
-        fastrand::seed(RandomState::new().hash_one(()));
+        seed_afresh();
         let mut tally = Tally::default();
         let mut by_database = HashMap::new();
         loop {
@@ -110,12 +131,19 @@ impl<'a> Traffic<'a> {
                 tally.dropped += u64::from(due >= start);
                 continue;
             }
-            let number = zipf_rank(fastrand::f64(), self.sizes.len() as i64) as usize;
-            let connection = self.pool.take(self.job, number, Instant::now() >= start)?;
+            let (number, mut connection, began) = (self.job.draw_database(), None, Instant::now());
             let writer =
                 by_database.entry(number).or_insert(Writer { number: writer as i64, ..Writer::default() });
-            self.serve(&connection.db, number, writer, due, start, &mut tally);
-            self.pool.give_back(connection, &mut tally.wire);
+            self.serve(&mut connection, number, writer, due, start, &mut tally);
+            if began.elapsed() >= SLOW && self.companion.is_none() {
+                tally.incidents.note_slow(Incident::new(
+                    number,
+                    seconds_since(start),
+                    began.elapsed(),
+                    String::new(),
+                ));
+            }
+            connection.into_iter().for_each(|it| self.pool.give_back(it, &mut tally.wire));
         }
         if self.companion.is_none() {
             tally.commits_by_thread.push(tally.kinds.values().map(|counts| counts.commits).sum());
@@ -130,15 +158,20 @@ impl<'a> Traffic<'a> {
             (Some(companion), _) => Instant::now() + companion.pause,
             (None, None) => Instant::now(),
             (None, Some(rate)) => {
-                let to_go = start.saturating_duration_since(Instant::now()).div_duration_f64(self.job.warmup);
+                let mut last = self.last_due.lock().expect("no holder panics");
+                // Idle threads take arrivals that are far ahead, so the rate is that of the last one's time.
+                let after = last.unwrap_or_else(Instant::now);
+                let to_go = start.saturating_duration_since(after).div_duration_f64(self.job.warmup);
                 let share = if to_go > 0.5 { (2.0 - 2.0 * to_go).max(0.1) } else { 1.0 };
                 let middle = self.job.duration / 3..self.job.duration * 2 / 3;
-                let surge = if middle.contains(&start.elapsed()) { self.job.surge } else { 1.0 };
+                let surge = if middle.contains(&after.saturating_duration_since(start)) {
+                    self.job.surge
+                } else {
+                    1.0
+                };
                 let mean_gap = self.job.processes as f64 / (rate * share * surge);
                 let gap = Duration::from_secs_f64(-(1.0 - fastrand::f64()).ln() * mean_gap);
-                let mut last = self.last_due.lock().expect("no holder panics");
-                let due = last.unwrap_or_else(Instant::now) + gap;
-                *last.insert(due)
+                *last.insert(after + gap)
             }
         }
     }
@@ -160,7 +193,7 @@ impl<'a> Traffic<'a> {
     /// Tries one request until it ends or the run does.
     fn serve(
         &self,
-        db: &Db,
+        connection: &mut Option<Pooled>,
         number: usize,
         writer: &mut Writer,
         due: Instant,
@@ -178,14 +211,30 @@ impl<'a> Traffic<'a> {
         loop {
             let began = Instant::now();
             let mut draw = arguments.clone();
-            let ending = attempt(db, &kind, &mut draw, app_time);
+            let opened =
+                connection.take().map_or_else(|| self.pool.take(self.job, number, began >= start), Ok);
+            let (ending, words) = match opened.map(|it| &connection.insert(it).db) {
+                Ok(db) => attempt(db, &kind, &mut draw, app_time).explained_by(db),
+                // The extension has given the reason on standard error.
+                Err(error) => (Ending::NotSaved, Some(format!("{error:#}"))),
+            };
+            if let Some(words) = words {
+                tally.incidents.note_error(Incident::new(
+                    number,
+                    seconds_since(start),
+                    began.elapsed(),
+                    words,
+                ));
+            }
             let change = kind.change + draw.change;
             let measured = u64::from((start..end).contains(&Instant::now()));
             if !matches!(ending, Ending::NothingToDo) {
                 counts.attempts += measured;
             }
             match ending {
-                Ending::NothingToDo => return,
+                Ending::NothingToDo => {
+                    return tally.nothing_to_do += measured * u64::from(self.companion.is_none());
+                }
                 Ending::Violation(what) => {
                     return tally.violation(format!("database {number}, {}: {what}", kind.name));
                 }
@@ -217,7 +266,7 @@ impl<'a> Traffic<'a> {
                 tally.unfinished += 1;
                 break;
             }
-            if self.is_late(due) {
+            if self.job.gives_up || self.is_late(due) {
                 tally.dropped += measured;
                 return;
             }
@@ -235,6 +284,16 @@ impl<'a> Traffic<'a> {
             );
         }
     }
+}
+
+/// The default seed is the time and the thread's number, which two workers that start together can share.
+fn seed_afresh() {
+    fastrand::seed(RandomState::new().hash_one(()));
+}
+
+/// It is negative during the warm-up.
+pub(crate) fn seconds_since(start: Instant) -> f32 {
+    start.elapsed().as_secs_f32() - start.saturating_duration_since(Instant::now()).as_secs_f32()
 }
 
 fn attempt(db: &Db, kind: &Kind, arguments: &mut Draw, app_time: Duration) -> Ending {

@@ -56,7 +56,8 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
 
     def run(attempt: _attempt.Attempt) -> _T:
         attempt.is_bare = True
-        db.execute(attempt.begin_statement(db))
+        with attempt.beginning():
+            db.execute(attempt.begin_statement(db))
         try:
             result = attempt.call(work)
             db.execute("COMMIT")

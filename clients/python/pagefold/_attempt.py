@@ -11,7 +11,7 @@ from contextvars import ContextVar
 from types import CoroutineType, GeneratorType
 from typing import TypeVar
 
-from . import _locking, _threads
+from . import _bound, _locking, _threads
 from ._load import take_commits
 
 T = TypeVar("T")
@@ -32,13 +32,14 @@ class _NeedsLock(BaseException):
 class Attempt:
     """One call of the function."""
 
-    def __init__(self, has_lock: bool = False) -> None:
+    def __init__(self, has_lock: bool = False, whole: _bound.Call | None = None) -> None:
         #: Marks the objects that it makes. A copy of one may come from another process.
         self.id = secrets.randbits(64)
         self.has_lock, self.needs_lock = has_lock, False
         self.db: sqlite3.Connection | None = None
         #: It is on a bare connection, so no ORM refuses its older objects.
         self.is_bare = False
+        self._whole = whole or _bound.Call()
         self.helpers = _threads.Helpers()
         self._has_effects = self._is_over = False
         self._thread = threading.get_native_id()
@@ -46,13 +47,25 @@ class Attempt:
     def begin_statement(self, db: sqlite3.Connection) -> str:
         """What begins its transaction on `db`."""
         self.db = db
+        self._whole.enter(db)
         _locking.make_way(db)
         if self.has_lock or _locking.is_on():
             _locking.note_holder(db, has_lock=self.has_lock)
         return "BEGIN EXCLUSIVE" if self.has_lock else "BEGIN IMMEDIATE TRANSACTION concurrent"
 
+    @contextmanager
+    def beginning(self) -> Iterator[None]:
+        """Surrounds that statement. Afterwards the connection may be back in its pool."""
+        try:
+            yield
+        except Exception:
+            if self.db is not None:
+                self._whole.note_refusal(self.db)
+            raise
+
     def call(self, work: Callable[[], T]) -> T:
         """Calls the function. The commit must come next."""
+        self._whole.note_progress()
         result = work()
         if isinstance(result, CoroutineType | GeneratorType):
             result.close()
@@ -162,9 +175,17 @@ def repeat(run: Callable[[Attempt], T], timeout: float) -> T:
     """Calls `run`, which makes one whole transaction, until that commits. No call begins after `timeout` seconds."""
     _lock(_attempts())
     _threads.follow(_helpers, _count_commits)
+    whole = _bound.Call()
+    try:
+        return _repeat(run, timeout, whole)
+    finally:
+        whole.leave()
+
+
+def _repeat(run: Callable[[Attempt], T], timeout: float, whole: _bound.Call) -> T:
     deadline, longest_pause, has_lock = time.monotonic() + timeout, 0.0, False
     while True:
-        attempt = Attempt(has_lock)
+        attempt = Attempt(has_lock, whole)
         try:
             with attempt.running():
                 return run(attempt)
@@ -174,7 +195,8 @@ def repeat(run: Callable[[Attempt], T], timeout: float) -> T:
             if not attempt.can_repeat():
                 raise RuntimeError("the function has saved something elsewhere, so it can't begin again under the lock") from None
         except Exception as error:
-            if not (attempt.needs_lock or is_busy(error) and time.monotonic() < deadline) or not attempt.can_repeat():
+            may_wait = is_busy(error) and time.monotonic() < deadline and not whole.is_turned_away
+            if not (attempt.needs_lock or may_wait) or not attempt.can_repeat():
                 raise
         finally:
             attempt.helpers.is_over = True

@@ -130,6 +130,13 @@ class Dialect(SQLiteDialect_pysqlite):
     def connect(self, *arguments: Any, **options: Any) -> Any:
         return super().connect(*arguments, **{"timeout": _locking.default_timeout(), **options})
 
+    def is_disconnect(self, e: Any, connection: Any, cursor: Any) -> bool:
+        """A connection keeps the token that it was opened with, unless that is in a file. A new one may get a better."""
+        is_denied = _attempt.code_of(e) == sqlite3.SQLITE_AUTH
+        if is_denied and connection is not None and _locking.is_denied(unwrap(connection)):
+            return True
+        return super().is_disconnect(e, connection, cursor)
+
     def do_begin(self, dbapi_connection: Any) -> None:
         db = unwrap(dbapi_connection)
         if db.isolation_level is not None:

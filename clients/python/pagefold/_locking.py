@@ -222,6 +222,11 @@ def ask(db: sqlite3.Connection, pragma: str) -> str | None:
     return None
 
 
+def is_denied(db: sqlite3.Connection) -> bool:
+    """Whether the connection's last failure was for its token. An authorizer's refusals have the same code."""
+    return (ask(db, "PRAGMA pagefold_error") or "").startswith("the token ")
+
+
 def spool(read: Callable[[int], bytes], length: float = math.inf) -> IO[bytes]:
     """Copies a request's body, so that nobody waits for a slow client while it has the lock."""
     copy: IO[bytes] = io.BytesIO() if length <= _BODY_BYTES_IN_MEMORY else tempfile.SpooledTemporaryFile(_BODY_BYTES_IN_MEMORY)

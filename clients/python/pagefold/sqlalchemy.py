@@ -55,7 +55,8 @@ def _begin(attempt: _attempt.Attempt, connection: Connection) -> None:
     if connection.dialect.name == "sqlite":
         # SQLAlchemy's manual has a program send `BEGIN` itself, from a listener.
         db.rollback()
-        connection.exec_driver_sql(attempt.begin_statement(db))
+        with attempt.beginning():
+            connection.exec_driver_sql(attempt.begin_statement(db))
 
 
 @contextmanager

@@ -1,17 +1,22 @@
-//! Making tokens and checking them. Keys are lines of text, each with a prefix that says what it is.
+//! Making tokens and checking them. Keys are lines of text, each with a prefix that says what it is, or PEM.
 
+use std::collections::HashSet;
 use std::fmt;
 use std::str::FromStr;
 
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
+use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use aws_lc_rs::signature::{self, Ed25519KeyPair, KeyPair, ParsedPublicKey, VerificationAlgorithm};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, EncodingKey, Header, Validation};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{PrivatePkcs8KeyDer, SubjectPublicKeyInfoDer};
 
 use crate::Grant;
 
 const SECRET: &str = "pagefold-secret-";
+const REVOKED: &str = "pagefold-revoked-";
 const PUBLIC: &str = "pagefold-public-";
 /// Far above any token of ours. It bounds what an unauthenticated peer can make a server parse.
 const MAX_TOKEN_BYTES: usize = 2048;
@@ -23,8 +28,11 @@ const CLOCK_SKEW: u64 = 60;
 
 /// Text that is not the key that was wanted. It never repeats the text, which may be a secret.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("expected a line that starts with {0}, as `pagefold token keygen` makes")]
-pub struct BadKey(&'static str);
+#[error("expected a line that starts with {0}, as `pagefold token keygen` makes, or {1} in PEM")]
+pub struct BadKey(&'static str, &'static str);
+
+const NO_SECRET: BadKey = BadKey(SECRET, "an Ed25519 private key");
+const NO_PUBLIC: BadKey = BadKey(PUBLIC, "an Ed25519, P-256, P-384 or RSA public key");
 
 /// Why a token proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,8 +43,11 @@ pub enum BadToken {
     /// It was altered, or its key is not in the keyring, or no longer.
     #[error("the token is not signed by a key that the server trusts; ask for a new one")]
     Untrusted,
+    /// The keyring has its [`revocation`].
+    #[error("the token has been revoked; ask for a new one")]
+    Revoked,
     /// Its header names another algorithm.
-    #[error("the token must be signed with EdDSA")]
+    #[error("the token is signed with an algorithm for which the server has no key")]
     Algorithm,
     /// Its `nbf` has not come.
     #[error("the token is not valid yet, by its claim nbf")]
@@ -58,7 +69,8 @@ pub struct SigningKey {
 impl SigningKey {
     /// A new key, or `None` if the system has no random numbers.
     pub fn generate() -> Option<Self> {
-        let pkcs8 = Ed25519KeyPair::generate_pkcs8(&aws_lc_rs::rand::SystemRandom::new()).ok()?;
+        // OpenSSL 3.0 can't read version 2.
+        let pkcs8 = Ed25519KeyPair::generate_pkcs8v1(&aws_lc_rs::rand::SystemRandom::new()).ok()?;
         Self::from_pkcs8(pkcs8.as_ref().into())
     }
 
@@ -77,8 +89,17 @@ impl SigningKey {
         self.public
     }
 
-    /// Makes a token.
+    /// Makes a token. It differs from any other for the same grant, so that it can be revoked alone.
     pub fn sign(&self, grant: &Grant) -> String {
+        #[derive(serde::Serialize)]
+        struct Unique<'a> {
+            #[serde(flatten)]
+            grant: &'a Grant,
+            jti: String,
+        }
+        let mut id = [0; 9];
+        aws_lc_rs::rand::fill(&mut id).expect("the system has random numbers");
+        let grant = &Unique { grant, jti: BASE64.encode(id) };
         let key = EncodingKey::from_ed_der(&self.pkcs8);
         jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), grant, &key).expect("the key was checked")
     }
@@ -88,7 +109,9 @@ impl FromStr for SigningKey {
     type Err = BadKey;
 
     fn from_str(text: &str) -> Result<Self, BadKey> {
-        decode(text, SECRET).and_then(Self::from_pkcs8).ok_or(BadKey(SECRET))
+        let pem =
+            || Some(PrivatePkcs8KeyDer::from_pem_slice(text.as_bytes()).ok()?.secret_pkcs8_der().into());
+        decode(text, SECRET).or_else(pem).and_then(Self::from_pkcs8).ok_or(NO_SECRET)
     }
 }
 
@@ -106,7 +129,7 @@ impl FromStr for PublicKey {
     type Err = BadKey;
 
     fn from_str(text: &str) -> Result<Self, BadKey> {
-        decode(text, PUBLIC).and_then(|bytes| bytes.try_into().ok()).map(Self).ok_or(BadKey(PUBLIC))
+        decode(text, PUBLIC).and_then(|bytes| bytes.try_into().ok()).map(Self).ok_or(NO_PUBLIC)
     }
 }
 
@@ -114,21 +137,56 @@ fn decode(text: &str, prefix: &str) -> Option<Vec<u8>> {
     BASE64.decode(text.trim().strip_prefix(prefix)?).ok()
 }
 
-/// The keys that a server trusts: one on each line, with comments after `#`.
+/// A public key, and the algorithms that it goes with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+struct TrustedKey(Vec<u8>, &'static [Algorithm]);
+
+impl TrustedKey {
+    fn from_pem(text: &str) -> Option<Self> {
+        let der = SubjectPublicKeyInfoDer::from_pem_slice(text.as_bytes()).ok()?.to_vec();
+        let kinds: [(&dyn VerificationAlgorithm, &[Algorithm]); _] = [
+            (&signature::ED25519, &[Algorithm::EdDSA]),
+            (&signature::ECDSA_P256_SHA256_FIXED, &[Algorithm::ES256]),
+            (&signature::ECDSA_P384_SHA384_FIXED, &[Algorithm::ES384]),
+            (&signature::RSA_PKCS1_2048_8192_SHA256, AlgorithmFamily::Rsa.algorithms()),
+        ];
+        let (_, algorithms) =
+            kinds.into_iter().find(|(kind, _)| ParsedPublicKey::new(*kind, &der).is_ok())?;
+        Some(Self(der, algorithms))
+    }
+
+    fn decoding(&self, algorithm: Algorithm) -> Option<DecodingKey> {
+        match self.1.iter().find(|own| **own == algorithm)?.family() {
+            AlgorithmFamily::Rsa => Some(DecodingKey::from_rsa_der(&self.0)),
+            AlgorithmFamily::Ec => Some(DecodingKey::from_ec_der(&self.0)),
+            _ => Some(DecodingKey::from_ed_der(&self.0)),
+        }
+    }
+}
+
+/// The keys that a server trusts: each a line or a block of PEM, with comments after `#`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Keyring(Vec<PublicKey>);
+pub struct Keyring {
+    keys: Vec<TrustedKey>,
+    /// The lines that [`revocation`] has made.
+    revoked: HashSet<String>,
+}
 
 impl Keyring {
     /// What a token grants, if its time has begun. The caller holds its end against the clock, at every use.
     pub fn verify(&self, token: &str) -> Result<Grant, BadToken> {
-        if token.len() > MAX_TOKEN_BYTES || jsonwebtoken::decode_header(token).is_err() {
-            return Err(BadToken::Malformed);
+        let header = (token.len() <= MAX_TOKEN_BYTES).then(|| jsonwebtoken::decode_header(token).ok());
+        let algorithm = header.flatten().ok_or(BadToken::Malformed)?.alg;
+        let mut keys = self.keys.iter().filter_map(|key| key.decoding(algorithm)).peekable();
+        if keys.peek().is_none() && algorithm != Algorithm::EdDSA {
+            return Err(BadToken::Algorithm);
         }
-        let mut validation = Validation::new(Algorithm::EdDSA);
+        let mut validation = Validation::new(algorithm);
         (validation.validate_exp, validation.validate_nbf, validation.leeway) = (false, true, CLOCK_SKEW);
         validation.set_audience(&[AUDIENCE]);
-        for key in &self.0 {
-            let error = match jsonwebtoken::decode(token, &DecodingKey::from_ed_der(&key.0), &validation) {
+        for key in keys {
+            let error = match jsonwebtoken::decode(token, &key, &validation) {
+                Ok(_) if self.revoked.contains(&revocation(token)) => return Err(BadToken::Revoked),
                 Ok(token) => return Ok(token.claims),
                 Err(error) => error,
             };
@@ -145,13 +203,30 @@ impl Keyring {
     }
 }
 
+/// The line of a keyring that ends one token. It leaves out the signature, of which a holder could make another form.
+pub fn revocation(token: &str) -> String {
+    let signed = token.rsplit_once('.').map_or(token, |(signed, _)| signed);
+    format!("{REVOKED}{}", BASE64.encode(digest(&SHA256, signed.as_bytes())))
+}
+
 impl FromStr for Keyring {
     type Err = BadKey;
 
     fn from_str(text: &str) -> Result<Self, BadKey> {
-        let keys =
-            text.lines().filter_map(|line| line.split('#').next()).filter(|key| !key.trim().is_empty());
-        keys.map(str::parse).collect::<Result<_, _>>().map(Self)
+        let (mut keys, mut revoked, mut pem) = (Vec::new(), HashSet::new(), String::new());
+        for line in text.lines().filter_map(|line| line.split('#').next()).map(str::trim) {
+            if !pem.is_empty() || line.starts_with("-----BEGIN") {
+                pem.extend([line, "\n"]);
+            } else if decode(line, REVOKED).is_some_and(|hash| hash.len() == SHA256_OUTPUT_LEN) {
+                revoked.insert(line.into());
+            } else if !line.is_empty() {
+                keys.push(TrustedKey(line.parse::<PublicKey>()?.0.into(), &[Algorithm::EdDSA]));
+            }
+            if line.starts_with("-----END") {
+                keys.push(TrustedKey::from_pem(&std::mem::take(&mut pem)).ok_or(NO_PUBLIC)?);
+            }
+        }
+        if pem.is_empty() { Ok(Self { keys, revoked }) } else { Err(NO_PUBLIC) }
     }
 }
 

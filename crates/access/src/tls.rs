@@ -9,44 +9,54 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::{ClientConfig, ClientConnection, Connection, RootCertStore, ServerConfig, ServerConnection};
-use rustls::{ConfigBuilder, ConfigSide, WantsVerifier, WantsVersions};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+
+use crate::Authorities;
 
 /// The first byte that a TLS client sends.
 pub const FIRST_BYTE: u8 = 0x16;
 
 /// A server's certificate and private key.
 #[derive(Clone)]
-pub struct Identity(Arc<ServerConfig>);
+pub struct Identity {
+    config: Arc<ServerConfig>,
+    /// When the first certificate of the chain to end does so, in seconds since 1970.
+    pub expiry: Option<i64>,
+}
 
 impl Identity {
     /// Reads a chain of certificates and its key, both in PEM.
     pub fn new(certificates: &[u8], key: &[u8]) -> io::Result<Self> {
-        let chain = CertificateDer::pem_slice_iter(certificates).collect::<Result<_, _>>();
+        let chain = CertificateDer::pem_slice_iter(certificates).collect::<Result<Vec<_>, _>>();
         let chain = chain.map_err(|_| io::Error::other("the certificate is not in PEM"))?;
+        let parsed = chain.iter().filter_map(|der| x509_parser::parse_x509_certificate(der).ok());
+        let expiry = parsed.map(|(_, certificate)| certificate.validity().not_after.timestamp()).min();
         // The parser's own message could quote the key.
         let key =
             PrivateKeyDer::from_pem_slice(key).map_err(|_| io::Error::other("the key is not in PEM"))?;
-        let config = only_tls13(ServerConfig::builder_with_provider)
+        let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+            .with_protocol_versions(&[&TLS13])
+            .expect("the provider has TLS 1.3")
             .with_no_client_auth()
             .with_single_cert(chain, key);
         let mut config = config.map_err(io::Error::other)?;
         // Connections last, so there is nothing to gain from resuming one.
         config.send_tls13_tickets = 0;
-        Ok(Self(Arc::new(config)))
+        Ok(Self { config: Arc::new(config), expiry })
     }
 
     /// For a server that speaks another protocol, such as HTTP.
     pub fn config(&self) -> Arc<ServerConfig> {
-        self.0.clone()
+        self.config.clone()
     }
 
     /// Starts a server's side. The handshake happens as bytes are decrypted and encrypted.
     pub fn accept(&self) -> io::Result<Session> {
-        Ok(Session::new(ServerConnection::new(self.0.clone()).map_err(io::Error::other)?.into()))
+        Ok(Session::new(ServerConnection::new(self.config.clone()).map_err(io::Error::other)?.into()))
     }
 }
 
@@ -57,18 +67,7 @@ pub struct Trust(Arc<ClientConfig>);
 impl Trust {
     /// Those in a PEM file, or else the system's.
     pub fn new(authorities: Option<&Path>) -> io::Result<Self> {
-        let found = match authorities {
-            Some(file) => rustls_native_certs::load_certs_from_paths(Some(file), None),
-            None => rustls_native_certs::load_native_certs(),
-        };
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(found.certs);
-        if roots.is_empty() {
-            let why = found.errors.first().map_or("there are none".into(), ToString::to_string);
-            return Err(io::Error::other(format!("cannot read certificates to trust: {why}")));
-        }
-        let config = only_tls13(ClientConfig::builder_with_provider).with_root_certificates(roots);
-        Ok(Self(Arc::new(config.with_no_client_auth())))
+        Ok(Self(Arc::new(Authorities::new(authorities)?.client(&[&TLS13]).with_no_client_auth())))
     }
 
     /// Starts to shake hands with the server at `host:port`.
@@ -102,13 +101,6 @@ impl io::Write for Interruptible<'_> {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
-}
-
-fn only_tls13<Side: ConfigSide>(
-    builder: fn(Arc<CryptoProvider>) -> ConfigBuilder<Side, WantsVersions>,
-) -> ConfigBuilder<Side, WantsVerifier> {
-    let builder = builder(Arc::new(aws_lc_rs::default_provider()));
-    builder.with_protocol_versions(&[&rustls::version::TLS13]).expect("the provider has TLS 1.3")
 }
 
 /// One end of one connection.

@@ -32,12 +32,14 @@ impl Budget {
         Self(Cell::new(Some(TOTAL)))
     }
 
+    #[inline]
     pub fn spend(&self, cost: usize) -> Result<(), Unsupported> {
         self.0.set(self.0.get().and_then(|left| left.checked_sub(cost)));
         self.check()
     }
 
     /// Fails if any payment has.
+    #[inline]
     pub fn check(&self) -> Result<(), Unsupported> {
         self.0.get().map(drop).ok_or(Unsupported::TooLong)
     }

@@ -33,6 +33,8 @@ pub struct Cursors<'a, P> {
     overflow: Option<Overflow>,
     /// One for each of the program's trees.
     tallies: Vec<Tally>,
+    /// The last key that was decoded, with its cursor and its entry. An update asks for it at each column.
+    last_key: Option<(CursorId, Entry, Values)>,
 }
 
 /// What a path has done in one tree, as far as [`AccessSet::late_reads`] needs to know.
@@ -124,6 +126,7 @@ impl<'a, P: Pages> Cursors<'a, P> {
             rows_left: limits::ROWS,
             overflow: reads_overflow.then_some(Overflow { last: None }),
             tallies: vec![Tally::default(); program.trees.len()],
+            last_key: None,
         }
     }
 
@@ -471,12 +474,11 @@ impl<'a, P: Pages> Cursors<'a, P> {
         projection: Projection,
     ) -> Result<(), Unsupported> {
         let Some(tree) = self.tracked_tree(id) else { return Ok(()) };
-        let (Some(low), Some(high)) = (bound(key, false, self.budget), bound(key, true, self.budget)) else {
+        let Some(range) = bound(key, false, self.budget).map(KeyRange::around) else {
             let is_checked = self.checked_columns(id, key) == Some(key.len());
             return if is_checked { Ok(()) } else { self.give_up(Unsupported::UnknownKey.into()) };
         };
         let is_empty = matches!(&self.all[id], Cursor { passage: Some(Passage { limit: Some(_), .. }), .. });
-        let range = KeyRange { low, high };
         self.access_set.reads.push(Read { is_empty, ..Read::of(tree.clone(), range, projection) });
         Ok(())
     }
@@ -490,24 +492,25 @@ impl<'a, P: Pages> Cursors<'a, P> {
 
     /// Sets a row, or deletes it if there is no record.
     pub fn write(&mut self, id: CursorId, key: Values, record: Option<Values>) -> Result<(), Unsupported> {
+        let stays =
+            self.key(id)?.is_some_and(|own| self.store(id).compare(&own, &key) == Ok(Ordering::Equal));
         if let Some(tree) = self.tree(id) {
-            // Its place may be encoded twice.
+            // Its place has two bounds.
             (0..2).try_for_each(|_| self.budget.spend_on(&key))?;
             let known: Vec<_> = key.iter().map_while(Value::known).collect();
             // An unknown value is most often a new rowid or the time, either of which is the highest yet.
             let after = Bound::new(known.iter().copied(), true);
-            if let Err(error) = tree.scan(&after, Direction::Forward, self.pages) {
+            let has_come_that_way = stays && matches!(&self.all[id].row, Row::Stored(it) if it.is_in_leaf());
+            if !has_come_that_way && let Err(error) = tree.scan(&after, Direction::Forward, self.pages) {
                 self.give_up(error.into())?;
             }
-            let place = if known.len() == key.len() { KeyRange::prefix(known) } else { KeyRange::at(after) };
+            let place = if known.len() == key.len() { KeyRange::around(after) } else { KeyRange::at(after) };
             self.access_set.writes.push(Write { tree: tree.clone(), place, rewrite: None });
             let is_counted = self.checked_columns(id, &key).is_some();
             self.tallies[self.all[id].store].rows += usize::from(record.is_some() && !is_counted);
             self.all[id].has_checked = false;
         }
         // SQLite's cursor moves to what it writes. No program reads on from there, unless it was there already.
-        let stays =
-            self.key(id)?.is_some_and(|own| self.store(id).compare(&own, &key) == Ok(Ordering::Equal));
         if !stays {
             self.end_passage(id)?;
             self.all[id].row = Row::Unknown;
@@ -660,8 +663,15 @@ impl<'a, P: Pages> Cursors<'a, P> {
         if let Some(rowid) = entry.row().rowid {
             return Ok([Value::Integer(rowid)].into());
         }
+        if let Some((.., key)) =
+            self.last_key.as_ref().filter(|(last, known, _)| *last == id && known.is_at(entry))
+        {
+            return Ok(key.clone());
+        }
         let (whole, length) = (entry.record(self.pages)?, self.order(id).key_length());
-        Ok(self.decode(&whole, length)?)
+        let key = self.decode(&whole, length)?;
+        self.last_key = Some((id, entry.clone(), key.clone()));
+        Ok(key)
     }
 
     /// A record's first values.

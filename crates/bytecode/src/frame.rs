@@ -56,6 +56,7 @@ impl Frame {
     }
 
     /// What a register holds. One that has never been set is unknown.
+    #[inline]
     pub fn register(&self, register: i32) -> Register {
         self.registers.get(register as usize).cloned().unwrap_or_default()
     }
@@ -65,10 +66,12 @@ impl Frame {
         self.registers.get(first as usize..).unwrap_or_default().to_vec()
     }
 
+    #[inline]
     pub fn put(&mut self, register: i32, content: Register, budget: &Budget) -> Result<(), Unsupported> {
         place(&mut self.registers, register, MOST_REGISTERS, budget).map(|place| *place = content)
     }
 
+    #[inline]
     pub fn slot(&self, cursor: i32) -> Option<Slot> {
         self.slots.get(cursor as usize).copied().flatten()
     }
@@ -78,6 +81,7 @@ impl Frame {
     }
 
     /// A cursor that must be open.
+    #[inline]
     pub fn cursor(&mut self, cursor: i32) -> Result<&mut Open, Unsupported> {
         match self.slots.get_mut(cursor as usize) {
             Some(Some(Slot::Open(open))) => Ok(open),

@@ -47,9 +47,9 @@ pub use self::function::{Function, Origin};
 pub use self::listing::{Listed, P4, StrictColumn};
 use self::machine::{Machine, Setup};
 use self::paths::Paths;
-pub use self::program::Program;
+pub use self::program::{Program, ROOT_IN_REGISTER};
 pub use self::size::SizeBound;
-pub use self::sorting::SortColumn;
+pub use self::sorting::{SortColumn, Sorting};
 pub use self::value::Value;
 
 /// How much of a statement is worth following. One that needs more touches enough pages to be judged by those.

@@ -12,7 +12,7 @@ use crate::value::BLOB;
 use crate::{Unsupported, Value};
 
 /// A flag of `OpenRead` and `OpenWrite`: the root is in a register, as it is while a table is being created.
-const ROOT_IN_REGISTER: u16 = 0x10;
+pub const ROOT_IN_REGISTER: u16 = 0x10;
 /// No program of a short statement names a higher register or cursor.
 const HIGHEST_OPERAND: i32 = 1 << 14;
 

@@ -23,6 +23,7 @@ pub struct SortColumn {
 }
 
 impl Sorting {
+    /// One that starts with these columns.
     pub fn new(columns: &[SortColumn]) -> Self {
         Self(columns.into())
     }
@@ -35,11 +36,11 @@ impl Sorting {
         self.0.iter().map(column).collect()
     }
 
-    pub fn is_rowid(&self) -> bool {
+    pub(crate) fn is_rowid(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub fn key_length(&self) -> usize {
+    pub(crate) fn key_length(&self) -> usize {
         self.0.len().max(1)
     }
 

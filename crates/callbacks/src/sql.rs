@@ -3,7 +3,7 @@
 //! It runs as each transaction begins, usually reads one word. A library's
 //! parser would read and allocate the whole statement.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::iter;
 
 /// The words and signs of `sql`, without spaces, comments, numbers and strings.
@@ -15,7 +15,7 @@ pub fn tokens(sql: &[u8]) -> impl Iterator<Item = &[u8]> {
 pub fn pieces(mut sql: &[u8]) -> impl Iterator<Item = &[u8]> {
     iter::from_fn(move || {
         loop {
-            let run = |part: fn(u8) -> bool| sql.iter().position(|&byte| !part(byte)).unwrap_or(sql.len());
+            sql = sql.trim_ascii_start();
             let through = |start: usize, end: &[u8]| {
                 let found = sql[start..].windows(end.len()).position(|window| window == end);
                 found.map_or(sql.len(), |at| start + at + end.len())
@@ -28,9 +28,9 @@ pub fn pieces(mut sql: &[u8]) -> impl Iterator<Item = &[u8]> {
                 [b'/', b'*', ..] => (through(2, b"*/"), false),
                 [b'\'', ..] => (through(1, b"'"), true),
                 [b'"', ..] => (through(1, b"\""), true),
-                [b'0'..=b'9', ..] => (run(|byte| in_word(byte) || byte == b'.'), true),
-                [first, ..] if in_word(*first) => (run(in_word), true),
-                [first, ..] => (1, !first.is_ascii_whitespace() && *first != b';'),
+                [b'0'..=b'9', ..] => (run(sql, |byte| in_word(byte) || byte == b'.'), true),
+                [first, ..] if in_word(*first) => (run(sql, in_word), true),
+                [first, ..] => (1, *first != b';'),
             };
             let token;
             (token, sql) = sql.split_at(length);
@@ -41,8 +41,22 @@ pub fn pieces(mut sql: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+/// How many bytes at the start belong together.
+fn run(sql: &[u8], belongs: impl Fn(u8) -> bool) -> usize {
+    sql.iter().position(|&byte| !belongs(byte)).unwrap_or(sql.len())
+}
+
+#[inline]
 fn in_word(byte: u8) -> bool {
-    byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
+    static TABLE: [bool; 256] = {
+        let (mut table, mut byte) = ([true; 256], 0u8);
+        while byte.is_ascii() {
+            table[byte as usize] = byte.is_ascii_alphanumeric() || byte == b'_';
+            byte += 1;
+        }
+        table
+    };
+    TABLE[usize::from(byte)]
 }
 
 /// A name without the double quotes that it may have.
@@ -51,6 +65,7 @@ pub fn unquoted(token: &[u8]) -> &[u8] {
 }
 
 /// Whether `token` is one of `words`, in any case.
+#[inline]
 pub fn is_any(token: &[u8], words: &[&str]) -> bool {
     words.iter().any(|word| token.eq_ignore_ascii_case(word.as_bytes()))
 }
@@ -65,7 +80,7 @@ pub fn savepoint(sql: &[u8]) -> Option<&[u8]> {
 
 /// A hash that is the same for statements that differ only in their literals.
 pub fn fingerprint(sql: &[u8]) -> u64 {
-    let mut hasher = DefaultHasher::new();
+    let mut hasher = foldhash::quality::FixedState::default().build_hasher();
     tokens(sql).for_each(|token| token.hash(&mut hasher));
     hasher.finish()
 }

@@ -185,17 +185,17 @@ pub trait StatementView<'a>: Copy {
 
     /// Whether it is `BEGIN`.
     fn begins(self) -> bool {
-        self.verb().is_some_and(|verb| sql::is_any(verb, &["begin"]))
+        self.has_verb(&["begin"])
     }
 
     /// Whether it is `COMMIT`, or a `RELEASE` that may be one.
     fn commits(self) -> bool {
-        self.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end", "release"]))
+        self.has_verb(&["commit", "end", "release"])
     }
 
     /// Whether it is `ROLLBACK`, perhaps only to a savepoint.
     fn rolls_back(self) -> bool {
-        self.verb().is_some_and(|verb| sql::is_any(verb, &["rollback"]))
+        self.has_verb(&["rollback"])
     }
 
     /// Whether it is `ROLLBACK TO`.
@@ -209,6 +209,11 @@ pub trait StatementView<'a>: Copy {
         sql::tokens(self.sql()?).next()
     }
 
+    /// Whether that is one of these.
+    fn has_verb(self, verbs: &[&str]) -> bool {
+        self.verb().is_some_and(|verb| sql::is_any(verb, verbs))
+    }
+
     /// Whether it names a database in single quotes, as SQLite's modules do and hardly any application.
     fn looks_like_a_modules(self) -> bool {
         let pieces = || sql::pieces(self.sql().unwrap_or_default());
@@ -217,15 +222,17 @@ pub trait StatementView<'a>: Copy {
 
     /// Whether it is the pragma of this name.
     fn is_pragma(self, name: &str) -> bool {
-        let mut tokens = sql::tokens(self.sql().unwrap_or_default());
-        tokens.next().is_some_and(|verb| sql::is_any(verb, &["pragma"]))
-            && tokens.take(3).any(|token| sql::is_any(sql::unquoted(token), &[name]))
+        self.has_verb(&["pragma"])
+            && sql::tokens(self.sql().unwrap_or_default())
+                .skip(1)
+                .take(3)
+                .any(|token| sql::is_any(sql::unquoted(token), &[name]))
     }
 
     /// Whether it writes, and gives the application a result before it ends: rows, or an open blob. Outside a
     /// transaction it may then commit as it is reset or closed, from where few drivers pass on an error.
     fn answers_before_it_ends(self) -> bool {
-        let is_pragma = || self.verb().is_some_and(|verb| sql::is_any(verb, &["pragma"]));
+        let is_pragma = || self.has_verb(&["pragma"]);
         self.writes() && (self.sql().is_none() || self.returns_rows() && !is_pragma())
     }
 

@@ -68,3 +68,22 @@ pub fn stop_signal() -> anyhow::Result<impl Future<Output = ()>> {
         }
     })
 }
+
+/// For a command without a runtime: has a thread call `heed` at each SIGINT or SIGTERM, and ignores some other signals.
+pub fn on_stop_signals(ignored: &[SignalKind], heed: impl Fn() + Send + 'static) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let mut stop = runtime.block_on(async {
+        // A signal stays caught once it has been listened for.
+        ignored.iter().try_for_each(|kind| signal(*kind).map(drop))?;
+        stop_signal()
+    })?;
+    std::thread::spawn(move || -> anyhow::Result<()> {
+        let _context = runtime.enter();
+        loop {
+            runtime.block_on(stop);
+            stop = stop_signal()?;
+            heed();
+        }
+    });
+    Ok(())
+}

@@ -9,13 +9,18 @@ use std::sync::mpsc;
 use std::{fmt, process, thread};
 
 use anyhow::{anyhow, bail, ensure};
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::ProgressBar;
+use pagefold_client::Admin;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::SignalKind;
 
-use crate::daemon::stop_signal;
+use crate::daemon::on_stop_signals;
 use crate::output::{self, Format};
+use crate::pattern::Pattern;
+use crate::survey;
+
+const JOBS: u8 = 4;
 
 /// The context of an error after which the work may have been done. Its `ok` is null.
 #[derive(Debug)]
@@ -32,11 +37,26 @@ impl fmt::Display for UnknownOutcome {
 pub struct Done {
     pub words: String,
     pub rows: Rows,
+    pub was_done_already: bool,
+}
+
+impl Done {
+    pub fn already() -> Self {
+        Self { was_done_already: true, ..String::from("done already").into() }
+    }
+}
+
+/// How many databases have had each outcome.
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    pub done: usize,
+    pub already: usize,
+    pub failed: usize,
 }
 
 impl From<String> for Done {
     fn from(words: String) -> Self {
-        Self { words, rows: Rows::default() }
+        Self { words, rows: Rows::default(), was_done_already: false }
     }
 }
 
@@ -57,6 +77,11 @@ impl Rows {
         if self.bytes <= Self::MOST_BYTES { self.shown.push(row) } else { self.left_out += 1 }
     }
 
+    pub fn extend(&mut self, more: Self) {
+        more.shown.into_iter().for_each(|row| self.push(row));
+        self.left_out += more.left_out;
+    }
+
     /// A row as SQLite's shell shows it.
     pub fn line(row: &[Option<String>]) -> String {
         Vec::from_iter(row.iter().map(|value| value.as_deref().unwrap_or_default())).join("|")
@@ -65,11 +90,11 @@ impl Rows {
 
 #[derive(clap::Args)]
 pub struct Each {
-    /// How many databases to work on at once
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..))]
-    jobs: u8,
+    /// How many databases to work on at once [default: 4 for `import` and `sql`, otherwise 16]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
+    jobs: Option<u8>,
     #[command(flatten)]
-    format: Format,
+    pub format: Format,
 }
 
 enum Event {
@@ -84,13 +109,47 @@ impl Each {
         all: Vec<(String, T)>,
         work: impl Fn(&str, T) -> anyhow::Result<D> + Sync,
     ) -> anyhow::Result<()> {
+        self.run_after(Vec::new(), all, work, |_| None)
+    }
+
+    /// Does light work on the databases that match. For a plain name, its words become one sentence.
+    pub fn run_on(
+        self,
+        admin: &Admin,
+        pattern: &Pattern,
+        work: impl Fn(&str) -> anyhow::Result<String> + Sync,
+    ) -> anyhow::Result<()> {
+        if let Some(name) = pattern.name().filter(|_| !self.format.json) {
+            return output::print(format!("{name} {}.", work(name.as_str())?));
+        }
+        let names = pattern.require(admin)?.iter().map(|name| (name.to_string(), ())).collect();
+        self.for_light_work().run(names, |name, ()| work(name))
+    }
+
+    /// For work that is mostly waiting for round trips.
+    pub fn for_light_work(self) -> Self {
+        Self { jobs: self.jobs.or(Some(survey::JOBS)), ..self }
+    }
+
+    /// As [`Each::run`], where the outcome for some is `settled` already. Any `summary` is printed however it ends.
+    pub fn run_after<T: Send, D: Into<Done>>(
+        &self,
+        settled: Vec<(String, anyhow::Result<Done>)>,
+        all: Vec<(String, T)>,
+        work: impl Fn(&str, T) -> anyhow::Result<D> + Sync,
+        summary: impl Fn(Tally) -> Option<String>,
+    ) -> anyhow::Result<()> {
         let (sender, events) = mpsc::channel();
-        forward_signals(sender.clone())?;
-        let (mut report, mut waiting) = (Report::new(&self.format, all.len()), VecDeque::from(all));
+        let signals = sender.clone();
+        // Half a migration is worse than one that nobody watches.
+        on_stop_signals(&[SignalKind::hangup()], move || _ = signals.send(Event::Interrupted))?;
+        let mut report = Report::new(&self.format, settled.len() + all.len(), &summary);
+        settled.into_iter().for_each(|(name, outcome)| report.add(&name, outcome));
+        let mut waiting = VecDeque::from(all);
         let (mut running, mut is_interrupted) = (BTreeSet::new(), false);
         thread::scope(|scope| {
             loop {
-                while running.len() < self.jobs.into()
+                while running.len() < self.jobs.unwrap_or(JOBS).into()
                     && let Some((name, item)) = waiting.pop_front_if(|_| !is_interrupted)
                 {
                     let (sender, work) = (sender.clone(), &work);
@@ -128,48 +187,35 @@ impl Each {
     }
 }
 
-/// Turns SIGINT and SIGTERM into events. SIGHUP is ignored: half a migration is worse than one that nobody watches.
-fn forward_signals(events: mpsc::Sender<Event>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    // A signal stays caught once it has been listened for.
-    let (mut stop, _) =
-        runtime.block_on(async { anyhow::Ok((stop_signal()?, signal(SignalKind::hangup())?)) })?;
-    thread::spawn(move || -> anyhow::Result<()> {
-        let _context = runtime.enter();
-        loop {
-            runtime.block_on(stop);
-            stop = stop_signal()?;
-            events.send(Event::Interrupted)?;
-        }
-    });
-    Ok(())
-}
-
 /// What has been said of the databases so far.
 struct Report<'a> {
     format: &'a Format,
     count: usize,
     bar: ProgressBar,
     entries: Vec<Value>,
-    failed: usize,
+    tally: Tally,
+    summary: &'a dyn Fn(Tally) -> Option<String>,
 }
 
 impl<'a> Report<'a> {
-    fn new(format: &'a Format, count: usize) -> Self {
-        let style = ProgressStyle::with_template("{bar:40} {pos}/{len} databases, {eta} left");
-        let bar = ProgressBar::new(count as u64).with_style(style.expect("the template is valid"));
-        Self { format, count, bar, entries: Vec::new(), failed: 0 }
+    fn new(format: &'a Format, count: usize, summary: &'a dyn Fn(Tally) -> Option<String>) -> Self {
+        let bar = output::database_progress(count);
+        Self { format, count, bar, entries: Vec::new(), tally: Tally::default(), summary }
     }
 
     fn add(&mut self, name: &str, outcome: anyhow::Result<Done>) {
         let is_ok = outcome.is_ok();
         let is_known = !outcome.as_ref().is_err_and(|error| error.is::<UnknownOutcome>());
-        let Done { mut words, rows } = outcome.unwrap_or_else(|error| format!("failed: {error:#}").into());
+        let Done { mut words, rows, was_done_already } =
+            outcome.unwrap_or_else(|error| format!("failed: {error:#}").into());
         if rows.left_out > 0 {
             words += &format!("; its last {} rows are not shown", rows.left_out);
         }
         let line = output::harmless(&format!("{name}: {words}"));
         self.bar.suspend(|| {
+            if was_done_already {
+                return;
+            }
             if self.format.json {
                 return output::complain(line);
             }
@@ -184,7 +230,11 @@ impl<'a> Report<'a> {
             }
             self.entries.push(entry);
         }
-        self.failed += usize::from(!is_ok);
+        match is_ok {
+            true if was_done_already => self.tally.already += 1,
+            true => self.tally.done += 1,
+            false => self.tally.failed += 1,
+        }
         self.bar.inc(1);
     }
 
@@ -197,7 +247,13 @@ impl<'a> Report<'a> {
             self.entries.sort_by(|left, right| left["name"].as_str().cmp(&right["name"].as_str()));
             self.format.rows(self.entries)?;
         }
-        let (failed, all) = (self.failed, output::databases(self.count));
+        let summary = (self.summary)(self.tally);
+        match &summary {
+            Some(summary) if self.format.json => output::complain(summary),
+            Some(summary) => output::print(summary)?,
+            None => {}
+        }
+        let (failed, all) = (self.tally.failed, output::databases(self.count));
         if let Some(first) = not_begun.first() {
             let rest = not_begun.len();
             bail!(
@@ -205,6 +261,10 @@ impl<'a> Report<'a> {
             );
         }
         ensure!(failed == 0, "{failed} of {all} failed");
-        if self.format.json { Ok(()) } else { output::print(format!("Done with {all}.")) }
+        if self.format.json || summary.is_some() {
+            Ok(())
+        } else {
+            output::print(format!("Done with {all}."))
+        }
     }
 }

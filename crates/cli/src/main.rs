@@ -4,20 +4,25 @@ mod commands;
 mod computed;
 mod daemon;
 mod each;
+mod help;
 mod inherited;
 #[allow(unsafe_code)]
 mod library;
 mod log_queue;
 mod options;
 mod output;
+mod pattern;
+mod read_only;
 mod rig;
+mod scrub;
 mod security;
 mod soundness;
 mod source;
+mod survey;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 /// One SQLite database, written by many machines at once.
 ///
@@ -36,7 +41,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     let last_lines = log_queue::LastLines;
-    let outcome = Cli::parse().command.run();
+    let cli = Cli::from_arg_matches(&help::grouped(Cli::command()).get_matches());
+    let outcome = cli.unwrap_or_else(|error| error.exit()).command.run();
     drop(last_lines);
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,9 +1,9 @@
 //! Arguments that several commands take.
 
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::Context;
-use pagefold_client::{Admin, At, BusyHandler, Client};
+use anyhow::{Context, anyhow};
+use pagefold_client::{Admin, At, BusyHandler, Client, Name};
 use pagefold_format::{Timestamp, Version, words};
 
 /// The cluster that the environment names.
@@ -20,9 +20,9 @@ pub fn busy_handler() -> impl BusyHandler {
 // Which version of a database is meant: the newest, unless one of these is given.
 #[derive(clap::Args)]
 pub struct When {
-    /// The database as it was at this time, such as 2027-01-04T09:00:00Z, 2027-01-04 or -5m
-    #[arg(long, value_name = "TIME", value_parser = parse_time, allow_hyphen_values = true)]
-    at: Option<Timestamp>,
+    /// The database as it was at this time or version, such as 2027-01-04T09:00:00Z, 2027-01-04, -5m or 42
+    #[arg(long, value_name = "WHEN", value_parser = parse_moment, allow_hyphen_values = true)]
+    at: Option<At>,
     /// The database as it was at this version
     #[arg(long, conflicts_with = "at")]
     version: Option<u64>,
@@ -31,20 +31,35 @@ pub struct When {
 impl When {
     pub fn at(&self) -> At {
         let version = self.version.map(|version| At::Version(Version(version)));
-        self.at.map(At::Time).or(version).unwrap_or_default()
+        self.at.or(version).unwrap_or_default()
     }
 }
 
 /// A version's number, a time, or `now`.
 pub fn parse_moment(text: &str) -> anyhow::Result<At> {
-    match text.parse() {
+    match text.trim().parse() {
         Ok(version) => Ok(At::Version(Version(version))),
-        Err(_) if text == "now" => Ok(At::Latest),
-        Err(_) => parse_time(text).map(At::Time).context("that is neither a version nor a time"),
+        Err(_) if text.trim().eq_ignore_ascii_case("now") => Ok(At::Latest),
+        Err(_) => parse_time(text)
+            .map(At::Time)
+            .map_err(|error| anyhow!("that is neither a version nor a time; {error}")),
     }
 }
 
 pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
     words::parse_time(text, SystemTime::now())
         .with_context(|| format!("write a time since 1970, such as {}", words::TIME_FORMS))
+}
+
+/// By this machine's clock.
+pub fn now() -> Timestamp {
+    Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
+}
+
+/// Asks the person at the terminal whether to go on with what is to be done to a database.
+pub fn agrees(warning: &str, name: &Name) -> std::io::Result<bool> {
+    eprint!("{warning} Go on? [y/N] ");
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    Ok([name.as_str(), "y", "Y", "yes"].contains(&answer.trim()))
 }

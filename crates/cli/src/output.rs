@@ -114,7 +114,7 @@ fn fields(object: &Value) -> impl Iterator<Item = (&String, &Value)> {
 fn cell(object: &Value, name: &str) -> String {
     let value = &object[name];
     let text = match (value, value.as_u64()) {
-        (_, Some(bytes)) if ["size", "stored"].contains(&name) => size(bytes),
+        (_, Some(bytes)) if ["size", "stored"].contains(&name) || name.starts_with("bytes_") => size(bytes),
         (Value::String(text), _) => text.clone(),
         (Value::Null, _) => "-".into(),
         _ => value.to_string(),
@@ -143,6 +143,10 @@ pub fn size(bytes: u64) -> String {
     bytesize::ByteSize(bytes).display().si().to_string()
 }
 
+pub fn milliseconds(time: Duration) -> f64 {
+    time.as_micros() as f64 / 1000.0
+}
+
 pub fn commit(commit: &Attested, last_recovered: Version) -> Value {
     let Attested { entry, author, .. } = commit;
     let object = json!({
@@ -162,9 +166,13 @@ pub fn commit(commit: &Attested, last_recovered: Version) -> Value {
 pub fn commit_after(gaps: &[Gap], attested: &Attested, last_recovered: Version) -> Value {
     let mut row = commit(attested, last_recovered);
     if let Some(gap) = gaps.iter().find(|gap| gap.resumes == attested.entry.version) {
-        row["lost"] = json!({"after_version": gap.after, "from": time(gap.through), "to": time(gap.resumed)});
+        row["lost"] = lost(gap);
     }
     row
+}
+
+pub fn lost(gap: &Gap) -> Value {
+    json!({"after_version": gap.after, "from": time(gap.through), "to": time(gap.resumed)})
 }
 
 pub fn action(&Entry { action, is_recovered }: &Entry) -> Value {
@@ -188,6 +196,12 @@ pub fn progress(doing: &'static str, bytes: u64) -> ProgressBar {
     let template = "{msg} {bar:40} {decimal_bytes}/{decimal_total_bytes}, {eta} left";
     let style = ProgressStyle::with_template(template).expect("the template is valid");
     ProgressBar::new(bytes).with_style(style).with_message(doing)
+}
+
+/// The same, counting databases.
+pub fn database_progress(count: usize) -> ProgressBar {
+    let style = ProgressStyle::with_template("{bar:40} {pos}/{len} databases, {eta} left");
+    ProgressBar::new(count as u64).with_style(style.expect("the template is valid"))
 }
 
 /// The same, for work of unknown length.

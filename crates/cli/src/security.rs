@@ -21,7 +21,7 @@ pub struct Options {
     // loopback. Turn it on to listen anywhere else. See journal/security.md.
     /// Serve TLS with this chain of certificates, in PEM
     #[arg(long, env = "PAGEFOLD_TLS_CERT", value_name = "FILE", requires = "tls_key")]
-    tls_cert: Option<PathBuf>,
+    pub tls_cert: Option<PathBuf>,
     /// The certificate's private key, in PEM
     #[arg(long, env = "PAGEFOLD_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,

@@ -62,7 +62,7 @@ impl Source {
             || SIDE_FILES.iter().any(|suffix| with_suffix(&original, suffix).is_dir());
         Scratch::remove_abandoned();
         let scratch = (header.wal || has_side_files).then(Scratch::new).transpose()?;
-        let path = scratch.as_ref().map_or_else(|| original.clone(), |it| it.folder.path().join("copy"));
+        let path = scratch.as_ref().map_or_else(|| original.clone(), Scratch::file);
         let mut source = Self {
             path,
             shape: Shape::default(),
@@ -172,7 +172,7 @@ pub fn start_of(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 /// A private folder for the working copy. It is locked for as long as its import lives.
-struct Scratch {
+pub struct Scratch {
     folder: TempDir,
     _lock: File,
 }
@@ -180,7 +180,7 @@ struct Scratch {
 impl Scratch {
     const PREFIX: &str = "pagefold-import-";
 
-    fn new() -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         let folder = tempfile::Builder::new()
             .prefix(Self::PREFIX)
             .permissions(Permissions::from_mode(0o700))
@@ -189,6 +189,10 @@ impl Scratch {
         // Where that can't be done, nobody else can lock it to remove it either.
         _ = flock(&lock, FlockOperation::LockExclusive);
         Ok(Self { folder, _lock: lock })
+    }
+
+    pub fn file(&self) -> PathBuf {
+        self.folder.path().join("copy")
     }
 
     /// Removes the copies that this user's killed imports have left.

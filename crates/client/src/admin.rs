@@ -1,23 +1,39 @@
 //! Managing databases and their history.
 
 use std::thread;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use pagefold_format::proof::Digest;
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, MAX_ENTRIES, Manage};
 use pagefold_protocol::fallbacks::ValidationReport;
-use pagefold_protocol::{Answer, DatabaseSettings, Name, Request, Setting};
+use pagefold_protocol::placement::ServerPlacement;
+use pagefold_protocol::{Answer, DatabaseSettings, Name, Request, Setting, feed};
 
 use crate::net::{Deadline, LONGEST_WORK, Network, Outcome, Remote};
 use crate::{Activity, At, Client, Error, Info, Inspector, Listing, LogEntry, LogPart, NodeStatus, Status};
 
 /// How many servers are asked at a time.
-const PROBES_AT_ONCE: usize = 64;
+pub(crate) const PROBES_AT_ONCE: usize = 64;
 
 /// The operations behind the `pagefold` command.
 pub struct Admin {
     pub(crate) client: Client,
+}
+
+/// Each server's address, and what it has found or why it did not say.
+pub type Examinations = Vec<(String, Result<Examination, String>)>;
+
+/// What one server has found of its surroundings.
+pub struct Examination {
+    /// This machine's date before it was asked.
+    pub asked: SystemTime,
+    /// Its own.
+    pub told: SystemTime,
+    /// This machine's date afterwards.
+    pub answered: SystemTime,
+    /// Each has the name of its check for a role.
+    pub findings: Vec<NodeStatus>,
 }
 
 impl Admin {
@@ -28,12 +44,30 @@ impl Admin {
 
     /// Every database, in order of name.
     pub fn list(&self) -> Result<Vec<Listing>, Error> {
-        let mut all: Vec<Listing> = Vec::new();
+        self.list_under("")
+    }
+
+    /// Those whose names start with `prefix`.
+    pub fn list_under(&self, prefix: &str) -> Result<Vec<Listing>, Error> {
+        let just_before = prefix.get(..prefix.len().saturating_sub(1));
+        let (mut all, mut after) = (Vec::new(), just_before.and_then(|name| name.parse().ok()));
         loop {
-            match self.list_after(all.last().map(|last| last.name.clone()))? {
-                more if more.is_empty() => return Ok(all),
-                more => all.extend(more),
+            let more = self.list_after(after)?;
+            let may_go_on = |last: &Name| last.as_str() < prefix || last.as_str().starts_with(prefix);
+            after = more.last().map(|last| last.name.clone()).filter(may_go_on);
+            all.extend(more.into_iter().filter(|listing| listing.name.as_str().starts_with(prefix)));
+            if after.is_none() {
+                return Ok(all);
             }
+        }
+    }
+
+    /// Waits for a moment for commits in the databases that one server owns.
+    pub fn watch(&self, server: &str, watch: feed::Watch) -> Result<feed::Heads, Error> {
+        let (network, request) = (&self.client.process()?.network, Request::Cluster(Cluster::Watch(watch)));
+        match network.ask_at(server, &request, &mut network.deadline()).map_err(Error::Unavailable)?? {
+            Answer::Admin(admin::Answer::Heads(heads)) => Ok(heads),
+            _ => Err(Error::unexpected_answer()),
         }
     }
 
@@ -133,6 +167,11 @@ impl Admin {
         }
     }
 
+    /// Lets the cluster choose a database's server again, after [`Self::move_to`].
+    pub fn unassign(&self, name: &str) -> Result<(), Error> {
+        self.manage(name, Manage::Unassign).map(drop)
+    }
+
     /// Folds and collects now, and waits for that.
     pub fn collect(&self, name: &str) -> Result<(), Error> {
         let now = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
@@ -179,6 +218,30 @@ impl Admin {
         Ok(status)
     }
 
+    /// Has every server check what it runs on, and one of them the stores. Also gives the address of a supervisor.
+    pub fn examine(&self) -> Result<(Option<String>, Examinations), Error> {
+        let network = &self.client.process()?.network;
+        let admin::Answer::Status(status, servers) = network.ask_any(Cluster::Status)?? else {
+            return Err(Error::unexpected_answer());
+        };
+        let ask = |server: &str, with_stores| {
+            let (request, asked) = (Request::Cluster(Cluster::Examine { with_stores }), SystemTime::now());
+            match network.ask_at(server, &request, &mut network.deadline())? {
+                Ok(Answer::Admin(admin::Answer::Examined(date, findings))) => {
+                    let told = SystemTime::UNIX_EPOCH + Duration::from_micros(date.0);
+                    Ok(Examination { asked, told, answered: SystemTime::now(), findings })
+                }
+                Ok(_) => Err(Error::unexpected_answer().to_string()),
+                Err(refusal) => Err(refusal.to_string()),
+            }
+        };
+        let mut all = for_each(&servers, |server| (server.to_owned(), ask(server, false)));
+        if let Some((server, answer)) = all.iter_mut().find(|(_, answer)| answer.is_ok()) {
+            *answer = ask(server, true);
+        }
+        Ok((status.supervisor, all))
+    }
+
     /// What one database's writers have met with.
     pub fn activity(&self, name: &str) -> Result<Activity, Error> {
         match self.manage(name, Manage::Activity)? {
@@ -195,23 +258,34 @@ impl Admin {
         }
     }
 
-    /// The [`Admin::activity`] of every database that has an owner, with its address. A server that is down adds none.
-    pub fn activities(&self) -> Result<Vec<(String, Activity)>, Error> {
-        let network = &self.client.process()?.network;
-        let admin::Answer::Status(_, servers) = network.ask_any(Cluster::Status)?? else {
-            return Err(Error::unexpected_answer());
+    /// Every server's address. That takes a token for all databases.
+    pub fn servers(&self) -> Result<Vec<String>, Error> {
+        match self.client.process()?.network.ask_any(Cluster::Status)?? {
+            admin::Answer::Status(_, servers) => Ok(servers),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    /// How full each of these is, and why its databases are there. One that is down, or of protocol version 4, is left out.
+    pub fn placements(&self, servers: &[String]) -> Vec<(String, ServerPlacement)> {
+        let ask = |server: &str| match self.ask_server(server, Cluster::Placement)? {
+            Ok(admin::Answer::Placement(placement)) => Some((server.into(), placement)),
+            _ => None,
         };
-        let ask = |server: &str| match network.ask_at(
-            server,
-            &Request::Cluster(Cluster::Activity),
-            &mut network.deadline(),
-        ) {
-            Ok(Ok(Answer::Admin(admin::Answer::Activity(all)))) => {
-                all.into_iter().map(|it| (server.into(), it)).collect()
-            }
-            _ => Vec::new(),
-        };
-        Ok(for_each(&servers, ask).concat())
+        for_each(servers, ask).into_iter().flatten().collect()
+    }
+
+    /// `None` if it can't be reached.
+    pub(crate) fn ask_server(
+        &self,
+        server: &str,
+        question: Cluster,
+    ) -> Option<Result<admin::Answer, pagefold_protocol::Refusal>> {
+        let network = &self.client.process().ok()?.network;
+        match network.ask_at(server, &Request::Cluster(question), &mut network.deadline()).ok()? {
+            Ok(Answer::Admin(answer)) => Some(Ok(answer)),
+            response => response.err().map(Err),
+        }
     }
 
     pub(crate) fn manage(&self, name: &str, request: Manage) -> Result<Answer, Error> {
@@ -253,7 +327,7 @@ impl Admin {
     }
 }
 
-fn for_each<T: Send>(servers: &[String], ask: impl Fn(&str) -> T + Sync) -> Vec<T> {
+pub(crate) fn for_each<T: Send>(servers: &[String], ask: impl Fn(&str) -> T + Sync) -> Vec<T> {
     let ask_together = |servers: &[String]| -> Vec<T> {
         thread::scope(|scope| {
             let asking: Vec<_> = servers.iter().map(|server| scope.spawn(|| ask(server))).collect();

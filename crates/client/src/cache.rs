@@ -48,6 +48,36 @@ struct Known {
     head: Option<Head>,
     /// [`Lineage::kept_from`] when this generation began.
     kept_from: Version,
+    presence: Presence,
+}
+
+/// A bit for each page that the cache may have. Most pages that others change are not cached, and a search of the whole
+/// cache for each would cost a miss in the processor's.
+#[derive(Default)]
+struct Presence(Vec<u64>);
+
+impl Presence {
+    /// Higher pages have no bit, and are always searched for.
+    const MOST_WORDS: usize = 1 << 16;
+
+    fn set(&mut self, page: PageNo) {
+        let word = page.0 as usize / 64;
+        if word < Self::MOST_WORDS {
+            self.0.resize(self.0.len().max(word + 1), 0);
+            self.0[word] |= 1 << (page.0 % 64);
+        }
+    }
+
+    fn clear(&mut self, page: PageNo) {
+        if let Some(word) = self.0.get_mut(page.0 as usize / 64) {
+            *word &= !(1 << (page.0 % 64));
+        }
+    }
+
+    fn may_have(&self, page: PageNo) -> bool {
+        let word = page.0 as usize / 64;
+        self.0.get(word).map_or(word >= Self::MOST_WORDS, |word| word & 1 << (page.0 % 64) != 0)
+    }
 }
 
 /// A snapshot that was the newest at some time after it was asked for.
@@ -133,14 +163,19 @@ impl Cache {
             return;
         }
         let key = |page| (lineage.id, known.generation, page);
-        for page in &changes.pages {
-            pages.remove(&key(*page));
+        for &page in &changes.pages {
+            if known.presence.may_have(page) {
+                known.presence.clear(page);
+                pages.remove(&key(page));
+            }
         }
-        for Patch { page, version, delta } in changes.patches.iter().filter(|patch| patch.version > before) {
-            match pages.peek(&key(*page)).map(|(_, content)| delta.apply(content)) {
-                Some(Ok(content)) => drop(pages.replace(key(*page), (*version, content), true)),
-                Some(Err(_)) => drop(pages.remove(&key(*page))),
-                None => {}
+        let is_needed = |patch: &&Patch| patch.version > before && known.presence.may_have(patch.page);
+        for Patch { page, version, delta } in changes.patches.iter().filter(is_needed) {
+            let mended = pages.peek_mut(&key(*page)).map(|mut entry| {
+                delta.apply_to_own(std::mem::take(&mut entry.1)).map(|content| *entry = (*version, content))
+            });
+            if let Some(Err(_)) = mended {
+                pages.remove(&key(*page));
             }
         }
     }
@@ -163,10 +198,9 @@ impl Cache {
         look: impl for<'a> FnOnce(&'a Pages, &Key) -> Option<&'a Entry>,
     ) -> Option<Entry> {
         let state = lock(&self.0);
-        let known = state
-            .databases
-            .get(&lineage.id)
-            .filter(|known| (known.kept_from..=known.version).contains(&snapshot))?;
+        let known = state.databases.get(&lineage.id).filter(|known| {
+            (known.kept_from..=known.version).contains(&snapshot) && known.presence.may_have(page)
+        })?;
         look(&state.pages, &(lineage.id, known.generation, page))
             .filter(|(written, _)| *written <= snapshot)
             .cloned()
@@ -176,8 +210,9 @@ impl Cache {
     pub fn insert(&self, lineage: &Lineage, page: PageNo, Fetched { written, until, content }: Fetched) {
         let State { pages, databases } = &mut *lock(&self.0);
         if let Some(known) =
-            databases.get(&lineage.id).filter(|known| (written..=until).contains(&known.version))
+            databases.get_mut(&lineage.id).filter(|known| (written..=until).contains(&known.version))
         {
+            known.presence.set(page);
             pages.insert((lineage.id, known.generation, page), (written, content));
         }
     }

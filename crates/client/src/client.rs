@@ -12,7 +12,7 @@ use crate::statement_prefetch::KeyModels;
 use crate::statement_stats::StatementStats;
 use crate::validation_mode::KnownValidationModes;
 use crate::write_predictor::WritePredictor;
-use crate::{Error, Settings};
+use crate::{Error, Settings, process_id};
 
 /// How many different settings a process keeps clients for, beyond those that are in use.
 const MAX_SHARED: usize = 16;
@@ -91,7 +91,7 @@ impl Process {
         getrandom::fill(&mut random)
             .map_err(|error| Error::Unavailable(format!("the system gave no random numbers: {error}")))?;
         Ok(Self {
-            pid: std::process::id(),
+            pid: process_id(),
             network: Network::new(settings.servers()?, Credentials::new(settings)?, settings.timeout),
             cache: Cache::new(settings.cache_bytes),
             write_predictor: WritePredictor::default(),
@@ -106,7 +106,7 @@ impl Process {
 
     /// Whether this is the caller's own, and not inherited from a parent.
     pub fn is_current(&self) -> bool {
-        self.pid == std::process::id()
+        self.pid == process_id()
     }
 
     /// An id that no other attempt has.

@@ -9,7 +9,7 @@ use pagefold_format::{Page, PageNo, PageSet, Timestamp, Version};
 use pagefold_protocol::admin::{self, MAX_ENTRIES, Manage};
 use pagefold_protocol::audit::{Finding, Gap, Inquiry};
 use pagefold_protocol::transaction::{self, Snapshot};
-use pagefold_protocol::{Answer, Name};
+use pagefold_protocol::{Answer, Name, feed};
 
 use crate::net::{Network, Outcome, Remote};
 use crate::{At, Attested, Error, Info, Trace};
@@ -33,7 +33,7 @@ impl Inspector {
 
     /// Another line to the same database, for another thread.
     pub fn duplicate(&self) -> Self {
-        let (network, remote) = (self.network.clone(), self.remote.reopen(&self.network));
+        let (network, remote) = (self.network.clone(), self.remote.beside());
         Self { network, remote, info: self.info.clone(), held: None }
     }
 
@@ -164,6 +164,14 @@ impl Inspector {
     /// The last version that came in through a recovery, as all before it did, or else 0.
     pub fn last_recovered(&mut self) -> Result<Version, Error> {
         self.versions(Inquiry::LastRecovered)?.pop().ok_or_else(Error::unexpected_answer)
+    }
+
+    /// Some commits with their pages, for a change feed.
+    pub fn feed(&mut self, read: feed::Read) -> Result<Result<feed::Commits, feed::Break>, Error> {
+        match ask(&self.network, &mut self.remote, Manage::Feed(read))? {
+            admin::Answer::Fed(commits) => Ok(commits),
+            _ => Err(Error::unexpected_answer()),
+        }
     }
 
     fn attested(&mut self, inquiry: Inquiry) -> Result<Vec<Attested>, Error> {

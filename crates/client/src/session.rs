@@ -2,77 +2,31 @@
 
 use std::str::FromStr;
 use std::sync::Arc;
-use std::thread;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use pagefold_format::{Epoch, Page, PageNo, Version};
+use pagefold_format::{Epoch, Page, PageNo, PageSet, Version};
+use pagefold_protocol::Crowding;
 use pagefold_protocol::rows::ValidationMode;
 use pagefold_protocol::transaction::{
     AbortReason, AdvisoryLock, Answer, Changes, Fetched, HeldLock, Lookup, Request, Snapshot, Want,
 };
 use pagefold_transaction::ReadSet;
 
+use crate::busy::{BusyHandler, BusyWait, GRACE, WaitForRoom};
 use crate::cache::{Head, Moment};
 use crate::client::Process;
 use crate::fallbacks::Fallbacks;
-use crate::net::{Deadline, Outcome, Remote, Retry};
+use crate::net::{Call, Deadline, Hindrance, Outcome, Remote, Retry};
 use crate::prefetch::Predictor;
 use crate::statement_prefetch::{Occasion, StatementPrefetcher};
 use crate::statement_stats::Prediction;
 use crate::write_predictor::RetryState;
 use crate::{Error, Stats};
 
-/// An answer that comes this soon doesn't trouble the application's busy handler.
-const GRACE: Duration = Duration::from_millis(40);
 const GIVE_UP_EVERY: Duration = Duration::from_millis(250);
 /// How long a concurrent writer polls for an answer before it sleeps, if answers can come that soon.
 const STAY_AWAKE: Duration = Duration::from_micros(200);
-
-/// How long the caller will wait for a turn.
-pub trait BusyHandler {
-    /// Asked once a wait has lasted a while: how much longer from when it returns, or `None` to stop waiting.
-    fn more(&mut self) -> Option<Duration>;
-}
-
-impl<F: FnMut() -> Option<Duration>> BusyHandler for F {
-    fn more(&mut self) -> Option<Duration> {
-        self()
-    }
-}
-
-/// A writer's wait for its tenant's memory or for an overloaded owner, which the busy handler bounds as it does any wait for other writers.
-pub struct WaitForRoom {
-    allowed: Duration,
-    /// How long the last try took to send its pages ahead. If that was in vain, it counts as waiting.
-    pub upload_time: Duration,
-    pub has_paused: bool,
-}
-
-impl Default for WaitForRoom {
-    fn default() -> Self {
-        Self { allowed: GRACE, upload_time: Duration::ZERO, has_paused: false }
-    }
-}
-
-impl WaitForRoom {
-    /// Pauses before the request is sent again. `None` once the busy handler has given up.
-    pub fn pause(&mut self, busy_handler: &mut dyn BusyHandler) -> Option<()> {
-        let wasted = std::mem::take(&mut self.upload_time);
-        while self.allowed <= wasted {
-            let more = busy_handler.more()?;
-            self.allowed += more;
-            // A handler that does its own sleeping keeps its own count.
-            if more.is_zero() {
-                break;
-            }
-        }
-        (self.allowed, self.has_paused) = (self.allowed.saturating_sub(wasted), true);
-        let pause = self.allowed.min(GRACE);
-        self.allowed -= pause;
-        thread::sleep(pause);
-        Some(())
-    }
-}
 
 /// How many connections may write a database beside this one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -125,8 +79,12 @@ pub struct ClientSession {
     /// Whether it needs the newest version, whatever staleness a reader would accept.
     pub wants_newest: bool,
     pub retry_state: RetryState,
+    /// The pages that the last large transaction to lose had read, and the roots of its other trees.
+    pub lost_reads: PageSet,
     pub fallbacks: Fallbacks,
     pub stats: Stats,
+    /// What kept its last transaction from beginning, if that was more than other writers.
+    pub hindrance: &'static str,
     quickest_answer: Duration,
 }
 
@@ -146,8 +104,10 @@ impl ClientSession {
             wants_exact_view: false,
             wants_newest: false,
             retry_state: RetryState::default(),
+            lost_reads: PageSet::new(),
             fallbacks: Fallbacks::default(),
             stats: Stats::default(),
+            hindrance: "",
             quickest_answer: Duration::MAX,
         }
     }
@@ -219,35 +179,51 @@ impl ClientSession {
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Answer, Error> {
         // A reservation is kept from the moment at which it is granted, whenever this thread gets to read of that.
-        let is_for_reservation = matches!(request, Request::Lock { .. } | Request::PredicateLock(_));
+        let is_for_reservation =
+            matches!(request, Request::Lock { .. } | Request::LockFor { .. } | Request::PredicateLock(_));
         if is_for_reservation {
             self.remote.keep_alive()?;
         }
-        let is_for_reader = matches!(request, Request::Begin { writer_hints: None, .. });
+        let wait = &mut match begins(request) {
+            true => self.wait_to_begin(busy_handler),
+            false => BusyWait::new(busy_handler),
+        };
         let (mut deadline, mut wait_for_room) = (self.process.network.deadline(), WaitForRoom::default());
         let answer = loop {
             let asked = Instant::now();
-            let may_retry = match self.await_once(request, is_concurrent, busy_handler, &mut deadline) {
+            let may_retry = match self.try_once(request, is_concurrent, wait, &mut deadline) {
                 Outcome::Answered(answer) if is_for_reservation => match self.has_lapsed(&answer, asked) {
                     Ok(true) => deadline.retry("the lock lapsed before this process heard that it had it"),
                     result => break result.map(|_| answer),
                 },
                 Outcome::Answered(answer) => break Ok(answer),
-                Outcome::Again(Retry::NoRoom) if !is_for_reader && self.must_wait_for_room() => {
-                    if wait_for_room.pause(busy_handler).is_none() {
+                Outcome::Again(Retry::NoRoom) if !is_for_reader(request) && self.must_wait_for_room() => {
+                    if wait_for_room.pause(wait).is_none() {
                         break Ok(Answer::Lost(AbortReason::NoTurn));
                     }
                     deadline.skip();
                     continue;
                 }
+                // Its next try waits at the gate.
+                Outcome::Again(Retry::Crowded(Crowding::Requests, _)) if begins(request) => {
+                    deadline = self.process.network.deadline();
+                    wait.check(&Hindrance::Overload { is_lasting: false }, &self.process.network, || false)
+                }
+                Outcome::Again(why @ Retry::Crowded(Crowding::Log, after)) => {
+                    let paused = wait_for_room.pause_for(after, wait);
+                    deadline.skip();
+                    paused.ok_or(why.busy())
+                }
                 Outcome::Again(retry) => retry.wait(&mut deadline),
                 Outcome::Lost(reason) => deadline.retry(&reason),
                 Outcome::Failed(error) => Err(error),
             };
+            let may_retry = may_retry.and_then(|()| self.check_hindrance(request, wait));
             if let Err(error) = may_retry.or_else(|error| self.remote.wait_out(error)) {
                 break Err(error);
             }
         };
+        self.hindrance = wait.ended_by;
         if is_for_reservation && !matches!(answer, Ok(Answer::Locked { .. } | Answer::PredicateLocked)) {
             self.remote.stop_keeping_alive();
         }
@@ -287,12 +263,82 @@ impl ClientSession {
         busy_handler: &mut dyn BusyHandler,
         deadline: &mut Deadline,
     ) -> Outcome {
-        let mut call = match self.remote.send(request, deadline) {
-            Ok(call) => call,
-            Err(error) => return Outcome::Failed(error),
+        self.try_once(request, is_concurrent, &mut BusyWait::new(busy_handler), deadline)
+    }
+
+    /// Asks for pages until it has them. If the transaction began when their store was known to be stuck, the busy handler
+    /// bounds that.
+    pub fn read(
+        &mut self,
+        request: &Request,
+        busy_handler: Option<&mut (dyn BusyHandler + '_)>,
+    ) -> Result<Answer, Error> {
+        let (network, mut wait) = (&self.process.network, busy_handler.map(|it| BusyWait::new(it as _)));
+        self.remote.read(request, &mut |why| {
+            let checked = wait.as_mut().map(|it| it.check(&Hindrance::Stuck(why.into()), network, || false));
+            // Only an I/O error makes SQLite undo the statement.
+            checked.unwrap_or(Ok(())).map_err(|error| Error::Unavailable(error.to_string()))
+        })
+    }
+
+    /// Turns to whichever database has the name now, for a transaction that is beginning.
+    pub fn find_or_create(&mut self, busy_handler: &mut dyn BusyHandler) -> Result<(), Error> {
+        let (network, mut wait) = (&self.process.network, self.wait_to_begin(busy_handler));
+        let mut check =
+            |why: &str| wait.check(&Hindrance::Stuck(why.into()), network, || network.has_other_work());
+        let found = self.remote.find_or_create(&mut check);
+        self.hindrance = wait.ended_by;
+        found
+    }
+
+    /// A program that was written for a local file gets its whole busy timeout.
+    fn wait_to_begin<'a>(&self, busy_handler: &'a mut dyn BusyHandler) -> BusyWait<'a> {
+        self.process.network.crowd.note_begin(self.remote.database());
+        match self.writers {
+            Writers::Many => BusyWait::refusable(busy_handler, self.remote.database()),
+            Writers::One => BusyWait::new(busy_handler),
+        }
+    }
+
+    /// Fails if a request begins a transaction, and has waited long enough for a database that is stuck or overloaded.
+    fn check_hindrance(&self, request: &Request, wait: &mut BusyWait<'_>) -> Result<(), Error> {
+        let Some(hindrance) = self.remote.hindrance().filter(|_| begins(request)) else { return Ok(()) };
+        wait.check(&hindrance, &self.process.network, || self.remote.has_work_beyond(&hindrance))
+    }
+
+    fn try_once(
+        &mut self,
+        request: &Request,
+        is_concurrent: bool,
+        wait: &mut BusyWait<'_>,
+        deadline: &mut Deadline,
+    ) -> Outcome {
+        let outcome = loop {
+            let outcome = match self.remote.poll_send(request, begins(request), deadline) {
+                Poll::Ready(Ok(call)) => {
+                    break self.await_answer(request, call, is_concurrent, wait, deadline);
+                }
+                Poll::Ready(Err(error)) => Err(error),
+                Poll::Pending => self.check_hindrance(request, wait),
+            };
+            if let Err(error) = outcome {
+                break Outcome::Failed(error);
+            }
         };
+        self.remote.end_try();
+        outcome
+    }
+
+    fn await_answer(
+        &mut self,
+        request: &Request,
+        mut call: Call,
+        is_concurrent: bool,
+        wait: &mut BusyWait<'_>,
+        deadline: &mut Deadline,
+    ) -> Outcome {
         deadline.begin_work();
-        let sent = Instant::now();
+        let (sent, is_writer) = (Instant::now(), !is_for_reader(request));
         // Others may be queueing behind this writer, and going to sleep costs as much as a nearby server does.
         let is_prompt = matches!(
             request,
@@ -302,26 +348,42 @@ impl ClientSession {
             call.link.watch(STAY_AWAKE);
         }
         // When to ask the busy handler for more time, unless that has run out.
-        let mut allowed = Some(sent + GRACE);
-        let mut next_give_up = sent;
+        let mut allowed = is_writer.then_some(sent + GRACE);
+        let (mut next_give_up, mut give_up_every, mut may_fail_over) = (sent, GIVE_UP_EVERY, false);
         loop {
             // An owner that is still reading or storing pages for the request ignores this, so it is said again.
-            if allowed.is_none() && next_give_up <= Instant::now() {
+            if is_writer && allowed.is_none() && next_give_up <= Instant::now() {
                 self.remote.tell(&Request::GiveUp);
-                next_give_up = Instant::now() + GIVE_UP_EVERY;
+                next_give_up = Instant::now() + give_up_every;
+                if self.remote.seems_unwell(&call) {
+                    give_up_every *= 2;
+                }
             }
             // Every call of the busy handler, which may sleep for any time, is followed by a look for the answer.
-            let is_overdue = allowed.is_some_and(|until| until <= Instant::now());
+            let is_overdue = !may_fail_over && allowed.is_some_and(|until| until <= Instant::now());
             if is_overdue {
                 call.link.read_pending();
             }
             if let Some(outcome) =
                 self.remote.wait(&mut call, if is_overdue { Duration::ZERO } else { GRACE })
             {
-                self.quickest_answer = self.quickest_answer.min(sent.elapsed());
-                self.stats.waits += u64::from(allowed != Some(sent + GRACE));
-
+                if is_writer {
+                    self.quickest_answer = self.quickest_answer.min(sent.elapsed());
+                    self.stats.waits += u64::from(allowed != Some(sent + GRACE));
+                }
                 return outcome;
+            }
+            // It is not waiting for other writers, so it waits for pages.
+            if allowed.is_none() && begins(request) {
+                self.remote.note_slow_read(deadline);
+            }
+            if let Err(error) = self.check_hindrance(request, wait) {
+                if is_writer {
+                    // The owner may yet come to the request.
+                    self.remote.tell(&Request::GiveUp);
+                    self.remote.tell(&Request::End { blamed: None });
+                }
+                return Outcome::Failed(error);
             }
             let Some(until) = allowed else {
                 if deadline.passed() {
@@ -333,10 +395,27 @@ impl ClientSession {
                 continue;
             };
             let asked = Instant::now();
-            if until <= asked {
-                allowed = busy_handler.more().map(|more| until + asked.elapsed() + more);
+            may_fail_over = begins(request) && self.remote.seems_unwell(&call);
+            if may_fail_over {
+                // A failover must leave the busy timeout for the line at the next owner.
+                if deadline.passed() {
+                    return Outcome::Lost(call.overdue());
+                }
+            } else if until <= asked {
+                allowed = wait.more().map(|more| until + asked.elapsed() + more);
             }
             deadline.skip();
         }
     }
+}
+
+fn begins(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Begin { .. } | Request::BeginWriting { .. } | Request::Lock { position: None, .. }
+    )
+}
+
+fn is_for_reader(request: &Request) -> bool {
+    matches!(request, Request::Begin { writer_hints: None, .. })
 }

@@ -23,6 +23,8 @@ pub struct Settings {
     pub url: String,
     /// The access token.
     pub token: Option<String>,
+    /// A file that has it, if it is not given. That is read again as it changes.
+    pub token_file: Option<PathBuf>,
     /// A PEM file of the authorities that may vouch for servers. Without it, they are the system's.
     pub authorities: Option<PathBuf>,
     /// The size of the page cache.
@@ -37,17 +39,19 @@ impl Settings {
         Self {
             url: url.into(),
             token: None,
+            token_file: None,
             authorities: None,
             cache_bytes: 256_000_000,
             timeout: Duration::from_secs(20),
         }
     }
 
-    /// Reads `PAGEFOLD_URL`, `PAGEFOLD_TOKEN`, `PAGEFOLD_CA`, `PAGEFOLD_CACHE` and `PAGEFOLD_TIMEOUT`.
+    /// Reads `PAGEFOLD_URL`, `PAGEFOLD_TOKEN`, `PAGEFOLD_TOKEN_FILE`, `PAGEFOLD_CA`, `PAGEFOLD_CACHE` and `PAGEFOLD_TIMEOUT`.
     pub fn from_env() -> Result<Self, Error> {
         let variable = |name| env::var(name).ok().filter(|value| !value.is_empty());
         let mut settings = Self::new(variable("PAGEFOLD_URL").as_deref().unwrap_or(DEFAULT_URL));
         settings.token = variable("PAGEFOLD_TOKEN");
+        settings.token_file = variable("PAGEFOLD_TOKEN_FILE").map(PathBuf::from);
         settings.authorities = variable("PAGEFOLD_CA").map(PathBuf::from);
         if let Some(text) = variable("PAGEFOLD_CACHE") {
             let wrong = |_| Error::Invalid(format!("PAGEFOLD_CACHE is {text:?}; give a size such as 256MB"));
@@ -71,7 +75,7 @@ impl Settings {
             _ => false,
         };
         if !are_known || (before.uses_tls() && !self.uses_tls()) {
-            self.token = None;
+            (self.token, self.token_file) = (None, None);
         }
     }
 

@@ -35,6 +35,10 @@ pub struct StatementStats(Mutex<HashMap<StatementKey, Prediction>>);
 
 #[derive(Default)]
 pub struct Prediction {
+    /// Whether its transaction was large, when it last had too many rows for a dry run.
+    pub is_large: Option<bool>,
+    /// Whether it builds an index, and has lost when it left its table to others.
+    pub needs_its_table: bool,
     trees: Vec<(PageNo, TreeStats)>,
     counters: Vec<(PageNo, IdStats)>,
     /// For a statement that begins transactions: how many in a row have gone as pages, and how many more should.

@@ -40,6 +40,12 @@ pub struct Stats {
     pub merges: u64,
     /// Those that had a predicate lock, and had to convert it to make their changes themselves.
     pub converted_commits: u64,
+    /// Large transactions and changes of the schema that kept other writers out of only their own tables.
+    pub locked_trees: u64,
+    /// Large transactions that kept all other writers out, though they had not asked for the exclusive lock.
+    pub locked_database: u64,
+    /// Indexes that were built while others could write their tables.
+    pub online_indexes: u64,
     /// Commits that were refused for a conflict.
     pub conflicts: u64,
 }

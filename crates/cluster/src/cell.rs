@@ -31,7 +31,9 @@ impl<'a> Cell<'a> {
 
     /// Indexes into [`Plan::machines`].
     pub fn machines(self) -> impl Iterator<Item = usize> {
-        (0..self.plan.machines.len()).filter(move |machine| self.plan.machines[*machine].cell == self.number)
+        let is_in =
+            move |it: &usize| self.plan.machines[*it].cell == self.number && !self.plan.is_retired(*it);
+        (0..self.plan.machines.len()).filter(is_in)
     }
 
     pub fn with_role(self, role: Role) -> impl Iterator<Item = &'a NodePlan> {

@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 use std::fs;
-use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::cell::Cell;
+use crate::hosts;
 use crate::plan::{Machine, NodePlan, Plan, Role, VOTERS};
 use crate::secret::Secret;
 
@@ -46,7 +46,7 @@ struct Config {
 #[serde(deny_unknown_fields)]
 pub struct MachineConfig {
     pub name: String,
-    pub host: Ipv4Addr,
+    pub host: String,
     pub rack: Option<String>,
     #[serde(default)]
     pub cell: u8,
@@ -84,14 +84,14 @@ impl Plan {
             toml::from_str(&fs::read_to_string(path).with_context(unusable)?).with_context(unusable)?;
         let secret =
             config.secret.take().map(|file| Secret::read(&path.with_file_name("").join(file))).transpose()?;
-        let is_local = config.machines.iter().all(|machine| machine.host.is_loopback());
+        let is_local = config.machines.iter().all(|machine| hosts::is_loopback(&machine.host));
         let runs_stores = config.etcd.is_empty() || config.packs.is_none();
         ensure!(
             secret.is_some() || insecure || is_local || !runs_stores,
             "anyone on the network could use the stores; name a `secret` in {}, or pass --insecure",
             path.display()
         );
-        Ok(Self { secret, ..lay_out(config).with_context(unusable)? })
+        Ok(Self { secret, file: std::path::absolute(path).ok(), ..lay_out(config).with_context(unusable)? })
     }
 }
 
@@ -115,6 +115,8 @@ fn lay_out(config: Config) -> Result<Plan> {
         nodes: Vec::new(),
         own_etcd: config.etcd,
         own_packs: config.packs,
+        retirements: Vec::new(),
+        file: None,
         secret: None,
         advertise_offset: 0,
         server_arguments: Vec::new(),
@@ -143,35 +145,46 @@ fn add_machine(plan: &mut Plan, machine: MachineConfig, port: u16, data: &Path) 
     let data = machine.data.unwrap_or_else(|| data.into());
     ensure!(data.is_absolute(), "the data folder of {name} must be an absolute path");
 
-    let index = plan.machines.len();
-    let mut add = |role: Role, number: String, offset: u16| {
-        let name = format!("{name}-{}{number}", role.name());
-        plan.nodes.push(NodePlan { name, role, machine: index, port: port + offset });
-    };
+    let (index, host) = (plan.machines.len(), hosts::parse(&machine.host)?);
+    let (port, rack, cell) = (port + SUPERVISOR, machine.rack, machine.cell);
+    plan.machines.push(Machine { name, host, found_at: None, port, data, rack, cell });
     if machine.server {
-        add(Role::Server, String::new(), SERVER);
+        add_node(plan, index, Role::Server, "", SERVER);
         // A server has a gateway beside it, so that it depends on no one other machine.
         if plan.own_packs.is_none() {
-            add(Role::Gateway, String::new(), GATEWAY);
+            add_node(plan, index, Role::Gateway, "", GATEWAY);
         }
     }
-    for group in machine.groups {
-        let role = Role::Etcd { group: group.into() };
-        add(role, group.to_string(), FIRST_ETCD + u16::from(group) * role.ports());
-    }
-    if machine.monitor {
-        add(Role::Mon, String::new(), MONITOR);
-        add(Role::Mgr, String::new(), MANAGER);
-    }
+    let groups = machine.groups.into_iter().map(|group| Role::Etcd { group: group.into() });
+    groups.chain(machine.monitor.then_some(Role::Mon)).for_each(|role| add_voter(plan, index, role));
     for osd in 0..machine.osds {
-        add(Role::Osd, osd.to_string(), FIRST_OSD + u16::from(osd) * Role::Osd.ports());
+        add_node(plan, index, Role::Osd, &osd.to_string(), FIRST_OSD + u16::from(osd) * Role::Osd.ports());
     }
-    let (host, rack, cell) = (machine.host.to_string(), machine.rack, machine.cell);
-    plan.machines.push(Machine { name, host, port: port + SUPERVISOR, data, rack, cell });
     Ok(())
 }
 
-fn check(plan: &Plan) -> Result<()> {
+/// Where applications reach a machine's server, if it has one.
+pub fn server_address(machine: &Machine) -> String {
+    format!("{}:{}", machine.host, machine.port - SUPERVISOR + SERVER)
+}
+
+/// Gives a machine an etcd member, or a monitor and its manager.
+pub fn add_voter(plan: &mut Plan, machine: usize, role: Role) {
+    if let Role::Etcd { group } = role {
+        add_node(plan, machine, role, &group.to_string(), FIRST_ETCD + group as u16 * role.ports());
+    } else {
+        add_node(plan, machine, Role::Mon, "", MONITOR);
+        add_node(plan, machine, Role::Mgr, "", MANAGER);
+    }
+}
+
+fn add_node(plan: &mut Plan, machine: usize, role: Role, number: &str, offset: u16) {
+    let Machine { name, port, .. } = &plan.machines[machine];
+    let name = format!("{name}-{}{number}", role.name());
+    plan.nodes.push(NodePlan { name, role, machine, port: port - SUPERVISOR + offset });
+}
+
+pub fn check(plan: &Plan) -> Result<()> {
     let (mut names, mut addresses) = (HashSet::new(), HashSet::new());
     for machine in &plan.machines {
         ensure!(names.insert(&machine.name), "two machines are named {}", machine.name);
@@ -267,6 +280,7 @@ mod tests {
             ("10.0.0.1", "10.0.0.2", "of another machine"),
             ("rack = \"r1\"", "", "others in its cell do"),
             ("rack = \"r1\"", "cell = 1", "all in one cell"),
+            ("10.0.0.1", "a.example.com:7433", "neither a DNS name nor an IP address"),
             ("osds = 1", "odss = 1", "unknown field"),
         ] {
             let error = parse(&EXAMPLE.replacen(from, to, 1)).unwrap_err().to_string();

@@ -95,7 +95,7 @@ async fn check_surroundings(node: &Node) -> Result<()> {
     let installed = process::release(node.me.role).await?;
     ensure!(installed == last_release(node), "it has not yet worked under {}", installed.unwrap_or_default());
     for port in node.me.port..node.me.port + node.me.role.ports() {
-        let address = (node.machine().host.as_str(), port);
+        let address = format!("{}:{port}", node.machine().nearest_host());
         TcpListener::bind(address).with_context(|| format!("it cannot listen on port {port}"))?;
     }
     check_files(&node.folder())
@@ -121,7 +121,7 @@ fn check_files(path: &Path) -> Result<()> {
 pub fn free_ports<const N: usize>(node: &Node) -> Result<[u16; N]> {
     let (mut ports, mut held) = ([0; N], Vec::new());
     for port in &mut ports {
-        let listener = TcpListener::bind((node.machine().host.as_str(), 0))?;
+        let listener = TcpListener::bind(format!("{}:0", node.machine().nearest_host()))?;
         *port = listener.local_addr()?.port();
         held.push(listener);
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use pagefold_store::names;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -65,7 +66,7 @@ pub async fn ask<T: DeserializeOwned>(
 
 pub async fn connect(address: &str, limit: Duration) -> Result<TcpStream, Unreachable> {
     let socket =
-        timeout(limit, TcpStream::connect(address)).await.map_err(|_| Unreachable("no answer".into()))?;
+        timeout(limit, names::connect(address)).await.map_err(|_| Unreachable("no answer".into()))?;
     socket.map_err(|error| Unreachable(error.to_string()))
 }
 

@@ -9,11 +9,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use parking_lot::Mutex;
 
-use crate::plan::Plan;
+use crate::retirement::CurrentPlan;
 use crate::{cell, ceph, files, secret};
 
 pub struct Home {
-    plan: Arc<Plan>,
+    plan: Arc<CurrentPlan>,
     machine: usize,
     state: Mutex<State>,
 }
@@ -21,16 +21,17 @@ pub struct Home {
 #[derive(Default)]
 struct State {
     lock: Option<File>,
-    is_written: bool,
+    /// How many retirements the settings allow for, once they are written.
+    written: Option<usize>,
 }
 
 impl Home {
     /// Fails only if the folder belongs to another supervisor or to another cell.
-    pub fn open(plan: Arc<Plan>, machine: usize) -> Result<Arc<Self>> {
+    pub fn open(plan: Arc<CurrentPlan>, machine: usize) -> Result<Arc<Self>> {
         let here = &plan.machines[machine];
         let lock = File::open(here.data.join("lock")).ok().map(|_| files::lock(&here.data)).transpose()?;
         cell::check_unmoved(here)?;
-        let home = Self { plan, machine, state: Mutex::new(State { lock, is_written: false }) };
+        let home = Self { plan, machine, state: Mutex::new(State { lock, written: None }) };
         if let Err(why) = home.prepare() {
             tracing::warn!("no node can start here yet: {why:#}");
         }
@@ -44,12 +45,13 @@ impl Home {
         if state.lock.is_none() {
             state.lock = Some(files::lock(&here.data)?);
         }
-        if !state.is_written || !here.keys().exists() {
-            state.is_written = false;
+        let retirements = Some(self.plan.retirements.len());
+        if state.written != retirements || !here.keys().exists() {
+            state.written = None;
             cell::record(here)?;
             secret::issue(&self.plan, here)?;
             ceph::configure(self.plan.cell(self.machine), here)?;
-            state.is_written = true;
+            state.written = retirements;
         }
         Ok(())
     }

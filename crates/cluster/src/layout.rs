@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
-use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 
 use crate::config::{self, MachineConfig};
+use crate::hosts;
 use crate::plan::VOTERS;
 
 /// A machine with this many cores has room for a server beside etcd and a monitor.
@@ -24,7 +24,7 @@ pub struct Layout {
 /// One line of the list.
 struct Listed {
     name: String,
-    host: Ipv4Addr,
+    host: String,
     rack: String,
     cores: u16,
     disks: u8,
@@ -59,10 +59,24 @@ impl Layout {
         Ok(extended)
     }
 
+    /// Where large machines are few, it makes fewer and larger cells. Then all voters are large, and one large machine in eight
+    /// is left free of etcd for the busiest databases.
+    fn count_cells(&self, listed: &[Listed]) -> usize {
+        let (size, large) =
+            (self.cell_size.max(VOTERS), listed.iter().filter(|it| it.cores >= LARGE_CORES).count());
+        let most = (listed.len() / size).max(1);
+        let is_enough = |count: &usize| listed.len() <= count * (size + size / 2);
+        [large - large / 8, large]
+            .map(|voters| most.min(voters / VOTERS))
+            .into_iter()
+            .find(is_enough)
+            .unwrap_or(most)
+    }
+
     /// The first three of each cell are its voters. The rest are dealt out, so that all cells get their share of
     /// each size and each rack.
     fn divide(&self, mut listed: Vec<Listed>) -> Vec<Vec<Listed>> {
-        let count = (listed.len() / self.cell_size.max(VOTERS)).max(1);
+        let count = self.count_cells(&listed);
         let mut cells: Vec<Vec<Listed>> = (0..count).map(|_| Vec::new()).collect();
         for cell in &mut cells {
             for _ in 0..VOTERS {
@@ -116,7 +130,7 @@ impl Listed {
             [name, host, rack, cores, disks] => (name, host, rack, cores, disks),
             _ => bail!("write NAME ADDRESS RACK CORES [DISKS]"),
         };
-        let (host, cores, disks) = (host.parse()?, cores.parse()?, disks.parse()?);
+        let (host, cores, disks) = (hosts::parse(host)?, cores.parse()?, disks.parse()?);
         Ok(Self { name: name.into(), host, rack: rack.into(), cores, disks })
     }
 }
@@ -142,13 +156,22 @@ mod tests {
         for rack in [|n| n / 10, |n| n / 40, |n| n % 3] {
             let plan = config::parse(&LAYOUT.extend(EMPTY, &list(0..1000, rack)).unwrap()).unwrap();
             assert_eq!(plan.warnings(), Vec::<String>::new());
-            assert_eq!(plan.etcd_groups().len(), 33);
-            assert!((0..1000).all(|machine| (29..=30).contains(&plan.neighbours(machine).len())));
+            assert_eq!(plan.etcd_groups().len(), 29);
+            assert!((0..1000).all(|machine| (33..=34).contains(&plan.neighbours(machine).len())));
             assert!(plan.with_role(Role::Mon).all(|voter| plan.machines[voter.machine].name.ends_with('0')));
             for server in plan.with_role(Role::Server) {
                 assert_eq!(plan.home(server), usize::from(plan.machines[server.machine].cell));
             }
         }
+    }
+
+    #[test]
+    fn some_large_machines_are_left_for_the_busiest_databases_and_every_voter_is_large() {
+        let plan = config::parse(&LAYOUT.extend(EMPTY, &list(0..700, |n| n % 7)).unwrap()).unwrap();
+        let on_large =
+            |role| plan.with_role(role).filter(|it| plan.machines[it.machine].name.ends_with('0')).count();
+        assert_eq!((plan.etcd_groups().len(), on_large(Role::Mon), on_large(Role::Server)), (20, 60, 70));
+        assert_eq!(plan.warnings(), Vec::<String>::new());
     }
 
     #[test]

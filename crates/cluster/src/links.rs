@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::plan::{Machine, Plan, VOTERS};
 use crate::report;
+use crate::retirement::CurrentPlan;
 
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// Neighbours learn of a change within a round or two of each other, and until then their views differ.
@@ -62,7 +63,7 @@ pub enum Fault {
 
 /// This machine's links to its neighbours.
 pub struct Links {
-    plan: Arc<Plan>,
+    plan: Arc<CurrentPlan>,
     machine: usize,
     neighbours: Vec<usize>,
     fault: watch::Sender<Option<Fault>>,
@@ -89,7 +90,7 @@ struct Record {
 }
 
 impl Links {
-    pub fn new(plan: Arc<Plan>, machine: usize) -> Arc<Self> {
+    pub fn new(plan: Arc<CurrentPlan>, machine: usize) -> Arc<Self> {
         let neighbours = plan.neighbours(machine);
         Arc::new(Self {
             plan,
@@ -371,7 +372,7 @@ mod tests {
         let list: String =
             ('a'..='h').zip(1..).map(|(name, n)| format!("{name} 10.0.0.{n} r{n} 4\n")).collect();
         let configuration = Layout { cell_size: 8 }.extend("name = 'test'\ndata = '/data'", &list).unwrap();
-        let plan = Arc::new(crate::config::parse(&configuration).unwrap());
+        let plan = CurrentPlan::new(crate::config::parse(&configuration).unwrap(), 0);
         let index = |name: &str| plan.machines.iter().position(|it| it.name == name).unwrap();
         let links = Links::new(plan.clone(), index("e"));
         *links.latest.lock() = Some(round('e', |a, b| "ah".contains(a) && "bef".contains(b)));

@@ -72,6 +72,8 @@ impl Local {
             nodes: Vec::new(),
             own_etcd: self.etcd.clone(),
             own_packs: self.packs()?,
+            retirements: Vec::new(),
+            file: None,
             secret: None,
             advertise_offset: 0,
             server_arguments: Vec::new(),

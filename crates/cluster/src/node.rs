@@ -16,9 +16,10 @@ use crate::cell::Cell;
 use crate::erasure::{Failure, Failures};
 use crate::home::Home;
 use crate::links::Links;
-use crate::plan::{Machine, NodePlan, Plan, Role};
+use crate::plan::{Machine, NodePlan, Role};
 use crate::process::Daemon;
 use crate::rejoin::{self, Admission, Disk, Position, ReplicaPosition};
+use crate::retirement::CurrentPlan;
 use crate::{ceph, control, etcd, files, parting, process, report, server};
 
 const PROOF_LIMIT: Duration = Duration::from_secs(3);
@@ -63,6 +64,11 @@ pub trait Service: Send + Sync {
     /// Why it needs a restart, if it runs but is of no use and shows no sign of mending.
     async fn restart_reason(&self, _node: &Node) -> Result<Option<&'static str>> {
         Ok(None)
+    }
+
+    /// Ends when its process should be started again, since the plan has changed under it.
+    async fn until_outdated(&self, _node: &Node) {
+        std::future::pending().await
     }
 
     /// Mends what needs no restart, for as long as the node's process runs.
@@ -118,8 +124,11 @@ pub struct State {
     pub waiting: Option<String>,
 }
 
+/// A machine's nodes, as they come and go with retirements.
+pub type Nodes = watch::Receiver<Vec<Arc<Node>>>;
+
 pub struct Node {
-    pub plan: Arc<Plan>,
+    pub plan: Arc<CurrentPlan>,
     pub me: NodePlan,
     pub links: Arc<Links>,
     pub state: watch::Sender<State>,
@@ -128,7 +137,13 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn new(plan: Arc<Plan>, me: NodePlan, links: Arc<Links>, home: Arc<Home>, pagefold: PathBuf) -> Self {
+    pub fn new(
+        plan: Arc<CurrentPlan>,
+        me: NodePlan,
+        links: Arc<Links>,
+        home: Arc<Home>,
+        pagefold: PathBuf,
+    ) -> Self {
         let service: Box<dyn Service> = match me.role {
             Role::Server => Box::new(server::Server::new(pagefold)),
             Role::Etcd { .. } => Box::new(etcd::Member::default()),
@@ -281,7 +296,7 @@ impl Node {
             let position = report::replica_position(&self.links, peer).await?;
             anyhow::Ok(ReplicaPosition { cut_off_from: self.cut_off_from(peer), ..position })
         });
-        Ok(try_join_all(asked).await?.try_into().expect("a plan's groups have three voters"))
+        try_join_all(asked).await?.try_into().ok().context("its machine has been retired")
     }
 
     /// The names of the voters that one of this group can't talk to.
@@ -310,6 +325,10 @@ impl Node {
                 damage = self.service.find_damage(self) => (damage.into(), Some(Failure::Wrong)),
                 reason = self.needs_restart() => (reason.into(), None),
                 reason = self.must_stop_for_group() => (reason.into(), None),
+                () = self.service.until_outdated(self) => {
+                    grace = self.grace();
+                    ("it must be told of other machines".into(), None)
+                }
                 () = self.links.until_withdrawn(), if self.withdraws() => {
                     grace = self.grace();
                     ("its machine is poorly connected".into(), None)

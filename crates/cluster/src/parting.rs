@@ -57,7 +57,8 @@ pub async fn sole_peer(node: &Node) -> Option<&NodePlan> {
     };
     // A note on the same machine would not outlast this supervisor.
     let is_apart = node.plan.peers(&node.me).all(|peer| peer.machine != node.me.machine);
-    let is_voting = node.me.role.votes() && node.state.borrow().settled;
+    let is_voting =
+        node.me.role.votes() && node.state.borrow().settled && !node.plan.is_retired(node.me.machine);
     if is_voting && is_apart { timeout(LIMIT, find).await.ok()? } else { None }
 }
 

@@ -2,15 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
+use std::net::IpAddr;
 use std::os::unix::net::UnixListener;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::cell::{Cell, LARGEST_CELL};
 use crate::ceph;
+use crate::retirement::Retirement;
 use crate::secret::Secret;
 
 /// How many members vote in an etcd group, or among Ceph's monitors.
@@ -33,6 +36,12 @@ pub struct Plan {
     pub(crate) own_etcd: Vec<String>,
     /// A folder or bucket that someone else provides, instead of Ceph.
     pub(crate) own_packs: Option<String>,
+    /// Those that have been applied, in that order.
+    #[serde(skip)]
+    pub(crate) retirements: Vec<Retirement>,
+    /// The configuration that it comes from.
+    #[serde(skip)]
+    pub(crate) file: Option<PathBuf>,
     /// Turns on encryption between machines.
     #[serde(skip)]
     pub(crate) secret: Option<Secret>,
@@ -49,7 +58,11 @@ pub struct Plan {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Machine {
     pub name: String,
+    /// A name or an address, as it is written before a port.
     pub host: String,
+    /// What a name has been found to stand for. See [`crate::hosts`].
+    #[serde(skip)]
+    pub found_at: Option<IpAddr>,
     /// Where its supervisor answers.
     pub port: u16,
     pub data: PathBuf,
@@ -148,6 +161,13 @@ impl Plan {
         self.machines.iter().find(|it| it.name == machine).map(Machine::address)
     }
 
+    pub(crate) fn machine_named(&self, name: &str) -> Result<usize> {
+        self.machines.iter().position(|it| it.name == name).with_context(|| {
+            let names: Vec<_> = self.machines.iter().map(|it| it.name.as_str()).collect();
+            format!("no machine is named {name}; there are {}", names.join(", "))
+        })
+    }
+
     pub(crate) fn with_role(&self, role: Role) -> impl Iterator<Item = &NodePlan> {
         self.nodes.iter().filter(move |node| node.role == role)
     }
@@ -176,8 +196,9 @@ impl Plan {
     /// The machines whose links to this one are watched: the rest of its cell, or of its part of an oversized one.
     pub(crate) fn neighbours(&self, machine: usize) -> Vec<usize> {
         let cell: Vec<_> = self.cell(machine).machines().collect();
-        let mut parts = cell.chunks(cell.len().div_ceil(cell.len().div_ceil(LARGEST_CELL)));
-        let part = parts.find(|part| part.contains(&machine)).expect("a machine is in its cell");
+        let parts = cell.chunks(cell.len().div_ceil(cell.len().div_ceil(LARGEST_CELL).max(1)).max(1));
+        // One that is retired is in no part, and any will do.
+        let part = parts.max_by_key(|part| part.contains(&machine)).unwrap_or_default();
         part.iter().copied().filter(|other| *other != machine).collect()
     }
 
@@ -205,10 +226,10 @@ impl Plan {
         self.cell(node.machine).with_role(node.role).filter(|other| other.name != node.name)
     }
 
-    pub(crate) fn host(&self, node: &NodePlan) -> &str {
-        let host = &self.machines[node.machine].host;
+    pub(crate) fn host(&self, node: &NodePlan) -> String {
+        let host = self.machines[node.machine].nearest_host();
         // This port is for the server beside it, and has no TLS.
-        if node.role == Role::Gateway && !host.starts_with("127.") { "127.0.0.1" } else { host }
+        if node.role == Role::Gateway && !host.starts_with("127.") { "127.0.0.1".into() } else { host }
     }
 
     pub(crate) fn address(&self, node: &NodePlan) -> String {
@@ -216,7 +237,11 @@ impl Plan {
     }
 
     pub(crate) fn advertised(&self, server: &NodePlan) -> String {
-        format!("{}:{}", self.host(server), server.port.saturating_add(self.advertise_offset))
+        format!(
+            "{}:{}",
+            self.machines[server.machine].host,
+            server.port.saturating_add(self.advertise_offset)
+        )
     }
 
     pub(crate) fn peer_url(&self, member: &NodePlan) -> String {

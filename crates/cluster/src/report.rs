@@ -4,8 +4,9 @@
 //! whatever it must learn of a particular peer it can learn here, where a neighbour passes the question on if need be.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::StreamExt;
@@ -20,15 +21,17 @@ use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
-use crate::ceph::{CephQueries, CephQuery};
+use crate::ceph::{CephQueries, CephQuery, Drain};
 use crate::etcd::generation;
 use crate::etcd::{self, Excerpt};
 use crate::exchange::{self, Call, Encrypted, Unreachable};
 use crate::links::{Links, View};
-use crate::node::Node;
+use crate::node::{Node, Nodes};
 use crate::parting::{self, Note};
 use crate::plan::{NodePlan, Plan, Role};
 use crate::rejoin::ReplicaPosition;
+use crate::retirement::{CurrentPlan, Retirement};
+use crate::{config, doctor};
 
 const KEY: &str = "supervisors";
 const EXCERPT_KEY: &str = "excerpts";
@@ -94,6 +97,20 @@ enum Question {
     FindNote(String, String, bool),
     /// A neighbour's answer, for one that cannot reach it.
     Relay(String, Box<Question>),
+    /// Where its configuration is. It needs no MAC.
+    ConfigurationFile,
+    /// Every [`Retirement`] that it knows of.
+    Retirements,
+    /// See [`CurrentPlan::consent`].
+    Consent(Retirement, usize),
+    /// Has it apply one.
+    Retire(Retirement),
+    /// Has a monitor's supervisor take a step in removing a machine's OSDs.
+    Drain(String, Drain),
+    /// Its date, and what [`doctor`] finds on its machine.
+    Examine,
+    /// What that finds on every machine. It needs no MAC.
+    ExamineAll,
 }
 
 /// How one node is doing.
@@ -102,6 +119,7 @@ pub struct Health {
     /// The node's name.
     pub name: String,
     /// `server`, `etcd`, `mon`, `mgr`, `osd` or `gateway`; or `machine` or `configuration` for a remark on one.
+    /// A machine that is `retired` has the address that its server had.
     pub role: String,
     /// Its address.
     pub address: String,
@@ -117,7 +135,7 @@ impl Health {
         Self { address: plan.address(node), trouble, ..Self::of(&node.name, node.role.name()) }
     }
 
-    fn of(name: &str, role: &str) -> Self {
+    pub(crate) fn of(name: &str, role: &str) -> Self {
         Self { name: name.into(), role: role.into(), address: String::new(), trouble: None, warning: None }
     }
 }
@@ -144,6 +162,45 @@ pub struct Mended {
 /// Has a supervisor on this machine get every member's earlier stores searched.
 pub async fn mend(supervisor: &str) -> Result<Mended> {
     exchange::ask(supervisor, None, &Question::Mend, SLOW_QUESTION_LIMIT).await
+}
+
+/// Has any supervisor get every machine examined. In each finding, the role is the name of the check.
+pub async fn examine_machines(supervisor: &str) -> Result<Vec<Health>> {
+    exchange::ask(supervisor, None, &Question::ExamineAll, CLUSTER_LIMIT).await
+}
+
+/// Asks a supervisor which file it has its configuration from.
+pub async fn configuration_file(supervisor: &str) -> Result<PathBuf> {
+    exchange::ask(supervisor, None, &Question::ConfigurationFile, MACHINE_LIMIT).await
+}
+
+/// Asks a supervisor to check its own nodes.
+pub async fn machine_health(plan: &Plan, machine: usize) -> Result<Vec<Health>> {
+    ask(plan, machine, Question::Machine, MACHINE_LIMIT).await
+}
+
+/// Asks a supervisor which retirements it knows of.
+pub async fn retirements(plan: &Plan, machine: usize) -> Result<Vec<Retirement>> {
+    ask(plan, machine, Question::Retirements, VIEW_LIMIT).await
+}
+
+/// Has a supervisor run [`CurrentPlan::consent`].
+pub async fn consent(plan: &Plan, machine: usize, retirement: &Retirement) -> Result<()> {
+    ask(plan, machine, Question::Consent(retirement.clone(), plan.retirements.len()), MACHINE_LIMIT).await
+}
+
+/// Tells a supervisor of those of a plan's retirements that it does not know.
+pub async fn announce(plan: &Plan, machine: usize) -> Result<()> {
+    let known = retirements(plan, machine).await?;
+    for retirement in plan.retirements.iter().filter(|it| !known.contains(it)) {
+        ask::<()>(plan, machine, Question::Retire(retirement.clone()), MACHINE_LIMIT).await?;
+    }
+    Ok(())
+}
+
+/// Has a monitor's supervisor run [`Drain::run`].
+pub async fn drain(plan: &Plan, monitor: &NodePlan, machine: &str, step: Drain) -> Result<()> {
+    ask(plan, monitor.machine, Question::Drain(machine.into(), step), SLOW_QUESTION_LIMIT).await
 }
 
 /// Tells a member's supervisor of its group's new generation. It is not passed on, since it must not arrive twice.
@@ -266,7 +323,7 @@ async fn ask<T: DeserializeOwned>(
 }
 
 /// Answers questions for ever.
-pub async fn answer_all(listener: TcpListener, plan: Arc<Plan>, nodes: Arc<[Node]>, links: Arc<Links>) {
+pub async fn answer_all(listener: TcpListener, plan: Arc<CurrentPlan>, nodes: Nodes, links: Arc<Links>) {
     let (surveys, ceph_queries) = (Semaphore::new(MAX_SURVEYS), CephQueries::default());
     let reporter = Arc::new(Reporter { plan, nodes, links, surveys, ceph_queries });
     let (mut silent, mut strangers) = (Newest::new(MAX_CALLERS), Newest::new(MAX_STRANGERS));
@@ -315,8 +372,8 @@ impl<T: Send + 'static> Newest<T> {
 }
 
 struct Reporter {
-    plan: Arc<Plan>,
-    nodes: Arc<[Node]>,
+    plan: Arc<CurrentPlan>,
+    nodes: Nodes,
     links: Arc<Links>,
     surveys: Semaphore,
     ceph_queries: CephQueries,
@@ -327,8 +384,12 @@ impl Reporter {
         let is_local = call.is_local()?;
         match call.question()? {
             Question::Cluster => call.answer(self.cluster_health().await).await,
+            Question::ExamineAll => call.answer(self.examine_all().await).await,
             Question::Refound => call.answer(self.refound(is_local).await).await,
             Question::Mend => call.answer(self.mend(is_local).await).await,
+            Question::ConfigurationFile => {
+                call.answer(self.plan.file.as_ref().context("`cluster up` has only one machine")).await
+            }
             _ if !call.is_authentic() => {
                 call.answer(Err::<(), _>(anyhow!("only a supervisor may ask that"))).await
             }
@@ -336,19 +397,20 @@ impl Reporter {
                 call.answer(self.node(&name).map(|it| it.state.borrow().settled)).await
             }
             Question::Current(name) => {
-                call.answer(async { etcd::confirm_current(self.node(&name)?).await }.await).await
+                call.answer(async { etcd::confirm_current(&*self.node(&name)?).await }.await).await
             }
             Question::ReplicaPosition(name) => {
                 call.answer(async { self.node(&name)?.replica_position().await }.await).await
             }
             Question::Excerpt(name, index) => call.answer(self.excerpt(&name, index).await).await,
             Question::RefoundMember(name, generation, may_start) => {
-                let refound = async { generation::refound(self.node(&name)?, &generation, may_start).await };
+                let refound =
+                    async { generation::refound(&*self.node(&name)?, &generation, may_start).await };
                 call.answer(refound.await).await
             }
             Question::CephQuery(ceph_query) => call.answer(self.ceph_query(ceph_query).await).await,
             Question::MendFrom(name) => {
-                call.answer(async { etcd::kept::search_again(self.node(&name)?).await }.await).await
+                call.answer(async { etcd::kept::search_again(&*self.node(&name)?).await }.await).await
             }
             Question::Machine => call.answer(Ok(self.own_health().await)).await,
             Question::View => call.answer(Ok(self.links.view())).await,
@@ -363,17 +425,37 @@ impl Reporter {
             }
             Question::Deleted(name, key) => call.answer(self.has_deleted(&name, key).await).await,
             Question::KeepNote(name, note) => {
-                call.answer(self.node(&name).map(|it| parting::keep_note(it, note))).await
+                call.answer(self.node(&name).map(|it| parting::keep_note(&it, note))).await
             }
             Question::FindNote(name, voter, use_up) => {
-                call.answer(async { parting::find_note(self.node(&name)?, &voter, use_up).await }.await).await
+                call.answer(async { parting::find_note(&*self.node(&name)?, &voter, use_up).await }.await)
+                    .await
             }
             Question::Relay(name, question) => call.answer(self.relay(&name, *question).await).await,
+            Question::Examine => {
+                let (date, nodes) = (SystemTime::now(), self.nodes.borrow().clone());
+                call.answer(Ok((date, doctor::examine_nodes(&self.links.machine().name, &nodes).await))).await
+            }
+            Question::Retirements => call.answer(Ok(&self.plan.retirements)).await,
+            Question::Consent(retirement, known) => {
+                call.answer(self.plan.consent(retirement, known).await).await
+            }
+            Question::Retire(retirement) => call.answer(self.plan.learn(vec![retirement]).await).await,
+            Question::Drain(machine, step) => {
+                call.answer(async { step.run(&*self.monitor()?, &machine).await }.await).await
+            }
         }
     }
 
-    fn node(&self, name: &str) -> Result<&Node> {
-        self.nodes.iter().find(|node| node.me.name == name).context("its configuration has no such node")
+    fn node(&self, name: &str) -> Result<Arc<Node>> {
+        let found = self.nodes.borrow().iter().find(|node| node.me.name == name).cloned();
+        // The disk of a voter that has been retired no longer says anything about its group.
+        found.filter(|it| !self.plan.is_retired(it.me.machine)).context("its configuration has no such node")
+    }
+
+    fn monitor(&self) -> Result<Arc<Node>> {
+        let found = self.nodes.borrow().iter().find(|node| node.me.role == Role::Mon).cloned();
+        found.context("its configuration has no monitor")
     }
 
     async fn refound(&self, is_local: bool) -> Result<Vec<usize>> {
@@ -425,17 +507,21 @@ impl Reporter {
     async fn choose_source(&self, member: &str, newcomer: &str) -> Result<bool> {
         let node = self.node(member)?;
         let newcomer = self.plan.peers(&node.me).find(|peer| peer.name == newcomer);
-        etcd::refill::choose_source(node, newcomer.context("its group has no such member")?).await
+        etcd::refill::choose_source(&node, newcomer.context("its group has no such member")?).await
     }
 
     async fn ceph_query(&self, ceph_query: CephQuery) -> Result<Value> {
-        let monitor = self.nodes.iter().find(|node| node.me.role == Role::Mon);
-        self.ceph_queries.run(ceph_query, monitor.context("its configuration has no monitor")?).await
+        self.ceph_queries.run(ceph_query, &*self.monitor()?).await
     }
 
     async fn own_health(&self) -> Vec<Health> {
-        let checks = self.nodes.iter().map(async |it| Health::new(&self.plan, &it.me, it.trouble().await));
-        let mut health = join_all(checks).await;
+        let nodes = self.nodes.borrow().clone();
+        let troubles = join_all(nodes.iter().map(|node| node.trouble())).await;
+        let mut health: Vec<_> = nodes
+            .iter()
+            .zip(troubles)
+            .map(|(it, trouble)| Health::new(&self.plan, &it.me, trouble))
+            .collect();
         if let Some(fault) = self.links.fault() {
             let machine = self.links.machine();
             let (address, trouble) = (machine.address(), Some(fault.to_string()));
@@ -452,11 +538,40 @@ impl Reporter {
 
     async fn cluster_health(&self) -> Result<Vec<Health>> {
         let _turn = self.surveys.acquire().await?;
-        let machines = (0..self.plan.machines.len()).map(|machine| self.machine_health(machine));
+        let machines = (0..self.plan.machines.len()).filter(|machine| !self.plan.is_retired(*machine));
+        let machines = machines.map(|machine| self.machine_health(machine));
         let mut health = join_all(machines).await.concat();
+        for machine in (0..self.plan.machines.len()).filter(|machine| self.plan.is_retired(*machine)) {
+            let (machine, warning) =
+                (&self.plan.machines[machine], Some("can be removed from the configuration".into()));
+            health.push(Health {
+                address: config::server_address(machine),
+                warning,
+                ..Health::of(&machine.name, "retired")
+            });
+        }
         let warn = |warning| Health { warning: Some(warning), ..Health::of("warning", "configuration") };
         health.extend(self.plan.warnings().into_iter().map(warn));
         Ok(health)
+    }
+
+    async fn examine_all(&self) -> Result<Vec<Health>> {
+        let _turn = self.surveys.acquire().await?;
+        let machines = (0..self.plan.machines.len()).filter(|machine| !self.plan.is_retired(*machine));
+        let mut findings = join_all(machines.map(|machine| self.examine(machine))).await.concat();
+        let unwise = |warning| Health { trouble: Some(warning), ..Health::of("cluster", "configuration") };
+        findings.extend(self.plan.warnings().into_iter().map(unwise));
+        Ok(findings)
+    }
+
+    async fn examine(&self, machine: usize) -> Vec<Health> {
+        let (name, asked) = (&self.plan.machines[machine].name, SystemTime::now());
+        match ask_any_way(&self.links, machine, Question::Examine, MACHINE_LIMIT).await {
+            Ok((told, rest)) => {
+                [vec![doctor::examine_clock(name, asked, told, SystemTime::now())], rest].concat()
+            }
+            Err(why) => vec![Health { trouble: Some(format!("{why:#}")), ..Health::of(name, "answer") }],
+        }
     }
 
     async fn machine_health(&self, machine: usize) -> Vec<Health> {

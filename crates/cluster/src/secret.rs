@@ -84,7 +84,10 @@ pub fn issue(plan: &Plan, machine: &Machine) -> Result<()> {
     let root = authority.self_signed(&authority_key)?;
 
     let key = key_pair(&format!("machine {}", machine.name))?;
-    let mut own = CertificateParams::new([machine.host.clone()])?;
+    let mut names =
+        [&machine.host, &machine.nearest_host()].map(|host| host.replace(['[', ']'], "")).to_vec();
+    names.dedup();
+    let mut own = CertificateParams::new(names)?;
     own.distinguished_name.push(DnType::CommonName, &machine.name);
     let own = own.signed_by(&key, &Issuer::new(authority, authority_key))?;
 

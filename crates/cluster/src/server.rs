@@ -14,13 +14,13 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::process::Command;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 
 use crate::erasure::Failures;
 use crate::node::{Node, Service};
 use crate::plan::{Plan, Role};
-use crate::process;
+use crate::{ceph, process};
 
 /// A server that is silent for this long is reported by `pagefold status`.
 const REPORTED_SILENCE: Duration = Duration::from_secs(5);
@@ -28,6 +28,8 @@ const REPORTED_SILENCE: Duration = Duration::from_secs(5);
 const FATAL_SILENCE: Duration = Duration::from_secs(10);
 /// The kernel accepts a connection however busy the server is.
 const CONNECT_LIMIT: Duration = Duration::from_secs(2);
+/// The servers of a cell that are restarted for a retirement take turns of this length.
+const RESTART_TURN: Duration = Duration::from_secs(8);
 
 pub struct Server {
     /// The `pagefold` program.
@@ -36,6 +38,8 @@ pub struct Server {
     probe_socket: String,
     /// Its standard output, on which it says that it is ready.
     output: Mutex<Option<File>>,
+    /// What [`ways_to_stores`] gave as it started.
+    told: Mutex<Vec<Vec<usize>>>,
 }
 
 /// What came of a probe.
@@ -49,7 +53,21 @@ enum Probe {
 
 impl Server {
     pub fn new(pagefold: PathBuf) -> Self {
-        Self { pagefold, probe_socket: format!("pagefold-{}", Uuid::new_v4()), output: Mutex::default() }
+        Self {
+            pagefold,
+            probe_socket: format!("pagefold-{}", Uuid::new_v4()),
+            output: Mutex::default(),
+            told: Mutex::default(),
+        }
+    }
+
+    /// Whether it may miss its own cell's etcd leader, or would be cut off from some store by the loss of one rack.
+    fn is_outdated(&self, node: &Node) -> bool {
+        let home = node.cell().groups();
+        self.told.lock().iter().enumerate().any(|(store, machines)| {
+            let retired = machines.iter().filter(|machine| node.plan.is_retired(**machine)).count();
+            retired > 0 && (home.contains(&store) || machines.len() - retired < 2)
+        })
     }
 
     /// Tries the path of a client's request as far as the stores, which have checks of their own.
@@ -68,6 +86,13 @@ impl Server {
     }
 }
 
+/// The machines through which a server reaches each etcd group, in order, and then each cell's packs.
+fn ways_to_stores(plan: &Plan, machine: usize) -> Vec<Vec<usize>> {
+    let groups = (0..plan.count_groups()).map(|group| plan.with_role(Role::Etcd { group }).collect());
+    let buckets = plan.cells().into_iter().map(|cell| ceph::gateways_for(cell, machine));
+    groups.chain(buckets).map(|nodes| nodes.iter().map(|node| node.machine).collect()).collect()
+}
+
 /// Connects as a client does. We have no token and do not know the name in the server's certificate, so any
 /// response will do: its greeting, a demand for TLS, or a connection that it closes for want of room.
 async fn greet(node: &Node) -> Option<()> {
@@ -84,8 +109,9 @@ pub fn check_metrics_port(plan: &Plan, machine: usize) -> Result<()> {
     let Ok(wish) = std::env::var("PAGEFOLD_METRICS") else { return Ok(()) };
     let Some(Ok(number)) = wish.rsplit(':').next().map(str::parse::<u16>) else { return Ok(()) };
     let nodes = || plan.nodes.iter().filter(|node| node.machine == machine);
-    for server in nodes().filter(|node| node.role == Role::Server) {
-        let port = if wish.starts_with('+') { server.port.saturating_add(number) } else { number };
+    let servers = nodes().filter(|node| node.role == Role::Server).map(|node| node.port);
+    for own in servers.chain([plan.machines[machine].port]) {
+        let port = if wish.starts_with('+') { own.saturating_add(number) } else { number };
         let is_taken = port == plan.machines[machine].port
             || nodes().any(|node| (node.port..node.port + node.role.ports()).contains(&port));
         ensure!(!is_taken, "the cluster needs port {port} itself; try PAGEFOLD_METRICS=+2000");
@@ -96,7 +122,8 @@ pub fn check_metrics_port(plan: &Plan, machine: usize) -> Result<()> {
 #[async_trait]
 impl Service for Server {
     async fn prepare(&self, node: &Node, _: Failures) -> Result<Command> {
-        let plan = &node.plan;
+        let plan: &Plan = &node.plan;
+        *self.told.lock() = ways_to_stores(plan, node.me.machine);
         let groups = plan.etcd_groups();
         let credentials = plan.credentials(node.machine());
         // It can start with any one group, so it asks only its home and the next.
@@ -112,10 +139,13 @@ impl Service for Server {
         command.arg("serve").arg("--data").arg(node.folder());
         command.args(["--listen", &plan.address(&node.me), "--advertise", &plan.advertised(&node.me)]);
         command.args(groups.iter().flat_map(|group| ["--etcd", group]));
+        command.env("PAGEFOLD_ETCD_IS_SUPERVISED", plan.own_etcd.is_empty().to_string());
         command.args(["--home", &plan.home(&node.me).to_string()]);
         // The bucket's address has a key in it, and anyone can read a command line.
         command.env("PAGEFOLD_PACKS", plan.packs(&node.machine().name).context("it has no pack store")?);
+        command.env("PAGEFOLD_PACKS_ARE_GIVEN", plan.own_packs.is_some().to_string());
         command.env("PAGEFOLD_PROBE_SOCKET", &self.probe_socket);
+        command.envs(node.machine().rack.as_ref().map(|rack| ("PAGEFOLD_RACK", rack)));
         command.envs(credentials.into_env());
         command.args(["--supervisor", &node.machine().address()]);
         command.args(&plan.server_arguments);
@@ -129,6 +159,7 @@ impl Service for Server {
         let mut said = [0; 256];
         let length = self.output.lock().as_ref().map_or(Ok(0), |file| file.read_at(&mut said, 0))?;
         ensure!(String::from_utf8_lossy(&said[..length]).contains("PAGEFOLD_URL="), "it is starting");
+        ensure!(!self.is_outdated(node), "a machine has been retired, so it awaits its turn to restart");
         match self.probe(node, REPORTED_SILENCE).await {
             Probe::Answered => Ok(()),
             Probe::Unreachable => bail!("it cannot be reached from its own machine"),
@@ -139,6 +170,13 @@ impl Service for Server {
     /// It gives up by itself on stores that do not answer, so only a hang takes this long.
     fn time_limit(&self) -> Duration {
         Duration::from_secs(300)
+    }
+
+    async fn until_outdated(&self, node: &Node) {
+        _ = node.plan.changes().wait_for(|()| self.is_outdated(node)).await;
+        let ahead =
+            node.cell().with_role(Role::Server).take_while(|other| other.name != node.me.name).count();
+        sleep(RESTART_TURN * (ahead as u32 + 1)).await;
     }
 
     async fn restart_reason(&self, node: &Node) -> Result<Option<&'static str>> {

@@ -1,22 +1,24 @@
 //! One machine's supervisor.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use futures::future::{join_all, select_all};
 use serde_json::json;
 use tokio::net::TcpListener;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::home::Home;
 use crate::links::Links;
-use crate::node::Node;
+use crate::node::{Node, Nodes};
 use crate::plan::{Plan, Role};
+use crate::retirement::CurrentPlan;
 use crate::{files, process, report, server};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
@@ -25,12 +27,25 @@ const STRAGGLER_LIMIT: Duration = Duration::from_secs(120);
 
 /// Keeps one machine's nodes running. Dropping it kills them.
 pub struct Supervisor {
-    nodes: Arc<[Node]>,
+    nodes: Nodes,
+    stop: oneshot::Sender<()>,
+    runner: JoinSet<()>,
+    chores: JoinSet<()>,
+    home: Arc<Home>,
+    data: PathBuf,
+}
+
+/// Runs the nodes that the plan has for one machine, as that changes.
+struct Runner {
+    plan: Arc<CurrentPlan>,
+    machine: usize,
+    links: Arc<Links>,
+    home: Arc<Home>,
+    pagefold: PathBuf,
+    nodes: watch::Sender<Vec<Arc<Node>>>,
     /// Servers stop first, since they need the stores to hand over their databases.
     servers: Stage,
     stores: Stage,
-    chores: JoinSet<()>,
-    home: Arc<Home>,
 }
 
 /// Nodes that stop together.
@@ -40,81 +55,123 @@ struct Stage {
     stop: watch::Sender<bool>,
 }
 
-impl Supervisor {
-    /// Begins to run the share of a plan that belongs to one machine.
-    /// `pagefold` is the program that serves pages.
-    pub async fn start(plan: Plan, machine: &str, pagefold: &Path) -> Result<Self> {
-        let plan = Arc::new(plan);
-        let index = plan.machines.iter().position(|it| it.name == machine).with_context(|| {
-            let names: Vec<_> = plan.machines.iter().map(|it| it.name.as_str()).collect();
-            format!("no machine is named {machine}; there are {}", names.join(", "))
-        })?;
-        let machine = &plan.machines[index];
-        process::find_programs(&plan, index)?;
-        server::check_metrics_port(&plan, index)?;
-        let home = Home::open(plan.clone(), index)?;
-        let listener = files::once_released(|| std::net::TcpListener::bind(machine.address()))
-            .with_context(|| format!("cannot listen on {}", machine.address()))?;
-        listener.set_nonblocking(true)?;
-        let listener = TcpListener::from_std(listener)?;
-
-        let links = Links::new(plan.clone(), index);
-        let mine = plan.nodes.iter().filter(|node| node.machine == index);
-        let nodes: Arc<[Node]> = mine
-            .map(|node| Node::new(plan.clone(), node.clone(), links.clone(), home.clone(), pagefold.into()))
-            .collect();
-        let mut chores = JoinSet::new();
-        chores.spawn(report::answer_all(listener, plan.clone(), nodes.clone(), links.clone()));
-        chores.spawn(links.keep_probing());
-        chores.spawn(keep_logging_waits(nodes.clone()));
-        chores.spawn(keep_list(nodes.clone()));
-        let (mut servers, mut stores) = (Stage::default(), Stage::default());
-        for (index, node) in nodes.iter().enumerate() {
-            let stage = if node.me.role == Role::Server { &mut servers } else { &mut stores };
-            let (nodes, mut stop) = (nodes.clone(), stage.stop.subscribe());
-            stage.tasks.spawn(async move { nodes[index].run(async { drop(stop.changed().await) }).await });
+impl Runner {
+    fn start_missing(&mut self) {
+        for me in self.plan.nodes.iter().filter(|node| node.machine == self.machine) {
+            if self.nodes.borrow().iter().any(|node| node.me.name == me.name) {
+                continue;
+            }
+            let (plan, links, home) = (self.plan.clone(), self.links.clone(), self.home.clone());
+            let node = Arc::new(Node::new(plan, me.clone(), links, home, self.pagefold.clone()));
+            self.nodes.send_modify(|nodes| nodes.push(node.clone()));
+            let stage = if me.role == Role::Server { &mut self.servers } else { &mut self.stores };
+            let mut stop = stage.stop.subscribe();
+            stage.tasks.spawn(async move { node.run(async { drop(stop.changed().await) }).await });
         }
-        Ok(Self { nodes, servers, stores, chores, home })
     }
 
-    /// Waits until the nodes are up and have caught up.
-    pub async fn ready(&self) {
-        if timeout(STRAGGLER_LIMIT, all_well(&self.nodes)).await.is_err() {
-            all_settled(self.nodes.iter().filter(|node| node.me.role == Role::Server)).await;
+    async fn run(mut self, mut stop: oneshot::Receiver<()>) {
+        let mut changes = self.plan.changes();
+        while !self.plan.is_retired(self.machine) {
+            self.start_missing();
+            tokio::select! {
+                _ = &mut stop => break,
+                // Ceph's tools must be told of a new monitor. If that fails, a node's next start tries again.
+                _ = changes.changed() => drop(self.home.prepare()),
+            }
         }
-        write_list(&self.nodes);
-    }
-
-    /// Stops every node, and waits until they are gone.
-    pub async fn stop(mut self) {
         for stage in [self.servers, self.stores] {
             stage.stop.send_replace(true);
             stage.tasks.join_all().await;
         }
+        if self.plan.is_retired(self.machine) {
+            tracing::warn!("this machine is retired, and runs nothing");
+            self.nodes.send_replace(Vec::new());
+        }
+    }
+}
+
+impl Supervisor {
+    /// Begins to run the share of a plan that belongs to one machine.
+    /// `pagefold` is the program that serves pages.
+    pub async fn start(mut plan: Plan, machine: &str, pagefold: &Path) -> Result<Self> {
+        let index = plan.locate(machine).await?;
+        let plan = CurrentPlan::new(plan, index);
+        plan.catch_up().await?;
+        let address = format!("{}:{}", plan.machines[index].nearest_host(), plan.machines[index].port);
+        process::find_programs(&plan, index)?;
+        server::check_metrics_port(&plan, index)?;
+        let home = Home::open(plan.clone(), index)?;
+        let listener = files::once_released(|| std::net::TcpListener::bind(&address))
+            .with_context(|| format!("cannot listen on {address}"))?;
+        listener.set_nonblocking(true)?;
+        let listener = TcpListener::from_std(listener)?;
+
+        let links = Links::new(plan.clone(), index);
+        let ((sender, nodes), data) = (watch::channel(Vec::new()), plan.machines[index].data.clone());
+        let mut runner = Runner {
+            plan: plan.clone(),
+            machine: index,
+            links: links.clone(),
+            home: home.clone(),
+            pagefold: pagefold.into(),
+            nodes: sender,
+            servers: Stage::default(),
+            stores: Stage::default(),
+        };
+        runner.start_missing();
+        let mut chores = JoinSet::new();
+        chores.spawn(report::answer_all(listener, plan.clone(), nodes.clone(), links.clone()));
+        chores.spawn(links.keep_probing());
+        chores.spawn(plan.keep_asking());
+        chores.spawn(keep_logging_waits(nodes.clone()));
+        chores.spawn(keep_list(data.clone(), nodes.clone()));
+        let (stop, stopped) = oneshot::channel();
+        Ok(Self { nodes, stop, runner: JoinSet::from_iter([runner.run(stopped)]), chores, home, data })
+    }
+
+    /// Waits until the nodes are up and have caught up.
+    pub async fn ready(&self) {
+        let nodes = self.nodes.borrow().clone();
+        if timeout(STRAGGLER_LIMIT, all_well(&nodes)).await.is_err() {
+            all_settled(nodes.iter().filter(|node| node.me.role == Role::Server)).await;
+        }
+        write_list(&self.data, &self.nodes.borrow());
+    }
+
+    /// For its metrics.
+    pub fn checker(&self) -> crate::Checker {
+        crate::Checker(self.nodes.clone())
+    }
+
+    /// Stops every node, and waits until they are gone.
+    pub async fn stop(mut self) {
+        _ = self.stop.send(());
+        self.runner.join_all().await;
         self.chores.shutdown().await;
-        write_list(&self.nodes);
+        write_list(&self.data, &self.nodes.borrow());
         self.home.unlock();
     }
 }
 
-async fn all_settled(nodes: impl Iterator<Item = &Node>) {
+async fn all_settled(nodes: impl Iterator<Item = &Arc<Node>>) {
     join_all(nodes.map(async |node| drop(node.state.subscribe().wait_for(|state| state.settled).await)))
         .await;
 }
 
 /// One node's start can unsettle another, as when a gateway gives the OSDs new pools to hold.
-async fn all_well(nodes: &[Node]) {
+async fn all_well(nodes: &[Arc<Node>]) {
     all_settled(nodes.iter()).await;
-    while join_all(nodes.iter().map(Node::trouble)).await.iter().any(Option::is_some) {
+    while join_all(nodes.iter().map(|node| node.trouble())).await.iter().any(Option::is_some) {
         sleep(Duration::from_millis(500)).await;
     }
 }
 
 /// Says what each node that has not caught up is waiting for, also if the step that it is at never returns.
-async fn keep_logging_waits(nodes: Arc<[Node]>) {
+async fn keep_logging_waits(nodes: Nodes) {
     loop {
         sleep(PROGRESS_INTERVAL).await;
-        for node in nodes.iter() {
+        for node in nodes.borrow().iter() {
             let state = node.state.borrow();
             if !state.settled {
                 let why = state.waiting.as_deref().unwrap_or("it is starting");
@@ -124,17 +181,20 @@ async fn keep_logging_waits(nodes: Arc<[Node]>) {
     }
 }
 
-async fn keep_list(nodes: Arc<[Node]>) {
-    let mut states: Vec<_> = nodes.iter().map(|node| node.state.subscribe()).collect();
-    while !states.is_empty() {
-        write_list(&nodes);
-        drop(select_all(states.iter_mut().map(|state| Box::pin(state.changed()))).await);
+async fn keep_list(data: PathBuf, mut nodes: Nodes) {
+    loop {
+        let mut states: Vec<_> =
+            nodes.borrow_and_update().iter().map(|node| node.state.subscribe()).collect();
+        write_list(&data, &nodes.borrow());
+        let changes = states.iter_mut().map(|state| state.changed().boxed());
+        if select_all([nodes.changed().boxed()].into_iter().chain(changes)).await.0.is_err() {
+            return;
+        }
     }
 }
 
 /// Writes `nodes.json`. A node that is down keeps the id of its last process, and is not `running`.
-fn write_list(nodes: &[Node]) {
-    let Some(data) = nodes.first().map(|node| &node.machine().data) else { return };
+fn write_list(data: &Path, nodes: &[Arc<Node>]) {
     let entries = nodes.iter().map(|node| {
         let state = node.state.borrow();
         json!({

@@ -14,7 +14,7 @@ use crate::{Page, PageNo, header};
 pub const DEEPEST: usize = 20;
 
 const INDEX_INTERIOR: u8 = 2;
-const TABLE_INTERIOR: u8 = 5;
+pub(crate) const TABLE_INTERIOR: u8 = 5;
 const INDEX_LEAF: u8 = 10;
 const TABLE_LEAF: u8 = 13;
 pub(crate) const LEAF_HEADER: usize = 8;
@@ -57,6 +57,7 @@ pub struct Node<'a> {
     /// Where the b-tree header is.
     start: usize,
     kind: Kind,
+    count: u16,
 }
 
 /// One cell, without its child's number or any padding.
@@ -64,10 +65,15 @@ struct Cell {
     body: Range<usize>,
     /// Whether the body ends in the number of an overflow page.
     overflows: bool,
+    rowid: Option<u64>,
+    /// Where its record starts, and how long all of that is.
+    record_start: usize,
+    size: u64,
 }
 
 impl<'a> Node<'a> {
     /// Looks at a page of a file that has no page above `highest` and no reserved bytes.
+    #[inline]
     pub fn new(number: PageNo, bytes: &'a [u8], highest: PageNo) -> Self {
         let start = if number == PageNo::FIRST { header::LENGTH } else { 0 };
         let may_overflow = start == 0 && read_u32(bytes, 0).is_some_and(|next| next <= highest.0);
@@ -81,29 +87,77 @@ impl<'a> Node<'a> {
             (_, true) => Kind::Overflow,
             (_, false) => Kind::Uncertain,
         };
-        Self { bytes, start, kind }
+        let count = read_u16(bytes, start + 3).filter(|_| matches!(kind, Kind::Interior(_) | Kind::Leaf(_)));
+        Self { bytes, start, kind, count: count.unwrap_or(0) as u16 }
     }
 
     /// Takes a page for what its first byte says. That is right for one that was reached through a b-tree. For
     /// any other it is a guess, which will do for scheduling and prefetching, but never for validation.
+    #[inline]
     pub fn guess(number: PageNo, bytes: &'a [u8]) -> Self {
         Self::new(number, bytes, PageNo(0))
     }
 
     /// What the page is.
+    #[inline]
     pub fn kind(&self) -> Kind {
         self.kind
     }
 
     /// Whether the page has children.
+    #[inline]
     pub fn is_interior(&self) -> bool {
         matches!(self.kind, Kind::Interior(_))
     }
 
     /// The children in key order, as far as they can be read.
+    #[inline]
     pub fn children(&self) -> impl Iterator<Item = PageNo> + use<'a> {
-        let bytes = self.bytes;
-        self.child_links().map_while(move |at| read_u32(bytes, at).map(PageNo))
+        let (bytes, (pointers, lowest)) = (self.bytes, self.pointers());
+        let mut last = self.last_child().filter(|_| pointers.len() == self.cell_count());
+        let mut pointers = if self.is_interior() { pointers.iter() } else { [].iter() };
+        std::iter::from_fn(move || match pointers.next().map(|pair| u16::from_be_bytes(*pair).into()) {
+            Some(at) => read_u32(bytes, at).filter(|_| at >= lowest).map(PageNo),
+            None => last.take(),
+        })
+    }
+
+    /// The offsets of its cells as far as they lie in the page, and the lowest that can be right.
+    #[inline]
+    fn pointers(&self) -> (&'a [[u8; 2]], usize) {
+        let array = self.start + if self.is_interior() { INTERIOR_HEADER } else { LEAF_HEADER };
+        let end = array + 2 * self.cell_count();
+        (self.bytes.get(array..end.min(self.bytes.len())).unwrap_or_default().as_chunks().0, end)
+    }
+
+    /// How many cells a leaf has in common with a later version of it at their start, and then at their end.
+    pub(crate) fn common_ends(&self, later: &Self) -> (usize, usize) {
+        // Most cells stay where they are, in parts of the page that are untouched, and so need not be parsed.
+        let (length, shift) = (self.bytes.len(), self.bytes.len().div_ceil(64).next_power_of_two().ilog2());
+        let parts = self.bytes.chunks(1 << shift).zip(later.bytes.chunks(1 << shift));
+        let touched = parts.enumerate().fold(0u64, |all, (part, (a, b))| all | u64::from(a != b) << part);
+        let is_untouched = |at: usize| {
+            let parts = (touched >> (at >> shift)).trailing_zeros() as usize;
+            // After a size of one byte come at most a rowid, so many bytes, and a link.
+            let end =
+                if self.bytes[at] < 0x80 { at + 1 + 9 + usize::from(self.bytes[at]) + LINK } else { length };
+            end <= ((at >> shift) + parts) << shift
+        };
+        let (old, new) = (self.pointers().0, later.pointers().0);
+        let is_same = |&(a, b): &(usize, usize)| {
+            let at = u16::from_be_bytes(old[a]).into();
+            old[a] == new[b] && at < length && is_untouched(at) || self.has_same_cell(a, later, b)
+        };
+        if length != later.bytes.len() {
+            return (0, 0);
+        }
+        let head = (0..old.len()).zip(0..new.len()).take_while(is_same).count();
+        (head, (head..old.len()).rev().zip((head..new.len()).rev()).take_while(is_same).count())
+    }
+
+    #[inline(never)]
+    fn has_same_cell(&self, index: usize, other: &Self, other_index: usize) -> bool {
+        self.body(index).is_some_and(|body| other.has_body(other_index, body))
     }
 
     /// The child that holds the highest keys.
@@ -132,9 +186,9 @@ impl<'a> Node<'a> {
     }
 
     /// How many cells the page says that it has.
+    #[inline]
     pub fn cell_count(&self) -> usize {
-        let has_cells = matches!(self.kind, Kind::Interior(_) | Kind::Leaf(_));
-        read_u16(self.bytes, self.start + 3).filter(|_| has_cells).unwrap_or(0)
+        self.count.into()
     }
 
     /// Whether a leaf probably has no room for one more cell like those that it has. It is a guess, for prefetching.
@@ -150,6 +204,7 @@ impl<'a> Node<'a> {
     }
 
     /// The child before divider `index`, or the last one.
+    #[inline]
     pub fn child(&self, index: usize) -> Option<PageNo> {
         if index >= self.cell_count() || !self.is_interior() {
             return self.last_child();
@@ -158,30 +213,56 @@ impl<'a> Node<'a> {
     }
 
     /// One of [`Node::cells`].
+    #[inline]
     pub fn body(&self, index: usize) -> Option<&'a [u8]> {
         Some(&self.bytes[self.body_range(index)?])
     }
 
+    /// Whether one of its cells has the body of a cell from a page of the same kind and size. A body says where it ends,
+    /// so this one need not be parsed.
+    #[inline]
+    pub(crate) fn has_body(&self, index: usize, body: &[u8]) -> bool {
+        let start = self.cell_offset(index) + if self.is_interior() { LINK } else { 0 };
+        index < self.cell_count() && self.bytes.get(start..).is_some_and(|rest| rest.starts_with(body))
+    }
+
+    #[inline]
     pub(crate) fn body_range(&self, index: usize) -> Option<Range<usize>> {
         Some(self.cell(self.cell_offset(index)).filter(|_| index < self.cell_count())?.body)
     }
 
+    /// A b-tree's page with zeros wherever it has neither a cell nor what SQLite needs to find those and its free space.
+    pub fn without_remains(&self) -> Option<Vec<u8>> {
+        matches!(self.kind, Kind::Interior(_) | Kind::Leaf(_)).then_some(())?;
+        let mut page = vec![0; self.bytes.len()];
+        let mut keep =
+            |range: Range<usize>| self.bytes.get(range.clone()).map(|it| page[range].copy_from_slice(it));
+        keep(
+            0..self.start
+                + if self.is_interior() { INTERIOR_HEADER } else { LEAF_HEADER }
+                + 2 * self.cell_count(),
+        )?;
+        self.cell_offsets().try_for_each(|at| keep(at..self.cell(at)?.body.end))?;
+        // Each free block begins with the place of the next, and its own length.
+        let mut block = read_u16(self.bytes, self.start + 1)?;
+        while block > 0 {
+            keep(block..block + 4)?;
+            block = read_u16(self.bytes, block).filter(|next| *next == 0 || *next > block)?;
+        }
+        Some(page)
+    }
+
     /// What one cell holds.
+    #[inline]
     pub fn row(&self, index: usize) -> Option<Row<'a>> {
-        let cell = self.cell(self.cell_offset(index)).filter(|_| index < self.cell_count())?;
-        let body = &self.bytes[cell.body];
-        let (size, after_size) = read_varint(body, 0)?;
-        let (rowid, start) = match self.kind {
-            Kind::Interior(Tree::Table) => (Some(size), after_size),
-            Kind::Leaf(Tree::Table) => read_varint(body, after_size).map(|(id, end)| (Some(id), end))?,
-            _ => (None, after_size),
-        };
-        let end = if cell.overflows { body.len() - LINK } else { body.len() };
-        let overflow = read_u32(body, end).map(|first| {
-            let pages = (size - (end - start) as u64).div_ceil((self.bytes.len() - LINK) as u64);
-            Chain { first: PageNo(first), length: pages as u32 }
+        let Cell { body, overflows, rowid, record_start, size } =
+            self.cell(self.cell_offset(index)).filter(|_| index < self.cell_count())?;
+        let end = if overflows { body.end - LINK } else { body.end };
+        let overflow = overflows.then(|| {
+            let pages = (size - (end - record_start) as u64).div_ceil((self.bytes.len() - LINK) as u64);
+            Chain { first: self.follow(end), length: pages as u32 }
         });
-        Some(Row { rowid: rowid.map(|id| id as i64), record: &body[start..end], size, overflow })
+        Some(Row { rowid: rowid.map(|id| id as i64), record: &self.bytes[record_start..end], size, overflow })
     }
 
     /// A binary search of some cells for the first whose row is not below a key. In an interior page that is also the
@@ -239,11 +320,13 @@ impl<'a> Node<'a> {
         (0..count).map(move |index| node.cell_offset_among(count, index))
     }
 
+    #[inline]
     fn cell_offset(&self, index: usize) -> usize {
         self.cell_offset_among(self.cell_count(), index)
     }
 
     /// A pointer array that runs off the page yields an offset that no cell can have.
+    #[inline]
     fn cell_offset_among(&self, count: usize, index: usize) -> usize {
         let array = self.start + if self.is_interior() { INTERIOR_HEADER } else { LEAF_HEADER };
         read_u16(self.bytes, array + 2 * index)
@@ -251,25 +334,34 @@ impl<'a> Node<'a> {
             .unwrap_or(self.bytes.len())
     }
 
+    #[inline(always)]
     fn cell(&self, at: usize) -> Option<Cell> {
         let start = if self.is_interior() { at + LINK } else { at };
-        let (payload, mut end) = read_varint(self.bytes, start)?;
-        let tree = match self.kind {
-            Kind::Interior(Tree::Table) => return Some(Cell { body: start..end, overflows: false }),
-            Kind::Leaf(Tree::Table) => {
-                end = read_varint(self.bytes, end)?.1;
-                Tree::Table
+        let (size, end) = read_varint(self.bytes, start)?;
+        let (tree, rowid, record_start) = match self.kind {
+            Kind::Interior(Tree::Table) => {
+                return Some(Cell {
+                    body: start..end,
+                    overflows: false,
+                    rowid: Some(size),
+                    record_start: end,
+                    size,
+                });
             }
-            _ => Tree::Index,
+            Kind::Leaf(Tree::Table) => {
+                read_varint(self.bytes, end).map(|(rowid, end)| (Tree::Table, Some(rowid), end))?
+            }
+            _ => (Tree::Index, None, end),
         };
-        let local = local_length(tree, payload, self.bytes.len());
-        let overflows = (local as u64) < payload;
-        end += if overflows { local + LINK } else { local };
-        (end <= self.bytes.len()).then_some(Cell { body: start..end, overflows })
+        let local = local_length(tree, size, self.bytes.len());
+        let overflows = (local as u64) < size;
+        let end = record_start + if overflows { local + LINK } else { local };
+        (end <= self.bytes.len()).then_some(Cell { body: start..end, overflows, rowid, record_start, size })
     }
 }
 
 /// How many of a record's bytes stay in its cell. The rest go to overflow pages.
+#[inline]
 pub(crate) fn local_length(tree: Tree, record: u64, page_size: usize) -> usize {
     let size = page_size as u64;
     let most = if tree == Tree::Table { size - 35 } else { (size - 12) * 64 / 255 - 23 };

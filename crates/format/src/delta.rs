@@ -7,6 +7,8 @@
 //! while others queue for its pages. SQLite leaves most bytes in place and slides the rest in blocks, which
 //! a few comparisons find.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -71,19 +73,55 @@ impl Delta {
     /// The page that this delta makes of `base`.
     pub fn apply(&self, base: &[u8]) -> Result<Page, BadDelta> {
         let mut page = Vec::with_capacity(base.len());
-        let mut steps = &self.0[..];
+        self.each_step(base.len(), |_, literal, copied| {
+            page.extend_from_slice(literal);
+            page.extend_from_slice(&base[copied]);
+        })?;
+        Ok(page.into())
+    }
+
+    /// The same, but if nobody else has the base, only the bytes that change are touched.
+    pub fn apply_to_own(&self, base: Page) -> Result<Page, BadDelta> {
+        let mut page = match base.try_into_mut() {
+            Ok(page) => page,
+            Err(shared) => return self.apply(&shared),
+        };
+        let mut moved = Vec::new();
+        self.each_step(page.len(), |at, literal, copied| {
+            if copied.start != at + literal.len() {
+                moved.extend_from_slice(&page[copied]);
+            }
+        })?;
+        let mut moved = &moved[..];
+        self.each_step(page.len(), |at, literal, copied| {
+            let to = at + literal.len();
+            page[at..to].copy_from_slice(literal);
+            if copied.start != to {
+                page[to..][..copied.len()].copy_from_slice(&moved[..copied.len()]);
+                moved = &moved[copied.len()..];
+            }
+        })?;
+        Ok(page.freeze())
+    }
+
+    /// Shows `visit` where each step starts in a page of this size, its literal, and the part of the base that follows.
+    fn each_step(
+        &self,
+        size: usize,
+        mut visit: impl FnMut(usize, &[u8], Range<usize>),
+    ) -> Result<(), BadDelta> {
+        let (mut steps, mut at) = (&self.0[..], 0);
         while !steps.is_empty() {
             let literal = take_number(&mut steps)?;
-            page.extend_from_slice(steps.split_off(..literal).ok_or(BadDelta)?);
+            let literal = steps.split_off(..literal).ok_or(BadDelta)?;
             let (length, zigzag) = (take_number(&mut steps)?, take_number(&mut steps)?);
-            let shift = (zigzag >> 1) as isize ^ -((zigzag & 1) as isize);
-            let from = page.len().checked_add_signed(shift).ok_or(BadDelta)?;
-            if page.len() + length > base.len() {
-                return Err(BadDelta);
-            }
-            page.extend_from_slice(base.get(from..from + length).ok_or(BadDelta)?);
+            let (to, shift) = (at + literal.len(), (zigzag >> 1) as isize ^ -((zigzag & 1) as isize));
+            let from =
+                to.checked_add_signed(shift).filter(|from| to.max(*from) + length <= size).ok_or(BadDelta)?;
+            visit(at, literal, from..from + length);
+            at = to + length;
         }
-        if page.len() == base.len() { Ok(page.into()) } else { Err(BadDelta) }
+        if at == size { Ok(()) } else { Err(BadDelta) }
     }
 
     /// The page that [`Delta::image`] was given.
@@ -187,6 +225,10 @@ mod tests {
                 page[at] = byte;
             }
             prop_assert_eq!(Delta::between(&base, &page).apply(&base).unwrap(), &page);
+            let (delta, shared) = (Delta::between(&base, &page), Page::from(base.clone()));
+            prop_assert_eq!(delta.apply_to_own(shared.clone()).unwrap(), &page);
+            prop_assert_eq!(&shared, &base);
+            prop_assert_eq!(delta.apply_to_own(shared).unwrap(), &page);
             prop_assert_eq!(Delta::image(&page).expand(PageSize::new(1024).unwrap()).unwrap(), &page);
         }
 

@@ -14,6 +14,7 @@ const PAGE_COUNT: usize = 28;
 const FIRST_TRUNK: usize = 32;
 const FREE_COUNT: usize = 36;
 const SCHEMA_COOKIE: usize = 40;
+const SCHEMA_FORMAT: usize = 44;
 const LARGEST_ROOT: usize = 52;
 pub(crate) const TEXT_ENCODING: usize = 56;
 /// The first of the bytes that SQLite reserves. It keeps them as they are, but for `VACUUM`.
@@ -46,6 +47,11 @@ pub struct Header {
 }
 
 impl Header {
+    /// Whether its pages have reserved bytes, such as a checksum, or pointer maps, and so must not be altered.
+    pub fn is_opaque(&self) -> bool {
+        self.reserved_bytes != 0 || self.auto_vacuum
+    }
+
     /// Reads the header at the start of page 1, if that is a SQLite header.
     pub fn parse(page: &[u8]) -> Option<Self> {
         let bytes = page.first_chunk::<LENGTH>().filter(|bytes| bytes.starts_with(MAGIC))?;
@@ -83,6 +89,11 @@ pub fn schema_cookie(page: &[u8]) -> Option<u32> {
 /// Whether the database's texts are in UTF-8, and its pages have no reserved bytes.
 pub fn is_plain(page: &[u8]) -> bool {
     page.get(RESERVED_BYTES) == Some(&0) && crate::integer::read_u32(page, TEXT_ENCODING) == Some(1)
+}
+
+/// Whether the file has the format that SQLite gives a new one. Older ones ignore `DESC`, and store 0 and 1 otherwise.
+pub fn has_newest_format(page: &[u8]) -> bool {
+    crate::integer::read_u32(page, SCHEMA_FORMAT) == Some(4)
 }
 
 /// Whether the database's program has asked for `auto_vacuum`, and a release that kept no pointer maps has only noted that.

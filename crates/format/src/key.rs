@@ -1,5 +1,6 @@
 //! Keys, and finding one in a b-tree.
 
+use std::cmp::Ordering;
 use std::convert::Infallible;
 
 use serde::{Deserialize, Serialize};
@@ -41,7 +42,12 @@ impl<'a> Node<'a> {
     /// The first cell that is not below a key, or the start of one. In an interior page that is also the place
     /// of the child to search next. `None` if the page is malformed.
     pub fn seek(&self, key: &[Value<'_>]) -> Option<usize> {
-        let is_below = |row: Row<'_>| Ok::<_, Infallible>(row.place(key).is_gt());
+        self.seek_by(|row| row.place(key))
+    }
+
+    /// The same for a key that compares with each row as `place` says.
+    pub fn seek_by(&self, place: impl Fn(Row<'a>) -> Ordering) -> Option<usize> {
+        let is_below = |row| Ok::<_, Infallible>(place(row).is_gt());
         let Ok(index) = self.search(0..self.cell_count(), is_below);
         index
     }

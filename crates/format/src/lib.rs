@@ -18,9 +18,11 @@ pub mod proof;
 pub mod record;
 pub mod row;
 pub mod schema;
+pub mod schema_table;
 pub mod search;
 pub mod tree;
 pub mod words;
+pub mod zeroing;
 
 pub use author::{Author, Label, LongLabel};
 pub use checksum::Checksum;

@@ -57,7 +57,15 @@ pub enum Value<'a> {
 
 impl Value<'_> {
     /// SQLite's order for an ascending column with the default collation.
+    #[inline]
     pub fn compare(&self, other: &Self) -> Ordering {
+        match (self, other) {
+            (Self::Integer(a), Self::Integer(b)) => a.cmp(b),
+            _ => self.compare_other_kinds(other),
+        }
+    }
+
+    fn compare_other_kinds(&self, other: &Self) -> Ordering {
         let rank = |value: &Self| match *value {
             Self::Null => (0, 0.0),
             Self::Integer(number) => (1, number as f64),
@@ -66,7 +74,6 @@ impl Value<'_> {
             Self::Blob(_) => (3, 0.0),
         };
         match (self, other) {
-            (Self::Integer(a), Self::Integer(b)) => a.cmp(b),
             (Self::Integer(a), Self::Real(b)) => compare_numbers(*a, *b),
             (Self::Real(a), Self::Integer(b)) => compare_numbers(*b, *a).reverse(),
             (Self::Text(a), Self::Text(b)) | (Self::Blob(a), Self::Blob(b)) => a.cmp(b),
@@ -87,6 +94,11 @@ impl<'a> Row<'a> {
         Self { rowid: None, record, size: record.len() as u64, overflow: None }
     }
 
+    /// How many bytes of its record are on overflow pages.
+    pub fn spilled_bytes(&self) -> usize {
+        (self.size as usize).saturating_sub(self.record.len())
+    }
+
     /// How many columns the record has, if its header is wholly in the page.
     pub fn column_count(&self) -> Option<usize> {
         let (header_size, start) = read_varint(self.record, 0)?;
@@ -95,34 +107,89 @@ impl<'a> Row<'a> {
     }
 
     /// The rowid if there is one, and then the columns that are wholly in the page. The key comes first.
+    #[inline]
     pub fn values(&self) -> impl Iterator<Item = Value<'a>> + use<'a> {
-        let (header_size, mut at) = read_varint(self.record, 0).unwrap_or_default();
-        let (header, mut body) = self.record.split_at_checked(header_size as usize).unwrap_or_default();
-        let columns = std::iter::from_fn(move || {
-            let serial_type;
-            (serial_type, at) = read_varint(header, at)?;
-            let size = [0, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0].get(serial_type as usize).copied();
-            let bytes = body.split_off(..size.unwrap_or_else(|| (serial_type as usize - 12) / 2))?;
-            let integer = || {
-                let sign = bytes.first().map_or(0, |first| i64::from(*first as i8) >> 8);
-                bytes.iter().fold(sign, |number, byte| number << 8 | i64::from(*byte))
-            };
-            Some(match serial_type {
-                0 | 10 | 11 => Value::Null,
-                1..=6 => Value::Integer(integer()),
-                7 => Value::Real(f64::from_bits(integer() as u64)),
-                8 | 9 => Value::Integer(serial_type as i64 - 8),
-                _ if serial_type % 2 == 0 => Value::Blob(bytes),
-                _ => Value::Text(bytes),
-            })
-        });
-        self.rowid.map(Value::Integer).into_iter().chain(columns)
+        let (header_size, at) = read_varint(self.record, 0).unwrap_or_default();
+        let (header, body) = self.record.split_at_checked(header_size as usize).unwrap_or_default();
+        Values { rowid: self.rowid, header, at, body }
     }
 
     /// How a key, or the start of one, compares with this row's.
     pub fn place(&self, key: &[Value<'_>]) -> Ordering {
-        let mut orders = key.iter().zip(self.values()).map(|(wanted, own)| wanted.compare(&own));
-        orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+        for (wanted, own) in key.iter().zip(self.values()) {
+            let order = wanted.compare(&own);
+            if order.is_ne() {
+                return order;
+            }
+        }
+        Ordering::Equal
+    }
+}
+
+/// How many bytes a value takes, by its serial type in a record's header.
+#[inline]
+pub(crate) fn size_of_type(serial_type: u64) -> usize {
+    match serial_type {
+        ..12 => [0u8, 1, 2, 3, 4, 6, 8, 8, 0, 0, 0, 0][serial_type as usize].into(),
+        _ => (serial_type as usize - 12) / 2,
+    }
+}
+
+/// What is left of a row's values.
+struct Values<'a> {
+    rowid: Option<i64>,
+    header: &'a [u8],
+    /// Where the header has the next one's type.
+    at: usize,
+    body: &'a [u8],
+}
+
+impl<'a> Values<'a> {
+    /// The next column's serial type and bytes.
+    #[inline(always)]
+    fn next_column(&mut self) -> Option<(u64, &'a [u8])> {
+        let serial_type;
+        (serial_type, self.at) = read_varint(self.header, self.at)?;
+        Some((serial_type, self.body.split_off(..size_of_type(serial_type))?))
+    }
+}
+
+impl<'a> Iterator for Values<'a> {
+    type Item = Value<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Value<'a>> {
+        if let Some(rowid) = self.rowid.take() {
+            return Some(Value::Integer(rowid));
+        }
+        let (serial_type, bytes) = self.next_column()?;
+        Some(match serial_type {
+            1..=6 => Value::Integer(integer(bytes)),
+            12.. if serial_type % 2 == 0 => Value::Blob(bytes),
+            12.. => Value::Text(bytes),
+            8 | 9 => Value::Integer(serial_type as i64 - 8),
+            7 => Value::Real(f64::from_bits(integer(bytes) as u64)),
+            _ => Value::Null,
+        })
+    }
+
+    fn nth(&mut self, mut count: usize) -> Option<Value<'a>> {
+        count -= usize::from(self.rowid.take_if(|_| count > 0).is_some());
+        (0..count).try_for_each(|_| self.next_column().map(drop))?;
+        self.next()
+    }
+}
+
+/// A signed integer in one of the lengths that a record has.
+#[inline]
+fn integer(bytes: &[u8]) -> i64 {
+    match *bytes {
+        [a] => (a as i8).into(),
+        [a, b] => i16::from_be_bytes([a, b]).into(),
+        [a, b, c] => (i32::from_be_bytes([a, b, c, 0]) >> 8).into(),
+        [a, b, c, d] => i32::from_be_bytes([a, b, c, d]).into(),
+        [a, b, c, d, e, f] => i64::from_be_bytes([a, b, c, d, e, f, 0, 0]) >> 16,
+        _ => bytes.try_into().map_or(0, i64::from_be_bytes),
     }
 }
 

@@ -14,20 +14,58 @@ pub fn time(time: Timestamp) -> String {
 pub const TIME_FORMS: &str =
     "2027-01-04T09:00:00Z, or in UTC 2027-01-04 09:00:00 or 2027-01-04, or -5m for five minutes ago";
 
-/// A time since 1970, in one of [`TIME_FORMS`]. A date stands for its start, as in SQLite.
+/// A time since 1970, in one of [`TIME_FORMS`] or as another tool prints it. A date stands for its start, as in SQLite.
 ///
-/// With a `T` it needs an offset: that is how most languages print a *local* time.
+/// Only SQLite's own forms may lack a zone. With a `T` or a month's name, that is how most tools print a *local* time. An
+/// abbreviation such as CST is refused too, since several zones have it.
 pub fn parse_time(text: &str, now: SystemTime) -> Option<Timestamp> {
-    let time = if let Some(ago) = text.strip_prefix('-') {
-        now.checked_sub(humantime::parse_duration(ago).ok()?)?.try_into().ok()?
-    } else if text.len() == "2027-01-04".len() && text.contains('-') {
-        format!("{text} 00:00Z").parse().ok()?
-    } else if text.contains(' ') {
-        text.parse().or_else(|_| format!("{text}Z").parse()).ok()?
+    let text = Vec::from_iter(text.split_whitespace()).join(" ");
+    let span = |text| humantime::parse_duration(text).ok();
+    let time = if let Some(ago) = text.strip_prefix('-').or(text.strip_suffix(" ago")) {
+        now.checked_sub(span(ago)?)?.try_into().ok()?
+    } else if let Some(ahead) = text.strip_prefix('+') {
+        now.checked_add(span(ahead)?)?.try_into().ok()?
     } else {
-        text.parse::<jiff::Timestamp>().ok()?
+        parse_instant(&text.to_ascii_uppercase())?
     };
     time.as_microsecond().try_into().ok().map(Timestamp)
+}
+
+/// How other tools print a time, once a zone of UTC has been written as `+0000`.
+const FOREIGN_FORMS: [&str; 8] = [
+    "@%s%.f",
+    "%a %b %d %H:%M:%S %z %Y",    // date
+    "%a %b %d %I:%M:%S %p %z %Y", // date, in the United States
+    "%a %d %b %H:%M:%S %z %Y",    // date, in Britain
+    "%a %b %d %H:%M:%S %Y %z",    // git log
+    "%a %b %d %Y %H:%M:%S GMT%z", // JavaScript
+    "%a %Y-%m-%d %H:%M:%S%.f %z", // systemd
+    "%d/%b/%Y:%H:%M:%S %z",       // web servers' logs
+];
+
+fn parse_instant(text: &str) -> Option<jiff::Timestamp> {
+    // JavaScript and Go add the zone's name to its offset.
+    let mut words = Vec::from_iter(text.split(" (").next()?.split(' '));
+    if matches!(words[..], [.., offset, name] if offset.starts_with(['+', '-']) && name.chars().all(char::is_alphabetic))
+    {
+        words.pop();
+    }
+    let text =
+        Vec::from_iter(words.iter().map(|word| if ["UTC", "GMT"].contains(word) { "+0000" } else { word }))
+            .join(" ");
+    let is_date = text.len() == "2027-01-04".len() && text.contains('-');
+    let standard = match words[..] {
+        [date] if is_date => format!("{date} 00:00Z").parse(),
+        [_, time] if !time.starts_with(['+', '-']) => text.parse().or_else(|_| format!("{text}Z").parse()),
+        _ => text.replace(" +", "+").replace(" -", "-").parse(),
+    };
+    let foreign = || FOREIGN_FORMS.iter().find_map(|form| jiff::Timestamp::strptime(form, &text).ok());
+    // Mail and HTTP. This parser would take any zone that it does not know for UTC.
+    let of_mail = || jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(&text).ok();
+    standard
+        .ok()
+        .or_else(foreign)
+        .or_else(|| of_mail().filter(|_| text.ends_with(|c: char| c.is_ascii_digit())))
 }
 
 /// In whole days where possible, as `retention` takes it, since months differ in length.
@@ -73,14 +111,44 @@ mod tests {
             "2027-01-04 09:00",
             "2027-01-04 10:00+01:00",
             "-5m",
+            "5 minutes ago",
+            " 2027-01-04t09:00:00z\r",
+            "2027-01-04T09:00:00,000000000+00:00",
+            "20270104T090000Z",
+            "2027-01-04 10:00:00+01",
+            "2027-01-04 09:00:00 UTC",
+            "2027-01-04 04:00:00 -0500",
+            "2027-01-04 10:00:00.0 +0100 CET",
+            "@1799053200",
+            "Mon Jan  4 09:00:00 UTC 2027",
+            "Mon Jan  4 09:00:00 AM UTC 2027",
+            "Mon  4 Jan 09:00:00 GMT 2027",
+            "Mon Jan 4 10:00:00 2027 +0100",
+            "Mon Jan 04 2027 10:00:00 GMT+0100 (Central European Standard Time)",
+            "Mon 2027-01-04 09:00:00 UTC",
+            "Mon, 04 Jan 2027 09:00:00 GMT",
+            "04/Jan/2027:10:00:00 +0100",
         ] {
             assert_eq!(parsed(text).as_deref(), Some("2027-01-04T09:00:00.000000Z"), "{text}");
         }
         assert_eq!(parsed("2027-01-04 09:00:00.125").unwrap(), "2027-01-04T09:00:00.125000Z");
+        assert_eq!(parsed("+1d").unwrap(), "2027-01-05T09:05:00.000000Z");
         assert_eq!(parsed("2027-01-04").unwrap(), "2027-01-04T00:00:00.000000Z");
-        for text in
-            ["", "-", "-5", "5m", "-99y", "-999999999999y", "2027-02-30", "1969-12-31", "2027-01-04T09:00:00"]
-        {
+        for text in [
+            "",
+            "-",
+            "-5",
+            "5m",
+            "-99y",
+            "-999999999999y",
+            "2027-02-30",
+            "1969-12-31",
+            "2027-01-04T09:00:00",
+            "01/04/2027",
+            "2027-01-04 09:00:00 CST",
+            "Mon, 04 Jan 2027 09:00:00 CET",
+            "Mon Jan 4 09:00:00 2027",
+        ] {
             assert_eq!(parsed(text), None, "{text}");
         }
     }

@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::cache::PageCache;
 use crate::checkpoint::Checkpointer;
+use crate::images::Ration;
 use crate::keys::{self, Fence, Head, Keys};
 use crate::layer::Packs;
 use crate::log::{self, Log};
@@ -26,6 +27,8 @@ use crate::{Clock, DatabaseLabel, DiskCache, Error, Follower, History, SystemClo
 
 /// The longest that one commit is held back before commits are refused altogether.
 const LONGEST_DELAY: Duration = Duration::from_millis(200);
+/// A listing that takes longer is most likely waiting for a machine that is lost.
+const PROMPT_LISTING: Duration = Duration::from_millis(150);
 /// These bound the memory and the cores that background work takes for one cell, however many databases it has.
 const CONCURRENT_FOLDS: usize = 8;
 const CONCURRENT_REWRITES: usize = 2;
@@ -48,29 +51,38 @@ pub type EveryStore =
 pub struct Options {
     /// The memory for pages and for blocks of packs.
     pub cache_bytes: u64,
-    /// Where to keep copies of the packs that are read.
+    /// Where to keep copies of what is read from packs.
     pub disk: Option<Arc<DiskCache>>,
     /// The folder of the commit store, if that is on this machine. Commits must leave room on its disk.
     pub commits_folder: Option<PathBuf>,
     /// A memtable is folded once it is this large. It bounds what a takeover has to replay.
     pub fold_bytes: u64,
-    /// A smaller memtable is folded after this long at most, and three quarters of it at least. It bounds what a
+    /// A smaller memtable is folded after this long at most, and nine tenths of it at least. It bounds what a
     /// recovery loses.
     pub fold_after: Duration,
     /// Commits slow down, those of long memtables first, so that all memtables together stay below this size.
     pub log_bytes: u64,
     /// A database whose memtable turns out to be larger than this is not opened.
     pub replay_bytes: u64,
+    /// No merge makes a layer larger than this, or than four times its database, which bounds the size of a root. The other
+    /// sizes of rewrites follow from it.
+    pub merge_bytes: u64,
     /// Collection waits this long after a takeover, for readers to pin their versions again.
     pub pin_grace: Duration,
     /// Where the time comes from.
     pub clock: Arc<dyn Clock>,
     /// Whether every server can read digests, so that a chain of them may be started.
     pub may_prove: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Whether every server can read the layers that came with protocol version 5.
+    pub may_reshape: Arc<dyn Fn() -> bool + Send + Sync>,
     /// Where each database lives. The pack store must have been given the same.
     pub locator: Locator,
+    /// Whether a commit group's cell was added after this server started, so that it can't find the packs there.
+    pub is_out_of_reach: Arc<dyn Fn(u16) -> bool + Send + Sync>,
     /// `None` if there is only one.
     pub every_store: Option<EveryStore>,
+    /// For a fork of format 4 or earlier, which has no record of its origins.
+    pub logged_fork: crate::LoggedFork,
 }
 
 impl Default for Options {
@@ -83,12 +95,28 @@ impl Default for Options {
             fold_after: Duration::from_secs(45),
             log_bytes: 384 << 20,
             replay_bytes: 1 << 30,
+            merge_bytes: 16 << 30,
             pin_grace: Duration::from_secs(15),
             clock: Arc::new(SystemClock),
             may_prove: Arc::new(|| true),
+            may_reshape: Arc::new(|| true),
             locator: Locator::default(),
+            is_out_of_reach: Arc::new(|_| false),
             every_store: None,
+            logged_fork: Arc::new(|_| Box::pin(async { Ok(None) })),
         }
+    }
+}
+
+impl Options {
+    /// The largest merge that may delay a fold, and the smallest part of a base.
+    pub(crate) fn small_merge_bytes(&self) -> u64 {
+        (self.merge_bytes / 256).max(1)
+    }
+
+    /// Less than this costs more in requests than in bytes.
+    pub(crate) fn few_bytes(&self) -> u64 {
+        self.small_merge_bytes() / 256
     }
 }
 
@@ -161,6 +189,9 @@ pub struct Archive {
     pub(crate) packs: Arc<Packs>,
     pub(crate) pages: PageCache,
     pub(crate) options: Options,
+    /// For the fresh images of folds and merges, and for rewriting the layers that had to do without.
+    pub(crate) images: Ration,
+    pub(crate) closings: Ration,
     trusted_clock: TrustedClock,
     cells: Vec<CellShare>,
     damage_met: AtomicU64,
@@ -177,6 +208,8 @@ impl Archive {
             pages: PageCache::new(options.cache_bytes - block_bytes),
             trusted_clock: TrustedClock::new(options.clock.clone()),
             options,
+            images: Ration::default(),
+            closings: Ration::default(),
             damage_met: AtomicU64::new(0),
         })
     }
@@ -184,6 +217,11 @@ impl Archive {
     /// The pack store.
     pub fn pack_store(&self) -> &dyn PackStore {
         &*self.packs.store
+    }
+
+    /// The room for data that is to be read without the pack store: on the disk, or else in memory.
+    pub fn cache_bytes(&self) -> u64 {
+        self.options.disk.as_ref().map_or(0, |disk| disk.capacity()).max(self.options.cache_bytes)
     }
 
     /// What lets collection count the time for which a database had no owner, or was idle under another.
@@ -268,30 +306,39 @@ impl Archive {
     async fn open(
         self: &Arc<Self>,
         store: Arc<dyn CommitStore>,
-        Follower { id, mut replayed, .. }: Follower,
+        Follower { id, mut replayed, was_served_lately, .. }: Follower,
         epoch: Epoch,
         label: Option<DatabaseLabel>,
     ) -> Result<History, Error> {
         let keys = Keys::of(id);
         // The successor of an owner that was at work a moment ago does not wait for the pack store.
         let folder = match &label {
-            Some(label) if replayed.is_none() => self.checkpoints_to_go_on_from(id, epoch, label).await?,
+            Some(label) if replayed.is_none() => {
+                let listing = self.checkpoints_to_go_on_from(id, epoch, label);
+                match was_served_lately {
+                    true => tokio::time::timeout(PROMPT_LISTING, listing).await.unwrap_or(Ok(None))?,
+                    false => listing.await?,
+                }
+            }
             _ => None,
         };
         Replayed::catch_up(&mut replayed, self, &*store, &keys, Log::Fenced).await?;
         let Replayed { stored, layer_refs, versions } = replayed.expect("it has caught up");
-        let origins = crate::origins::find(&self.packs, &versions.manifest(), label.as_ref()).await;
+        let origins = crate::origins::find(self, &*store, &versions.manifest(), label.as_ref()).await;
         let state = versions.state.read();
         let checkpointer = label.map(|label| Checkpointer::new(label, folder, &state.manifest));
 
         self.recount(id, 0, state.unfolded);
         Ok(History {
+            is_closed: Default::default(),
             archive: self.clone(),
             store,
             id,
             epoch,
             keys,
             inherited: state.head.version,
+            inherited_commit: state.head,
+            term: log::Term::draw(),
             timeline: Mutex::new(Timeline::new(&state, self)),
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
             prover: Prover::after(&state.manifest).into(),
@@ -366,7 +413,12 @@ impl Archive {
 
     /// The share of its allowance that the log has used, as it counts against a database.
     pub(crate) fn fullness(&self, id: DatabaseId) -> f64 {
-        self.used(id, |it| it.unfolded.load(Ordering::Relaxed)) as f64 / self.options.log_bytes as f64
+        self.unfolded(id) as f64 / self.options.log_bytes as f64
+    }
+
+    /// The same in bytes.
+    pub(crate) fn unfolded(&self, id: DatabaseId) -> u64 {
+        self.used(id, |it| it.unfolded.load(Ordering::Relaxed))
     }
 
     /// For a database whose own memtable has this weight. That counts for half as much again, so one database can

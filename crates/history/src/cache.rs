@@ -11,6 +11,8 @@ use crate::revision::Built;
 
 /// What an entry costs on top of its content.
 const OVERHEAD: u64 = 160;
+/// For caches that many threads add to at once.
+pub(crate) const SHARDS: usize = 16;
 
 /// One database's part of the cache. Moving to a new one forgets all of its pages at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -28,9 +30,9 @@ pub(crate) struct PageCache {
 impl PageCache {
     pub fn new(bytes: u64) -> Self {
         Self {
-            live: bounded(bytes / 8 * 7, 4096, 0.9),
+            live: bounded(bytes / 8 * 7, 4096, 0.9, SHARDS),
             // These are wanted for a moment after they arrive and never again, which calls for a queue.
-            superseded: bounded(bytes / 8, 4096, 0.05),
+            superseded: bounded(bytes / 8, 4096, 0.05, SHARDS),
             cache_generations: AtomicU64::new(0),
         }
     }
@@ -82,8 +84,9 @@ impl<K, V: Weighed> Weighter<K, V> for ByWeight {
 
 pub(crate) type Bounded<K, V> = Cache<K, V, ByWeight>;
 
-/// `protected` is the share set aside for entries that have been asked for again.
-pub(crate) fn bounded<K, V>(bytes: u64, typical_weight: u64, protected: f64) -> Bounded<K, V>
+/// `protected` is the share set aside for entries that have been asked for again. No entry is kept that outweighs
+/// that share of one of the `shards`.
+pub(crate) fn bounded<K, V>(bytes: u64, typical_weight: u64, protected: f64, shards: usize) -> Bounded<K, V>
 where
     K: Eq + std::hash::Hash,
     V: Clone + Weighed,
@@ -92,7 +95,7 @@ where
         .weight_capacity(bytes)
         .estimated_items_capacity((bytes / typical_weight).max(1) as usize)
         .hot_allocation(protected)
-        .shards(16)
+        .shards(shards)
         .build()
         .expect("the options are complete");
     Cache::with_options(options, ByWeight, DefaultHashBuilder::default(), DefaultLifecycle::default())

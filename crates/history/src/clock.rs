@@ -159,6 +159,11 @@ impl TrustedClock {
         self.date().min(self.started.now(&*self.clock))
     }
 
+    /// The wall clock at the server's start, and the microseconds that have passed since.
+    pub(crate) fn run(&self) -> (Timestamp, u64) {
+        (self.started.time, micros(self.started.age(&*self.clock)))
+    }
+
     /// The latest that it may be, even if the wall clock is behind.
     pub fn latest(&self) -> Timestamp {
         let Evidence { certain, possible, .. } = *self.evidence.lock();

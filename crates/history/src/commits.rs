@@ -17,7 +17,8 @@ impl Versions {
     /// The commit that made a version.
     pub async fn commit(&self, version: Version) -> Result<Commit, Error> {
         let commit = self.commit_up_to(version).await?;
-        commit.filter(|commit| commit.version == version).ok_or_else(|| self.no_such_version(version))
+        let commit = commit.filter(|commit| commit.version == version);
+        commit.or_else(|| self.manifest().pinned.commit(version)).ok_or_else(|| self.no_such_version(version))
     }
 
     /// The last kept commit that is no later than a version.
@@ -45,6 +46,7 @@ impl Versions {
         self.reread(|| async {
             let (mut older, mut newer) = (Vec::new(), Vec::new());
             let (manifest, to) = self.visit_memtable(from, to, |each| newer.push(each.summary()));
+            let from = from.max(Version(manifest.gc_horizon.version.0.saturating_sub(1)));
             for layer in &manifest.layers {
                 visit_layer(&self.archive.packs, layer, from, to, |each| older.push(each.summary())).await?;
             }
@@ -101,9 +103,17 @@ impl Versions {
             let mut pages = PageSet::new();
             let (manifest, to) = self.visit_memtable(from, to, |each| each.touched.add_to(&mut pages));
             if from < manifest.gc_horizon.version {
-                return Ok(None);
+                let Some(block) = manifest.pinned.block(&self.archive.packs, from).await? else {
+                    return Ok(None);
+                };
+                block.commits.iter().for_each(|each| each.touched.add_to(&mut pages));
             }
-            for layer in manifest.layers.iter().filter(|layer| layer.last > from && layer.first <= to) {
+            let from = from.max(manifest.gc_horizon.version);
+            for layer in manifest
+                .layers
+                .iter()
+                .filter(|layer| layer.has_commits() && layer.last > from && layer.first <= to)
+            {
                 if layer.kind == Kind::Base && from < layer.first {
                     // A backup has put older layers under it, and no commit lists the pages that were dropped between.
                     let before = self.commit_up_to(from).await?;
@@ -125,7 +135,7 @@ impl Versions {
     /// The free pages of a version. At or near the head this takes no I/O.
     pub async fn free_pages(&self, version: Version) -> Result<Arc<PageSet>, Error> {
         self.reread(|| async {
-            let manifest = {
+            let (manifest, is_kept) = {
                 let state = self.state.read();
                 if state.has(version) && state.memtable.covers(version) {
                     let mut free = state.free.clone();
@@ -138,9 +148,12 @@ impl Versions {
                     }
                     return Ok(free);
                 }
-                state.has(version).then(|| state.manifest.clone())
+                (state.manifest.clone(), state.has(version))
             };
-            let manifest = manifest.ok_or_else(|| self.no_such_version(version))?;
+            if !is_kept {
+                let block = manifest.pinned.block(&self.archive.packs, version).await?;
+                return Ok(Arc::new(block.ok_or_else(|| self.no_such_version(version))?.free.clone()));
+            }
             Ok(Arc::new(free_in_layers(&self.archive.packs, &manifest, version).await?))
         })
         .await
@@ -221,7 +234,7 @@ pub(crate) async fn block_with_last(
     else {
         return Err(Error::Damaged(format!("the layer {} lacks its first commit", layer.id)));
     };
-    let block: Arc<CommitBlock> = packs.block(layer.id, *extent).await?;
+    let block: Arc<CommitBlock> = packs.block(layer, *extent).await?;
     let count = block.commits.partition_point(|each| early(each.commit.version, each.commit.time));
     Ok(Some((block, count)))
 }
@@ -235,7 +248,7 @@ pub(crate) async fn visit_layer(
     mut visit: impl FnMut(&CommitMetadata),
 ) -> Result<(), Error> {
     let to = to.min(layer.last);
-    if from >= to || layer.first > to {
+    if from >= to || layer.first > to || !layer.has_commits() {
         return Ok(());
     }
     let root = packs.root(layer).await?;
@@ -244,7 +257,7 @@ pub(crate) async fn visit_layer(
         if *first > to {
             break;
         }
-        let block: Arc<CommitBlock> = packs.block(layer.id, *extent).await?;
+        let block: Arc<CommitBlock> = packs.block(layer, *extent).await?;
         block
             .commits
             .iter()

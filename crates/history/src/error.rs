@@ -61,3 +61,10 @@ impl From<tokio::task::JoinError> for Error {
         Self::Unavailable(format!("background work was cut short: {error}"))
     }
 }
+
+pub(crate) fn unless_damaged<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
+    match read {
+        Err(Error::Damaged(_)) => Ok(None),
+        read => read.map(Some),
+    }
+}

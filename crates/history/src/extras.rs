@@ -6,7 +6,9 @@ use std::time::Duration;
 use pagefold_format::{DatabaseId, Timestamp, Version, words};
 use serde::{Deserialize, Serialize};
 
+use crate::cells::OtherCells;
 use crate::clock::after;
+use crate::leaps::Leaps;
 use crate::misdating::Misdated;
 use crate::{Error, History, LapseRecord, Origin};
 
@@ -47,10 +49,14 @@ pub(crate) struct Extras {
     /// Oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub misdated: Vec<Misdated>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leaps: Option<Leaps>,
+    #[serde(skip_serializing_if = "OtherCells::is_empty")]
+    pub cells: OtherCells,
 }
 
 /// Says that some commits may be younger than collection would take them to be, so that they are kept for longer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Backdated {
     /// In microseconds, at most.
     pub by: u64,
@@ -168,6 +174,7 @@ impl Extras {
             damaged,
             backdated,
             misdated,
+            cells: self.cells.clone(),
             ..Self::default()
         }
     }

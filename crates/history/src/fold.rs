@@ -1,20 +1,34 @@
 //! Fold: rewriting the memtable as layers, so that the log can be trimmed.
 
+use std::time::Duration;
+
 use pagefold_format::{PageNo, PageSet, Version};
 
+use crate::images::{Images, Source, WithImages};
 use crate::layer::{Kind, Layer, LayerWriter};
 use crate::memtable::Segment;
 use crate::offload::offload;
 use crate::revision::Revision;
-use crate::{Error, History};
+use crate::{Commit, Error, History};
+
+/// Reading the pages for fresh images may hold up a fold for this long.
+const TIME_FOR_IMAGES: Duration = Duration::from_secs(4);
+/// Such a segment may use the reserve for collection, so that a database on a full disk can be dropped.
+const SMALL_SEGMENT: u64 = 2 << 20;
 
 impl History {
     /// Moves every commit so far from the commit store to the pack store.
     pub async fn fold(&self) -> Result<(), Error> {
-        self.fold_through(self.head().version).await
+        self.fold_through(self.head().version).await?;
+        self.pack_inline().await
     }
 
     pub(crate) async fn fold_through(&self, version: Version) -> Result<(), Error> {
+        self.fold_or_inline(version, false).await
+    }
+
+    /// The same, but if it `may_inline`, a small layer stays in the manifest.
+    pub(crate) async fn fold_or_inline(&self, version: Version, may_inline: bool) -> Result<(), Error> {
         self.start_chain_if_small().await?;
         let _folding = self.maintenance.folding.lock().await;
         loop {
@@ -24,6 +38,7 @@ impl History {
                 return Ok(());
             }
             self.list_checkpoints().await?;
+            self.find_room().await?;
             // Sealing as late as possible keeps an outage from leaving a small segment for each attempt.
             let segment = {
                 let mut state = self.versions.state.write();
@@ -36,7 +51,15 @@ impl History {
                 (segment.commits[0].commit, segment.commits[segment.commits.len() - 1].commit);
             let anchor = self.anchor_for_fold(last.version).await?;
             let permit = self.archive.cell(self.id).folds.acquire().await;
-            let mut layer = self.write_segment(&segment).await?;
+            let mut layer = if may_inline && segment.staged.is_none() && self.may_inline(segment.weight) {
+                Box::pin(self.write_with(&segment, Images::None))
+                    .await?
+                    .finish_or_inline(Kind::Changes, true)
+                    .await?
+                    .0
+            } else {
+                self.write_segment(&segment, &last).await?
+            };
             drop(permit);
             layer.date(&first, &last);
             self.announce(&layer).await;
@@ -50,25 +73,45 @@ impl History {
         }
     }
 
-    async fn write_segment(&self, segment: &Segment) -> Result<Layer, Error> {
+    /// The layer gets fresh images if they can be had quickly, since commits depend on the fold.
+    async fn write_segment(&self, segment: &Segment, last: &Commit) -> Result<Layer, Error> {
+        if segment.weight > SMALL_SEGMENT {
+            self.require_room(segment.weight)?;
+        }
+        let open =
+            segment.pages.iter().filter(|(_, revisions)| !revisions.iter().any(|(_, it)| it.stands_alone()));
+        let open: PageSet = open.map(|(page, _)| page.0).collect();
+        if !open.is_empty() && self.affords_images(open.len() * last.shape.page_size.bytes() as u64) {
+            let closed = Box::pin(self.write_with(segment, Images::Fresh(open, last.version)));
+            match tokio::time::timeout(TIME_FOR_IMAGES, closed).await {
+                Ok(Ok(writer)) => return Ok(writer.finish(Kind::Changes).await?.0),
+                _ => self.note_left_open(),
+            }
+        }
+        Ok(Box::pin(self.write_with(segment, Images::None)).await?.finish(Kind::Changes).await?.0)
+    }
+
+    async fn write_with(&self, segment: &Segment, images: Images) -> Result<LayerWriter, Error> {
         let mut pages: Vec<_> = segment.pages.iter().collect();
         pages.sort_unstable_by_key(|(page, _)| **page);
         let mut writer = LayerWriter::new(self);
+        let mut out = WithImages::new(&mut writer, images, Source::Versions(&self.versions));
         let first = segment.commits[0].commit.version;
         let mut hidden = self.stored_among(&segment.unwritten).await?.into_iter().map(PageNo).peekable();
         for (page, revisions) in pages {
             while let Some(hidden) = hidden.next_if(|hidden| hidden <= page) {
-                writer.push((hidden, first), &Revision::Free).await?;
+                out.push((hidden, first), &Revision::Free, None).await?;
             }
             for (version, revision) in revisions {
-                writer.push((*page, *version), revision).await?;
+                out.push((*page, *version), revision, None).await?;
             }
         }
         for hidden in hidden {
-            writer.push((hidden, first), &Revision::Free).await?;
+            out.push((hidden, first), &Revision::Free, None).await?;
         }
+        out.finish().await?;
         writer.push_commits(&segment.free, &segment.commits).await?;
-        Ok(writer.finish(Kind::Changes).await?.0)
+        Ok(writer)
     }
 
     /// Those of `pages` that have a revision in some layer. The others read as free without one.

@@ -7,25 +7,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, PageNo, Version};
 use pagefold_store::{CommitStore, Op, Write};
 use tokio::task::{Id, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::keys::{self, Keys, only};
-use crate::layer::{Layer, LayerId};
+use crate::layer::{Layer, LayerId, since_base};
 use crate::log::Log;
 use crate::replayed::Replayed;
 use crate::{Archive, Error, History, Versions};
 
 /// An owner waits this long for an answer to an announcement, and as long again for each [`COPY_RATE`] bytes.
-const ANSWER_LIMIT: Duration = Duration::from_secs(1);
-const COPY_RATE: u64 = 32 << 20;
+const ANSWER_LIMIT: Duration = Duration::from_secs(2);
+const COPY_RATE: u64 = 64 << 20;
+/// It looks for the answer after this long, and then ever less often.
 const ANSWER_POLL: Duration = Duration::from_millis(50);
+/// The bytes a second at which all of a server's followers that are in no hurry copy the layers that they began with.
+const LEISURELY_RATE: f64 = 4e6;
 /// Each of an owner's two loops announces one layer at a time. Any others were left by failed writes.
 const MOST_ANNOUNCEMENTS: usize = 8;
 /// How long one step waits for the copies under way.
@@ -43,6 +46,7 @@ pub struct Follower {
     pub(crate) id: DatabaseId,
     keys: Keys,
     pub(crate) replayed: Option<Replayed>,
+    pub(crate) was_served_lately: bool,
     copies: Copies,
     /// The pages that were written up to this version have been brought into the cache.
     built_through: Version,
@@ -56,6 +60,37 @@ struct Copies {
     layers: BTreeMap<LayerId, Option<Id>>,
     /// Those that the database had at the last step.
     published: Vec<Layer>,
+    pace: Arc<Pace>,
+}
+
+/// How much of its server one follower may take. By default it copies at full speed, and may fill half of the disk.
+#[derive(Default)]
+pub struct Pace {
+    /// Held for as long as one pack's bytes take at the leisurely rate.
+    turn: Arc<tokio::sync::Mutex<()>>,
+    /// How many followers share that rate and half of the disk, or 0 if this one is in a hurry.
+    sharers: AtomicU64,
+}
+
+impl Pace {
+    /// One for another follower on the same server.
+    pub fn sibling(&self) -> Self {
+        Self { turn: self.turn.clone(), sharers: AtomicU64::new(0) }
+    }
+
+    /// Makes it one of so many that are in no hurry, or with `None` has it hurry.
+    pub fn share_among(&self, followers: Option<usize>) {
+        self.sharers.store(followers.unwrap_or(0) as u64, Relaxed);
+    }
+
+    async fn wait_to_copy(&self, bytes: u64) {
+        let wait = async {
+            let _turn = self.turn.lock().await;
+            sleep(Duration::from_secs_f64(bytes as f64 / LEISURELY_RATE)).await;
+        };
+        let mut wait = std::pin::pin!(wait);
+        while self.sharers.load(Relaxed) > 0 && timeout(COPY_WAIT, &mut wait).await.is_err() {}
+    }
 }
 
 impl Follower {
@@ -67,9 +102,27 @@ impl Follower {
             id,
             keys: Keys::of(id),
             replayed: None,
+            was_served_lately: false,
             copies: Copies::default(),
             built_through: Version(0),
         }
+    }
+
+    /// The same, at a pace that can be changed as it follows.
+    pub fn at_pace(mut self, pace: Arc<Pace>) -> Self {
+        self.copies.pace = pace;
+        self
+    }
+
+    /// Says whether an owner was seen to serve the database a moment ago, from the commit store as it is now. That owner has
+    /// compared the two stores, so a takeover need not wait long for the pack store to do the same.
+    pub fn served_lately(self, was_served_lately: bool) -> Self {
+        Self { was_served_lately, ..self }
+    }
+
+    /// Whether the owner is waiting for a step. Asking costs a third of what a step does.
+    pub async fn is_awaited(&self) -> Result<bool, Error> {
+        Ok(!self.store.scan_keys(self.keys.announcements(), 1).await?.is_empty())
     }
 
     /// What it has read, once it has found the manifest. They follow each later step, and a takeover.
@@ -87,7 +140,7 @@ impl Follower {
         Replayed::catch_up(&mut self.replayed, &self.archive, &*self.store, &self.keys, Log::Live).await?;
         let versions = self.versions().expect("it has caught up").clone();
 
-        let layers = versions.state.read().layers();
+        let layers = since_base(&versions.state.read().layers(), Version(u64::MAX)).to_vec();
         self.copies.start(&self.archive, layers, &announced);
         _ = timeout(COPY_WAIT, self.copies.finish()).await;
         let copied = announcements.iter().zip(&announced).filter(|(_, layer)| self.copies.has(layer));
@@ -126,10 +179,16 @@ impl Copies {
         }
         // The newest layers are read most. One database may not push the server's own off the disk.
         let mut room = archive.options.disk.as_ref().map_or(0, |disk| disk.capacity() / 2);
+        room /= self.pace.sharers.load(Relaxed).max(1);
+        // The owner waits for later layers, which come no faster than it writes them.
+        let pace =
+            if self.layers.is_empty() && announced.is_empty() { self.pace.clone() } else { Arc::default() };
         for layer in published.iter().rev().chain(announced) {
             let fits = room.checked_sub(layer.bytes).inspect(|left| room = *left).is_some();
             self.layers.entry(layer.id).or_insert_with(|| {
-                Some(self.tasks.spawn(copy_patiently(archive.clone(), layer.clone(), fits)).id())
+                Some(
+                    self.tasks.spawn(copy_patiently(archive.clone(), layer.clone(), fits, pace.clone())).id(),
+                )
             });
         }
         self.published = published;
@@ -149,10 +208,13 @@ impl Copies {
 }
 
 /// Copies a layer's packs if they fit, and reads its root, which every read that misses the cache needs.
-async fn copy_patiently(archive: Arc<Archive>, layer: Layer, fits: bool) {
+async fn copy_patiently(archive: Arc<Archive>, layer: Layer, fits: bool, pace: Arc<Pace>) {
     let copy = async || {
-        let packs = stream::iter(0..if fits { layer.pack_count() } else { 0 });
-        let copies = packs.map(|pack| archive.packs.copy_to_disk(layer.id.pack_name(pack)).boxed());
+        let packs = stream::iter(layer.packs().filter(|_| fits));
+        let copies = packs.map(|pack| {
+            let copy = archive.packs.copy_to_disk(layer.id.pack_name(pack));
+            pace.wait_to_copy(layer.bytes / layer.packs().len() as u64).then(|()| copy).boxed()
+        });
         copies.buffer_unordered(PARALLEL_PACKS).try_collect::<()>().boxed().await?;
         archive.packs.root(&layer).await
     };
@@ -172,7 +234,7 @@ impl History {
     /// Gives the follower time to copy a layer that is about to be published, unless fold is falling behind.
     pub(crate) async fn announce(&self, layer: &Layer) {
         let is_behind = self.versions.state.read().unfolded > 2 * self.archive.options.fold_bytes;
-        if is_behind || !self.maintenance.is_followed.load(Relaxed) {
+        if is_behind || layer.inline.is_some() || !self.maintenance.is_followed.load(Relaxed) {
             return;
         }
         let key = self.keys.announcement(layer.id.serial);
@@ -182,8 +244,9 @@ impl History {
         };
         let exchange = async {
             write(Op::Put(key.clone(), keys::encode(layer))).await?;
+            let began = Instant::now();
             while self.store.get(key.clone()).await?.is_some() {
-                sleep(ANSWER_POLL).await;
+                sleep(ANSWER_POLL + began.elapsed() / 4).await;
             }
             Ok::<_, Error>(())
         };

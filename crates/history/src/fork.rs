@@ -14,6 +14,10 @@ impl History {
     pub async fn fork(&self, version: Version, child: DatabaseId) -> Result<Commit, Error> {
         self.unless_superseded()?;
         let _pin = self.versions.pin(version)?;
+        // One that is kept only for its readers is not in the layers that a fork gets.
+        if version < self.versions.pins.gc_horizon() {
+            return Err(self.versions.no_such_version(version));
+        }
         let commit = self.versions.commit(version).await?;
         self.fold_through(version).await?;
         let anchor = self.anchor_for_fork(&commit).await?;
@@ -24,12 +28,14 @@ impl History {
             folded: commit,
             anchor,
             believed: self.believed(),
+            pinned: Default::default(),
             ..Manifest::clone(&self.manifest())
         };
         manifest.clip_layers(&commit);
         manifest.extras = manifest.extras.for_fork(version);
         manifest.extras.origins = self.origins_for_fork(&commit);
         self.save_backdating(&mut manifest);
+        self.save_leaps(&mut manifest);
         let mut ops = manifest.borrow_layers(child);
 
         // In one write, so that no reference can outlive a child that was dropped half made. The second guard is

@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 
 use crate::checkpoint::Checkpointer;
 use crate::keys::Keys;
-use crate::layer_refs::LayerRefs;
+use crate::layer::LayerId;
+use crate::layer_refs::{LayerRef, LayerRefs};
 use crate::maintenance::Maintenance;
 use crate::manifest::{Manifest, Publisher};
 use crate::proof::Prover;
@@ -26,6 +27,8 @@ pub struct History {
     pub(crate) keys: Keys,
     /// The head when this epoch began.
     pub(crate) inherited: Version,
+    pub(crate) inherited_commit: Commit,
+    pub(crate) term: crate::log::Term,
     pub(crate) versions: Arc<Versions>,
     pub(crate) timeline: Mutex<Timeline>,
     pub(crate) publisher: tokio::sync::Mutex<Publisher>,
@@ -35,6 +38,8 @@ pub struct History {
     /// A database without a name has no checkpoints.
     pub(crate) checkpointer: Option<Checkpointer>,
     pub(crate) origins: crate::origins::Origins,
+    /// Whether it has been closed. Those who wait for that are also woken by each commit.
+    pub(crate) is_closed: tokio::sync::watch::Sender<bool>,
 }
 
 /// What a database takes up.
@@ -84,6 +89,16 @@ impl History {
         }
         drop(state);
         self.maintenance.prove_soon();
+        if self.is_closed.receiver_count() > 0 {
+            self.is_closed.send_modify(|_| ());
+        }
+    }
+
+    /// Returns once the head is past a version, or the history is closed.
+    pub async fn moved_from(&self, version: Version) {
+        // The state's lock sees to it that a commit which this misses finds the receiver.
+        let has_moved = |is_closed: &bool| *is_closed || self.versions.state.read().head.version > version;
+        _ = self.is_closed.subscribe().wait_for(has_moved).await;
     }
 
     /// How to treat the next commit.
@@ -99,13 +114,14 @@ impl History {
         self.archive.reserve(self.id, self.versions.state.read().unfolded, weight)
     }
 
-    /// Fails if the commit store is on this machine's disk, and that is too full for commits of any size.
+    /// Fails if the commit store is too full for commits of any size.
     pub fn check_disk(&self) -> Result<(), StoreError> {
+        self.store.check_room()?;
         self.archive
             .options
             .commits_folder
             .as_deref()
-            .map_or(Ok(()), |folder| space::check(folder, space::LEFT_BY_COMMITS))
+            .map_or(Ok(()), |folder| space::check_for_commit(folder, self.archive.unfolded(self.id)))
             .map_err(StoreError::Refused)
     }
 
@@ -128,6 +144,12 @@ impl History {
     /// Stops the background work.
     pub fn close(&self) {
         self.maintenance.stop();
+        self.is_closed.send_replace(true);
+    }
+
+    /// Names a layer that is about to be written.
+    pub(crate) fn new_layer(&self) -> (LayerId, LayerRef) {
+        self.layer_refs.create(self.id, self.epoch, self.manifest().extras.cells.current)
     }
 
     pub(crate) fn manifest(&self) -> Arc<Manifest> {

@@ -120,6 +120,16 @@ pub(crate) fn encode_extended(value: &impl Serialize, extension: Option<&impl Se
         .into()
 }
 
+/// The same, and then a second value, which [`take_extended`] leaves over.
+pub(crate) fn encode_followed(
+    value: &impl Serialize,
+    extension: Option<&impl Serialize>,
+    next: &impl Serialize,
+) -> Bytes {
+    let first = Vec::from(encode_extended(value, extension));
+    postcard::to_extend(&(FORMAT, next), first).expect("our own types can be encoded").into()
+}
+
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     decode_extended::<T, ()>(bytes).map(|(value, _)| value)
 }
@@ -179,6 +189,7 @@ mod tests {
         check_samples::<Head>(2, "head");
         check_samples::<Manifest>(2, "manifest");
         check_samples::<Vec<LayerId>>(2, "hold");
+        check_samples::<crate::manifest::Details>(5, "layer-details");
     }
 
     #[test]

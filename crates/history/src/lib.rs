@@ -8,8 +8,8 @@
 //!
 //! A commit is first a record in the *log*, in the commit store, and in the *memtable*, which is the log's
 //! copy in memory. *Fold* rewrites the memtable as a *layer*: every page version in a range of commits,
-//! sorted by page. Neighbouring layers are merged so that they stay few. *Collection* flattens the layers
-//! that have left the window into a *base* with one image of each page, and the *sweep* deletes the packs
+//! sorted by page. Neighbouring layers are merged so that they stay few. *Collection* rewrites the oldest
+//! as a *base*, which has one image of each page in place of all that has left the window, and the *sweep* deletes the packs
 //! that nobody needs any more. A *checkpoint* copies the manifest to the pack store, for recovery.
 //! `docs/formats.md` has every byte.
 //!
@@ -18,6 +18,7 @@
 
 mod archive;
 mod cache;
+mod cells;
 mod checkpoint;
 mod clock;
 mod collect;
@@ -30,10 +31,13 @@ mod follower;
 mod fork;
 mod history;
 mod hold;
+mod images;
+mod inline;
 mod keys;
 mod lapses;
 mod layer;
 mod layer_refs;
+mod leaps;
 mod log;
 mod logs;
 mod maintenance;
@@ -44,13 +48,16 @@ mod merge;
 mod misdating;
 mod offload;
 mod origins;
+mod pinned;
 mod pins;
 mod proof;
+mod purge;
 mod read;
 mod record;
 mod replayed;
 mod reread;
 mod revision;
+mod rewrite;
 mod spin_then_park;
 mod stage;
 mod state;
@@ -61,21 +68,22 @@ mod versions;
 
 pub use archive::{Archive, EveryStore, Options, Placement, Pressure, Reservation};
 pub use checkpoint::{
-    Checkpoint, Copies, Damage, DatabaseLabel, Filled, Folder, Found, Has, LayerFolder, Now, Presence,
-    Retired, Supply, Watermark,
+    Checkpoint, Clocks, Copies, Damage, DatabaseLabel, Filled, Folder, Found, Has, LayerFolder, Now,
+    Presence, Retired, Supply, Watermark,
 };
 pub use clock::{Clock, SystemClock, TrustedClock};
 pub use disk::DiskCache;
 pub use error::Error;
 pub use extras::{Dropped, Gap, Settings};
-pub use follower::Follower;
+pub use follower::{Follower, Pace};
 pub use history::{History, Usage};
 pub use lapses::{IdLock, LapseRecord};
 pub use logs::first_log_entries;
 pub use mend::mend_logs;
 pub use offload::offload;
-pub use origins::Origin;
+pub use origins::{LONGEST_FORK, LoggedFork, Origin};
 pub use pins::Pin;
+pub use purge::Storage;
 pub use record::{Change, Commit, MAX_INLINE_BYTES, Record, Stored, Summary};
 pub use spin_then_park::SpinThenPark;
 pub use stage::{Staged, Staging};

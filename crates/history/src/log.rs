@@ -27,6 +27,46 @@ struct Logged<'a> {
     staged: Option<Cow<'a, Layer>>,
 }
 
+/// One owner's time with a database. Two histories can both have an epoch, after a store has gone back, but never a term.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Term(u64);
+
+impl Term {
+    pub fn draw() -> Self {
+        Self(fastrand::u64(..))
+    }
+}
+
+/// What ties a write to the one before it, so that no other can pass for that. Format 4 has none.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Link {
+    term: Term,
+    /// In a term's first write, the commit that it goes on from.
+    follows: Option<Commit>,
+}
+
+impl Link {
+    /// That of a value of the log.
+    pub fn of_write(value: &[u8]) -> Option<Self> {
+        let (.., rest) = keys::take_extended::<Vec<Logged>, Vec<Author>>(value).ok()?;
+        keys::decode::<(Backdated, Self)>(rest).ok().map(|(_, link)| link)
+    }
+
+    /// That of a head, to the write which it names.
+    pub fn of_head(value: &[u8]) -> Option<Self> {
+        keys::decode::<(Head, Term)>(value).ok().map(|(_, term)| Self { term, follows: None })
+    }
+
+    /// Whether it leads back to a value of the log, given that this ends with the right version.
+    pub fn leads_to(self, value: &[u8]) -> bool {
+        let Some(commit) = self.follows else {
+            return Self::of_write(value).is_some_and(|link| link.term == self.term);
+        };
+        keys::decode_extended::<Vec<Logged>, Vec<Author>>(value)
+            .is_ok_and(|(records, _)| records.last().is_some_and(|last| last.commit == commit))
+    }
+}
+
 impl History {
     /// The write that makes these consecutive records durable. It is safe to send again.
     ///
@@ -35,8 +75,9 @@ impl History {
     pub fn log_write(&self, records: &[Record]) -> Write {
         let (Some(first), Some(last)) = (records.first(), records.last()) else { return Write::default() };
         let (previous, last) = (Version(first.commit.version.0 - 1), last.commit.version);
-        let head = |last| {
-            keys::encode(&Head { epoch: self.epoch, last: Some(last).filter(|v| *v > self.inherited) })
+        let head = |last| match last > self.inherited {
+            true => keys::encode(&(Head { epoch: self.epoch, last: Some(last) }, self.term)),
+            false => keys::encode(&Head { epoch: self.epoch, last: None }),
         };
         let mut logged = Vec::with_capacity(records.len());
         for Record { commit, changes, staged, .. } in records {
@@ -52,11 +93,11 @@ impl History {
         }
         let is_signed = records.iter().any(|record| !record.author.is_anonymous());
         let authors = is_signed.then(|| records.iter().map(|record| &record.author).collect::<Vec<_>>());
-        let mut value = keys::encode_extended(&logged, authors.as_ref());
         // In the same write, or a crash could leave a date that is too early and nothing to say so.
-        if let Some(backdated) = self.unsaved_backdating() {
-            value = [value, keys::encode(&backdated)].concat().into();
-        }
+        let backdated = self.unsaved_backdating().unwrap_or_default();
+        let link =
+            Link { term: self.term, follows: (previous == self.inherited).then_some(self.inherited_commit) };
+        let value = keys::encode_followed(&logged, authors.as_ref(), &(backdated, link));
         Write {
             guards: vec![Guard { key: self.keys.head.clone(), value: Some(head(previous)) }],
             ops: vec![Op::Put(self.keys.head.clone(), head(last)), Op::Put(self.keys.log(last), value)],
@@ -137,9 +178,10 @@ pub(crate) async fn replay(
             if unconfirmed.take().is_some_and(|head| records.iter().all(|record| record.commit != head)) {
                 return Ok(false);
             }
-            if !rest.is_empty() {
+            let backdated = if rest.is_empty() { Backdated::default() } else { keys::decode(rest)? };
+            if backdated != Backdated::default() {
                 let mut state = versions.state.write();
-                state.backdated = Some(keys::decode::<Backdated>(rest)?.and(state.backdated));
+                state.backdated = Some(backdated.and(state.backdated));
             }
             let mut authors = authors.into_iter().flatten();
             for Logged { commit, changes, staged } in records {

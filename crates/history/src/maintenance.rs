@@ -16,8 +16,11 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::micros;
+use crate::inline::LONGEST_INLINE;
 use crate::layer::{Layer, LayerId};
 use crate::manifest::Manifest;
+use crate::merge::Closing;
+use crate::rewrite::{Judged, Wanted};
 use crate::{Error, History, merge};
 
 /// How often the loops look for work, when they are busy and when they are idle.
@@ -25,11 +28,10 @@ const TICK: Duration = Duration::from_secs(1);
 const IDLE_TICK: Duration = Duration::from_secs(60);
 /// The longest pause after a failure.
 const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
-/// `collect_now` returns after this many rewrites, even if writers keep making more work.
+/// `collect_now` returns after this many rewrites and one for each layer, even if writers keep making more work.
 const MOST_REWRITES: usize = 32;
-/// The largest merge that may delay a fold, and the largest of all, which bounds the size of a root.
-const SMALL_MERGE: u64 = 64 << 20;
-const LARGE_MERGE: u64 = 16 << 30;
+/// After a large rewrite, the next waits for this many times as long as it took, unless room is short.
+const REST_AFTER_REWRITE: u32 = 3;
 /// When the log is this full, every memtable of some size is folded early.
 const CROWDED: f64 = 0.25;
 const WORTH_FOLDING: u64 = 16 << 10;
@@ -48,14 +50,15 @@ const OVER_LIMIT_LASTS: Duration = Duration::from_secs(600);
 pub(crate) struct Maintenance {
     /// Held to fold or to merge small layers. It guards the newest layer that the other loop is rewriting.
     pub folding: tokio::sync::Mutex<Option<LayerId>>,
-    /// Held for a large rewrite. It guards the last expired version that was not worth collecting, and any limit
-    /// that the packs were over then.
-    rewriting: tokio::sync::Mutex<Option<(Version, Option<u64>)>>,
+    /// Held for a large rewrite.
+    pub rewriting: tokio::sync::Mutex<Judged>,
     pub sweeping: tokio::sync::Mutex<()>,
     /// The last version of a merge that met a damaged pack. Later layers must go on being merged.
     damaged: Mutex<Option<Version>>,
     /// Until then, readers of the previous owner may not have pinned their versions here.
-    grace_ends: Instant,
+    pub grace_ends: Instant,
+    /// The steady time at which a layer last had to do without fresh images, until that has been made up for.
+    pub left_open: Mutex<Option<Duration>>,
     /// The limit on the packs' size for which a commit was last refused, and when.
     over_limit: Mutex<Option<(u64, Instant)>>,
     /// Whether new layers are announced to a follower.
@@ -74,6 +77,7 @@ impl Maintenance {
             sweeping: Default::default(),
             damaged: Default::default(),
             grace_ends: Instant::now() + grace,
+            left_open: Default::default(),
             over_limit: Default::default(),
             is_followed: Default::default(),
             fold_now: Default::default(),
@@ -113,32 +117,50 @@ impl History {
     }
 
     /// The limit for which a commit has lately been refused, if the packs are still over it.
-    fn passed_limit(&self) -> Option<u64> {
+    pub(crate) fn passed_limit(&self) -> Option<u64> {
         let (limit, when) = (*self.maintenance.over_limit.lock())?;
         (when.elapsed() < OVER_LIMIT_LASTS && self.usage().pack_bytes > limit).then_some(limit)
     }
 
     /// Folds, collects and sweeps all that can be now, and waits for it.
     pub async fn collect_now(&self) -> Result<(), Error> {
+        Box::pin(self.tidy_now(Wanted::Now)).await
+    }
+
+    pub(crate) async fn tidy_now(&self, wanted: Wanted) -> Result<(), Error> {
+        self.find_room().await?;
+        // What has expired may be all that keeps the log from being folded.
+        if self.room() < self.versions.state.read().unfolded {
+            self.rewrite_all(wanted).await?;
+        }
         self.fold().await?;
         self.checkpoint().await?;
+        self.rewrite_all(wanted).await?;
+        self.find_orphans().await?;
+        self.sweep().await
+    }
+
+    async fn rewrite_all(&self, wanted: Wanted) -> Result<(), Error> {
         self.forget_memtable_through(self.manifest().folded.version).await?;
         // By the wall clock, which a new owner may come to believe while it waits.
         let expiry = self
             .manifest()
             .layers
             .first()
-            .map(|layer| layer.last_time.0.saturating_add(micros(self.retention())));
+            .map(|layer| layer.first_time.0.saturating_add(micros(self.retention())));
         if expiry.is_some_and(|expiry| expiry <= self.archive.options.clock.wall().0) {
             tokio::time::sleep_until(self.maintenance.grace_ends).await;
         }
-        for _ in 0..MOST_REWRITES {
-            if !self.rewrite().await? {
+        // Under load there is always a little more that has just expired.
+        let horizon = self.horizon();
+        let most = MOST_REWRITES + self.manifest().layers.len();
+        for _ in 0..most {
+            self.sweep().await?;
+            if !Box::pin(self.rewrite(wanted, horizon)).await? {
                 break;
             }
         }
-        self.find_orphans().await?;
-        self.sweep().await
+        Ok(())
     }
 
     pub(crate) fn start_maintenance(self: &Arc<Self>) {
@@ -151,89 +173,79 @@ impl History {
         loops.spawn(prove_loop(Pacer::new(self, &self.maintenance.prove_now)));
     }
 
-    async fn fold_and_merge(&self) -> Result<(), Error> {
-        self.fold().await?;
-        self.checkpoint().await?;
+    async fn fold_and_merge(&self, may_inline: bool) -> Result<(), Error> {
+        self.find_room().await?;
+        self.require_room(1)?;
+        self.fold_or_inline(self.head().version, may_inline).await?;
+        // Its cell may be full while the layers go to another, and they must not pile up there.
+        let checkpointed = self.checkpoint().await;
+        if self.has_enough_inline() {
+            self.pack_inline().await?;
+        }
         // A fold can add hundreds of layers. The next one waits, and so in the end do commits, until they are few.
         while self.merge_small().await? {}
-        Ok(())
+        checkpointed
     }
 
     /// Says whether there was anything to merge.
     async fn merge_small(&self) -> Result<bool, Error> {
         let reserved = self.maintenance.folding.lock().await;
         let manifest = self.settled().await.map(|_| self.manifest())?;
-        let skip =
-            manifest.layers.iter().position(|layer| Some(layer.id) == *reserved).map_or(0, |at| at + 1);
-        let Some(layers) = self.choose_merge(&manifest, skip, SMALL_MERGE) else { return Ok(false) };
+        let skip = manifest.place_after(*reserved);
+        let most_bytes = self.archive.options.small_merge_bytes().min(self.room() / 2);
+        let Some(layers) = self.choose_merge(&manifest, skip, most_bytes) else { return Ok(false) };
         drop(manifest);
         let _permit = self.archive.cell(self.id).folds.acquire().await;
-        self.merge_unless_damaged(layers).await.map(|()| true)
+        self.merge_unless_damaged(layers, Closing::IfCheap).await.map(|()| true)
     }
 
-    fn choose_merge(&self, manifest: &Manifest, skip: usize, most_bytes: u64) -> Option<Vec<Layer>> {
+    pub(crate) fn choose_merge(
+        &self,
+        manifest: &Manifest,
+        skip: usize,
+        most_bytes: u64,
+    ) -> Option<Vec<Layer>> {
+        merge::choose(
+            manifest,
+            skip.max(self.sound_from(manifest)),
+            most_bytes,
+            self.horizon(),
+            &self.archive.options,
+        )
+    }
+
+    /// The first of the layers that come after all known damage.
+    pub(crate) fn sound_from(&self, manifest: &Manifest) -> usize {
         let damaged =
             manifest.damaged_layers().map(|layer| layer.last).max().max(*self.maintenance.damaged.lock());
-        let skip = skip.max(manifest.layers.partition_point(|layer| Some(layer.last) <= damaged));
-        merge::choose(manifest, skip, most_bytes, self.horizon())
+        manifest.layers.iter().rposition(|layer| Some(layer.last) <= damaged).map_or(0, |at| at + 1)
     }
 
-    async fn merge_unless_damaged(&self, layers: Vec<Layer>) -> Result<(), Error> {
+    pub(crate) async fn merge_unless_damaged(
+        &self,
+        layers: Vec<Layer>,
+        closing: Closing,
+    ) -> Result<(), Error> {
         let last = layers.last().map(|layer| layer.last);
-        let Err(error) = self.merge(layers).await else { return Ok(()) };
+        let Err(error) = Box::pin(self.merge(layers, closing)).await else { return Ok(()) };
         if let Error::Damaged(_) = error {
             let mut damaged = self.maintenance.damaged.lock();
             *damaged = last.max(*damaged);
         }
         Err(self.versions.unless_deposed(error).await)
     }
-
-    /// Collects, or else merges, if either is worthwhile. Says whether it was.
-    async fn rewrite(&self) -> Result<bool, Error> {
-        let mut judged = self.maintenance.rewriting.lock().await;
-        let limit = self.passed_limit();
-        let (layers, collect) = {
-            let mut reserved = self.maintenance.folding.lock().await;
-            *reserved = None;
-            let manifest = self.settled().await.map(|_| self.manifest())?;
-            let expired =
-                if Instant::now() < self.maintenance.grace_ends { &[] } else { self.expired(&manifest) };
-            let last = expired.last().map(|layer| (layer.last, limit));
-            let collect =
-                last != *judged && self.versions.reread(|| self.is_wasteful(expired, limit)).await?;
-            let layers = if collect {
-                Some(expired.to_vec())
-            } else {
-                *judged = last;
-                self.choose_merge(&manifest, 0, LARGE_MERGE)
-            };
-            let Some(layers) = layers else { return Ok(false) };
-            *reserved = layers.last().map(|layer| layer.id);
-            (layers, collect)
-        };
-        let _permit = self.archive.cell(self.id).rewrites.acquire().await;
-        let last = layers.last().map(|layer| (layer.last, limit));
-        if !collect {
-            self.merge_unless_damaged(layers).await?;
-        } else if let Err(error) = self.flatten(layers).await {
-            // Trying again before more has expired would only read the same packs.
-            if let Error::Damaged(_) = error {
-                *judged = last;
-            }
-            return Err(self.versions.unless_deposed(error).await);
-        }
-        Ok(true)
-    }
 }
 
 async fn fold_loop(mut pacer: Pacer) {
-    let (mut waiting_since, mut checkpointed) = (None, None);
+    let (mut waiting_since, mut inline_since, mut checkpointed) = (None, None, None);
+    let mut last_fold = None::<Instant>;
     while let Some(history) = pacer.next().await {
         let (options, unfolded) = (&history.archive.options, history.versions.state.read().unfolded);
         waiting_since = (unfolded > 0).then(|| waiting_since.unwrap_or_else(Instant::now));
+        inline_since = history.has_inline().then(|| inline_since.unwrap_or_else(Instant::now));
         // A commit must be folded before it can be collected, so a short window calls for early folds.
         // Each database has a period of its own, or those that woke together would fold together for ever.
-        let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 256) as f64 / 1024.0;
+        let share = 1.0 - (xxh3_64(&history.id.0.to_le_bytes()) % 256) as f64 / 2560.0;
         let time_limit = options.fold_after.min(history.retention() / 4).mul_f64(share);
         let due = unfolded >= options.fold_bytes
             || (unfolded >= WORTH_FOLDING && history.archive.fullness(history.id) > CROWDED)
@@ -242,7 +254,12 @@ async fn fold_loop(mut pacer: Pacer) {
             || (unfolded > 0 && history.recovery_lag() >= time_limit);
         let is_quiet = unfolded == 0 && checkpointed == Some(history.manifest().sequence);
         let outcome = if due {
-            Box::pin(history.fold_and_merge()).await.inspect(|()| waiting_since = None)
+            // A fold that no other is likely to follow would need a pack of its own anyway.
+            let is_in_series =
+                last_fold.replace(Instant::now()).is_some_and(|last| last.elapsed() < LONGEST_INLINE / 3);
+            Box::pin(history.fold_and_merge(is_in_series)).await.inspect(|()| waiting_since = None)
+        } else if inline_since.is_some_and(|since| since.elapsed() >= LONGEST_INLINE) {
+            Box::pin(history.pack_inline()).await.inspect(|()| inline_since = None)
         } else {
             let sequence = history.manifest().sequence;
             match checkpointed == Some(sequence) {
@@ -256,7 +273,7 @@ async fn fold_loop(mut pacer: Pacer) {
 }
 
 async fn tidy_loop(mut pacer: Pacer) {
-    let (mut listed, mut sequence) = (None::<Instant>, 0);
+    let (mut listed, mut sequence, mut rested) = (None::<Instant>, 0, Instant::now());
     while let Some(history) = pacer.next().await {
         let busy = std::mem::replace(&mut sequence, history.manifest().sequence) != sequence;
         let list = match listed {
@@ -273,8 +290,16 @@ async fn tidy_loop(mut pacer: Pacer) {
             }
             history.note_misdating().await?;
             history.sweep().await?;
-            history.rewrite().await?;
-            Ok((history.retention() / 32).clamp(TICK, IDLE_TICK))
+            let began = Instant::now();
+            let is_due = began >= rested || history.is_short_of_room() || history.passed_limit().is_some();
+            if is_due && history.rewrite(Wanted::InBackground, history.horizon()).await? {
+                rested = Instant::now() + (began.elapsed() * REST_AFTER_REWRITE).min(IDLE_TICK);
+            }
+            Ok(if Instant::now() < rested || !is_due {
+                TICK
+            } else {
+                (history.retention() / 32).clamp(TICK, IDLE_TICK)
+            })
         };
         let outcome = Box::pin(round).await;
         pacer.note("collection", outcome);

@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::extras::Extras;
 use crate::keys::{self, Fence, Keys};
-use crate::layer::{Layer, LayerId};
+use crate::layer::{Cut, Kind, Layer, LayerId, Shares};
 use crate::layer_refs::LayerRef;
+use crate::pinned::Pinned;
 use crate::proof::Anchor;
 use crate::reread::Keeper;
 use crate::time::Believed;
@@ -24,6 +25,16 @@ const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// The first byte of a manifest that has extras. A server that would ignore them refuses it instead.
 const WITH_EXTRAS: u8 = 2;
+/// The same for one whose layers a server of protocol version 4 would misread.
+const RESHAPED: u8 = 4;
+
+/// What follows the extras, unless it is empty.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Details {
+    /// By their places among the layers, for those that have any.
+    layers: Vec<(u32, Cut, Shares, Option<Bytes>)>,
+    pinned: Pinned,
+}
 
 /// All that is durable about a database, apart from its log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,6 +60,8 @@ pub(crate) struct Manifest {
     /// Where the chain of digests stands at `folded`, once it has been started.
     #[serde(skip)]
     pub anchor: Option<Anchor>,
+    #[serde(skip)]
+    pub pinned: Pinned,
 }
 
 impl Manifest {
@@ -65,25 +78,82 @@ impl Manifest {
             lenders: Vec::new(),
             extras: Extras::default(),
             anchor: None,
+            pinned: Pinned::default(),
         }
     }
 
     pub fn encode(&self) -> Bytes {
         let fields = keys::encode_extended(self, self.anchor.as_ref());
-        if self.extras == Extras::default() {
+        let layers = self
+            .layers
+            .iter()
+            .zip(0..)
+            .map(|(layer, at)| (at, layer.cut.clone(), layer.shares, layer.inline.clone()));
+        let layers = layers.filter(|(_, cut, shares, inline)| {
+            inline.is_some() || *cut != Cut::default() || *shares != Shares::default()
+        });
+        let details = Details { layers: layers.collect(), pinned: self.pinned.clone() };
+        let details = Some(details).filter(|it| !it.layers.is_empty() || self.is_reshaped());
+        if self.extras == Extras::default() && details.is_none() {
             return fields;
         }
         let extras = serde_json::to_string(&self.extras).expect("our own types can be encoded");
-        let parts = (fields, extras);
-        postcard::to_extend(&parts, vec![WITH_EXTRAS]).expect("our own types can be encoded").into()
+        let format = if self.is_reshaped() { RESHAPED } else { WITH_EXTRAS };
+        let bytes = match details {
+            Some(details) => postcard::to_extend(&(fields, extras, details), vec![format]),
+            None => postcard::to_extend(&(fields, extras), vec![format]),
+        };
+        bytes.expect("our own types can be encoded").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
         let fields = |bytes| keys::decode_extended(bytes).map(|(fields, anchor)| Self { anchor, ..fields });
-        let Some(parts) = bytes.strip_prefix(&[WITH_EXTRAS]) else { return fields(bytes) };
+        let [WITH_EXTRAS | RESHAPED, parts @ ..] = bytes else { return fields(bytes) };
         let damaged = || Error::Damaged("a manifest is unreadable".into());
-        let (rest, extras): (&[u8], &str) = postcard::from_bytes(parts).map_err(|_| damaged())?;
-        Ok(Self { extras: serde_json::from_str(extras).map_err(|_| damaged())?, ..fields(rest)? })
+        let ((rest, extras), details): ((&[u8], &str), _) =
+            postcard::take_from_bytes(parts).map_err(|_| damaged())?;
+        let Details { layers, pinned } = if details.is_empty() {
+            Details::default()
+        } else {
+            postcard::from_bytes(details).map_err(|_| damaged())?
+        };
+        let mut manifest =
+            Self { extras: serde_json::from_str(extras).map_err(|_| damaged())?, pinned, ..fields(rest)? };
+        for (at, cut, shares, inline) in layers {
+            let layer = manifest
+                .layers
+                .get_mut(at as usize)
+                .filter(|it| cut.first_pack < it.packs().end)
+                .ok_or_else(damaged)?;
+            (layer.cut, layer.shares, layer.inline) = (cut, shares, inline);
+        }
+        Ok(manifest)
+    }
+
+    /// Whether it has anything that came with protocol version 5, and can't be ignored.
+    pub fn is_reshaped(&self) -> bool {
+        let is_new = |layer: &Layer| match layer.kind {
+            Kind::Changes | Kind::Staged => false,
+            Kind::Base => layer.first != layer.last,
+            Kind::Part | Kind::Full | Kind::Pinned => true,
+        };
+        self.all_layers().any(|layer| is_new(layer) || layer.inline.is_some() || layer.id.host.is_some())
+    }
+
+    /// Its layers, and those of the pinned versions.
+    pub fn all_layers(&self) -> impl Iterator<Item = &Layer> {
+        self.layers.iter().chain(self.pinned.layers())
+    }
+
+    /// How many of the oldest layers a collection has begun to replace, if it has not finished.
+    pub fn unfinished(&self) -> usize {
+        let Some(part) = self.layers.first().filter(|it| it.kind == Kind::Part) else { return 0 };
+        let run = self.layers.chunk_by(Layer::is_continued_by).next().unwrap_or_default();
+        let cut = &run[..run.iter().take_while(|it| it.cut != Cut::default()).count()];
+        let is_new = |it: &Layer| {
+            matches!(it.kind, Kind::Part | Kind::Base) && (it.first, it.last) == (part.first, part.last)
+        };
+        if cut.iter().all(is_new) { 0 } else { cut.len() }
     }
 
     pub async fn get(store: &dyn CommitStore, keys: &Keys) -> Result<Option<Self>, Error> {
@@ -92,17 +162,25 @@ impl Manifest {
 
     /// Whether it has the order that all code takes for granted, as one from outside may not.
     pub fn is_ordered(&self) -> bool {
-        let spans = self.layers.iter().flat_map(|it| [(it.first, it.first_time), (it.last, it.last_time)]);
         let (gc_horizon, folded) =
             ((self.gc_horizon.version, self.gc_horizon.time), (self.folded.version, self.folded.time));
+        let (parts, layers): (Vec<_>, Vec<_>) = self.layers.iter().partition(|it| it.kind == Kind::Part);
+        let spans = layers.into_iter().flat_map(|it| {
+            // What is being collected still has the versions before the GC horizon.
+            let oldest = if it.cut == Cut::default() { Default::default() } else { gc_horizon };
+            [(it.first, it.first_time).max(oldest), (it.last, it.last_time).max(oldest)]
+        });
         let all: Vec<_> = [gc_horizon].into_iter().chain(spans).chain([folded]).collect();
         all.is_sorted_by(|a, b| a.0 <= b.0 && a.1 <= b.1)
+            && parts.iter().all(|it| it.last <= folded.0)
+            && self.layers.iter().all(|it| it.first <= it.last && it.kind != Kind::Pinned)
+            && self.layers.last().is_none_or(|it| it.kind != Kind::Part)
             && self.extras.gaps.iter().all(|it| it.after < it.resumes)
     }
 
-    /// A copy that does not keep its layers from the sweep.
+    /// A copy that does not keep its layers from the sweep, and has no pinned versions.
     pub fn unreferenced(&self) -> Self {
-        let mut copy = self.clone();
+        let mut copy = Self { pinned: Pinned::default(), ..self.clone() };
         copy.layers.iter_mut().for_each(|layer| layer.reference = LayerRef::default());
         copy
     }
@@ -143,7 +221,7 @@ impl Manifest {
     /// Makes this the manifest of `holder`, and returns the writes that keep others' layers for it.
     pub fn borrow_layers(&mut self, holder: DatabaseId) -> Vec<Op> {
         let mut fork_refs = BTreeMap::<DatabaseId, Vec<LayerId>>::new();
-        for layer in self.layers.iter().filter(|layer| layer.id.home != holder) {
+        for layer in self.layers.iter().filter(|layer| layer.id.home != holder && layer.inline.is_none()) {
             fork_refs.entry(layer.id.home).or_default().push(layer.id);
         }
         self.lenders = fork_refs.keys().copied().collect();
@@ -151,6 +229,11 @@ impl Manifest {
             .iter()
             .map(|(home, layers)| Op::Put(Keys::of(*home).fork_ref(holder), keys::encode(layers)))
             .collect()
+    }
+
+    /// The place of the layer after this one, or of the first.
+    pub fn place_after(&self, layer: Option<LayerId>) -> usize {
+        self.layers.iter().rposition(|it| Some(it.id) == layer).map_or(0, |at| at + 1)
     }
 
     /// Where these layers are. Whoever rewrites layers has reserved them, so they have not been replaced.
@@ -188,6 +271,7 @@ impl History {
         manifest.sequence += 1;
         manifest.believed = self.believed();
         self.save_backdating(&mut manifest);
+        self.save_leaps(&mut manifest);
         self.save_origins(&mut manifest);
         publisher.unsettled = Some(Arc::new(manifest));
         self.settle(&mut publisher).await

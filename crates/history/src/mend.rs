@@ -4,8 +4,8 @@
 //! as the record itself. Records are put back only where they exactly fill a gap that the log itself shows, by a later
 //! record or by its head. Nobody can have built on such a gap, since no server opens a database that has one.
 //!
-//! A copy may be of a history that an operator has given up, which had other commits under the same versions. One that
-//! contradicts a log in anything is not used for it.
+//! A copy may be of a history that an operator has given up, which had other commits under the same versions. So
+//! what follows the gap must have a [`Link`] to the last of the records. The copy's earlier ones are that one's past.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
@@ -15,6 +15,7 @@ use pagefold_format::{DatabaseId, Version};
 use pagefold_store::{CommitStore, Guard, Op, StoreError, Write};
 
 use crate::keys::{self, Head, Keys};
+use crate::log::Link;
 use crate::manifest::Manifest;
 use crate::{Error, log};
 
@@ -52,11 +53,12 @@ async fn mend_log(
     let first = Manifest::decode(&manifest)?.folded.version.next();
     let Some(last) = copied.range(keys.log_from(first)).next_back() else { return Ok(Vec::new()) };
     let mut mended = Vec::new();
-    for gap in gaps(store, keys, first, last, |key| read(copied.get(key)?)).await? {
+    for (gap, link) in gaps(store, keys, first, last).await? {
         let found = copied.range(keys.log(*gap.start())..=keys.log(*gap.end()));
         let records: Vec<_> = found.filter_map(|key| Some((key.clone(), read(key)?))).collect();
         let spans: Vec<_> = records.iter().filter_map(|(_, value)| log::versions(value).ok()).collect();
-        if spans.len() < records.len() || !fills(&spans, &gap, *gap.start() == first) {
+        let is_linked = records.last().is_some_and(|(_, value)| link.leads_to(value));
+        if !is_linked || spans.len() < records.len() || !fills(&spans, &gap, *gap.start() == first) {
             continue;
         }
         for (key, value) in records {
@@ -71,33 +73,29 @@ async fn mend_log(
     Ok(mended)
 }
 
-/// What a log lacks from a version on, or nothing if it shows the copy to be of another history. Those that begin beyond
-/// the copy's `last` key may be left out.
+/// What a log lacks from a version on, each with the link of what follows it. Gaps with no link are left out, and those that
+/// begin beyond the copy's `last` key may be.
 async fn gaps(
     store: &dyn CommitStore,
     keys: &Keys,
     mut next: Version,
     last: &Bytes,
-    copied: impl Fn(&Bytes) -> Option<Bytes>,
-) -> Result<Vec<Span>, Error> {
+) -> Result<Vec<(Span, Link)>, Error> {
     // Before the records, so that all which it names have been written.
-    let head = keys::get::<Head>(store, &keys.head).await?;
-    let copied_head = copied(&keys.head).and_then(|value| keys::decode::<Head>(&value).ok());
-    // The present owner wrote the last record, so a copy from before its time can't have that.
-    let end = head.filter(|head| copied_head.is_none_or(|it| it.epoch == head.epoch)).and_then(|it| it.last);
+    let head = store.get(keys.head.clone()).await?;
+    let end = head.and_then(|head| keys::decode::<Head>(&head).ok()?.last.zip(Link::of_head(&head)));
     let mut gaps = Vec::new();
     while keys.log(next) <= *last {
         let records = store.scan(keys.log_from(next), BATCH).await?;
         if records.is_empty() {
-            gaps.extend(end.filter(|end| *end >= next).map(|end| next..=end));
+            gaps.extend(end.filter(|(end, _)| *end >= next).map(|(end, link)| (next..=end, link)));
             break;
         }
-        for (key, value) in records {
-            if copied(&key).is_some_and(|copied| copied != value) {
-                return Ok(Vec::new());
-            }
+        for (_, value) in records {
             let span = log::versions(&value)?;
-            gaps.extend((*span.start() > next).then(|| next..=Version(span.start().0 - 1)));
+            if *span.start() > next {
+                gaps.extend(Link::of_write(&value).map(|link| (next..=Version(span.start().0 - 1), link)));
+            }
             next = span.end().next().max(next.next());
         }
     }

@@ -1,22 +1,45 @@
 //! Merging neighbouring layers, so that a read has few to look at and the manifest stays small.
 
 use std::ops::Range;
+use std::time::Duration;
 
-use pagefold_format::Timestamp;
+use pagefold_format::{Timestamp, Version};
 
 use crate::clock::micros;
-use crate::layer::{CommitBlock, Kind, Layer, LayerWriter, Scan};
+use crate::collect::Occasion;
+use crate::collect::flatten::write_commits;
+use crate::error::unless_damaged;
+use crate::images::{Images, Source, WithImages, open_pages};
+use crate::layer::{Cut, Kind, Layer, LayerWriter, Scan, since_base};
 use crate::manifest::Manifest;
-use crate::{Error, History};
+use crate::{Error, History, Options};
 
 /// How many layers are merged at once. The most bounds a merge's memory.
 const FAN_IN: Range<usize> = 8..33;
 /// A merge must make each of its layers this many times larger, so a byte is rewritten only a few times.
 const GROWTH: u64 = 4;
-/// Smaller layers count as this large: they cost more in requests than in bytes.
-const SMALL_LAYER: u64 = 64 << 10;
-/// Collection takes whole layers, so one may span only this fraction of the window, unless it is tiny.
+/// A layer counts as at least one part in this many of a small merge: it then costs more in requests than in bytes.
+const SMALL_LAYERS: u64 = 1024;
+/// Collection rewrites whole layers, so one may span only this fraction of the window, unless it is tiny.
 const LAYERS_PER_WINDOW: u64 = 16;
+/// A layer that is too large to be merged again is made full once the history since the last such is this many times the
+/// size of the file.
+const HISTORY_PER_FULL: u64 = 4;
+/// Layers that had to do without fresh images get them once none has for this long.
+const CALM: Duration = Duration::from_secs(60);
+
+/// Whether a merge writes fresh images.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Closing {
+    IfCheap,
+    Always,
+}
+
+fn can_merge(layer: &Layer) -> bool {
+    matches!(layer.kind, Kind::Changes | Kind::Staged)
+        && layer.cut == Cut::default()
+        && layer.inline.is_none()
+}
 
 /// The longest run of neighbours that is worth merging into at most `most_bytes`, after the first `skip` layers.
 pub(crate) fn choose(
@@ -24,15 +47,16 @@ pub(crate) fn choose(
     skip: usize,
     most_bytes: u64,
     horizon: Timestamp,
+    options: &Options,
 ) -> Option<Vec<Layer>> {
     let layers = &manifest.layers[skip..];
     let longest = micros(manifest.retention) / LAYERS_PER_WINDOW;
     let negligible = manifest.layers.iter().map(|layer| layer.bytes).sum::<u64>() / (2 * LAYERS_PER_WINDOW);
     let worthwhile = |run: &&[Layer]| {
         let (first, last) = (&run[0], &run[run.len() - 1]);
-        let sizes = || run.iter().map(|layer| layer.bytes.max(SMALL_LAYER));
+        let sizes = || run.iter().map(|layer| layer.bytes.max(options.small_merge_bytes() / SMALL_LAYERS));
         let total: u64 = sizes().sum();
-        run.iter().all(|layer| layer.kind != Kind::Base)
+        run.iter().all(can_merge)
             && total <= most_bytes
             && sizes().all(|size| size * GROWTH <= total)
             && (last.last_time <= horizon
@@ -40,31 +64,152 @@ pub(crate) fn choose(
                 || run.iter().map(|layer| layer.bytes).sum::<u64>() <= negligible)
     };
     let mut runs = FAN_IN.rev().flat_map(|count| layers.windows(count).rev());
-    runs.find(worthwhile).map(<[Layer]>::to_vec)
+    // Pages compress to about half, and the merged layer has one fresh image of each at most.
+    let images = manifest.folded.shape.file_size() / 2;
+    let frees_images = |run: &&[Layer]| {
+        let total: u64 = run.iter().map(|layer| layer.bytes).sum();
+        let freed = run.iter().map(|layer| layer.shares.fresh).sum::<u64>().saturating_sub(images);
+        run.iter().all(can_merge)
+            && freed >= (total / GROWTH).max(options.few_bytes()).max(1)
+            && total <= most_bytes.saturating_add(freed)
+    };
+    let mut any_runs = (2..FAN_IN.end).rev().flat_map(|count| layers.windows(count).rev());
+    runs.find(worthwhile).or_else(|| any_runs.find(frees_images)).map(<[Layer]>::to_vec)
 }
 
 impl History {
-    /// Replaces neighbouring layers with one that says the same.
-    pub(crate) async fn merge(&self, layers: Vec<Layer>) -> Result<(), Error> {
-        let packs = &self.archive.packs;
-        let mut writer = LayerWriter::new(self);
-        let mut scan = Scan::new(packs, &layers).await?;
-        while let Some((key, revision)) = scan.next().await? {
-            writer.push(key, &revision).await?;
-        }
-        for layer in &layers {
-            for (.., extent) in &packs.root(layer).await?.commits {
-                let block = packs.fetch::<CommitBlock>(layer.id, &[*extent]).await?.remove(0);
-                let count = block.commits.partition_point(|each| each.commit.version <= layer.last);
-                writer.push_commits(&block.free, &block.commits[..count]).await?;
+    /// A layer must be able to dwarf its fresh images.
+    pub(crate) fn largest_merge(&self) -> u64 {
+        let options = &self.archive.options;
+        let least = if self.wants_images() { HISTORY_PER_FULL * self.head().shape.file_size() } else { 0 };
+        options.merge_bytes.max(least)
+    }
+
+    /// The layers to merge so that the present is read from closed layers only, or so that a purge leaves nothing of the
+    /// versions that a fork has not got.
+    pub(crate) async fn choose_to_close(
+        &self,
+        manifest: &Manifest,
+        most_bytes: u64,
+        occasion: Occasion,
+    ) -> Result<Option<Vec<Layer>>, Error> {
+        let (packs, options) = (&self.archive.packs, &self.archive.options);
+        for layer in manifest.layers.iter().filter(|_| occasion.is_purge) {
+            if (can_merge(layer) || layer.kind == Kind::Full)
+                && self.has_excess(std::slice::from_ref(layer)).await?
+            {
+                return Ok(Some(vec![layer.clone()]));
             }
         }
-        let (Layer { first, first_time, .. }, Layer { last, last_time, .. }) =
-            (&layers[0], &layers[layers.len() - 1]);
-        let (merged, _) = writer.finish(Kind::Changes).await?;
-        let merged =
-            Layer { first: *first, first_time: *first_time, last: *last, last_time: *last_time, ..merged };
+        let left_open = *self.maintenance.left_open.lock();
+        let is_calm = left_open.is_some_and(|when| options.clock.steady() >= when + CALM);
+        let is_due = occasion.is_asked || is_calm && self.archive.closings.spend(0, 0, &*options.clock);
+        if !is_due || occasion.limit.is_some() || !self.wants_images() {
+            return Ok(None);
+        }
+        let layers = since_base(&manifest.layers[self.sound_from(manifest)..], manifest.folded.version);
+        let page_bytes = manifest.folded.shape.page_size.bytes() as u64;
+        let (mut run, mut through, mut bytes) = (Vec::new(), 0, 0);
+        for layer in layers {
+            let mut open = None;
+            if can_merge(layer) {
+                open = unless_damaged(open_pages(packs, std::slice::from_ref(layer)).await)?;
+            }
+            let Some(open) = open.map(|pages| pages.len()) else {
+                if run.is_empty() { continue } else { break }
+            };
+            if run.len() + 1 < FAN_IN.end && bytes + layer.bytes + open * page_bytes <= most_bytes {
+                if open > 0 || !run.is_empty() {
+                    bytes += layer.bytes + open * page_bytes;
+                    run.push(layer.clone());
+                }
+                through = if open > 0 { run.len() } else { through };
+            } else if !run.is_empty() {
+                break;
+            }
+        }
+        run.truncate(through);
+        if run.is_empty() {
+            self.maintenance.left_open.lock().take_if(|when| Some(*when) == left_open);
+        } else if !occasion.is_asked {
+            self.archive.closings.spend(0, bytes, &*options.clock);
+        }
+        Ok(Some(run).filter(|run| !run.is_empty()))
+    }
+
+    /// Replaces neighbouring layers with one that says the same.
+    pub(crate) async fn merge(&self, layers: Vec<Layer>, closing: Closing) -> Result<(), Error> {
+        let images = self.images_for_merge(&layers, closing).await?;
+        let is_optional = closing == Closing::IfCheap && !matches!(images, Images::None);
+        let merged = match self.write_merged(&layers, images).await {
+            // The damage may be in an older layer.
+            Err(Error::Damaged(_)) if is_optional => self.write_merged(&layers, Images::None).await?,
+            merged => merged?,
+        };
         self.announce(&merged).await;
         self.publish(|manifest| drop(manifest.layers.splice(manifest.place_of(&layers), [merged]))).await
+    }
+
+    async fn images_for_merge(&self, layers: &[Layer], closing: Closing) -> Result<Images, Error> {
+        if !(self.archive.options.may_reshape)() {
+            return Ok(Images::None);
+        }
+        let (manifest, bytes) = (self.manifest(), layers.iter().map(|it| it.bytes).sum::<u64>());
+        let older = since_base(&manifest.layers[..manifest.place_of(layers).start], Version(u64::MAX));
+        let history: u64 =
+            older.iter().map(|it| it.bytes.saturating_sub(it.flat_bytes() + it.shares.fresh)).sum();
+        if bytes > self.largest_merge() / FAN_IN.start as u64
+            && older.len() >= FAN_IN.start
+            && let Some(before) = older.last().filter(|it| it.last < layers[0].first)
+            && let Some(before) = self.versions.commit_up_to(before.last).await?
+            && before.shape.file_size() <= (history / HISTORY_PER_FULL).min(self.room() / 2)
+        {
+            return Ok(Images::Carried(self.versions.used_above(0, &before).await?, before.version));
+        }
+        let (open, last) = (open_pages(&self.archive.packs, layers).await?, layers[layers.len() - 1].last);
+        let cost = open.len() * manifest.folded.shape.page_size.bytes() as u64;
+        let is_closed = closing == Closing::Always || cost <= bytes / 2 || self.affords_images(cost);
+        Ok(if is_closed { Images::Fresh(open, last) } else { Images::None })
+    }
+
+    /// A tiny database is read once and then stays in memory, so fresh images would only multiply its size.
+    fn wants_images(&self) -> bool {
+        let options = &self.archive.options;
+        self.head().shape.file_size() >= options.few_bytes() && (options.may_reshape)()
+    }
+
+    /// Whether this many bytes of fresh images may be written now. If not, they are made up for later.
+    pub(crate) fn affords_images(&self, bytes: u64) -> bool {
+        let options = &self.archive.options;
+        let is_granted = self.wants_images()
+            && self.passed_limit().is_none()
+            && bytes <= self.room() / 4
+            && self.archive.images.spend(bytes, bytes, &*options.clock);
+        if !is_granted {
+            self.note_left_open();
+        }
+        is_granted
+    }
+
+    pub(crate) fn note_left_open(&self) {
+        *self.maintenance.left_open.lock() = Some(self.archive.options.clock.steady());
+    }
+
+    async fn write_merged(&self, layers: &[Layer], images: Images) -> Result<Layer, Error> {
+        let kind = if matches!(images, Images::Carried(..)) { Kind::Full } else { Kind::Changes };
+        let (packs, mut writer) = (&self.archive.packs, LayerWriter::new(self));
+        let mut pages = WithImages::new(&mut writer, images, Source::Versions(&self.versions));
+        let mut scan = Scan::new(packs, layers);
+        while let Some((key, revision)) = scan.next().await? {
+            // A purge may rewrite a full layer, whose carried images are older.
+            if key.1 >= layers[0].first {
+                pages.push(key, &revision, scan.take_fresh()).await?;
+            }
+        }
+        pages.finish().await?;
+        write_commits(packs, &mut writer, layers, Version(0)).await?;
+        let (mut merged, _) = writer.finish(kind).await?;
+        merged.span(&layers[0], &layers[layers.len() - 1]);
+        Ok(merged)
     }
 }

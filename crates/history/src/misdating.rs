@@ -13,24 +13,32 @@ use crate::{Error, History};
 /// Says that commits which are dated up to `until` were made at some time after `after`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Misdated {
-    after: Timestamp,
-    until: Timestamp,
+    pub after: Timestamp,
+    pub until: Timestamp,
 }
 
 impl Misdated {
     /// Adds this to others, which stay in order and apart.
-    fn add_to(mut self, all: &mut Vec<Self>) {
-        while let Some(last) = all.pop_if(|last| last.until >= self.after) {
-            self = Self { after: self.after.min(last.after), until: self.until.max(last.until) };
+    pub fn add_to(mut self, all: &mut Vec<Self>) {
+        let Self { after, until } = self;
+        for other in all.extract_if(.., |it| it.until >= after && it.after <= until) {
+            self = Self { after: self.after.min(other.after), until: self.until.max(other.until) };
         }
-        all.push(self);
+        all.insert(all.partition_point(|it| it.after < self.after), self);
+    }
+
+    pub fn is_within(self, all: &[Self]) -> bool {
+        all.iter().any(|it| it.after <= self.after && self.until <= it.until)
     }
 }
 
 impl History {
     /// Notes it in the manifest if the newest commit is dated well after the present. Once that date has come,
-    /// nothing else would show it.
+    /// nothing else would show it. The same goes for a leap of the date that has been taken back.
     pub(crate) async fn note_misdating(&self) -> Result<(), Error> {
+        if self.has_unsaved_doubts() {
+            self.publish(|_| ()).await?;
+        }
         let Some(date) = self.archive.trusted_clock().possible_date() else { return Ok(()) };
         // Time that has been counted has come, so a date that is merely behind puts nothing in doubt.
         let (head, now) = (self.head().time, date.max(self.believed().time()));

@@ -3,16 +3,30 @@
 //! A fork has its parent's versions up to the one that it was made from, and so on back. The history only records which
 //! versions came from which database. The server decides who may read them.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
 use pagefold_format::{Timestamp, Version};
+use pagefold_store::CommitStore;
 use serde::{Deserialize, Serialize};
 
+use crate::clock::after;
 use crate::commits::block_with_last;
+use crate::keys::Keys;
 use crate::layer::{Layer, LayerId, Packs};
 use crate::manifest::Manifest;
-use crate::{Commit, DatabaseLabel, History};
+use crate::{Archive, Commit, DatabaseLabel, Error, History};
 
 /// A fork keeps the names of this many databases before it. That bounds its manifest.
 const MOST_NAMES: usize = 32;
+/// A fork is made within this long of its entry in the cluster's log.
+pub const LONGEST_FORK: Duration = Duration::from_secs(60);
+
+/// Finds in the cluster's log where a database was forked: at the last commit that has neither a later version nor a later time.
+pub type LoggedFork = Arc<
+    dyn Fn(DatabaseLabel) -> BoxFuture<'static, Result<Option<(Version, Timestamp)>, Error>> + Send + Sync,
+>;
 
 /// A database that made some of a fork's versions: those after the origin before it, up to `last`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +42,7 @@ pub struct Origin {
 /// What an owner knows of its database's origins.
 pub(crate) struct Origins {
     list: Vec<Origin>,
-    /// False if a pack could not be read, so that the list may claim some of the fork's own versions.
+    /// False if a sign could not be read, so that the list may claim some of the fork's own versions.
     is_exact: bool,
 }
 
@@ -61,36 +75,96 @@ impl History {
 }
 
 /// A database's origins. A fork of format 4 or earlier has no record of them, and so gets one origin without a name.
-///
-/// That origin ends with the last commit from before the database was created. If the parent's clock was ahead, the layers
-/// that another database has written tell better.
-pub(crate) async fn find(packs: &Packs, manifest: &Manifest, label: Option<&DatabaseLabel>) -> Origins {
-    let (ancestors, mut is_exact) = (&manifest.extras.ancestors, true);
+pub(crate) async fn find(
+    archive: &Archive,
+    store: &dyn CommitStore,
+    manifest: &Manifest,
+    label: Option<&DatabaseLabel>,
+) -> Origins {
     // A fork that is recovered from a backup may have no lender left.
-    let may_be_fork = !manifest.lenders.is_empty() || !ancestors.is_empty();
+    let may_be_fork = !manifest.lenders.is_empty() || !manifest.extras.ancestors.is_empty();
     let Some(label) = label.filter(|_| may_be_fork && manifest.extras.origins.is_empty()) else {
-        return Origins { list: manifest.extras.origins.clone(), is_exact };
+        return Origins { list: manifest.extras.origins.clone(), is_exact: true };
     };
-    let end = |layer: &Layer| (layer.last, layer.last_time);
-    let older = match manifest.layers.iter().rfind(|layer| layer.first_time <= label.created) {
-        Some(merged) if merged.last_time > label.created => {
-            match block_with_last(packs, manifest, &|_, time| time <= label.created).await {
-                Ok(Some((block, count @ 1..))) => {
-                    let Commit { version, time, .. } = block.commits[count - 1].commit;
-                    Some((version, time))
-                }
-                // The database must open all the same, and nothing of the parent's may pass for its own.
-                _ => {
-                    is_exact = false;
-                    Some(end(merged))
-                }
-            }
+    let found = last_inherited(archive, store, manifest, label).await;
+    // The database must open all the same, and nothing of the parent's may pass for its own.
+    let (is_exact, (last, time)) = (found.is_ok(), found.unwrap_or(point(manifest.folded)));
+    Origins { list: vec![Origin { name: None, last, time }], is_exact }
+}
+
+type Point = (Version, Timestamp);
+
+fn point(commit: Commit) -> Point {
+    (commit.version, commit.time)
+}
+
+/// The last commit that any sign shows to be another database's, or else version 0. Each sign can be missing.
+async fn last_inherited(
+    archive: &Archive,
+    store: &dyn CommitStore,
+    manifest: &Manifest,
+    label: &DatabaseLabel,
+) -> Result<Point, Error> {
+    let (packs, ancestors) = (&*archive.packs, &manifest.extras.ancestors);
+    let logged = match (archive.options.logged_fork)(label.clone()).await? {
+        Some(last) => {
+            last_folded(packs, manifest, |version, time| version <= last.0 && time <= last.1).await?
         }
-        whole => whole.map(end),
+        None => None,
     };
+    // The parent may have gone on between that entry and the fork. If its dates were ahead, they don't show how far.
+    let until =
+        logged.filter(|it| it.time > label.created).map_or(label.created, |it| after(it.time, LONGEST_FORK));
+    let mut last =
+        last_folded(packs, manifest, |_, time| time <= until).await?.map(point).unwrap_or_default();
+
     // A recovered database borrows its own layers too: from its former ids, or as copies in any folder.
     let may_be_own = |id: LayerId| ancestors.contains(&id.home) || id.is_copy() && !ancestors.is_empty();
     let is_inherited = |layer: &&Layer| manifest.lenders.contains(&layer.id.home) && !may_be_own(layer.id);
-    let last = older.max(manifest.layers.iter().rfind(is_inherited).map(end));
-    Origins { list: Vec::from_iter(last.map(|(last, time)| Origin { name: None, last, time })), is_exact }
+    last = manifest
+        .layers
+        .iter()
+        .rfind(is_inherited)
+        .map_or(last, |layer| last.max((layer.last, layer.last_time)));
+
+    // After a recovery a lender may be a fork of this database, and so have its own commits too.
+    for lender in manifest.lenders.iter().filter(|_| ancestors.is_empty()) {
+        if let Some(lender) = Manifest::get(store, &Keys::of(*lender)).await? {
+            last = last_shared(packs, manifest, &lender, last.0).await?.map_or(last, point);
+        }
+    }
+    Ok(last)
+}
+
+/// The last commit after a version that two databases both have.
+async fn last_shared(
+    packs: &Packs,
+    one: &Manifest,
+    other: &Manifest,
+    after: Version,
+) -> Result<Option<Commit>, Error> {
+    let first = after.next().max(one.gc_horizon.version).max(other.gc_horizon.version);
+    let (mut unknown, mut shared) = (first.0..one.folded.version.min(other.folded.version).0 + 1, None);
+    while !unknown.is_empty() {
+        // As a rule there is none, which the first shows.
+        let middle = if shared.is_none() { unknown.start } else { unknown.start.midpoint(unknown.end) };
+        let up_to = |version: Version, _| version.0 <= middle;
+        let commit = last_folded(packs, one, up_to).await?;
+        if commit.is_some() && commit == last_folded(packs, other, up_to).await? {
+            (unknown.start, shared) = (middle + 1, commit);
+        } else {
+            unknown.end = middle;
+        }
+    }
+    Ok(shared)
+}
+
+/// The last commit in the layers that is `early`.
+async fn last_folded(
+    packs: &Packs,
+    manifest: &Manifest,
+    early: impl Fn(Version, Timestamp) -> bool,
+) -> Result<Option<Commit>, Error> {
+    let found = block_with_last(packs, manifest, &early).await?;
+    Ok(found.and_then(|(block, count)| Some(block.commits[..count].last()?.commit)))
 }

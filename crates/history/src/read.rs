@@ -140,7 +140,7 @@ impl Versions {
         Ok(contents.into())
     }
 
-    async fn chains(
+    pub(crate) async fn chains(
         &self,
         packs: &Packs,
         pages: &[PageNo],
@@ -148,15 +148,20 @@ impl Versions {
         page_count: u32,
     ) -> Result<Vec<(PageNo, Chain)>, Error> {
         self.reread(|| async {
-            let (layers, mut chains) = {
+            let (manifest, with_staged, chains) = {
                 let state = self.state.read();
-                if !state.has(version) {
-                    drop(state);
-                    return Err(self.no_such_version(version));
-                }
-                (state.layers(), state.chains(pages, version, page_count))
+                // Copying the list of layers would make each read cost more as the history grows.
+                let with_staged = state.staged_layers().next().map(|_| state.layers());
+                let chains = state.has(version).then(|| state.chains(pages, version, page_count));
+                (state.manifest.clone(), with_staged, chains)
             };
-            packs.complete(&layers, version, &mut chains).await?;
+            let Some(mut chains) = chains else {
+                manifest.pinned.commit(version).ok_or_else(|| self.no_such_version(version))?;
+                let in_file =
+                    Vec::from_iter(pages.iter().copied().filter(|page| (1..=page_count).contains(&page.0)));
+                return Box::pin(manifest.pinned_chains(packs, in_file.into_iter(), version)).await;
+            };
+            packs.complete(with_staged.as_ref().unwrap_or(&manifest.layers), version, &mut chains).await?;
             Ok(chains)
         })
         .await
@@ -166,9 +171,12 @@ impl Versions {
 impl State {
     /// The manifest's layers and those that are staged in the memtable, oldest first.
     pub fn layers(&self) -> Vec<Layer> {
+        self.manifest.layers.iter().chain(self.staged_layers()).cloned().collect()
+    }
+
+    fn staged_layers(&self) -> impl Iterator<Item = &Layer> {
         let unfolded = self.memtable.segments_after(self.manifest.folded.version);
-        let staged = unfolded.filter_map(|segment| segment.staged.as_ref()).map(|staged| &staged.layer);
-        self.manifest.layers.iter().chain(staged).cloned().collect()
+        unfolded.filter_map(|segment| segment.staged.as_ref()).map(|staged| &staged.layer)
     }
 
     /// What the memtable has of those of `pages` that are inside the file, which has this length at `version`.

@@ -81,7 +81,7 @@ impl Replayed {
     fn replace_manifest(&mut self, stored: &Bytes) -> Result<(), Error> {
         let ((manifest, layer_refs), mut state) = (decode_with_refs(stored)?, self.versions.state.write());
         if manifest.folded == state.manifest.folded && state.layers().len() == state.manifest.layers.len() {
-            self.versions.pins.restore_gc_horizon(manifest.gc_horizon.version);
+            self.versions.pins.go_by(&manifest);
             (self.stored, self.layer_refs, state.manifest) = (stored.clone(), layer_refs, Arc::new(manifest));
         }
         Ok(())
@@ -91,6 +91,11 @@ impl Replayed {
 /// The versions that a manifest has in its layers.
 async fn read_manifest(archive: &Arc<Archive>, stored: &[u8]) -> Result<(LayerRefs, Versions), Error> {
     let (manifest, layer_refs) = decode_with_refs(stored)?;
+    let hosts = manifest.all_layers().filter_map(|layer| layer.id.host).chain(manifest.extras.cells.current);
+    if Vec::from_iter(hosts).into_iter().any(&*archive.options.is_out_of_reach) {
+        let why = "the database has packs in a cell that was added after this server started; restart it with the new configuration";
+        return Err(Error::Unavailable(why.into()));
+    }
     archive.packs.expect_damage(manifest.damaged_layers());
     let free = commits::free_in_layers(&archive.packs, &manifest, manifest.folded.version).await?;
     let state = State::new(Arc::new(manifest), free, archive.pages.new_cache_generation());
@@ -99,7 +104,7 @@ async fn read_manifest(archive: &Arc<Archive>, stored: &[u8]) -> Result<(LayerRe
 
 fn decode_with_refs(stored: &[u8]) -> Result<(Manifest, LayerRefs), Error> {
     let (mut manifest, layer_refs) = (Manifest::decode(stored)?, LayerRefs::default());
-    for layer in &mut manifest.layers {
+    for layer in manifest.layers.iter_mut().chain(manifest.pinned.layers_mut()) {
         layer.reference = layer_refs.add(layer);
     }
     Ok((manifest, layer_refs))

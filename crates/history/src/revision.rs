@@ -58,6 +58,21 @@ impl Built {
 pub(crate) struct Chain(Vec<(Version, Revision)>);
 
 impl Chain {
+    /// That of the last of some revisions, which are oldest first.
+    pub fn of(revisions: &[(Version, Revision)]) -> Self {
+        let mut chain = Self::default();
+        chain.extend(revisions.iter().rev().cloned());
+        chain
+    }
+
+    pub fn newest(&self) -> Option<Version> {
+        self.0.first().map(|(version, _)| *version)
+    }
+
+    pub fn is_free(&self) -> bool {
+        matches!(self.0.first(), Some((_, Revision::Free)))
+    }
+
     pub fn is_complete(&self) -> bool {
         self.0.last().is_some_and(|(_, revision)| revision.stands_alone())
     }

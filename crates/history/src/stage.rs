@@ -20,6 +20,16 @@ pub struct Staging {
     last: PageNo,
     checksum_change: Checksum,
     content_change: ContentHash,
+    is_altered: bool,
+    new_pages: Option<NewPages>,
+}
+
+/// What lets pages be discarded again from a staging that replaces none.
+struct NewPages {
+    numbers: PageSet,
+    /// What each of them has added to the checksum, in order.
+    parts: Vec<Checksum>,
+    most: u64,
 }
 
 /// Pages that are durable in the pack store, and invisible until a record names them.
@@ -30,6 +40,7 @@ pub struct Staged {
     checksum_change: Checksum,
     /// These pages, less those that they replace. It spares reading them back, and is not logged.
     pub(crate) content_change: Option<ContentHash>,
+    is_altered: bool,
 }
 
 impl History {
@@ -40,6 +51,8 @@ impl History {
         // A new page size replaces every page, so there is no need to read them.
         let checksum_change =
             if page_size == base.shape.page_size { Checksum::default() } else { base.checksum };
+        self.find_room().await?;
+        self.require_room(1)?;
         let writer = LayerWriter::new(self);
         Ok(Staging {
             history: self.clone(),
@@ -50,11 +63,34 @@ impl History {
             last: PageNo(0),
             checksum_change,
             content_change: ContentHash::default(),
+            is_altered: false,
+            new_pages: None,
         })
     }
 }
 
 impl Staging {
+    /// Takes every page for a new one, whatever the base has there. Any of the first `most` can then be discarded.
+    pub fn of_new_pages(self, most: u64) -> Self {
+        Self { new_pages: Some(NewPages { numbers: PageSet::new(), parts: Vec::new(), most }), ..self }
+    }
+
+    /// Takes some of those out of the checksum again. The commit's record must free them.
+    pub fn discard(&mut self, pages: &PageSet) -> Result<(), Error> {
+        let new_pages = self.new_pages.as_ref().filter(|it| pages.is_subset(&it.numbers));
+        let NewPages { numbers, parts, .. } =
+            new_pages.ok_or(Error::Invalid("those pages can't be discarded".into()))?;
+        for (_, part) in numbers.iter().zip(parts).filter(|(page, _)| pages.contains(*page)) {
+            self.checksum_change.0 ^= part.0;
+        }
+        Ok(())
+    }
+
+    /// Notes that some page is not as its writer sent it.
+    pub fn note_altered(&mut self) {
+        self.is_altered = true;
+    }
+
     /// Adds pages, in rising order over all calls. `None` frees the page.
     pub async fn push(&mut self, pages: Vec<(PageNo, Option<Page>)>) -> Result<(), Error> {
         for (page, content) in &pages {
@@ -76,7 +112,14 @@ impl Staging {
         self.content_change.add(&offload(|| written.into_iter().collect()).await?);
         for (page, content) in pages {
             if let Some(content) = &content {
+                let before = self.checksum_change;
                 self.checksum_change.toggle(page, content);
+                if let Some(new_pages) =
+                    self.new_pages.as_mut().filter(|it| (it.parts.len() as u64) < it.most)
+                {
+                    new_pages.numbers.insert(page.0);
+                    new_pages.parts.push(Checksum(before.0 ^ self.checksum_change.0));
+                }
             }
             self.writer.push((page, Version(0)), &content.map_or(Revision::Free, Revision::Image)).await?;
         }
@@ -97,13 +140,18 @@ impl Staging {
             layer,
             root: Arc::new(root),
             checksum_change: self.checksum_change,
+            is_altered: self.is_altered,
             content_change: Some(self.content_change),
         })
     }
 
     /// How many of the base's pages stay unless they are replaced or dropped.
     fn kept(&self) -> u32 {
-        if self.page_size == self.base.shape.page_size { self.base.shape.page_count } else { 0 }
+        if self.page_size == self.base.shape.page_size && self.new_pages.is_none() {
+            self.base.shape.page_count
+        } else {
+            0
+        }
     }
 
     async fn take_out(&mut self, pages: impl Iterator<Item = u32>) -> Result<ContentHash, Error> {
@@ -122,12 +170,18 @@ impl Staged {
             layer,
             checksum_change: Checksum::default(),
             content_change: None,
+            is_altered: false,
         })
     }
 
     /// The pages written or freed.
     pub fn pages(&self) -> &PageSet {
         &self.root.pages
+    }
+
+    /// See [`Staging::note_altered`]. It is not logged.
+    pub fn is_altered(&self) -> bool {
+        self.is_altered
     }
 
     /// The pages freed.

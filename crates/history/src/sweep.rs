@@ -15,8 +15,8 @@ use pagefold_store::{CommitStore, Guard, Op, Write};
 
 use crate::checkpoint::Checkpointer;
 use crate::keys::{self, Fence, Keys, only};
-use crate::layer::LayerId;
-use crate::layer_refs::PackCount;
+use crate::layer::{LayerId, folder_of};
+use crate::layer_refs::PackNumbers;
 use crate::manifest::Manifest;
 use crate::{Archive, Checkpoint, DatabaseLabel, Error, Folder, History, Presence};
 
@@ -28,7 +28,8 @@ impl History {
     /// Looks in the stores for what earlier owners left behind, and marks it for the sweep.
     pub(crate) async fn find_orphans(&self) -> Result<(), Error> {
         // A later epoch's packs are a successor's, which this owner knows nothing about.
-        let mut layers = self.archive.stored_layers(self.id).await?;
+        let mut layers =
+            self.archive.stored_layers(self.id, self.manifest().extras.cells.used.clone()).await?;
         layers.retain(|layer| layer.epoch <= self.epoch);
         for lender in &self.manifest().lenders {
             layers.extend(self.archive.held(*lender, self.id).await?);
@@ -41,8 +42,8 @@ impl History {
     pub(crate) async fn sweep(&self) -> Result<(), Error> {
         let _sweeping = self.maintenance.sweeping.lock().await;
         self.checkpointer.iter().for_each(Checkpointer::end_old_loans);
-        let abandoned = self.layer_refs.abandoned();
-        if abandoned.is_empty() {
+        let (abandoned, cut_off) = (self.layer_refs.abandoned(), self.layer_refs.abandoned_packs());
+        if abandoned.is_empty() && cut_off.is_empty() {
             return Ok(());
         }
         // The manifest and the log lack these layers, and so will any that a successor starts from.
@@ -60,6 +61,15 @@ impl History {
             }
         }
         self.layer_refs.forget(abandoned.into_keys());
+        // Those that a fork has a use for stay until their whole layer goes.
+        for (id, packs) in &cut_off {
+            let mut packs = BTreeMap::from([(*id, packs.clone())]);
+            if id.home != self.id {
+                packs = self.archive.spared_by(&*self.store, id.home, &packs).await?;
+            }
+            self.archive.delete_unused(&*self.store, id.home, packs, Some(self.id)).await?;
+        }
+        self.layer_refs.forget_packs(&cut_off);
         Ok(())
     }
 }
@@ -108,7 +118,13 @@ impl Archive {
             self.store_tombstone(id, label, &emptied).await?;
         }
         if !Folder::list(&*self.packs.store, id).await?.is_fenced() {
-            self.delete_unused(&*store, id, uncounted(self.stored_layers(id).await?), None).await?;
+            self.delete_unused(
+                &*store,
+                id,
+                uncounted(self.stored_layers(id, emptied.extras.cells.used).await?),
+                None,
+            )
+            .await?;
             for lender in emptied.lenders {
                 self.give_back(lender, id, &uncounted(self.held(lender, id).await?)).await?;
             }
@@ -123,7 +139,9 @@ impl Archive {
         let packs = &*self.packs.store;
         let stored = Folder::list(packs, id).await?.read(packs).await?.checkpoints;
         for home in stored.iter().flat_map(Checkpoint::ancestors).chain([&id]) {
-            if Folder::list(packs, *home).await?.is_fenced() && !self.stored_layers(*home).await?.is_empty() {
+            if Folder::list(packs, *home).await?.is_fenced()
+                && !self.stored_layers(*home, self.all_hosts()).await?.is_empty()
+            {
                 return Ok(true);
             }
         }
@@ -163,12 +181,33 @@ impl Archive {
             let ops = vec![Op::Put(keys.released(), keys::encode(&()))];
             keys::write(&***store, Write { guards: Vec::new(), ops }).await?;
         }
-        self.delete_unused(&**holders[0], home, uncounted(self.stored_layers(home).await?), None).await
+        self.delete_unused(
+            &**holders[0],
+            home,
+            uncounted(self.stored_layers(home, self.all_hosts()).await?),
+            None,
+        )
+        .await
     }
 
-    async fn stored_layers(&self, home: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {
-        let packs = self.packs.store.list(&home.to_string()).await?;
-        Ok(packs.iter().filter_map(|pack| LayerId::of_pack(home, &pack.name)).collect())
+    /// Those in a database's own cell, and in the cells of these groups.
+    async fn stored_layers(
+        &self,
+        home: DatabaseId,
+        hosts: BTreeSet<u16>,
+    ) -> Result<BTreeSet<LayerId>, Error> {
+        let mut layers = BTreeSet::new();
+        for host in [None].into_iter().chain(hosts.into_iter().map(Some)) {
+            let packs = self.packs.store.list(&folder_of(home, host)).await?;
+            layers.extend(packs.iter().filter_map(|pack| LayerId::of_pack(home, host, &pack.name)));
+        }
+        Ok(layers)
+    }
+
+    /// A group in each cell, for an id whose manifest is gone.
+    fn all_hosts(&self) -> BTreeSet<u16> {
+        let (store, cells) = (&self.packs.store, self.packs.store.cell_count());
+        (0..cells).filter(|_| cells > 1).filter_map(|cell| store.group_in(cell)).collect()
     }
 
     async fn held(&self, home: DatabaseId, holder: DatabaseId) -> Result<BTreeSet<LayerId>, Error> {
@@ -180,7 +219,7 @@ impl Archive {
         &self,
         home: DatabaseId,
         holder: DatabaseId,
-        layers: &BTreeMap<LayerId, PackCount>,
+        layers: &BTreeMap<LayerId, PackNumbers>,
     ) -> Result<(), Error> {
         // Once the reference is gone nothing remembers these layers, so a crash then must find them deleted.
         let store = (self.placement)(holder);
@@ -197,8 +236,8 @@ impl Archive {
         &self,
         store: &dyn CommitStore,
         home: DatabaseId,
-        layers: &BTreeMap<LayerId, PackCount>,
-    ) -> Result<BTreeMap<LayerId, PackCount>, Error> {
+        layers: &BTreeMap<LayerId, PackNumbers>,
+    ) -> Result<BTreeMap<LayerId, PackNumbers>, Error> {
         let (packs, keys, mut spared) = (&*self.packs.store, Keys::of(home), layers.clone());
         if store.get(keys.released()).await?.is_some() {
             return Ok(spared);
@@ -218,7 +257,7 @@ impl Archive {
         &self,
         store: &dyn CommitStore,
         home: DatabaseId,
-        mut unused: BTreeMap<LayerId, PackCount>,
+        mut unused: BTreeMap<LayerId, PackNumbers>,
         holder: Option<DatabaseId>,
     ) -> Result<(), Error> {
         if unused.is_empty() {
@@ -234,9 +273,9 @@ impl Archive {
             }
         }
         let mut names = Vec::new();
-        for (layer, count) in unused {
-            match count {
-                Some(count) => names.extend((0..count).map(|pack| layer.pack_name(pack))),
+        for (layer, packs) in unused {
+            match packs {
+                Some(packs) => names.extend(packs.map(|pack| layer.pack_name(pack))),
                 None => names.extend(
                     self.packs.store.list(&layer.to_string()).await?.into_iter().map(|pack| pack.name),
                 ),
@@ -251,12 +290,13 @@ impl Archive {
 async fn spare_referenced(
     store: &dyn CommitStore,
     home: DatabaseId,
-    unused: &mut BTreeMap<LayerId, PackCount>,
+    unused: &mut BTreeMap<LayerId, PackNumbers>,
     holder: Option<DatabaseId>,
 ) -> Result<(), Error> {
     let keys = Keys::of(home);
     // In this order: a new reference is only ever to a layer that the manifest or another reference lists.
-    for layer in Manifest::get(store, &keys).await?.iter().flat_map(|manifest| &manifest.layers) {
+    let manifest = if holder == Some(home) { None } else { Manifest::get(store, &keys).await? };
+    for layer in manifest.iter().flat_map(Manifest::all_layers) {
         unused.remove(&layer.id);
     }
     let fork_refs = store.scan_confirmed(keys.fork_refs(), MOST_FORK_REFS).await?;
@@ -274,6 +314,6 @@ async fn spare_referenced(
     Ok(())
 }
 
-fn uncounted(layers: BTreeSet<LayerId>) -> BTreeMap<LayerId, PackCount> {
+fn uncounted(layers: BTreeSet<LayerId>) -> BTreeMap<LayerId, PackNumbers> {
     layers.into_iter().map(|layer| (layer, None)).collect()
 }

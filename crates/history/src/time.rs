@@ -7,9 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{Count, SKEW, after, micros};
 use crate::extras::Backdated;
+use crate::leaps::Leaps;
 use crate::manifest::Manifest;
+use crate::misdating::Misdated;
 use crate::state::State;
-use crate::{Archive, Commit, Error, History};
+use crate::{Archive, Commit, Error, History, TrustedClock};
 
 /// The shortest window. A reader needs a moment between learning the head and pinning it.
 const MIN_RETENTION: Duration = Duration::from_secs(1);
@@ -97,6 +99,11 @@ pub(crate) struct Timeline {
     lent: Option<Timestamp>,
     /// If this owner's last commits are all dated well ahead: the earliest that it may have made the first of them.
     first_dated_ahead: Option<Timestamp>,
+    /// The time of the last version that was given one.
+    newest: Timestamp,
+    leaps: Leaps,
+    /// The times that this owner has found to be misdated by a leap.
+    doubts: Vec<Misdated>,
 }
 
 impl Timeline {
@@ -117,7 +124,7 @@ impl Timeline {
         let saved = manifest.extras.backdated;
         let backdated = state.backdated.map(|logged| logged.and(saved)).or(saved);
         let dated = Count::new(archive.trusted_clock().date(), &**clock);
-        Self {
+        let mut timeline = Self {
             spent,
             stamped: head.version,
             believed,
@@ -128,6 +135,17 @@ impl Timeline {
             dated,
             lent: None,
             first_dated_ahead: None,
+            newest: head.time,
+            leaps: manifest.extras.leaps.clone().unwrap_or(Leaps::none_until(manifest.believed.time)),
+            doubts: Vec::new(),
+        };
+        timeline.look_for_leaps(archive.trusted_clock(), believed.time);
+        timeline
+    }
+
+    fn look_for_leaps(&mut self, clock: &TrustedClock, believed: Timestamp) {
+        if let Some(misdated) = self.leaps.look(clock, believed, self.newest) {
+            misdated.add_to(&mut self.doubts);
         }
     }
 }
@@ -147,6 +165,9 @@ impl History {
         (timeline.stamped, timeline.dated) = (version, Count::new(date, clock));
         let (dated, elapsed) = (timeline.spent, clock.steady().saturating_sub(timeline.believed_at));
         timeline.believed.limit_step(dated, elapsed);
+        let counted = after(timeline.believed.time, elapsed);
+        timeline.look_for_leaps(trusted_clock, counted);
+        timeline.newest = dated;
         // A clock that has gone back may have been put right, so it still dates the commit. But it may be wrong.
         if latest > after(timeline.spent, SKEW) {
             timeline.backdated = Some(Backdated::new(timeline.backdated, timeline.spent, latest));
@@ -160,6 +181,22 @@ impl History {
 
     pub(crate) fn first_dated_ahead(&self) -> Option<Timestamp> {
         self.timeline.lock().first_dated_ahead
+    }
+
+    /// Whether a leap has been taken back, and the manifest does not say so yet.
+    pub(crate) fn has_unsaved_doubts(&self) -> bool {
+        let (believed, manifest) = (self.believed().time, self.manifest());
+        let mut timeline = self.timeline.lock();
+        timeline.look_for_leaps(self.archive.trusted_clock(), believed);
+        timeline.doubts.iter().any(|it| !it.is_within(&manifest.extras.misdated))
+    }
+
+    /// Writes into a manifest what this owner has seen of the date.
+    pub(crate) fn save_leaps(&self, manifest: &mut Manifest) {
+        let mut timeline = self.timeline.lock();
+        timeline.look_for_leaps(self.archive.trusted_clock(), manifest.believed.time);
+        timeline.doubts.iter().for_each(|it| it.add_to(&mut manifest.extras.misdated));
+        manifest.extras.leaps = timeline.leaps.to_save();
     }
 
     /// What this owner knows of commits that may be dated too early, unless the manifest says the same.

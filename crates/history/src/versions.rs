@@ -30,7 +30,7 @@ impl Versions {
         Self {
             archive,
             published: state.published_head().into(),
-            pins: Pins::above(state.manifest.gc_horizon.version),
+            pins: Pins::of(&state.manifest),
             state: SpinThenPark::new(RwLock::new(state)),
             keeper: OnceLock::new(),
         }
@@ -41,10 +41,15 @@ impl Versions {
         self.published.load().head
     }
 
-    /// Keeps a version from being collected, if it has not been yet. Only an owner collects, and it sees only the pins
-    /// that were made here.
+    /// Keeps a version and all later ones from being collected, if it has not been yet. Only an owner collects, and it sees
+    /// only the pins that were made here.
     pub fn pin(&self, version: Version) -> Result<Pin, Error> {
-        self.pins.pin(version).ok_or_else(|| self.no_such_version(version))
+        self.pins.pin(version, true).ok_or_else(|| self.no_such_version(version))
+    }
+
+    /// The same for that version alone: its commit, its pages, its free pages and which pages have changed since.
+    pub fn pin_alone(&self, version: Version) -> Result<Pin, Error> {
+        self.pins.pin(version, false).ok_or_else(|| self.no_such_version(version))
     }
 
     /// No page of this version is larger. It takes no I/O.
@@ -63,7 +68,7 @@ impl Versions {
         let mut state = self.state.write();
         let old = std::mem::replace(&mut *state, other.state.into_inner().into_inner());
         self.publish(&state);
-        self.pins.restore_gc_horizon(state.manifest.gc_horizon.version);
+        self.pins.go_by(&state.manifest);
         drop(state);
         // That takes milliseconds.
         drop(old);

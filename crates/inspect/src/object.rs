@@ -6,7 +6,7 @@ use std::ops::Deref;
 use pagefold_format::PageNo;
 
 /// One row of the schema, or a field of the header.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Object {
     /// `table`, `index`, `view`, `trigger` or `pragma`.
     pub kind: String,
@@ -36,7 +36,7 @@ impl Object {
 }
 
 /// Objects in their order. A schema can have hundreds of thousands, so none is found by going through them all.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Objects {
     all: Vec<Object>,
     /// The first of each kind with each name, in lower case.

@@ -39,6 +39,7 @@ pub struct Reader {
     encoding: Encoding,
     /// The newer first.
     generations: [HashMap<PageNo, (Version, Page)>; 2],
+    generation_bytes: usize,
     /// How many pages of an overflow chain to fetch when one is missing.
     read_ahead: u32,
     /// The last version that wrote any page which has been read since the reader was moved.
@@ -55,6 +56,7 @@ impl Reader {
             header,
             encoding,
             generations,
+            generation_bytes: GENERATION_BYTES,
             read_ahead: 1,
             unchanged_since,
             budget,
@@ -78,9 +80,56 @@ impl Reader {
         (self.unchanged_since, self.budget) = (Version(0), None);
     }
 
+    /// Another of the same version, with what this one has cached.
+    pub fn duplicate(&self) -> Self {
+        Self {
+            inspector: self.inspector.duplicate(),
+            generations: self.generations.clone(),
+            budget: None,
+            ..*self
+        }
+    }
+
+    /// For one of many readers.
+    pub fn use_little_memory(&mut self) {
+        self.generation_bytes = 2 * BATCH_BYTES;
+    }
+
+    /// Goes to a later version, which differs in these pages at most.
+    pub fn advance(&mut self, version: Version, changed: &PageSet) {
+        (self.version, self.budget) = (version, None);
+        for pages in &mut self.generations {
+            if changed.len() < pages.len() as u64 {
+                changed.iter().for_each(|page| drop(pages.remove(&PageNo(page))));
+            } else {
+                pages.retain(|page, _| !changed.contains(page.0));
+            }
+        }
+    }
+
+    /// Takes some pages of its version.
+    pub fn supply(&mut self, pages: &[(PageNo, Page)]) {
+        self.generations[0]
+            .extend(pages.iter().map(|(number, page)| (*number, (self.version, page.clone()))));
+    }
+
+    /// Forgets all other pages, and returns the size of those.
+    pub fn keep_only_interior(&mut self) -> usize {
+        for pages in &mut self.generations {
+            pages.retain(|number, (_, page)| Node::guess(*number, page).is_interior());
+            pages.shrink_to(2 * pages.len());
+        }
+        self.generations.iter().flat_map(HashMap::values).map(|(_, page)| page.len()).sum()
+    }
+
     /// Until it is moved, fails if it reads the same bytes over and over, beyond `extra_bytes`.
     pub fn begin_pass(&mut self, extra_bytes: u64) {
         self.budget = Some(Budget { met: PageSet::new(), bytes_left: SPARE_BYTES + extra_bytes });
+    }
+
+    /// The pages that the pass has read.
+    pub fn end_pass(&mut self) -> PageSet {
+        self.budget.take().map(|budget| budget.met).unwrap_or_default()
     }
 
     /// Counts work as if it were reading so many bytes.
@@ -192,10 +241,10 @@ impl Pages<Error> for Reader {
     }
 }
 
-/// A b-tree's cells in key order. Its pages are fetched in batches.
+/// The cells of a b-tree, or of some subtrees, in key order. Its pages are fetched in batches.
 pub struct Cells {
-    /// The root, until it has been read.
-    root: Option<PageNo>,
+    /// Those that have yet to be read.
+    roots: std::vec::IntoIter<PageNo>,
     cursor: Option<Cursor>,
     /// The subtrees to leave out.
     skipped: PageSet,
@@ -203,13 +252,22 @@ pub struct Cells {
 }
 
 impl Cells {
-    pub fn new(root: Option<PageNo>, skipped: PageSet) -> Self {
-        let root = root.filter(|root| !skipped.contains(root.0));
-        Self { root, cursor: None, skipped, visited: PageSet::new() }
+    pub fn new(roots: impl IntoIterator<Item = PageNo>, skipped: PageSet) -> Self {
+        let roots = Vec::from_iter(roots.into_iter().filter(|root| !skipped.contains(root.0))).into_iter();
+        Self { roots, cursor: None, skipped, visited: PageSet::new() }
     }
 
     pub fn next(&mut self, reader: &mut Reader) -> Result<Option<Cell>, Error> {
-        let Self { root, cursor, skipped, visited } = self;
+        loop {
+            let cell = self.next_under_root(reader)?;
+            if cell.is_some() || self.cursor.take().is_none() {
+                return Ok(cell);
+            }
+        }
+    }
+
+    fn next_under_root(&mut self, reader: &mut Reader) -> Result<Option<Cell>, Error> {
+        let Self { roots, cursor, skipped, visited } = self;
         let mut visit = |number: PageNo, reader: &mut Reader| {
             let page = reader.page(number)?;
             let is_of_tree = matches!(Node::guess(number, &page).kind(), Kind::Interior(_) | Kind::Leaf(_));
@@ -219,7 +277,9 @@ impl Cells {
                 Err(Error::from(Malformed(number)))
             }
         };
-        if let Some(root) = root.take() {
+        if cursor.is_none()
+            && let Some(root) = roots.next()
+        {
             *cursor = Some(Cursor::first(root, visit(root, reader)?));
         }
         let Some(cursor) = cursor else { return Ok(None) };

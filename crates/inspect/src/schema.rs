@@ -19,7 +19,7 @@ const DESCENDING_FORMAT: u32 = 4;
 const FORMAT: usize = 44;
 
 /// The objects, in the order in which they were made.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct Schema {
     pub objects: Objects,
     /// Whether all keys ascend, whatever their definitions say, as in a file from before SQLite 3.7.10.

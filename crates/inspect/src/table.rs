@@ -107,6 +107,14 @@ impl Table {
         }
     }
 
+    /// The order of its tree, as far as its definition tells.
+    pub(crate) fn order(&self) -> Vec<collation::Column> {
+        match self.storage {
+            Storage::WithoutRowid => self.key.iter().map(|column| column.sort.unwrap_or_default()).collect(),
+            Storage::Rowid | Storage::Indexed(_) => vec![collation::Column::default()],
+        }
+    }
+
     /// Decodes a cell of its tree, as `SELECT` would.
     pub(crate) fn row(&self, cell: &Cell, reader: &mut Reader) -> Result<Row, Error> {
         let mut stored: Vec<_> = reader.values(cell)?.into_iter().map(Some).collect();
@@ -196,6 +204,23 @@ pub(crate) fn scratch(name: &str, sql: &str) -> rusqlite::Result<Connection> {
     db.execute("UPDATE sqlite_schema SET name = ?1, tbl_name = ?1, sql = ?2", [name, sql])?;
     db.execute_batch("PRAGMA writable_schema = RESET; SELECT 1 FROM sqlite_schema WHERE false")?;
     Ok(db)
+}
+
+/// The same as [`Table::order`], for an index.
+pub(crate) fn index_order(table: &Object, index: &Object) -> rusqlite::Result<Vec<collation::Column>> {
+    let db = scratch(&table.name, table.sql.as_deref().unwrap_or_default())?;
+    if let Some(sql) = &index.sql {
+        db.execute_batch("CREATE TABLE \"an index\"(a); PRAGMA writable_schema = ON")?;
+        db.execute(
+            "UPDATE sqlite_schema SET type = 'index', name = ?, tbl_name = ?, sql = ? WHERE name = 'an index'",
+            [&index.name, &table.name, sql],
+        )?;
+        db.execute_batch("PRAGMA writable_schema = RESET")?;
+    }
+    let mut fields = db.prepare("SELECT coll, desc FROM pragma_index_xinfo(?) ORDER BY seqno")?;
+    let order =
+        |field: &rusqlite::Row| Ok(sort(&field.get::<_, String>(0)?, field.get(1)?).unwrap_or_default());
+    fields.query_map([&index.name], order)?.collect()
 }
 
 /// The stored columns as a table with rowids lays them out, SQLite's numbers for them, and one that is in the key.

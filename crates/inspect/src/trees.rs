@@ -66,6 +66,11 @@ fn kind(schema: &Schema, object: &Object) -> Option<TreeKind> {
     })
 }
 
+/// Whether a table holds only what SQLite keeps for itself. The rows of a full-text table are the application's.
+pub(crate) fn is_bookkeeping(schema: &Schema, table: &str) -> bool {
+    table.starts_with("sqlite_") || (!table.ends_with("_content") && full_text_index(schema, table).is_some())
+}
+
 /// The full-text index that keeps its data in this table.
 fn full_text_index<'a>(schema: &'a Schema, table: &str) -> Option<&'a Object> {
     let (name, _) = table.rsplit_once('_').filter(|(_, suffix)| FULL_TEXT_SUFFIXES.contains(suffix))?;

@@ -47,6 +47,11 @@ pub fn text(value: &Datum) -> String {
     }
 }
 
+/// The same for CSV, where a null is nothing.
+pub fn field(value: &Datum) -> String {
+    if *value == Datum::Null { String::new() } else { text(value) }
+}
+
 /// A part of a key, which [`blame`](crate::blame) takes back as just this value.
 pub fn key(value: &Datum) -> String {
     match value {

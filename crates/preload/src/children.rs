@@ -5,12 +5,16 @@
 //! Those that need no shell are called after `vfork` and in signal handlers, so they allocate nothing.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::fs::File;
 use std::io::Write;
+use std::mem::ManuallyDrop;
+use std::os::fd::FromRawFd;
 use std::ptr::null;
 use std::slice;
 
 use pagefold_client::Files;
 
+use crate::hearing::{before_starting, before_starting_file, before_starting_named};
 use crate::library::interpose;
 use crate::setting::{GUARD, GUARDED_FILES, Guard};
 
@@ -30,15 +34,20 @@ unsafe extern "C" {
 }
 
 interpose! {
-    fn execve(path: Text, words: List, given: List) -> c_int => |next| guarded(given, |it| next(path, words, it));
-    fn execvpe(name: Text, words: List, given: List) -> c_int => |next| guarded(given, |it| next(name, words, it));
-    fn fexecve(file: c_int, words: List, given: List) -> c_int => |next| guarded(given, |it| next(file, words, it));
-    fn execv(path: Text, words: List) -> c_int => |next| if lacks_guard(environ) { execve(path, words, environ) } else { next(path, words) };
-    fn execvp(name: Text, words: List) -> c_int => |next| if lacks_guard(environ) { execvpe(name, words, environ) } else { next(name, words) };
+    fn execve(path: Text, words: List, given: List) -> c_int => |next| { before_starting(path); guarded(given, |it| next(path, words, it)) };
+    fn execvpe(name: Text, words: List, given: List) -> c_int => |next| { before_starting_named(name); guarded(given, |it| next(name, words, it)) };
+    fn fexecve(file: c_int, words: List, given: List) -> c_int => |next| {
+        if file >= 0 {
+            before_starting_file(&ManuallyDrop::new(File::from_raw_fd(file)));
+        }
+        guarded(given, |it| next(file, words, it))
+    };
+    fn execv(path: Text, words: List) -> c_int => |_next| execve(path, words, environ);
+    fn execvp(name: Text, words: List) -> c_int => |_next| execvpe(name, words, environ);
     fn posix_spawn(child: Opaque, path: Text, actions: Opaque, options: Opaque, words: List, given: List) -> c_int =>
-        |next| guarded(given, |it| next(child, path, actions, options, words, it));
+        |next| { before_starting(path); guarded(given, |it| next(child, path, actions, options, words, it)) };
     fn posix_spawnp(child: Opaque, name: Text, actions: Opaque, options: Opaque, words: List, given: List) -> c_int =>
-        |next| guarded(given, |it| next(child, name, actions, options, words, it));
+        |next| { before_starting_named(name); guarded(given, |it| next(child, name, actions, options, words, it)) };
     // The C library starts these shells without coming to any of the above.
     fn system(command: Text) -> c_int => |next| if lacks_guard(environ) { in_shell(command, |it| next(it)) } else { next(command) };
     fn popen(command: Text, mode: Text) -> Opaque =>

@@ -74,7 +74,7 @@ fn leave_note(files: &Files, path: &Path) -> Option<String> {
     }
     match ask(&name) {
         // It would also hide that the program may have been told otherwise.
-        Some(Existence::HasData) if !doubts::is_answered(&file) => Some(name),
+        Some(Existence::HasData) if !crate::hearing::has_answered(&file) => Some(name),
         Some(Existence::HasData) => note::leave(&file, &name).is_err().then_some(name),
         Some(Existence::Missing | Existence::Empty) => None,
         None => {

@@ -37,7 +37,7 @@ use std::path::Path;
 unsafe extern "C" fn pagefold_has_answered(file: *const u8, length: usize) -> bool {
     // SAFETY: the caller passes that many bytes.
     let file = Path::new(OsStr::from_bytes(unsafe { std::slice::from_raw_parts(file, length) }));
-    setting::FILES.get().is_some() && doubts::is_answered(file)
+    setting::FILES.get().is_some() && hearing::has_answered(file)
 }
 
 /// Nothing else can tell the user, since the program knows nothing of us.

@@ -14,8 +14,6 @@ pub const GUARDED_FILES: &str = "PAGEFOLD_GUARDED_FILES";
 const GUARDED_HOME: &str = "PAGEFOLD_GUARDED_HOME";
 
 pub static FILES: OnceLock<Files> = OnceLock::new();
-/// See [`Files::DOUBTS`].
-pub static DOUBTS: OnceLock<PathBuf> = OnceLock::new();
 pub static GUARD: OnceLock<Guard> = OnceLock::new();
 
 /// What keeps a child from the listed files, whatever environment it is given.
@@ -60,7 +58,7 @@ fn read_setting() -> Option<()> {
     let with_link = |name| variable(name, home.as_os_str()).into_iter().chain(link.clone());
     let variables = variable(GUARDED_FILES, &files).into_iter().chain(with_link(GUARDED_HOME)).collect();
     let home_variables = with_link(Files::HOME).filter(|_| has_home).collect();
-    let doubts = read(Files::DOUBTS).map(|it| DOUBTS.get_or_init(|| it.into()));
+    let doubts = read(Files::DOUBTS).inspect(|it| _ = crate::doubts::keep_at(it.as_ref()));
     let doubts_variable = doubts.and_then(|it| variable(Files::DOUBTS, it.as_os_str()));
     let library = own_path()?.into();
     GUARD

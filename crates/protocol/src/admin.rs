@@ -10,7 +10,7 @@ pub use crate::audit::LogEntry;
 use crate::audit::{Action, Bookmark, Finding, Inquiry, LogPart};
 pub use crate::name::Listing;
 use crate::transaction::TreeReport;
-use crate::{At, DatabaseSettings, Name, Setting, recovery};
+use crate::{At, DatabaseSettings, Name, Setting, feed, recovery};
 
 /// The most entries in one answer to [`Cluster::List`] or [`Manage::Log`].
 pub const MAX_ENTRIES: usize = 1000;
@@ -79,6 +79,19 @@ pub enum Cluster {
         /// Whether this server was named as the [`Destination::Candidate`].
         chosen: bool,
     },
+    /// Waits for commits in the databases that this one server owns, as far as they are in the token's scope.
+    Watch(feed::Watch),
+    /// Says how full this one server is, and why its databases are there.
+    Placement,
+    /// Has this server check what it runs on. Gives [`Answer::Examined`].
+    Examine {
+        /// Whether that includes the stores.
+        with_stores: bool,
+    },
+    /// Has this one server delete what a purge has left in its disk cache.
+    Forget(crate::storage::Forget),
+    /// Reports on those of this one server's databases that are in the token's scope, and whose names start with this.
+    Usage(String),
 }
 
 impl Cluster {
@@ -152,6 +165,14 @@ pub enum Manage {
     Validation,
     /// Reads its whole history, and checks the indexes, which no digest covers.
     VerifyIndexes,
+    /// Gives its next commits to the consumer of a change feed.
+    Feed(feed::Read),
+    /// Ends the effect of `Move`, and leaves its place to the planner.
+    Unassign,
+    /// Describes, purges or moves what is stored of it.
+    Storage(crate::storage::Request),
+    /// Reports on its load, and on its statements.
+    Usage,
 }
 
 impl Manage {
@@ -161,9 +182,9 @@ impl Manage {
         match self {
             Drop | Discard | Fork { .. } | Retain(_) | Set(_) | Hold(Some(_)) => true,
             // The server does these unasked too.
-            Collect(_) | Move(_) | Lend | RenewLoan { .. } => false,
+            Collect(_) | Storage(_) | Move(_) | Unassign | Lend | RenewLoan { .. } => false,
             Info | Log { .. } | Differences { .. } | Verify(_) | VerifyIndexes | Inquire(_) => false,
-            Activity | Settings | Validation | Hold(None) => false,
+            Activity | Settings | Validation | Hold(None) | Feed(_) | Usage => false,
         }
     }
 }
@@ -188,7 +209,7 @@ pub enum Answer {
     Listed(Vec<Listing>),
     /// For `Status`: the stores' health, and the address of every server.
     Status(Status, Vec<String>),
-    /// For `Describe`, in words.
+    /// For `Describe` and `Forget`, in words.
     Described(String),
     /// For `Info`.
     Info(Info),
@@ -214,6 +235,20 @@ pub enum Answer {
     ActionLog(Vec<LogPart>, Option<Bookmark>),
     /// For `DigestActionLog`.
     Digest(Digest),
+    /// For `Watch`.
+    Heads(feed::Heads),
+    /// For `Feed`.
+    Fed(Result<feed::Commits, feed::Break>),
+    /// For `Placement`.
+    Placement(crate::placement::ServerPlacement),
+    /// For `Examine`: its machine's date, and the findings, each with the name of its check for a role.
+    Examined(Timestamp, Vec<NodeStatus>),
+    /// For `Storage`.
+    Storage(crate::storage::Report),
+    /// For [`Cluster::Usage`].
+    Usage(Vec<Usage>),
+    /// For [`Manage::Usage`], after the owner's address.
+    OwnUsage(String, Usage, crate::usage::Costs),
 }
 
 /// Where a client should go.
@@ -276,6 +311,15 @@ pub struct Activity {
     pub conflicts: u64,
     /// The tables and indexes with most of those, worst first, each in words such as `table bookings`.
     pub trees: Vec<(String, TreeReport)>,
+}
+
+/// One database's size and load.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    /// Its name, its size, and what its writers have met with.
+    pub activity: Activity,
+    /// An owner of protocol version 4 has counted none.
+    pub load: Option<crate::usage::Load>,
 }
 
 /// The cluster's health, as one server sees it.

@@ -80,7 +80,7 @@ pub enum FrameError {
 pub fn encode(id: u32, message: &impl Serialize) -> Result<Vec<u8>, FrameError> {
     let mut frame = Vec::with_capacity(512);
     frame.resize(HEADER, 0);
-    postcard::to_io(message, &mut frame)?;
+    let mut frame = postcard::to_extend(message, frame)?;
     let length = frame.len() - HEADER;
     if length > MAX_BODY {
         return Err(FrameError::Oversized(length));

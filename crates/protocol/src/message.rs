@@ -1,5 +1,7 @@
 //! The outermost layer of every request and response.
 
+use std::time::Duration;
+
 use pagefold_format::{DatabaseId, Label, Version};
 use serde::{Deserialize, Serialize};
 
@@ -130,7 +132,7 @@ pub enum Refusal {
     /// Tell the user to get another token.
     #[error("{0}")]
     Denied(String),
-    /// Give the user a busy error.
+    /// Version 4's form of [`Refusal::Crowded`], for too many requests.
     #[error("the database's server is overloaded")]
     Overloaded,
     /// Tell the user to call the operator: stored data is damaged, and asking again will not help.
@@ -142,4 +144,21 @@ pub enum Refusal {
     /// Send a [`Request::Counted`] again with this count.
     #[error("others keep changing the database or its name")]
     Recount(u64),
+    /// Wait as for other writers, and come back no sooner than this.
+    #[error("{0}")]
+    Crowded(Crowding, Duration),
+    /// Ask again in a moment. This is the last part of a failover, and not an outage.
+    #[error("a writer may have the lock from the last owner")]
+    AwaitingHolder,
+}
+
+/// What a server has too much of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Crowding {
+    /// More come than it can serve.
+    #[error("{}", Refusal::Overloaded)]
+    Requests,
+    /// Commits that the pack store has yet to take.
+    #[error("commits are refused until the pack store takes the log; see `pagefold status`")]
+    Log,
 }

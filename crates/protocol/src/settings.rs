@@ -61,6 +61,11 @@ pub enum Setting {
     Validation(Validation),
     /// A value for [`DatabaseSettings::ids`].
     Ids(Ids),
+    // Gains that no deleted byte lives on in later versions. Off because the owner then goes through each page that is
+    // committed, which was not measured, and its writer fetches the page again if any byte was cleared. Turn it on where
+    // people must be erased. See journal/layers-by-range.md.
+    /// Whether the unused bytes of committed pages are cleared. It is not among the [`DatabaseSettings`].
+    SecureDelete(bool),
 }
 
 /// Words that name no setting, or none of its values.
@@ -79,18 +84,21 @@ impl DatabaseSettings {
         match setting {
             Setting::Validation(validation) => Self { validation, ..self },
             Setting::Ids(ids) => Self { ids, ..self },
+            Setting::SecureDelete(_) => self,
         }
     }
 }
 
 impl Setting {
-    const ALL: [Self; 6] = [
+    const ALL: [Self; 8] = [
         Self::Validation(Validation::Columns),
         Self::Validation(Validation::Rows),
         Self::Validation(Validation::Pages),
         Self::Ids(Ids::Exact),
         Self::Ids(Ids::Declared),
         Self::Ids(Ids::Loose),
+        Self::SecureDelete(false),
+        Self::SecureDelete(true),
     ];
 
     /// The setting that has these [words](Self::words).
@@ -108,6 +116,7 @@ impl Setting {
             Self::Ids(Ids::Exact) => ("ids", "exact"),
             Self::Ids(Ids::Declared) => ("ids", "declared"),
             Self::Ids(Ids::Loose) => ("ids", "loose"),
+            Self::SecureDelete(is_on) => ("secure_delete", if is_on { "on" } else { "off" }),
         }
     }
 }

@@ -8,6 +8,7 @@ use pagefold_format::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::protection::{PagesWanted, Protection, SequenceUse};
 use crate::rows::{Acquire, GrantedLocks, Needs, PredicateLock, Rows, ValidationMode};
 use crate::{At, Handle};
 
@@ -149,6 +150,27 @@ pub enum Request {
     /// Gives the exclusive lock up, and names a connection on the same link that is about to ask for it. Others are kept
     /// waiting a moment for that one. It is advice, and needs no answer.
     PassLock(Handle),
+    /// Has other commits keep out of some trees, and moves the snapshot forward if it can. [`Answer::Granted`] answers it.
+    Protect(Box<Protection>),
+    /// Asks for numbers for new pages, which other commits then leave alone. [`Answer::FreePages`] has them.
+    SetAside(PagesWanted),
+    /// As [`Request::CommitRows`], for a commit of pages that depends on only some rows of `sqlite_sequence`.
+    CommitSequences(Commit, Rows, Box<SequenceUse>),
+    /// As [`Request::Lock`], to begin one statement, which need not wait for the large transactions in other trees.
+    LockFor {
+        /// As in [`Request::Begin`].
+        seen: Option<Version>,
+        /// The roots of the trees that it writes.
+        roots: PageSet,
+    },
+    /// Lists the pages that have been written or freed after one version, up to another. [`Answer::FreePages`] has them.
+    Changed(Version, Version),
+    /// As [`Request::Stage`], for pages that are all new. They rest on no snapshot, and the commit may discard some.
+    StageNew(Batch),
+    /// As [`Request::Commit`] after such batches, of which it leaves these pages free.
+    CommitDiscarding(Commit, PageSet),
+    /// Tells what the connection's statements have cost. It needs no answer.
+    ReportCosts(crate::usage::Costs),
 }
 
 impl Request {
@@ -156,22 +178,29 @@ impl Request {
     pub fn may_commit(&self) -> bool {
         use Request::*;
         match self {
-            Commit(_) | CommitRows(..) | CommitLocked(..) => true,
+            Commit(_) | CommitRows(..) | CommitLocked(..) | CommitSequences(..) | CommitDiscarding(..) => {
+                true
+            }
             Begin { .. }
             | Fetch { .. }
             | Prefetch { .. }
             | LookUp { .. }
             | FreePages(_)
+            | Changed(..)
             | Stage(_)
+            | StageNew(_)
             | Resolve { .. } => false,
             BeginWriting { .. }
             | AdvisoryLock(..)
             | Acquire(_)
             | PredicateLock(_)
             | Lock { .. }
+            | LockFor { .. }
+            | Protect(_)
+            | SetAside(_)
             | ConvertLock { .. } => false,
             ConfirmReservation | ReclaimLock(_) | Reclaim(_) => false,
-            Renew | Heartbeat | GiveUp | End { .. } | Report(_) | PassLock(_) => false,
+            Renew | Heartbeat | GiveUp | End { .. } | Report(_) | ReportCosts(_) | PassLock(_) => false,
         }
     }
 }
@@ -263,7 +292,7 @@ pub struct WriterHints {
 }
 
 /// What an owner tells a concurrent writer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LockHints {
     /// How many pages the file may grow by while the transaction runs.
     pub headroom: u32,

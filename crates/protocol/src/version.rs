@@ -49,7 +49,11 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 | recovery::Request::ForgetOthers
                 | recovery::Request::Expire(_),
             )) => V5,
-            Self::Cluster(Cluster::RouteHolder { .. }) => V5,
+            Self::Cluster(Cluster::RouteHolder { .. } | Cluster::Examine { .. }) => V5,
+            Self::Cluster(Cluster::Watch(_)) | Self::Manage(_, Manage::Feed(_)) => V5,
+            Self::Cluster(Cluster::Usage(_)) | Self::Manage(_, Manage::Usage) => V5,
+            Self::Cluster(Cluster::Placement) | Self::Manage(_, Manage::Unassign) => V5,
+            Self::Cluster(Cluster::Forget(_)) | Self::Manage(_, Manage::Storage(_)) => V5,
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
             Self::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) | Self::Compare(..) => V5,
             Self::Counted(..)
@@ -69,7 +73,10 @@ impl<T: Borrow<transaction::Request>> Request<T> {
 impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
         match self {
+            Self::ReportCosts(_) => V5,
             Self::Reclaim(_) | Self::PassLock(_) => V5,
+            Self::Protect(_) | Self::SetAside(_) | Self::CommitSequences(..) | Self::LockFor { .. } => V5,
+            Self::Changed(..) | Self::StageNew(_) | Self::CommitDiscarding(..) => V5,
             _ => V4,
         }
     }
@@ -78,7 +85,7 @@ impl transaction::Request {
 impl Setting {
     /// The oldest version whose servers honour this.
     pub fn since(self) -> ProtocolVersion {
-        V4
+        if matches!(self, Self::SecureDelete(_)) { V5 } else { V4 }
     }
 }
 
@@ -87,7 +94,10 @@ impl Answer {
     pub fn since(&self) -> ProtocolVersion {
         match self {
             Self::Admin(crate::admin::Answer::Recovery(recovery::Answer::Unreached(_))) => V5,
-            Self::Identity(_) | Self::Compared(_) => V5,
+            Self::Identity(_) | Self::Compared(_) | Self::Admin(admin::Answer::Examined(..)) => V5,
+            Self::Admin(admin::Answer::Placement(_) | admin::Answer::Storage(_)) => V5,
+            Self::Admin(admin::Answer::Heads(_) | admin::Answer::Fed(_)) => V5,
+            Self::Admin(admin::Answer::Usage(_) | admin::Answer::OwnUsage(..)) => V5,
             Self::Admin(admin::Answer::Recovery(recovery::Answer::Order(_))) => V5,
             _ => V4,
         }
@@ -98,7 +108,7 @@ impl Refusal {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
         match self {
-            Self::NoRoom | Self::Recount(_) => V5,
+            Self::NoRoom | Self::Recount(_) | Self::Crowded(..) | Self::AwaitingHolder => V5,
             _ => V4,
         }
     }

@@ -10,10 +10,12 @@ use pagefold_format::{DatabaseId, Version};
 
 use crate::admin::Cluster;
 use crate::transaction::{self, HeldLock, LockName};
-use crate::{Refusal, Request, recovery};
+use crate::{Crowding, Refusal, Request, recovery};
 
 /// The words of the [`Refusal::Later`] that means [`Refusal::NoRoom`].
 const NO_ROOM: &str = "the server has no room for more of this tenant's requests";
+/// The same for [`Refusal::AwaitingHolder`].
+const AWAITING_HOLDER: &str = "a writer may have the lock from the last owner";
 /// The generation that means a predicate lock. The version is then a number of microseconds.
 const PREDICATE: u64 = 0;
 /// The name that means no lock.
@@ -25,6 +27,10 @@ const LOST_STORE: &str = "marks";
 pub fn write_request<T: Borrow<transaction::Request>>(request: &Request<T>) -> Option<Request> {
     match request {
         Request::Transaction(database, handle, step) => match step.borrow() {
+            &transaction::Request::LockFor { seen, .. } => {
+                let step = transaction::Request::Lock { seen, position: None, is_reclaimable: true };
+                Some(Request::Transaction(*database, *handle, step))
+            }
             transaction::Request::Reclaim(claim) => Some(Request::Transaction(
                 *database,
                 *handle,
@@ -107,6 +113,8 @@ pub fn read_held_lock(name: LockName) -> HeldLock {
 pub(crate) fn write_refusal(refusal: Refusal) -> Refusal {
     match refusal {
         Refusal::NoRoom => Refusal::Later(NO_ROOM.into()),
+        Refusal::AwaitingHolder => Refusal::Later(AWAITING_HOLDER.into()),
+        Refusal::Crowded(Crowding::Requests, _) => Refusal::Overloaded,
         other => Refusal::Unavailable(other.to_string()),
     }
 }
@@ -115,6 +123,7 @@ pub(crate) fn write_refusal(refusal: Refusal) -> Refusal {
 pub fn read_refusal(refusal: Refusal) -> Refusal {
     match refusal {
         Refusal::Later(words) if words == NO_ROOM => Refusal::NoRoom,
+        Refusal::Later(words) if words == AWAITING_HOLDER => Refusal::AwaitingHolder,
         refusal => refusal,
     }
 }

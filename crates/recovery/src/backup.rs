@@ -23,7 +23,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::histories::describe;
 use crate::lock::{Activity, Lock};
-use crate::runs::Run;
+use crate::remembering::Remembering;
+use crate::runs::{Idle, Run};
 use crate::scrub::{Cursor, is_due, is_small};
 use crate::survey::{BACKUP_MARKER, SHUTS_OUT_VERSION_3, Survey};
 use crate::{Cluster, Error, Progress, SHARED_FOLDERS, clock, copy_shared};
@@ -62,6 +63,7 @@ struct Pass<'a> {
     homes: RefCell<BTreeMap<DatabaseId, Arc<Mutex<()>>>>,
     /// The first ids of the databases that the cluster has been seen to have.
     seen: RefCell<BTreeSet<DatabaseId>>,
+    idle: RefCell<Idle>,
     progress: &'a Progress,
     done: RefCell<BackedUp>,
 }
@@ -70,12 +72,12 @@ struct Pass<'a> {
 /// all that the backup has, and otherwise a part.
 pub async fn backup(
     cluster: &Cluster,
-    to: &dyn PackStore,
+    to: Arc<dyn PackStore>,
     description: &str,
     verify: bool,
     progress: &Progress,
 ) -> Result<BackedUp, Error> {
-    let (began, now) = (Instant::now(), cluster.now().await?);
+    let (began, now, to) = (Instant::now(), cluster.now().await?, &Remembering::new(to));
     let lock = Lock::take(to, Activity::Copying).await?;
     let mut doubt = None;
     let copy = async {
@@ -98,6 +100,7 @@ pub async fn backup(
                 "that is a cluster's pack store; a backup needs a place of its own".into(),
             ));
         }
+        to.list_packs(&before).await?;
         to.put(BACKUP_MARKER, Bytes::from_static(b"This is a backup. `pagefold recover` reads it.\n"))
             .await?;
         Folder::fence(to, SHUTS_OUT_VERSION_3).await?;
@@ -115,6 +118,7 @@ pub async fn backup(
             to_read: RefCell::default(),
             homes: RefCell::default(),
             seen: RefCell::default(),
+            idle: before.runs.idle().into(),
             progress,
             done: RefCell::default(),
         };
@@ -152,7 +156,9 @@ impl Pass<'_> {
         let mut scrubbed = runs.last().map_or(Cursor::new(began), |run| run.scrubbed);
         let wanted = databases.iter().map(|(listing, _)| listing).chain(lost);
         let wanted: Vec<_> = wanted.map(|it| (it.id, it.name.to_string())).collect();
-        runs.add(self.to, Run { began, is_complete: false, databases: wanted.clone(), scrubbed }).await?;
+        let idle = self.idle.borrow().clone();
+        runs.add(self.to, Run { began, is_complete: false, databases: wanted.clone(), scrubbed, idle })
+            .await?;
         let layers = self.before.all().flat_map(Checkpoint::sized_layers);
         self.to_read.replace(match self.verify {
             true => layers.map(|(layer, _)| layer).collect(),
@@ -186,7 +192,9 @@ impl Pass<'_> {
         // By their first ids, which they keep whichever of their histories come and go.
         let held: BTreeMap<_, _> = after.all().map(|it| (it.origin(), it.label.name.clone())).collect();
         let databases = if is_complete { held.into_iter().collect() } else { wanted };
-        runs.add(self.to, Run { began, is_complete, databases, scrubbed }).await?;
+        let mut idle = self.idle.take();
+        idle.retain(|substance, _| after.stored_clocks.contains_key(substance));
+        runs.add(self.to, Run { began, is_complete, databases, scrubbed, idle }).await?;
         if is_complete {
             // The previous release left them in place of that record.
             Watermark::delete_all(self.to).await?;
@@ -448,6 +456,7 @@ impl Pass<'_> {
     /// Makes these the backup's checkpoints of a database. None is deleted before all are stored.
     async fn replace(&self, origin: DatabaseId, kept: &[Checkpoint]) -> Result<(), Error> {
         self.lock.check()?;
+        let kept = &Vec::from_iter(kept.iter().map(|checkpoint| self.as_stored(checkpoint)));
         for checkpoint in kept {
             let mut folder = self.before.folder(checkpoint.id);
             if self.is_due(&checkpoint.id.to_string()) || !folder.has(checkpoint) {
@@ -467,6 +476,19 @@ impl Pass<'_> {
             self.before.folder(id).retain(self.to, &kept.iter().chain(others).collect::<Vec<_>>()).await?;
         }
         Ok(())
+    }
+
+    /// A checkpoint as it is to be stored. If only its clocks have moved on, they go in the run's record instead.
+    fn as_stored(&self, checkpoint: &Checkpoint) -> Checkpoint {
+        let (substance, clocks, mut idle) =
+            (checkpoint.substance(), checkpoint.clocks(), self.idle.borrow_mut());
+        let stored = self.before.stored_clocks.get(&substance).filter(|stored| clocks.follow(stored));
+        let Some(stored) = stored.filter(|_| !self.is_due(&checkpoint.id.to_string())) else {
+            idle.remove(&substance);
+            return checkpoint.clone();
+        };
+        idle.insert(substance, clocks);
+        checkpoint.with_clocks(*stored)
     }
 
     /// Reads the objects of the [`SHARED_FOLDERS`] that are due. Each has its hash in its name.
@@ -513,7 +535,7 @@ impl Pass<'_> {
 }
 
 /// Deletes the packs that no checkpoint lists, unless another backup is at work or a checkpoint is missing.
-async fn prune(to: &dyn PackStore, lock: &Lock<'_>) -> Result<(), Error> {
+async fn prune(to: &Remembering, lock: &Lock<'_>) -> Result<(), Error> {
     if lock.is_opposed().await? {
         return Ok(());
     }
@@ -521,6 +543,7 @@ async fn prune(to: &dyn PackStore, lock: &Lock<'_>) -> Result<(), Error> {
     if survey.unreadable(false).next().is_some() {
         return Ok(());
     }
+    to.list_packs(&survey).await?;
     let needed: BTreeSet<_> = survey.all().flat_map(Checkpoint::layers).collect();
     for home in to.folders().await?.iter().filter_map(|folder| folder.parse::<DatabaseId>().ok()) {
         let is_garbage = |name: &String| {

@@ -10,6 +10,7 @@ mod cluster;
 mod histories;
 mod lock;
 mod recover;
+mod remembering;
 mod rescue;
 mod runs;
 mod scrub;

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_history::Clocks;
 use pagefold_store::{PackEntry, PackError, PackStore};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -25,15 +26,26 @@ pub struct Run {
     pub is_complete: bool,
     pub databases: Vec<(DatabaseId, String)>,
     pub scrubbed: Cursor,
+    /// It is stored after the rest, unless it is empty.
+    #[serde(skip)]
+    pub idle: Idle,
 }
+
+/// The clocks of the checkpoints that were not stored again for their sake, by [`Checkpoint::substance`](pagefold_history::Checkpoint::substance).
+/// Without them a recovery only claims less.
+pub type Idle = BTreeMap<u128, Clocks>;
 
 impl Run {
     fn encode(&self) -> Bytes {
-        postcard::to_extend(self, MAGIC.to_vec()).expect("our own types can be encoded").into()
+        let bytes = postcard::to_extend(self, MAGIC.to_vec());
+        let bytes = bytes
+            .and_then(|it| if self.idle.is_empty() { Ok(it) } else { postcard::to_extend(&self.idle, it) });
+        bytes.expect("our own types can be encoded").into()
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(MAGIC)?).ok()
+        let (run, rest) = postcard::take_from_bytes(bytes.strip_prefix(MAGIC)?).ok()?;
+        Some(Self { idle: postcard::from_bytes(rest).unwrap_or_default(), ..run })
     }
 }
 
@@ -97,6 +109,12 @@ impl Runs {
         runs.flat_map(|run| &run.databases).map(|(id, name)| (*id, name.as_str())).collect()
     }
 
+    /// What the last run has said of idle databases.
+    pub fn idle(&self) -> Idle {
+        let last = self.all().max_by_key(|run| (run.began, run.is_complete));
+        last.map(|run| run.idle.clone()).unwrap_or_default()
+    }
+
     pub fn last(&self) -> Option<&Run> {
         self.all().max_by_key(|run| run.began)
     }
@@ -109,5 +127,11 @@ mod tests {
     #[test]
     fn a_record_keeps_its_bytes() {
         pagefold_samples::check(4, "run", Run::encode, |bytes| Run::decode(bytes).ok_or(()));
+        pagefold_samples::check(
+            5,
+            "idle",
+            |idle: &Idle| postcard::to_stdvec(idle).unwrap(),
+            |bytes| postcard::from_bytes(bytes),
+        );
     }
 }

@@ -6,7 +6,7 @@ use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_history::{Checkpoint, Folder, Found, Watermark};
 use pagefold_store::PackStore;
 
-use crate::runs::Runs;
+use crate::runs::{Idle, Runs};
 use crate::{Error, lock};
 
 /// Tells a backup from a cluster's own pack store.
@@ -33,6 +33,8 @@ pub struct Survey {
     is_backup: bool,
     /// What the runs of a backup have recorded.
     pub runs: Runs,
+    /// In a backup, the clocks with which each checkpoint is stored. A run may have recorded later ones.
+    pub stored_clocks: Idle,
 }
 
 impl Survey {
@@ -52,7 +54,18 @@ impl Survey {
         let runs = if is_backup { Runs::read(store).await? } else { Runs::default() };
         let mut folders = Folder::read_all(store).await?;
         folders.remove(&SHUTS_OUT_VERSION_3);
-        let mut survey = Self { folders, watermarks, marked, homes, is_backup, runs, ..Self::default() };
+        let (idle, mut stored_clocks) = (runs.idle(), Idle::new());
+        for checkpoint in
+            folders.values_mut().flat_map(|(_, found)| &mut found.checkpoints).filter(|_| is_backup)
+        {
+            let (substance, clocks) = (checkpoint.substance(), checkpoint.clocks());
+            stored_clocks.entry(substance).or_insert(clocks);
+            if let Some(later) = idle.get(&substance).filter(|later| later.follow(&clocks)) {
+                *checkpoint = checkpoint.with_clocks(*later);
+            }
+        }
+        let mut survey =
+            Self { stored_clocks, folders, watermarks, marked, homes, is_backup, runs, ..Self::default() };
         survey.ancestors = survey.all().flat_map(Checkpoint::ancestors).copied().collect();
         for (origin, id) in survey.all().map(|it| (it.origin(), it.id)).collect::<Vec<_>>() {
             survey.families.entry(origin).or_default().insert(id);

@@ -4,33 +4,32 @@
 //! The [`Validator`] decides what may commit. `scheduling` decides who goes when, so that little is refused.
 //! Validation is a crate of its own, and so can know nothing of scheduling; scheduling only borrows its ways to compare ranges. They meet here.
 
+mod acquisition;
+mod commit;
+mod protection;
 mod scheduling;
 
-use std::cell::LazyCell;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use foldhash::{HashMap, HashSet};
-use pagefold_format::btree::{Kind, Node, Tree};
-use pagefold_format::tree::{Action, ColumnSet};
-use pagefold_format::{Epoch, PageNo, PageSet, Version};
-use pagefold_protocol::rows::{
-    AllocationKind, GrantedLocks, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, MaxRowid, Need, Needs,
-    PredicateLock, RangeRead, RowidAllocation, Rows, Sequence,
-};
+use foldhash::HashMap;
+use pagefold_format::btree::Node;
+use pagefold_format::{PageNo, PageSet, Version};
+use pagefold_protocol::protection::Protection;
+use pagefold_protocol::rows::{GrantedLocks, MaxRowid, PredicateLock};
 pub use pagefold_protocol::transaction::Position;
 use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, LockHints, TreeReport, Want, WriterHints};
 
+pub use self::acquisition::Acquisition;
 pub use self::scheduling::Gauges;
 use self::scheduling::tuning::exclusive::FEW_READS;
-use self::scheduling::tuning::rows::MOST_EARLIER_READS;
-use self::scheduling::{Class, Interference, Lock, Prospect, Scheduler};
+use self::scheduling::{Class, Interference, Prospect, Scheduler};
 pub use pagefold_validator::{
     Effects, LONGEST_GAP, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection,
     Repairs, Rewrite, Validator, WriterId, check_ranges,
 };
 
-use pagefold_validator::{CheckedRows, PredicateSet, RangeLock};
+use pagefold_validator::PredicateSet;
 
 /// How many changed pages the validator remembers while there are writers, and how many in between.
 const BUSY_MEMORY: usize = 128 * 1024;
@@ -54,8 +53,12 @@ pub enum Request<C = ()> {
     PredicateLock(Box<PredicateLock>),
     /// For the exclusive lock, with which to start a transaction or to go on with one.
     Lock(Option<Position>),
+    /// The same, for one statement that writes only the trees with these roots.
+    LockFor(PageSet),
     /// To turn a predicate lock into one that keeps all other commits out.
     ConvertLock,
+    /// To have other commits keep out of its trees.
+    Protect(Box<Protection>),
     /// To finish a transaction. The `C` comes back if it is to be saved.
     Commit(Box<Proposal>, C),
 }
@@ -67,78 +70,14 @@ impl<C> Request<C> {
             Self::AdvisoryLock { advisory_lock, .. } => Some(advisory_lock.snapshot),
             Self::Acquire(acquisition) => Some(acquisition.position.snapshot),
             Self::PredicateLock(wanted) => Some(wanted.snapshot),
+            Self::Protect(wanted) => Some(wanted.snapshot),
             Self::Lock(position) => position.as_ref().map(|position| position.snapshot),
-            Self::Begin(_) | Self::ConvertLock | Self::Commit(..) => None,
+            Self::Begin(_) | Self::LockFor(_) | Self::ConvertLock | Self::Commit(..) => None,
         }
     }
 
     fn is_for_reservation(&self) -> bool {
-        matches!(self, Self::Lock(_) | Self::PredicateLock(_))
-    }
-}
-
-/// A statement's request for range locks and rowid allocations, and how far it has got.
-#[derive(Debug)]
-pub struct Acquisition {
-    locks: Vec<Lock>,
-    /// The ranges that its transaction has read last.
-    earlier_reads: Vec<Lock>,
-    ids: Vec<IdRequest>,
-    position: Position,
-    /// That of the owner, which loose allocations carry.
-    epoch: Epoch,
-    /// The first tree that its transaction has read, or is about to.
-    class: Option<PageNo>,
-    /// Whether its transaction has read and changed no rows yet.
-    is_first: bool,
-    has_awaited_permit: bool,
-    /// The tree in which it has first had to wait for a lock.
-    waited_in: Option<PageNo>,
-    allocations: Vec<RowidAllocation>,
-}
-
-impl Acquisition {
-    /// What the sequencer has to grant of a statement's needs.
-    pub fn new(needs: &Needs, position: Position, epoch: Epoch) -> Self {
-        let keys = needs.keys.iter().take(MOST_NEEDS);
-        let locks = keys
-            .filter_map(|need| {
-                Some(RangeLock::new(&need.tree, need.range.clone(), need.lock?.mode)?.on(need.lock?.columns))
-            })
-            .map(Lock::from)
-            .collect();
-        let is_short =
-            |request: &&IdRequest| request.counter.sequence.as_ref().is_none_or(Sequence::is_short);
-        let ids = needs.ids.iter().take(MOST_COUNTERS).filter(is_short).rev().cloned().collect();
-        let class = needs.keys.first().map(|need| need.tree.root);
-        Self {
-            locks,
-            earlier_reads: Vec::new(),
-            ids,
-            position,
-            epoch,
-            class,
-            is_first: true,
-            has_awaited_permit: false,
-            waited_in: None,
-            allocations: Vec::new(),
-        }
-    }
-
-    /// The same for a transaction that has already read and changed some rows.
-    pub fn after(self, ranges: &[RangeRead], changed: &[Need]) -> Self {
-        let first_tree =
-            ranges.iter().map(|it| it.tree.root).chain(changed.iter().map(|it| it.tree.root)).next();
-        let latest = ranges.iter().rev().take(MOST_EARLIER_READS);
-        let earlier_reads = latest
-            .map(|it| (it, it.projection.values()))
-            .filter(|(_, values)| *values != ColumnSet::NONE)
-            .filter_map(|(it, values)| {
-                Some(RangeLock::new(&it.tree, it.range.clone(), LockMode::Shared)?.on(values))
-            })
-            .map(Lock::from)
-            .collect();
-        Self { class: first_tree.or(self.class), is_first: first_tree.is_none(), earlier_reads, ..self }
+        matches!(self, Self::Lock(_) | Self::LockFor(_) | Self::PredicateLock(_))
     }
 }
 
@@ -207,6 +146,8 @@ pub struct Sequencer<T, C = ()> {
     is_opaque: bool,
     /// How long the holder of a reservation may be silent.
     reservation_timeout: Duration,
+    /// The numbers that writers have been given for their new pages.
+    set_aside: Vec<(WriterId, PageSet)>,
 }
 
 impl<T, C> Sequencer<T, C> {
@@ -219,6 +160,7 @@ impl<T, C> Sequencer<T, C> {
             decided: VecDeque::new(),
             is_opaque: false,
             reservation_timeout: lease.max(RESERVATION_TIMEOUT),
+            set_aside: Vec::new(),
         }
     }
 
@@ -249,7 +191,9 @@ impl<T, C> Sequencer<T, C> {
         self.withdraw(id, now);
         match &request {
             // Either is the start of something new, which must not rest on what was reserved for the old.
-            Request::Begin(_) | Request::Lock(_) => self.validator.reservations.release(id),
+            Request::Begin(_) | Request::Lock(_) | Request::LockFor(_) => {
+                self.validator.reservations.release(id)
+            }
             _ => self.validator.reservations.renew(id, now),
         }
         match &mut request {
@@ -269,6 +213,10 @@ impl<T, C> Sequencer<T, C> {
             }
             Request::Lock(Some(_)) if self.scheduler.keep_turn_for_lock(id, now) => {}
             Request::Lock(_) => self.scheduler.queue_for_lock(id, now),
+            Request::LockFor(roots) => {
+                self.scheduler.queue_for_lock(id, now);
+                self.scheduler.foretell(id, roots.iter().map(PageNo));
+            }
             Request::Commit(proposal, _) => {
                 self.scheduler.ask_to_commit(id, now);
                 proposal
@@ -286,6 +234,12 @@ impl<T, C> Sequencer<T, C> {
                 };
                 return self.decided.push_back((token, answer));
             }
+            Request::Protect(wanted) if self.has_reservation(id) => {
+                let answer =
+                    Answer::Proceed { want: Want::Protection, from: wanted.snapshot, to: wanted.snapshot };
+                return self.decided.push_back((token, answer));
+            }
+            Request::Protect(wanted) => self.ask_for_protection(id, wanted, now),
             Request::Acquire(acquisition) if self.has_reservation(id) => {
                 let answer = Answer::Acquired {
                     newest: acquisition.position.snapshot,
@@ -322,7 +276,7 @@ impl<T, C> Sequencer<T, C> {
                     *is_leaf,
                     now,
                 ),
-                Want::Protection if self.can_afford_to_wait(advisory_lock) => {
+                Want::Protection if self.can_afford_to_wait(&advisory_lock.reads, advisory_lock.ceiling) => {
                     self.scheduler.protect_after_drain(id, advisory_lock.losses, now)
                 }
                 Want::Protection => self.scheduler.protect(id, advisory_lock.losses, now),
@@ -503,6 +457,18 @@ impl<T, C> Sequencer<T, C> {
 
     /// A writer has run out of time. If it still waits for others, it loses.
     pub fn give_up(&mut self, id: WriterId, now: Instant) {
+        if self.scheduler.cut_drain_short(id, now) {
+            return;
+        }
+        // It may well commit without having waited.
+        if let Some((Request::Protect(wanted), _)) = self.waiting.get_mut(&id) {
+            wanted.ceiling = 0;
+            return self.scheduler.enrol(id, 0, now);
+        }
+        self.withdraw_unless_reserved(id, now);
+    }
+
+    fn withdraw_unless_reserved(&mut self, id: WriterId, now: Instant) {
         // One that has a reservation waits only for the log, or for this owner to find the time.
         if !self.has_reservation(id) {
             self.withdraw(id, now);
@@ -530,7 +496,7 @@ impl<T, C> Sequencer<T, C> {
 
     /// The same, but the holders of reservations are spared.
     pub fn give_up_if(&mut self, fits: impl Fn(&Request<C>) -> bool, now: Instant) {
-        self.find_waiting(fits).into_iter().for_each(|id| self.give_up(id, now));
+        self.find_waiting(fits).into_iter().for_each(|id| self.withdraw_unless_reserved(id, now));
     }
 
     fn find_waiting(&self, fits: impl Fn(&Request<C>) -> bool) -> Vec<WriterId> {
@@ -583,6 +549,7 @@ impl<T, C> Sequencer<T, C> {
             self.end(id, None, now);
         }
         self.scheduler.tick(self.validator.shape().file_size(), now);
+        self.release_set_aside(None);
     }
 
     /// Has the next writers take turns, without waiting to see two of them overlap.
@@ -622,7 +589,8 @@ impl<T, C> Sequencer<T, C> {
 
     /// About how much memory its clients have made it keep, apart from their requests.
     pub fn kept_bytes(&self) -> usize {
-        self.validator.loose_id_bytes() + self.scheduler.bytes()
+        let set_aside: usize = self.set_aside.iter().map(|(_, pages)| 2 * pages.serialized_size()).sum();
+        self.validator.loose_id_bytes() + self.scheduler.bytes() + set_aside
     }
 
     /// Gives back as much of that as it can. It may cost some writers an attempt.
@@ -672,9 +640,9 @@ impl<T, C> Sequencer<T, C> {
     }
 
     /// Whether a transaction is likely to be able to move its snapshot past those that are under way.
-    fn can_afford_to_wait(&self, AdvisoryLock { reads, ceiling, .. }: &AdvisoryLock) -> bool {
+    fn can_afford_to_wait(&self, reads: &PageSet, ceiling: u32) -> bool {
         let is_quiet = |page| !self.validator.lately_changed(PageNo(page), self.scheduler.recent());
-        *ceiling > 0 && reads.len() <= FEW_READS && reads.iter().skip_while(|page| *page == 1).all(is_quiet)
+        ceiling > 0 && reads.len() <= FEW_READS && reads.iter().skip_while(|page| *page == 1).all(is_quiet)
     }
 
     /// Whether a writer has passed the entry queue, and has the page that it asks for. If not, it has been made to wait.
@@ -703,7 +671,7 @@ impl<T, C> Sequencer<T, C> {
             | Request::AdvisoryLock { advisory_lock: AdvisoryLock { want: Want::Protection, .. }, .. } => {
                 self.scheduler.is_sole(id) && saved < self.validator.head()
             }
-            Request::Lock(_) | Request::ConvertLock => saved < self.validator.head(),
+            Request::Lock(_) | Request::LockFor(_) | Request::ConvertLock => saved < self.validator.head(),
             Request::AdvisoryLock {
                 advisory_lock: AdvisoryLock { want: Want::Page { route, .. }, .. },
                 is_leaf,
@@ -714,7 +682,11 @@ impl<T, C> Sequencer<T, C> {
             Request::AdvisoryLock { .. }
             | Request::Acquire(_)
             | Request::PredicateLock(_)
-            | Request::Commit(..) => false,
+            | Request::Protect(_) => false,
+            // Its own pages may leave a gap too.
+            Request::Commit(..) => {
+                self.validator.has_unsaved_gap() && !self.set_aside.is_empty() && !self.has_reservation(id)
+            }
         }
     }
 
@@ -773,11 +745,13 @@ impl<T, C> Sequencer<T, C> {
                 Some(outcome) => outcome,
                 None => return Err(request),
             },
-            Request::Lock(position) => self.validator.lock(id, position.as_ref(), past, now).map(|()| {
-                self.scheduler.note_reservation(id, now);
-                Answer::Locked
-            }),
+            Request::Lock(position) => self.lock(id, position.as_ref(), past, now),
+            Request::LockFor(_) => self.lock(id, None, past, now),
             Request::ConvertLock => Ok(Answer::Locked),
+            Request::Protect(wanted) => match self.protect(id, wanted, past, now).transpose() {
+                Some(outcome) => outcome,
+                None => return Err(request),
+            },
             Request::Commit(proposal, _) => match self.prepare_commit(id, proposal, past, now) {
                 Ok(None) => return Err(request),
                 Ok(Some((rows, keys))) => {
@@ -795,10 +769,19 @@ impl<T, C> Sequencer<T, C> {
                 Err(rejection) => Ok(self.reject_commit(id, rejection, now)),
             },
         };
-        Ok(outcome.unwrap_or_else(|rejection| match rejection {
-            Rejection::Missing(page) => Answer::Missing(page, request),
-            rejection => self.reject(id, rejection, now),
-        }))
+        match outcome {
+            Ok(answer) => Ok(answer),
+            // A staged page can't be read until its commit is durable.
+            Err(Rejection::Missing(page))
+                if self.validator.lately_changed(page, self.validator.saved())
+                    && !self.has_reservation(id) =>
+            {
+                self.scheduler.await_log(id, now);
+                Err(request)
+            }
+            Err(Rejection::Missing(page)) => Ok(Answer::Missing(page, request)),
+            Err(rejection) => Ok(self.reject(id, rejection, now)),
+        }
     }
 
     /// The holder of a predicate lock can have met no conflict, only a limit. It keeps the lock, so as to convert it.
@@ -836,63 +819,16 @@ impl<T, C> Sequencer<T, C> {
         }
     }
 
-    /// Grants a statement's locks and then its rowid allocations. `None` if it has been made to wait for one.
-    fn acquire(
+    fn lock(
         &mut self,
         id: WriterId,
-        acquisition: &mut Acquisition,
+        position: Option<&Position>,
         past: &impl Past,
         now: Instant,
-    ) -> Result<Option<Answer<C>>, Rejection> {
-        let Acquisition {
-            locks,
-            ids,
-            position,
-            epoch,
-            class,
-            has_awaited_permit,
-            waited_in,
-            allocations,
-            ..
-        } = acquisition;
-        if !locks.is_empty() && !self.scheduler.lock_ranges(id, locks, waited_in, now) {
-            return Ok(None);
-        }
-        locks.clear();
-        while let Some(request) = ids.last() {
-            let (table, is_loose) = (request.counter.table, request.kind == AllocationKind::Loose);
-            let taken = if is_loose {
-                let issued =
-                    self.validator.issue_loose_ids(&request.counter, request.count.unwrap_or(1), past);
-                unless_missing(issued)?.flatten().map(|(max_rowid, count)| (max_rowid, Some(count)))
-            } else {
-                if !self.scheduler.may_take_allocation(id, table, now) {
-                    return Ok(None);
-                }
-                let max_rowid = unless_missing(self.validator.max_rowid(&request.counter, past))?;
-                let taken = max_rowid.map(|max_rowid| {
-                    self.scheduler.take_allocation(id, request, max_rowid, self.validator.saved(), now)
-                });
-                let Ok(taken) = taken.transpose() else { return Ok(None) };
-                taken.flatten()
-            };
-            let loose = is_loose.then_some(*epoch);
-            allocations.extend(taken.map(|(max_rowid, count)| RowidAllocation {
-                table,
-                max_rowid,
-                count,
-                loose,
-            }));
-            ids.pop();
-        }
-        let Position { snapshot, reads, ceiling, .. } = position;
-        let newest = self.newest_snapshot(*snapshot, reads, *ceiling, past).map_err(Rejection::from)?;
-        let grant = GrantedLocks {
-            allocations: std::mem::take(allocations),
-            kept: Vec::new(),
-            waited_in: waited_in.or(class.filter(|_| *has_awaited_permit)),
-        };
-        Ok(Some(Answer::Acquired { newest: newest.unwrap_or(*snapshot), grant }))
+    ) -> Result<Answer<C>, Rejection> {
+        self.validator.lock(id, position, past, now)?;
+        self.scheduler.note_reservation(id, now);
+        Ok(Answer::Locked)
     }
 
     /// Validates a statement that is about to run, and keeps it valid. `None` if it has been made to wait.
@@ -903,6 +839,11 @@ impl<T, C> Sequencer<T, C> {
         past: &impl Past,
         now: Instant,
     ) -> Result<Option<Answer<C>>, Rejection> {
+        let first_written =
+            |roots: &PageSet| wanted.writes.iter().map(|it| it.tree.root).find(|root| roots.contains(root.0));
+        if !self.has_reservation(id) && !self.scheduler.may_pass_protected(id, first_written, now) {
+            return Ok(None);
+        }
         let obstacle =
             match self.scheduler.prospect_of_predicate_lock(id, || PredicateSet::of_statement(wanted), now) {
                 Prospect::Refused => return Err(Rejection::Unreservable),
@@ -911,6 +852,7 @@ impl<T, C> Sequencer<T, C> {
                     Ok(()) => {
                         self.check_allocations(id, &wanted.rows)?;
                         self.scheduler.note_reservation(id, now);
+                        self.scheduler.foretell(id, wanted.writes.iter().map(|it| it.tree.root));
                         return Ok(Some(Answer::PredicateLocked));
                     }
                     Err(Rejection::Reserved(holder)) => holder,
@@ -919,96 +861,6 @@ impl<T, C> Sequencer<T, C> {
             };
         let may_wait = !self.has_reservation(id) && self.scheduler.queue_predicate_lock(id, obstacle, now);
         if may_wait { Ok(None) } else { Err(Rejection::Unreservable) }
-    }
-
-    /// Refuses one who would take an id that is on another's rowid allocation, and so make all who have one lose.
-    fn check_allocations(&mut self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
-        rows.max_rowids.iter().try_for_each(|max_rowid| match max_rowid {
-            MaxRowid::Exactly(counter, _) if self.scheduler.would_trespass(id, counter.table) => {
-                Err(AbortReason::WrongIds(counter.table).into())
-            }
-            _ => Ok(()),
-        })
-    }
-
-    /// Checks a commit's rows once it is its turn, and lists the keys that it changes. `None` if it has been made
-    /// to wait.
-    fn prepare_commit(
-        &mut self,
-        id: WriterId,
-        proposal: &mut Proposal,
-        past: &impl Past,
-        now: Instant,
-    ) -> Result<Option<(CheckedRows, Vec<Lock>)>, Rejection> {
-        let changes = proposal.rows.changes.iter().filter(|it| it.action != Action::Raise).take(MOST_NEEDS);
-        let keys: Vec<_> = changes
-            .filter_map(|it| {
-                Some(RangeLock::new(&it.tree, it.key(), LockMode::Exclusive)?.on(it.action.columns()))
-            })
-            .map(Lock::from)
-            .collect();
-        // It converted its predicate lock under the last owner, and has to do so again.
-        if proposal.is_exclusive && self.validator.reservations.may_convert(id) {
-            return Err(AbortReason::LockLost.into());
-        }
-        let is_reserved = self.has_reservation(id);
-        if !is_reserved {
-            let roots =
-                LazyCell::new(|| HashSet::from_iter(proposal.rows.changes.iter().map(|it| it.tree.root)));
-            let is_changed = |root| roots.contains(&root);
-            if !self.scheduler.may_exit(id, now)
-                || !self.scheduler.may_commit_rows(id, &keys, now)
-                || !self.scheduler.may_change_trees(id, is_changed, &proposal.footprint.reads, now)
-            {
-                return Ok(None);
-            }
-            self.check_allocations(id, &proposal.rows)?;
-        }
-        let rows = match self.validator.check_rows(id, proposal, past) {
-            Err(Rejection::Reserved(holder)) => {
-                // One that has gone beyond its own predicate lock gives that up, or two holders could wait for each other.
-                self.validator.reservations.release(id);
-                self.scheduler.queue_commit(id, &proposal.rows, holder, now);
-                return Ok(None);
-            }
-            rows => rows?,
-        };
-        Ok((is_reserved || self.scheduler.may_rewrite(id, rows.pages(), now)).then_some((rows, keys)))
-    }
-
-    /// Returns the commit's effects, and whether many are queueing for one of its pages.
-    fn commit(
-        &mut self,
-        id: WriterId,
-        proposal: Proposal,
-        rows: CheckedRows,
-        keys: &[Lock],
-        past: &impl Past,
-        now: Instant,
-    ) -> Result<(Effects, bool), Rejection> {
-        self.is_opaque = proposal.footprint.opaque;
-        // One large commit says nothing of how fast the file grows while writers wait for each other.
-        let is_typical = proposal.staged.is_empty();
-        let is_of_pages = proposal.rows.changes.is_empty();
-        let effects = self.validator.commit_checked(proposal, rows, past)?;
-        let new_pages =
-            effects.writes.iter().filter(|write| is_typical && write.before.is_none()).count() as u64;
-        for write in effects.writes.iter().filter(|write| changes_an_entry(write)) {
-            self.scheduler.shake(write.number, effects.version);
-        }
-        let is_interior =
-            |write: &&Rewrite| is_of_pages && Node::guess(write.number, &write.after).is_interior();
-        let interior: Vec<_> = effects.writes.iter().filter(is_interior).map(|write| write.number).collect();
-        self.scheduler.note_churn(&interior);
-        let wrote: Vec<PageNo> = effects.writes.iter().map(|write| write.number).collect();
-        let is_awaited = self.scheduler.is_awaited(id);
-        self.scheduler.sequenced(id, effects.version, &wrote, new_pages, now);
-        let max_rowid_of = |counter: &_| self.validator.max_rowid(counter, past).ok();
-        self.scheduler.rows_sequenced(id, effects.version, keys, max_rowid_of, now);
-        if self.validator.has_new_schema() {
-            self.scheduler.forget_tables(now);
-        }
-        Ok((effects, is_awaited))
     }
 
     /// The newest snapshot that a writer can go on at, or the page to blame if it is sure to lose.
@@ -1051,19 +903,4 @@ impl<T, C> Sequencer<T, C> {
             .and_then(|_| self.validator.stale(snapshot, reads, past).into_iter().find(is_hopeless));
         hopeless.map_or(Ok(newest), |page| Err(self.validator.why_stale(page, snapshot, past)))
     }
-}
-
-/// A table that can't be read gets no rowid allocation, unless a page only has to be loaded.
-fn unless_missing<T>(result: Result<T, Rejection>) -> Result<Option<T>, Rejection> {
-    match result {
-        Err(missing @ Rejection::Missing(_)) => Err(missing),
-        result => Ok(result.ok()),
-    }
-}
-
-/// Whether a write looks like the update of a row that lives in an interior page, rather than like a split.
-fn changes_an_entry(Rewrite { number, before, after, .. }: &Rewrite) -> bool {
-    let node = |page| Node::guess(*number, page);
-    node(after).kind() == Kind::Interior(Tree::Index)
-        && before.as_ref().is_some_and(|before| node(before).cell_count() == node(after).cell_count())
 }

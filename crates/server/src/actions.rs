@@ -7,6 +7,7 @@
 //! A recovery brings entries from elsewhere, which its operator could have made up. They are kept apart for good.
 
 mod batches;
+mod forks;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;

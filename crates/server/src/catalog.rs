@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::authorization::Requester;
 use crate::counts::Count;
+use crate::echoes;
 use crate::groups::{Group, Groups};
 use crate::keys::{Key, Swap};
 use crate::limits::too_many;
@@ -31,6 +32,8 @@ const QUICK_TO_COUNT: u64 = 256;
 const RACES: usize = 16;
 /// Less than it takes for a new name to vanish from one replica, and for that to fill both the others.
 const OWNED_NAMES_LAST: Duration = Duration::from_secs(10);
+/// Where they are many, they last this long for each. A name that is given meanwhile has its echo.
+const LAST_FOR_EACH_NAME: Duration = Duration::from_millis(10);
 
 /// How many databases a scope has. It changes in one write with each name that the scope's tokens add, so no race
 /// between servers can pass the limit. Drops leave it too high, which a count mends before anyone is refused.
@@ -90,10 +93,27 @@ impl Catalog {
         Ok(true)
     }
 
+    /// Whether the ownership record of a live database in the first group has this name, unless it has only just got it.
+    pub async fn is_owned(&self, name: &Name) -> Result<bool, Refusal> {
+        if self
+            .owned_names
+            .lock()
+            .await
+            .as_ref()
+            .is_none_or(|(_, names)| names.len() < QUICK_TO_COUNT as usize)
+        {
+            let (began, names) = (Instant::now(), self.read_owned_names().await?);
+            return Ok(self.owned_names.lock().await.insert((began, names)).1.contains_key(name));
+        }
+        let Some(id) = self.lately_owned(name).await? else { return Ok(false) };
+        Ok(OwnershipRecord::key(&self.groups.first(), id).get().await?.is_some_and(|it| is_live(&it)))
+    }
+
     /// The database in the first group whose ownership record had this name a moment ago.
     async fn lately_owned(&self, name: &Name) -> Result<Option<DatabaseId>, Refusal> {
         let mut known = self.owned_names.lock().await;
-        if known.as_ref().is_none_or(|(read, _)| read.elapsed() > OWNED_NAMES_LAST) {
+        let lasts = |names: usize| OWNED_NAMES_LAST.max(LAST_FOR_EACH_NAME * names as u32);
+        if known.as_ref().is_none_or(|(read, names)| read.elapsed() > lasts(names.len())) {
             let names = match self.read_owned_names().await {
                 // One damaged record must not stop all creation.
                 Err(Refusal::Damaged(_)) => HashMap::new(),
@@ -105,7 +125,7 @@ impl Catalog {
     }
 
     /// The live databases of the first group, by their ownership records.
-    pub async fn read_owned_names(&self) -> Result<HashMap<Name, DatabaseId>, Refusal> {
+    async fn read_owned_names(&self) -> Result<HashMap<Name, DatabaseId>, Refusal> {
         let first = self.groups.first();
         let (mut names, mut after) = (HashMap::new(), Some(first.database_id(0)));
         while let Some(id) = after {
@@ -158,7 +178,10 @@ impl Catalog {
         match key.get().await?.filter(|named| named.id == listing.id) {
             Some(named) => {
                 let count = Some(Count::of(&self.groups, &listing.name).await?.value());
-                done.create_and_remove(&Freed { count }, &key, &named).await.map(drop)
+                if done.create_and_remove(&Freed { count }, &key, &named).await? {
+                    echoes::note(&self.groups, &listing.name, None).await;
+                }
+                Ok(())
             }
             None => done.swap(None, Some(&Freed { count: None })).await.map(drop),
         }
@@ -285,14 +308,22 @@ impl Catalog {
         self.groups.all().into_iter().max_by_key(|group| rank(name, group)).expect("there is a first group")
     }
 
+    /// All groups, in the order in which a name picks them.
+    pub fn groups_for(&self, name: &Name) -> Vec<Arc<Group>> {
+        let mut groups = self.groups.all();
+        groups.sort_by_key(|group| std::cmp::Reverse(rank(name, group)));
+        groups
+    }
+
     /// Where a name's signpost is. If it picks the first group, a fork or a recovery may yet put its database in another.
     pub fn signpost_group(&self, name: &Name) -> Arc<Group> {
         let groups = self.groups.all().into_iter();
         groups.max_by_key(|group| (group.number > 0, rank(name, group))).expect("there is a first group")
     }
 
-    /// Sets a name's signpost, which must repeat what the catalog has said, or removes it.
+    /// Sets a name's signpost and echo, which must repeat what the catalog has said, or removes them.
     pub async fn post(&self, name: &Name, database: Option<DatabaseId>) {
+        echoes::note(&self.groups, name, database).await;
         let is_in_first = |database| self.groups.known(database).is_some_and(|group| group.number == 0);
         if self.group_for(name).number == 0 && database.is_some_and(is_in_first) {
             return;
@@ -305,7 +336,7 @@ impl Catalog {
     }
 }
 
-fn is_live(record: &OwnershipRecord) -> bool {
+pub fn is_live(record: &OwnershipRecord) -> bool {
     record.state.as_listed() == State::Live
 }
 

@@ -33,6 +33,8 @@ pub enum Kind {
     /// the other clients can be longer than that.
     FindingForHolder,
     TakingOver,
+    /// Waiting for commits, which takes a second when there are none.
+    Watching,
     Other,
 }
 

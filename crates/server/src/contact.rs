@@ -13,8 +13,11 @@ use pagefold_store::{PackError, PackStore};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::groups::Group;
+use crate::keys::Key;
 
 /// The first byte of a call. No client starts with it, with TLS or without.
 pub const CALLING: u8 = b'!';
@@ -31,6 +34,10 @@ const TO_ANSWER_A_PROBE: Duration = Duration::from_secs(3);
 pub const AT_ONCE: usize = 128;
 
 pub type Secret = [u8; blake3::KEY_LEN];
+
+pub fn secret_key(first: &Group) -> Key<'_, Secret> {
+    Key::new(&first.records, "secret".into())
+}
 
 /// How to reach one server.
 #[derive(Serialize, Deserialize)]
@@ -67,6 +74,8 @@ pub enum Outcome {
     Gone,
     /// It lacks the question, and so the caller's commit store is a copy of its own.
     Original,
+    /// It takes the connection and says nothing, as a server that is paused does. A machine that is off takes none.
+    Silent,
     Unknown,
 }
 
@@ -104,19 +113,26 @@ impl Contact {
     }
 
     async fn send(&self, count: u16, numbers: &[u64], limit: Duration) -> Outcome {
-        match timeout(limit, self.try_to_call(count, numbers)).await {
-            Ok(Ok(outcome)) => outcome,
+        let deadline = Instant::now() + limit;
+        match timeout_at(deadline, self.connect()).await {
+            Ok(Ok(socket)) => match timeout_at(deadline, self.converse(socket, count, numbers)).await {
+                Ok(outcome) => outcome.unwrap_or(Outcome::Unknown),
+                Err(_) => Outcome::Silent,
+            },
             Ok(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused => Outcome::Gone,
             _ => Outcome::Unknown,
         }
     }
 
-    async fn try_to_call(&self, count: u16, numbers: &[u64]) -> io::Result<Outcome> {
+    async fn connect(&self) -> io::Result<TcpStream> {
         let addresses: Vec<SocketAddr> = lookup_host(&self.address).await?.collect();
         if self.host != host_name() && addresses.iter().any(|it| it.ip().is_loopback()) {
-            return Ok(Outcome::Unknown);
+            return Err(io::Error::other("that address is another machine's own"));
         }
-        let mut socket = TcpStream::connect(&addresses[..]).await?;
+        TcpStream::connect(&addresses[..]).await
+    }
+
+    async fn converse(&self, mut socket: TcpStream, count: u16, numbers: &[u64]) -> io::Result<Outcome> {
         let body: Vec<_> = numbers.iter().flat_map(|it| it.to_be_bytes()).collect();
         let (count, proof) = (count.to_be_bytes(), blake3::keyed_hash(&self.secret, &body));
         socket.write_all(&[&[CALLING][..], &count, &body, proof.as_bytes()].concat()).await?;

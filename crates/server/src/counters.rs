@@ -41,3 +41,4 @@ pub fn count(Repairs { passed, displaced, merged, renumbered, is_from_rows, .. }
         }
     }
 }
+pub static FAILED_TAKEOVERS: LazyLock<Counter> = LazyLock::new(Counter::default);

@@ -43,6 +43,11 @@ impl Count {
         self.stored.unwrap_or(0)
     }
 
+    /// For a write that is to be made only if it is still the same.
+    pub fn unmoved(&self) -> Swap {
+        self.key().change(self.stored.as_ref(), self.stored.as_ref())
+    }
+
     /// Raises it, unless another has since it was read. Says whether this did.
     async fn raise(&self) -> Result<bool, Refusal> {
         self.key().swap(self.stored.as_ref(), Some(&(self.value() + 1))).await
@@ -118,7 +123,8 @@ impl Mandate {
 fn is_retried(refusal: &Refusal) -> bool {
     use Refusal::*;
     match refusal {
-        NotOwner | Ailing(_) | Later(_) | Abandoned | NoRoom | Recount(_) => true,
+        NotOwner | Ailing(_) | Later(_) | Abandoned | NoRoom | Recount(_) | AwaitingHolder => true,
+        Crowded(..) => false,
         Unavailable(_) | NoDatabase | OutOfRange(_) | Invalid(_) | Denied(_) | Overloaded | Damaged(_) => {
             false
         }

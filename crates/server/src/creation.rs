@@ -10,6 +10,8 @@ use pagefold_protocol::{Name, Refusal};
 use crate::authorization::Requester;
 use crate::catalog::key;
 use crate::counts::Mandate;
+use crate::echoes;
+use crate::fullness::first_with_room;
 use crate::groups::Group;
 use crate::keys::Swap;
 use crate::node::Node;
@@ -73,7 +75,7 @@ impl Node {
         creator: &Requester,
     ) -> Result<DatabaseId, Refusal> {
         self.groups.refresh().await?;
-        let mut group = self.catalog.group_for(name);
+        let mut group = first_with_room(self.archive.pack_store(), self.catalog.groups_for(name)).await;
         if group.check_number().await.is_err() {
             group = self.groups.first();
         }
@@ -103,8 +105,11 @@ impl Node {
     pub async fn is_used(&self, name: &Name) -> Result<bool, Refusal> {
         match key(&self.groups.first(), name.as_str()).is_on_any_replica().await {
             Some(true) => Ok(true),
-            Some(false) => self.catalog.put_back(name).await,
-            None => Ok(self.catalog.read_owned_names().await?.contains_key(name)
+            Some(false) => {
+                Ok(self.catalog.put_back(name).await? || echoes::put_back(&self.groups, name).await?)
+            }
+            None => Ok(self.catalog.is_owned(name).await?
+                || echoes::find(&self.groups, name).await?.is_some()
                 || self.follow_signpost(name).await.is_some()),
         }
     }
@@ -145,7 +150,7 @@ impl Node {
         let named = if is_added == Ok(true) { Some(listing.clone()) } else { key.get().await? };
         let Some(named) = named else { return Ok(is_added) };
         if named == *listing {
-            self.catalog.post(&listing.name, Some(listing.id)).await;
+            futures::join!(self.catalog.post(&listing.name, Some(listing.id)), self.seeder.outdate_copies());
         }
         Ok(Ok(named == *listing))
     }

@@ -9,15 +9,15 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all, select_ok};
 use pagefold_format::{DatabaseId, Locator};
 use pagefold_protocol::{ProtocolVersion, Refusal};
-use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError};
+use pagefold_store::etcd::Room;
+use pagefold_store::{Checksummed, CommitStore, Etcd, StoreError, names};
 use parking_lot::RwLock;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
 use crate::keys::{Key, Records, Upgrade};
 use crate::log::Log;
-use crate::ownership::{Conditions, Leases, on_lease_thread};
+use crate::ownership::{Conditions, Leases, on_lease_thread, piggyback};
 
 /// In the list of groups, this precedes the URLs of one whose packs are in a cell of its own. A server that has not
 /// been told where that is must not use the group, and one of the previous release cannot.
@@ -61,7 +61,7 @@ impl Host {
 }
 
 async fn is_refusing(address: String) -> bool {
-    match TcpStream::connect(address).await {
+    match names::connect(&address).await {
         // A proxy accepts a connection for a server that has died, and then closes it.
         Ok(mut socket) => socket.write_u8(WATCHING).await.is_err() || socket.read_u8().await.is_err(),
         Err(error) => error.kind() == io::ErrorKind::ConnectionRefused,
@@ -93,11 +93,14 @@ impl Group {
         stores: [Arc<dyn CommitStore>; 3],
         Common { host, upgrade, conditions }: &Common,
     ) -> Arc<Self> {
-        let [store, log_store, lease_store] = stores.map(|store| -> Arc<dyn CommitStore> {
-            let upgrade = upgrade.clone();
-            // From when the records are rewritten, so that those of version 2 get checksums too.
-            Arc::new(Checksummed::new(store, move || upgrade.oldest_admitted() >= ProtocolVersion::V3))
-        });
+        let [store, for_log, for_leases] = stores;
+        let [for_log, for_leases] = piggyback::join([for_log, for_leases], host.uptime);
+        let [store, log_store, lease_store] =
+            [store, for_log, for_leases].map(|store| -> Arc<dyn CommitStore> {
+                let upgrade = upgrade.clone();
+                // From when the records are rewritten, so that those of version 2 get checksums too.
+                Arc::new(Checksummed::new(store, move || upgrade.oldest_admitted() >= ProtocolVersion::V3))
+            });
         let records = Records::new(store.clone(), upgrade.clone());
         let for_renewals = records.through(lease_store);
         let leases =
@@ -106,7 +109,9 @@ impl Group {
     }
 
     fn etcd(number: u16, urls: &str, common: &Common) -> Result<Arc<Self>, StoreError> {
-        let connect = || Etcd::new(urls).map(|etcd| Arc::new(etcd) as Arc<dyn CommitStore>);
+        let room = Room::watch(Etcd::new(urls)?);
+        let connect =
+            || Etcd::new(urls).map(|etcd| Arc::new(etcd.within(room.clone())) as Arc<dyn CommitStore>);
         Ok(Self::new(number, [connect()?, connect()?, connect()?], common))
     }
 

@@ -1,85 +1,126 @@
 //! What a server finds out about itself, and tells the cluster.
-//!
-//! A server is *starved* if its threads are late for over a third of the time though it uses little processor time: something
-//! else has its cores. It says so in its reports, and so is given no databases.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use crate::members::{Members, QUICK_BEAT};
+use crate::gauge::Gauge;
+use crate::groups::Groups;
+use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::owner_table::OwnerTable;
-use crate::ownership::Lag;
-use crate::placement::Pressure;
+use crate::placement::{Assessor, Headroom, Report, Server, ServerKey, Strain, Usage, host};
 
-/// A server that uses less of a core than this delays nobody, however much less the others use. It is not a part
-/// of all its cores, since one reactor can be the limit.
-const BUSY_CORES: f64 = 0.5;
-/// One that is often late, and yet uses less than this, is not late for work of its own.
-const STARVED_CORES: f64 = 0.25;
-/// A pause makes a server late for two heartbeats at most.
-const BEATS_UNTIL_STARVED: u32 = 3;
-/// By then any server that was starved along with it has said so.
-const BEATS_UNTIL_LEAVING: u32 = BEATS_UNTIL_STARVED + 4;
+const MEASURE_EVERY: Duration = Duration::from_secs(1);
+/// A report names no more databases than this, so that its size does not depend on their number.
+pub const MOST_REPORTED: usize = 32;
 
 pub struct Heartbeat {
     address: String,
+    groups: Arc<Groups>,
     members: Arc<Members>,
     owners: Arc<OwnerTable>,
+    cache_bytes: u64,
+    pub rack: Mutex<Option<String>>,
+    pub gauge: Mutex<Gauge>,
     /// Held while reporting, so that a heartbeat cannot put back a server that has left.
     reporting: tokio::sync::Mutex<()>,
-    /// Requests a second, in the last period.
-    load: AtomicU64,
-    strain: Mutex<Strain>,
+    assessment: Mutex<(Assessor, Option<Headroom>)>,
 }
 
+/// See [`Report::follows`].
+pub type Follows = Vec<(pagefold_format::DatabaseId, bool)>;
+
 impl Heartbeat {
-    pub fn new(address: String, members: Arc<Members>, owners: Arc<OwnerTable>) -> Self {
-        let (reporting, load, strain) = Default::default();
-        Self { address, members, owners, reporting, load, strain }
+    pub fn new(
+        address: String,
+        groups: Arc<Groups>,
+        members: Arc<Members>,
+        owners: Arc<OwnerTable>,
+        cache_bytes: u64,
+    ) -> Self {
+        let ((rack, reporting, assessment), gauge): (_, Gauge) =
+            (Default::default(), Box::new(|| Some(Usage::IDLE)));
+        Self {
+            address,
+            groups,
+            members,
+            owners,
+            cache_bytes,
+            rack,
+            gauge: gauge.into(),
+            reporting,
+            assessment,
+        }
     }
 
-    /// Requests a second, in the last period.
+    /// Requests a second.
     pub fn load(&self) -> u64 {
-        self.load.load(Relaxed)
+        self.owners.serving_entries().iter().map(|entry| entry.tracker.lock().load()).sum()
     }
 
-    pub fn is_starved(&self) -> bool {
-        self.strain.lock().is_starved()
+    pub fn strain(&self) -> Strain {
+        self.assessment.lock().1.map_or(Strain::Calm, |it| it.strain)
     }
 
-    /// Whether the last period was like those of a starved server.
-    pub fn was_late(&self) -> bool {
-        self.strain.lock().was_late
+    /// Whether the last second gave no sign of strain.
+    pub fn is_at_ease(&self) -> bool {
+        self.assessment.lock().0.is_at_ease()
     }
 
-    /// Takes stock of the period that has just ended. Returns how the server is doing, and each database's requests a second.
-    pub fn take_stock(&self, period: Duration, lag: &Lag) -> (Pressure, Vec<(DatabaseId, u64)>) {
-        let loads = self.owners.weigh(period);
-        self.load.store(loads.iter().map(|(_, load)| load).sum(), Relaxed);
-        let mut strain = self.strain.lock();
-        strain.measure(period, lag);
-        (strain.pressure(), loads)
+    /// This server as it would report itself now, less what it follows.
+    pub fn server(&self) -> Server {
+        let entries = self.owners.serving_entries();
+        let mut databases = Vec::from_iter(
+            entries
+                .iter()
+                .map(|entry| entry.tracker.lock().demand(&entry.owner, self.groups.number_of(entry.id()))),
+        );
+        databases.sort_by(|one, other| other.cores.total_cmp(&one.cores));
+        let load = databases.iter().fold(0.0, |sum, it| sum + it.cores);
+        let bytes = databases.iter().filter(|it| it.is_in_use).map(|it| it.bytes).sum();
+        let key = ServerKey::new(self.members.home.number, &self.address);
+        // However idle they are, the planner must hear of those that belong elsewhere.
+        let rest = databases.split_off(databases.len().min(MOST_REPORTED));
+        databases.extend(rest.into_iter().find(|it| it.assigned.is_some_and(|assigned| assigned != key)));
+        let mut leads = self.groups.all();
+        leads.retain(|group| group.store.leader().map(host) == Some(host(&self.address)));
+        let report = Report {
+            rack: self.rack.lock().clone(),
+            headroom: self.assessment.lock().1,
+            load,
+            bytes,
+            cache_bytes: self.cache_bytes,
+            leads: leads.iter().map(|group| group.number).collect(),
+            databases,
+            follows: Vec::new(),
+        };
+        Server {
+            key,
+            address: self.address.clone(),
+            count: self.owners.count() as u64,
+            is_starved: self.strain() == Strain::Starved,
+            report: report.into(),
+        }
     }
 
-    pub async fn report(&self) -> Result<(), Refusal> {
+    pub async fn report(&self, follows: Follows) -> Result<(), Refusal> {
         let _reporting = self.reporting.lock().await;
         self.owners.accepting()?;
-        self.members.report(&self.address, self.load(), self.is_starved(), self.owners.count() as u64).await
+        let mut server = self.server();
+        Arc::make_mut(&mut server.report).follows = follows;
+        self.members.report(server, self.load()).await
     }
 
-    /// Reports new databases without waiting for the heartbeat, which would repeat a report that fails.
-    pub async fn keep_count(&self) {
+    /// Reports news without waiting for the heartbeat, which would repeat a report that fails.
+    pub async fn keep_telling_news(&self, follows: impl Fn() -> Follows) {
         loop {
-            self.owners.gained.notified().await;
-            let _ = self.report().await;
-            sleep(QUICK_BEAT).await;
+            self.owners.news.notified().await;
+            let _ = self.report(follows()).await;
+            // A report looks at every database, and where there are many, a few more make no difference.
+            sleep((QUICK_BEAT * (1 + self.owners.count() as u32 / 256)).min(HEARTBEAT)).await;
         }
     }
 
@@ -88,42 +129,39 @@ impl Heartbeat {
         let _reporting = self.reporting.lock().await;
         self.members.leave(&self.address).await
     }
-}
 
-/// What is carried from one heartbeat to the next.
-#[derive(Default)]
-struct Strain {
-    cpu_time: Duration,
-    /// How many cores the process has used in the last period.
-    cores: f64,
-    starved_beats: u32,
-    /// Whether the last period was like those of a starved server.
-    was_late: bool,
-}
-
-impl Strain {
-    /// Takes stock of the period that has just ended.
-    fn measure(&mut self, period: Duration, lag: &Lag) {
-        let before = self.cpu_time;
-        self.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative");
-        self.cores = self.cpu_time.saturating_sub(before).div_duration_f64(period);
-        self.was_late = lag.take_punctual_time() < period * 2 / 3 && self.cores < STARVED_CORES;
-        // Even a starved server has a good period now and then.
-        let beats = self.starved_beats.saturating_add_signed(if self.was_late { 1 } else { -1 });
-        self.starved_beats = beats.min(BEATS_UNTIL_LEAVING);
+    /// Measures the server and its databases until it is cancelled.
+    pub async fn keep_measuring(&self) {
+        let mut since = Instant::now();
+        loop {
+            sleep(MEASURE_EVERY).await;
+            self.take_stock(std::mem::replace(&mut since, Instant::now()).elapsed());
+        }
     }
 
-    fn is_starved(&self) -> bool {
-        self.starved_beats >= BEATS_UNTIL_STARVED
-    }
+    fn take_stock(&self, period: Duration) {
+        let (usage, entries) = (self.gauge.lock()(), self.owners.serving_entries());
+        let worked: Duration = entries.iter().map(|entry| entry.tracker.lock().new_work(&entry.owner)).sum();
+        let worked = worked.div_duration_f32(period);
+        let overhead = usage.map_or(1.0, |usage| usage.overhead(worked));
+        let was_late = self.groups.conditions().lag.take_punctual_time() < period * 2 / 3;
+        let (before, after) = {
+            let (assessor, headroom) = &mut *self.assessment.lock();
+            let new = usage.map(|usage| assessor.assess(usage, worked * overhead, was_late));
+            (std::mem::replace(headroom, new).map(|it| it.strain), new.map(|it| it.strain))
+        };
+        let is_at_ease = self.is_at_ease();
+        entries.iter().for_each(|entry| entry.weigh(period, overhead, is_at_ease));
 
-    fn pressure(&self) -> Pressure {
-        if self.starved_beats >= BEATS_UNTIL_LEAVING {
-            Pressure::Starved
-        } else if self.cores > BUSY_CORES {
-            Pressure::Busy
-        } else {
-            Pressure::Calm
+        let [was_strained, is_strained] = [before, after].map(|strain| strain > Some(Strain::Calm));
+        self.groups.conditions().lag.expect_delays(self.assessment.lock().0.is_crowded_out());
+        match (was_strained, is_strained) {
+            (false, true) => tracing::info!(?usage, "this server is overloaded"),
+            (true, false) => tracing::info!("this server is no longer overloaded"),
+            _ => {}
+        }
+        if is_strained || before != after {
+            self.owners.news.notify_one();
         }
     }
 }

@@ -3,11 +3,13 @@
 //! A server draws a number as it starts, and notes that *run* in every group. A copy of the stores lacks the runs that
 //! began after it was made, and the original lacks the copy's.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, select_ok};
-use futures::{FutureExt, StreamExt, stream};
+use futures::future::{join_all, ready, select_ok};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_protocol::identity::{Identity, Introduction, MOST_KNOWN, ServerId};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::{Op, Write};
@@ -18,8 +20,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::groups::{Group, Groups};
-use crate::keys::Key;
+use crate::keys::{Key, bounded};
 use crate::members::{self, Members};
+use crate::whereabouts::Whereabouts;
 
 /// A client that has been idle through more restarts than this of every server that it knows starts again from its URL.
 const RUNS_KEPT: usize = 16;
@@ -27,9 +30,9 @@ const MOST_REMEMBERED: usize = 4096;
 /// Those who ask have shown no token yet, so they get no more of the commit store than this.
 const INTRODUCTIONS_AT_ONCE: usize = 8;
 const READS_AT_ONCE: usize = 4;
-/// A group that replaces a lost one has no runs. So the home is looked at this often, and the others in every so many rounds.
+const PEERS_WATCHED: usize = 8;
+/// A group that replaces a lost one has no runs. So the home is looked at this often, and one of the others in turn.
 const LOOK_EVERY: Duration = Duration::from_secs(8);
-const ROUNDS_BETWEEN_ALL_GROUPS: u32 = 8;
 /// A rival shows itself in every round, but not in step with this server's.
 const RIVALRY_LASTS: Duration = LOOK_EVERY.saturating_mul(3);
 
@@ -67,6 +70,11 @@ async fn read(group: &Group, position: u64) -> Result<Runs, Refusal> {
     }
 }
 
+async fn forget_runs(group: &Group) -> Result<(), Refusal> {
+    let all = Write { guards: Vec::new(), ops: vec![Op::Delete("run/".into().."run0".into())] };
+    bounded(group.store.write(vec![all])).await.map(drop)
+}
+
 impl Run {
     pub fn new(address: String, groups: Arc<Groups>, home: Arc<Group>) -> Self {
         Self {
@@ -83,7 +91,12 @@ impl Run {
     /// Makes this server's address its own, before it reports. [`Refusal::Invalid`] if a live server has it.
     ///
     /// A server's `place` is its machine and its socket. No two can have the same at once, so a restart need not wait.
-    pub async fn claim_address(&self, place: &str, members: &Members) -> Result<(), Refusal> {
+    pub async fn claim_address(
+        &self,
+        place: &str,
+        members: &Members,
+        whereabouts: &Whereabouts,
+    ) -> Result<(), Refusal> {
         if self.is_alone() {
             return members.forget_all_but(&self.address).await;
         }
@@ -91,7 +104,27 @@ impl Run {
         if !last.runs.is_empty() && last.place != place && members.goes_on_reporting(&self.address).await? {
             return Err(Refusal::Invalid(self.clash_with(&last.place)));
         }
+        if whereabouts.has_moved(&self.home).await? && !self.has_live_peer(members).await? {
+            self.forget_moved().await?;
+        }
+        whereabouts.note(&self.home).await?;
         self.note_in(&self.home, place).await
+    }
+
+    async fn has_live_peer(&self, members: &Members) -> Result<bool, Refusal> {
+        let mut pool = members::all(&self.home).await?;
+        pool.sort_by_key(|member| Reverse(member.reported));
+        let watches = pool.iter().take(PEERS_WATCHED).map(|it| members.goes_on_reporting(&it.address));
+        FuturesUnordered::from_iter(watches).try_any(ready).await
+    }
+
+    /// A commit store at new addresses may be a copy, whose original is stopped. So only a client's URL may lead to it.
+    async fn forget_moved(&self) -> Result<(), Refusal> {
+        tracing::warn!("the commit store has moved, so clients must find this cluster by their URLs again");
+        let others = self.groups.all().into_iter().filter(|group| group.number != self.home.number);
+        // One that is down must not keep a server from starting.
+        join_all(others.map(async |group| forget_runs(&group).await)).await;
+        forget_runs(&self.home).await
     }
 
     /// For a server that starts without its home: notes it in any group that answers.
@@ -102,15 +135,17 @@ impl Run {
 
     /// Keeps this run in every group, so that no group's outage makes it a stranger to the others' servers.
     pub async fn keep_noted(&self, place: &str) {
-        let mut due = Vec::new();
-        for round in (0..ROUNDS_BETWEEN_ALL_GROUPS).cycle().take_while(|_| !self.is_alone()) {
-            if round == 0 {
-                due = self.groups.all();
-            }
+        let mut due = self.groups.all();
+        for round in (self.id.position as u16 as usize..).take_while(|_| !self.is_alone()) {
             let noted = join_all(due.iter().map(|group| self.note_in(group, place))).await;
             let failed = due.into_iter().zip(noted).filter(|(_, noted)| noted.is_err());
-            due = failed.map(|(group, _)| group).filter(|group| group.number != self.home.number).collect();
-            due.push(self.home.clone());
+            let all = self.groups.all();
+            due = failed
+                .map(|(group, _)| group)
+                .chain([self.home.clone(), all[round % all.len()].clone()])
+                .collect();
+            due.sort_by_key(|group| group.number);
+            due.dedup_by_key(|group| group.number);
             sleep(LOOK_EVERY).await;
         }
     }
@@ -124,10 +159,7 @@ impl Run {
     pub async fn forget_copied(&self, place: &str) {
         tracing::warn!("the commit store is a copy of a running cluster's, whose clients will not be served");
         let forget = async |group: Arc<Group>| {
-            let all = Write { guards: Vec::new(), ops: vec![Op::Delete("run/".into().."run0".into())] };
-            while group.store.write(vec![all.clone()]).await.is_err()
-                || self.note_in(&group, place).await.is_err()
-            {
+            while forget_runs(&group).await.is_err() || self.note_in(&group, place).await.is_err() {
                 sleep(LOOK_EVERY).await;
             }
             self.peers.clear();

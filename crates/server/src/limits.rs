@@ -61,6 +61,9 @@ pub fn too_large(limit: u64) -> Refusal {
 
 /// The refusal for one more database than `limit`.
 pub fn too_many(scope: &Scope, limit: u64) -> Refusal {
+    if limit == 0 {
+        return Refusal::Denied("the token may not create databases".into());
+    }
     Refusal::Denied(format!(
         "{} has reached the token's limit of {limit} databases; drop one, or raise --max-databases",
         scope.0

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use pagefold_access::{Access, Grant};
 use pagefold_format::{Version, words};
 use pagefold_history::{Commit, History};
 use pagefold_protocol::admin::{self, Cluster, Destination, Directions, Info, LogEntry, MAX_ENTRIES, Manage};
 use pagefold_protocol::admin::{NodeStatus, Status};
 use pagefold_protocol::audit::Action;
-use pagefold_protocol::{Answer, At, Name, Refusal, recovery};
+use pagefold_protocol::feed::{Heads, Mark, Watch};
+use pagefold_protocol::{Answer, At, Name, Refusal, recovery, storage};
 use pagefold_store::{PackError, PackStore};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -71,8 +72,29 @@ impl Node {
             Cluster::List { after } => {
                 admin::Answer::Listed(self.catalog.list(&grant.databases, after.as_ref()).await?)
             }
-            Cluster::Status | Cluster::Describe | Cluster::Activity if !grant.databases.is_everything() => {
+            Cluster::Status | Cluster::Describe | Cluster::Activity | Cluster::Placement
+                if !grant.databases.is_everything() =>
+            {
                 return Err(denied("the cluster's status needs a token for all databases, *"));
+            }
+            Cluster::Usage(prefix) => {
+                let is_wanted = |name: &str| name.starts_with(&prefix) && grant.databases.covers(name);
+                let mut owners = self.owners.serving();
+                owners.retain(|owner| is_wanted(owner.ownership().listing.name.as_str()));
+                let reports = stream::iter(owners).map(|owner| async move { owner.usage().await });
+                admin::Answer::Usage(reports.buffered(REPORTS_AT_ONCE).collect().await)
+            }
+            Cluster::Watch(watch) => admin::Answer::Heads(self.watch(grant, watch).await?),
+            Cluster::Placement => admin::Answer::Placement(self.placement()),
+            Cluster::Examine { .. } if !grant.databases.is_everything() => {
+                return Err(denied("checking the cluster needs a token for all databases, *"));
+            }
+            Cluster::Examine { with_stores } => {
+                crate::examiner::answer(self.examiner.get(), with_stores).await?
+            }
+            Cluster::Forget(forget) => {
+                self.forget_deleted(grant, forget).await?;
+                admin::Answer::Described("has no copies of deleted packs".into())
             }
             Cluster::Status => self.status().await,
             Cluster::Activity => {
@@ -208,6 +230,16 @@ impl Node {
                 admin::Answer::Pages(inquiry::changed(history, from, to).await?).into()
             }
             Manage::Inquire(inquiry) => admin::Answer::Finding(inquiry::answer(sight, inquiry).await?).into(),
+            Manage::Usage => {
+                let statements = owner.traffic.statements.lock().clone();
+                admin::Answer::OwnUsage(self.address.clone(), owner.usage().await, statements).into()
+            }
+            Manage::Feed(read) => {
+                let reading =
+                    std::pin::pin!(inquiry::feed::read(sight, listing.created, &self.address, read));
+                let commits = owner.work_time.count_task(reading).await;
+                admin::Answer::Fed(commits.map_err(|error| owner.reader().refusal(error))?).into()
+            }
             Manage::Verify(at) => {
                 let commit = history.verify(locate(history, at).await?.version).await.map_err(refusal::of)?;
                 admin::Answer::Commit(describe(history, commit).await?).into()
@@ -224,20 +256,19 @@ impl Node {
                 self.require_upgrade(setting.since(), &format!("set {setting}")).await?;
                 owner.set(setting).await.map(|()| Answer::Done)?
             }
-            Manage::Move(server) => {
-                // A tenant must not be able to put its load where it harms others.
-                if !requester.grant.databases.is_everything() {
-                    return Err(denied("moving a database needs a token for all databases, *"));
-                }
-                self.handovers.move_to(owner, &server).await.map(|()| Answer::Done)?
+            // A tenant must not be able to put its load where it harms others.
+            Manage::Move(_) | Manage::Unassign if !requester.grant.databases.is_everything() => {
+                return Err(denied("moving a database needs a token for all databases, *"));
+            }
+            Manage::Move(server) => self.handovers.move_to(owner, &server).await.map(|()| Answer::Done)?,
+            Manage::Unassign => self.handovers.assign(owner, None).await.map(|()| Answer::Done)?,
+            Manage::Storage(request) => {
+                admin::Answer::Storage(self.answer_for_storage(&requester.grant, owner, request).await?)
+                    .into()
             }
             Manage::Collect(time) => {
                 history.vouch_for(time);
-                // A very short window ends before the pins that every snapshot is given unasked.
-                tokio::time::sleep(owner.reader().until_collectable(history.retention())).await;
-                // They age by a timer, which can run late. Under traffic there are always new ones.
-                tokio::time::sleep(owner.reader().until_collectable(history.retention()).min(PINS_LATENESS))
-                    .await;
+                let_brief_pins_lapse(owner).await;
                 history.collect_now().await.map(|()| Answer::Done).map_err(refusal::of)?
             }
         })
@@ -300,6 +331,20 @@ impl Node {
         Ok(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }
 
+    async fn watch(&self, grant: &Grant, Watch { prefix, after }: Watch) -> Result<Heads, Refusal> {
+        // A server that has lost its databases unawares would say for ever that they have no commits.
+        for lease in self.groups.all().iter().filter_map(|group| group.leases.own()) {
+            lease.note_watcher();
+            lease.health()?;
+        }
+        let run = self.run.number();
+        let after = after.filter(|mark| mark.run == run).map_or(0, |mark| mark.sequence);
+        let is_wanted =
+            |name: &Name| name.as_str().starts_with(&prefix) && grant.databases.covers(name.as_str());
+        let (heads, sequence) = self.owners.bulletin.wait(after, is_wanted).await;
+        Ok(Heads { mark: Mark { run, sequence }, heads })
+    }
+
     fn directions(&self, destination: Destination) -> Directions {
         Directions { destination, others: self.members.addresses() }
     }
@@ -308,7 +353,8 @@ impl Node {
         // The groups that are known already can be reported on without it.
         let _ = self.groups.refresh().await;
         let groups = self.groups.all();
-        let (backup, packs, server_pools, nodes) = tokio::join!(
+        let (cells, backup, packs, server_pools, nodes) = tokio::join!(
+            self.status_of_cells(),
             self.backups.status(),
             pack_store_trouble(self.archive.pack_store(), &groups, PROBE_TIMEOUT),
             join_all(groups.iter().map(|group| members::all(group))),
@@ -316,17 +362,27 @@ impl Node {
         );
         let mut servers =
             if server_pools.iter().all(Result::is_ok) { Vec::new() } else { self.members.addresses() };
-        servers.extend(server_pools.into_iter().flatten().flatten().map(|member| member.address));
+        let members = Vec::from_iter(server_pools.into_iter().flatten().flatten());
+        let overload = self.warning_of_overload(&members);
+        servers.extend(members.into_iter().map(|member| member.address));
         servers.sort();
         servers.dedup();
         let mut nodes = nodes.concat();
-        nodes.extend(packs.into_iter().chain(backup));
+        nodes.extend(packs.into_iter().chain(cells).chain(backup).chain(overload));
         if let Err(detail) = self.upgrader().check().await {
             // An upgrade goes on to the next machine when all is healthy, so this must not count against that.
             nodes.push(NodeStatus { name: "upgrade".into(), role: "cluster".into(), healthy: true, detail });
         }
         admin::Answer::Status(Status { nodes, supervisor: self.supervisor.clone() }, servers)
     }
+}
+
+pub async fn let_brief_pins_lapse(owner: &Owner) {
+    let history = owner.history();
+    // A very short window ends before the pins that every snapshot is given unasked.
+    tokio::time::sleep(owner.reader().until_collectable(history.retention())).await;
+    // They age by a timer, which can run late. Under traffic there are always new ones.
+    tokio::time::sleep(owner.reader().until_collectable(history.retention()).min(PINS_LATENESS)).await;
 }
 
 /// What the cluster's log says of a request, if it is one that is logged: a verb, and its arguments.
@@ -354,7 +410,11 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
         }
         Manage::Set(setting) => ("set", setting.to_string()),
         Manage::Move(server) => ("move", format!("to {server}")),
+        Manage::Unassign => ("move", "to wherever it fits".into()),
         Manage::Collect(_) => ("gc", format!("at version {head}")),
+        Manage::Storage(storage::Request::Purge(_)) => ("gc", format!("with --purge, at version {head}")),
+        Manage::Storage(storage::Request::MoveToCell(cell)) => ("move", format!("to cell {cell}")),
+        Manage::Storage(storage::Request::Describe) => return None,
         // A restore is logged where it begins. There is no catch-all, so that each new request gets a decision.
         Manage::Differences { .. } => return None,
         Manage::Info
@@ -365,6 +425,8 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
         | Manage::Settings
         | Manage::Validation
         | Manage::Hold(None)
+        | Manage::Feed(_)
+        | Manage::Usage
         | Manage::Lend
         | Manage::RenewLoan { .. }
         | Manage::Inquire(_) => {
@@ -415,12 +477,12 @@ pub async fn pack_store_trouble(
 }
 
 async fn put_and_delete(store: &dyn PackStore, name: &str) -> Result<(), PackError> {
-    // Another's delete may remove the folder just then, and more than once.
+    // Another's delete may remove the folder or the object just then, and more than once.
     let mut tries = 1..=8;
-    while let Err(error) = store.put(name, "probe".into()).await {
+    while let Err(error) = store.put(name, "probe".into()).and_then(|()| store.delete(name)).await {
         tries.next().ok_or(error)?;
     }
-    store.delete(name).await
+    Ok(())
 }
 
 async fn health(group: &Group) -> Vec<NodeStatus> {

@@ -10,10 +10,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use pagefold_format::{DatabaseId, Version};
 use pagefold_history::{Archive, Checkpoint, Error, Folder, Options};
 use pagefold_protocol::Refusal;
+use pagefold_store::space::Space;
 use pagefold_store::{PackEntry, PackError, PackStore};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -281,6 +282,33 @@ impl Marked {
         if self.still_has(&mark).await? { Ok(()) } else { Err(wrong_store(&mark)) }
     }
 
+    /// A mark that shows an object's cell to be the cluster's. A reader need not wait to hear whether this is a copy.
+    async fn mark_to_read(&self, name: &str) -> Result<String, PackError> {
+        let (number, finding) = self.witness(name);
+        if let Some(Finding::Present(mark)) = finding
+            && self.still_has(&mark).await?
+        {
+            return Ok(mark);
+        }
+        let group = self.groups.numbered(number).expect("no group is forgotten");
+        match key(&group).get().await.map_err(unavailable)? {
+            Some(note) if self.has(&note.mark).await? => Ok(note.mark),
+            _ => self.check(number).await?.mark(),
+        }
+    }
+
+    /// A group that is nobody's home has no server to call. So it waits to hear whether the home is a copy.
+    fn await_home(&self, number: u16) -> BoxFuture<'_, ()> {
+        Box::pin(async move {
+            let is_beside =
+                number != self.home && self.cell_of_group(number) == self.cell_of_group(self.home);
+            if is_beside && !self.findings.lock().keys().any(|it| [number, self.home].contains(it)) {
+                // A home that is down must not stop the others.
+                _ = self.check(self.home).await;
+            }
+        })
+    }
+
     async fn still_has(&self, mark: &str) -> Result<bool, PackError> {
         Ok(!self.may_be_unmounted() || self.has(mark).await?)
     }
@@ -314,6 +342,7 @@ impl Marked {
                     let found = Note { is_doubted: false, ..note.clone() };
                     key.swap(Some(&note), Some(&found)).await.map_err(unavailable)?;
                 }
+                self.await_home(group.number).await;
                 if let Some(sole_use) = &self.sole_use
                     && !sole_use.claim(group, &*self.store, &note.mark).await?
                 {
@@ -348,6 +377,14 @@ impl Marked {
                 }
             }
         }
+        // The supervisors' own Ceph has no mark, so its servers can't tell a copy of their commit store that it is in use.
+        let home = self.groups.numbered(self.home).expect("no group is forgotten");
+        if matches!(verdict, Sample::Found)
+            && supervised_key(&home).get().await.map_err(unavailable)?.is_some()
+            && !self.has(&accepted(group)).await?
+        {
+            return Ok(Some(accepted(group)));
+        }
         Ok(if let Sample::Lacks(name) = verdict { Some(name) } else { None })
     }
 
@@ -359,18 +396,16 @@ impl Marked {
         for record in records.map_err(unavailable)? {
             let home = match archive.current_checkpoint(record.listing.id, record.label()).await {
                 Err(Error::Unavailable(why)) => return Err(unavailable(why)),
-                found => found.ok().and_then(|it| it.layers().next().map(|layer| layer.home())),
+                found => found.ok().and_then(|it| it.layers().next().map(|layer| layer.parent())),
             };
             if let Some(home) = home {
-                if !self.store.list(&home.to_string()).await?.is_empty()
-                    || self.has_tombstone(record.listing.id).await?
-                {
+                if !self.store.list(&home).await?.is_empty() || self.has_tombstone(record.listing.id).await? {
                     return Ok(Sample::Found);
                 }
                 has_packs = true;
             }
         }
-        let by_hand = format!("{MARKS}/{}/accepted", group.database_id(0));
+        let by_hand = accepted(group);
         if !has_packs {
             return Ok(Sample::NoPacks);
         }
@@ -442,6 +477,12 @@ impl PackStore for Marked {
         self.store.list(folder).await
     }
 
+    async fn list_own(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        let mark = self.mark_to_read(&format!("{folder}/")).await?;
+        let listed = self.store.list(folder).await?;
+        if self.still_has(&mark).await? { Ok(listed) } else { Err(wrong_store(&mark)) }
+    }
+
     async fn folders(&self) -> Result<Vec<String>, PackError> {
         self.store.folders().await
     }
@@ -460,6 +501,14 @@ impl PackStore for Marked {
         self.store.may_be_unmounted()
     }
 
+    fn space(&self, group: u16) -> Option<Space> {
+        self.store.space(group)
+    }
+
+    async fn measure_space(&self, group: u16) -> Option<Space> {
+        self.store.measure_space(group).await
+    }
+
     fn cell_count(&self) -> usize {
         self.store.cell_count()
     }
@@ -471,6 +520,22 @@ impl PackStore for Marked {
 
 fn key(group: &Group) -> Key<'_, Note> {
     Key::new(&group.records, "pack-store".into())
+}
+
+fn supervised_key(group: &Group) -> Key<'_, bool> {
+    Key::new(&group.records, "supervised-packs".into())
+}
+
+/// Notes that a group's packs are in the supervisors' own Ceph. No other server then takes a store for the group's by its packs alone.
+pub async fn note_supervised(group: Arc<Group>) {
+    while supervised_key(&group).swap(None, Some(&true)).await.is_err() {
+        sleep(CHECK_EVERY).await;
+    }
+}
+
+/// The object by which an operator says that a store is a group's.
+fn accepted(group: &Group) -> String {
+    format!("{MARKS}/{}/accepted", group.database_id(0))
 }
 
 /// The object that has the name of the mark which took this one's place.

@@ -14,6 +14,8 @@ use pagefold_protocol::Name;
 use pagefold_protocol::admin::Activity;
 use pagefold_protocol::fallbacks::ValidationReport;
 use pagefold_protocol::obstacle::Obstacle;
+use pagefold_protocol::placement::ServerPlacement;
+use pagefold_protocol::usage::Load;
 use pagefold_sequencer::Gauges;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
@@ -23,7 +25,9 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
-use crate::counters::{HELD_IN_QUEUE, LOG_WRITES, LONG_REQUESTS, OVERDUE_COMMIT_TRIES, REFUSED, REPAIRS};
+use crate::counters::{
+    FAILED_TAKEOVERS, HELD_IN_QUEUE, LOG_WRITES, LONG_REQUESTS, OVERDUE_COMMIT_TRIES, REFUSED, REPAIRS,
+};
 use crate::node::Node;
 use crate::overload::Work;
 use crate::owner::Owner;
@@ -79,10 +83,28 @@ const SCHEDULER: [Figure<Gauges>; 6] = [
     }),
 ];
 
+const LOAD: [Figure<Load>; 4] = [
+    ("work_seconds", MetricType::Counter, "Time spent on its requests, under this owner", |it| {
+        it.work.as_secs_f64()
+    }),
+    ("reads", MetricType::Counter, "Transactions that began as readers, under this owner", |it| {
+        it.reads as f64
+    }),
+    ("read_bytes", MetricType::Counter, "The size of its answers, under this owner", |it| {
+        it.bytes_read as f64
+    }),
+    ("written_bytes", MetricType::Counter, "The size of its requests, under this owner", |it| {
+        it.bytes_written as f64
+    }),
+];
+
+/// Adds the metrics that only the server's caller knows.
+pub type Addition = Arc<dyn Fn(&mut Registry) + Send + Sync>;
+
 /// Answers until it is cancelled.
-pub async fn serve(listener: TcpListener, node: Arc<Node>) {
+pub async fn serve(listener: TcpListener, node: Arc<Node>, addition: Addition) {
     let routes = Router::new()
-        .route("/metrics", get(metrics))
+        .route("/metrics", get(move |node| metrics(node, addition)))
         .route("/healthz", get(async || "alive\n"))
         .route("/readyz", get(ready));
     if let Err(error) = axum::serve(crate::visitors::Visitors::new(listener), routes.with_state(node)).await {
@@ -104,7 +126,7 @@ async fn ready(State(node): State<Arc<Node>>) -> (StatusCode, String) {
     }
 }
 
-async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
+async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl IntoResponse {
     let databases = node.owners.serving();
     let mut registry = Registry::with_prefix("pagefold");
     let gauges = [
@@ -113,10 +135,18 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         ("requests_per_second", "Its load at its last report to the cluster", node.heartbeat.load() as usize),
         ("client_bytes", "Memory held for connections and requests", node.tenants.everything.budget.used()),
         ("set_aside", "Databases that it could not open, and has set aside", node.quarantine.count()),
-        ("standbys", "Databases of other servers that it follows", node.standbys.count()),
+        ("standbys", "Databases of other servers that it follows", node.standbys.follows().len()),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as f64));
+    }
+    let ServerPlacement { load, capacity, is_overloaded, .. } = node.placement();
+    for (name, help, value) in [
+        ("load_cores", "The processor time that its databases use", load),
+        ("capacity_cores", "The processor time that they could use", capacity.unwrap_or_default()),
+        ("wants_relief", "Whether it wants databases taken off it", is_overloaded.into()),
+    ] {
+        registry.register(name, help, ConstGauge::new(f64::from(value)));
     }
     let lag =
         node.owners.serving().iter().map(|owner| owner.history().recovery_lag()).max().unwrap_or_default();
@@ -154,6 +184,7 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
         "Requests and rounds of background work that failed because stored data is damaged",
         ConstCounter::new(refusal::damage_met() + node.archive.damage_met()),
     );
+    registry.register("failed_takeovers", "Takeovers that failed", FAILED_TAKEOVERS.clone());
     registry.register("promotions", "Takeovers as a standby", ConstCounter::new(node.standbys.promotions()));
     registry.register(
         "lag_seconds",
@@ -167,10 +198,27 @@ async fn metrics(State(node): State<Arc<Node>>) -> impl IntoResponse {
     registry.register_collector(Box::new(Databases::of(&databases, &ACTIVITY, Owner::totals)));
     registry.register_collector(Box::new(Databases::of(&databases, &VALIDATION, Owner::validation)));
     registry.register_collector(Box::new(Databases::of(&databases, &SCHEDULER, Owner::gauges)));
+    registry.register_collector(Box::new(Databases::of(&databases, &LOAD, Owner::total_load)));
     registry.register_collector(Box::new(Obstacles::of(&databases)));
     registry.register_collector(Box::new(StageMetrics));
+    if let Some(space) =
+        node.archive.pack_store().space(node.members.home.number).filter(|it| it.is_limited())
+    {
+        registry.register(
+            "pack_store_free_bytes",
+            "The room left in its cell",
+            ConstGauge::new(space.free as f64),
+        );
+        registry.register("pack_store_size_bytes", "That cell's size", ConstGauge::new(space.size as f64));
+    }
+    addition(&mut registry);
+    metrics_response(&registry)
+}
+
+/// What `/metrics` answers.
+pub fn metrics_response(registry: &Registry) -> impl IntoResponse + use<> {
     let mut body = String::new();
-    text::encode(&mut body, &registry).expect("a String takes any text");
+    text::encode(&mut body, registry).expect("a String takes any text");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
 }
 

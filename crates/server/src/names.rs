@@ -98,7 +98,7 @@ impl Node {
             }
             return Ok(found);
         }
-        let database = match creator {
+        let database = match creator.filter(|creator| creator.limits.databases != Some(0)) {
             Some(creator) => self.create(name, creator).await?,
             None if listed.is_none() && self.is_used(name).await? => self.look_up_used(name).await?,
             None => return Err(Refusal::NoDatabase),

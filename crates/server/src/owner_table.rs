@@ -1,6 +1,5 @@
 //! The databases that one server owns, and how much each is asked.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -10,9 +9,9 @@ use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
-use crate::members::HEARTBEAT;
+use crate::bulletin::Bulletin;
+use crate::demand::Tracker;
 use crate::overload::{Backlog, DatabaseQuota};
 use crate::owner::Owner;
 
@@ -21,9 +20,10 @@ pub struct OwnerTable {
     /// The unfinished work of all the owners.
     pub backlog: Arc<Backlog>,
     table: Mutex<Table>,
-    /// Tells of a new entry in the table.
-    pub gained: Notify,
+    /// Tells of something that should be reported before the next heartbeat, such as a new entry.
+    pub news: Notify,
     leaving: AtomicBool,
+    pub bulletin: Arc<Bulletin>,
 }
 
 #[derive(Default)]
@@ -37,28 +37,34 @@ struct Table {
 pub struct OwnerEntry {
     pub owner: Arc<Owner>,
     pub share: Arc<DatabaseQuota>,
-    /// When it came, if its last owner handed it over while this server was on time.
-    received: Option<Instant>,
+    pub tracker: Mutex<Tracker>,
+    /// Held while its standby is changed, and all through a move.
+    pub appointing: tokio::sync::Mutex<()>,
     /// Since the last tick.
     was_asked: AtomicBool,
-    /// Since the last heartbeat.
     requests: AtomicU64,
-    /// Requests a second, over the last few.
-    load: AtomicU64,
 }
 
 impl OwnerEntry {
     pub fn count_request(&self) {
         self.requests.fetch_add(1, Relaxed);
         self.was_asked.store(true, Relaxed);
+        self.owner.lease().note_use();
     }
 
-    /// Counts the requests of the period that has just ended into the load, and returns that.
-    fn weigh(&self, period: Duration) -> u64 {
-        let latest = (self.requests.swap(0, Relaxed) as f64 / period.as_secs_f64()) as u64;
-        let load = latest.midpoint(self.load.load(Relaxed));
-        self.load.store(load, Relaxed);
-        load
+    pub fn id(&self) -> DatabaseId {
+        self.owner.ownership().listing.id
+    }
+
+    /// Requests a second. A load that has just begun counts before it is next weighed.
+    pub fn load(&self) -> u64 {
+        let tracker = self.tracker.lock();
+        tracker.load().max(tracker.new_requests(self.requests.load(Relaxed)) / 3)
+    }
+
+    /// See [`Tracker::weigh`].
+    pub fn weigh(&self, period: Duration, overhead: f32, is_at_ease: bool) {
+        self.tracker.lock().weigh(&self.owner, self.requests.load(Relaxed), period, overhead, is_at_ease);
     }
 
     pub fn is_serving(&self) -> bool {
@@ -69,8 +75,8 @@ impl OwnerEntry {
 impl OwnerTable {
     /// An empty one, for the server at this address.
     pub fn new(address: String) -> Self {
-        let (backlog, table, gained, leaving) = Default::default();
-        Self { address, backlog, table, gained, leaving }
+        let (backlog, table, news, leaving) = Default::default();
+        Self { address, backlog, table, news, leaving, bulletin: Arc::default() }
     }
 
     /// A database's owner, if it is here and serving.
@@ -83,16 +89,8 @@ impl OwnerTable {
         self.entries().iter().filter(|entry| entry.is_serving()).map(|entry| entry.owner.clone()).collect()
     }
 
-    /// Every owner that is serving here, with its requests a second, busiest first.
-    pub fn loads(&self) -> Vec<(Arc<Owner>, u64)> {
-        // A load that has just begun counts before the next heartbeat.
-        let load = |entry: &OwnerEntry| {
-            entry.load.load(Relaxed).max(entry.requests.load(Relaxed) / HEARTBEAT.as_secs())
-        };
-        let entries = self.entries().into_iter().filter(|entry| entry.is_serving());
-        let mut loads: Vec<_> = entries.map(|entry| (entry.owner.clone(), load(&entry))).collect();
-        loads.sort_by_key(|(_, load)| Reverse(*load));
-        loads
+    pub fn serving_entries(&self) -> Vec<Arc<OwnerEntry>> {
+        self.entries().into_iter().filter(|entry| entry.is_serving()).collect()
     }
 
     pub fn entry(&self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {
@@ -103,27 +101,29 @@ impl OwnerTable {
         self.table.lock().owners.values().cloned().collect()
     }
 
-    /// Starts serving a database, unless this server is leaving. It `was_received` if its last owner handed it over while this
-    /// server was on time.
-    pub fn install(&self, was_received: bool, owner: Arc<Owner>) -> bool {
+    /// Starts serving a database, unless this server is leaving.
+    pub fn install(&self, owner: Arc<Owner>, tracker: Tracker) -> bool {
         let mut table = self.table.lock();
         let accepted = self.accepting().is_ok();
         if accepted {
+            self.bulletin.add(&owner);
             table.former.remove(&owner.ownership().listing.id);
-            let (share, (was_asked, requests, load)) = (DatabaseQuota::of(&self.backlog), Default::default());
-            let received = was_received.then(Instant::now);
+            let (share, (was_asked, requests, appointing)) =
+                (DatabaseQuota::of(&self.backlog), Default::default());
             table.owners.insert(
                 owner.ownership().listing.id,
-                Arc::new(OwnerEntry { owner, share, received, was_asked, requests, load }),
+                Arc::new(OwnerEntry {
+                    owner,
+                    share,
+                    tracker: tracker.into(),
+                    appointing,
+                    was_asked,
+                    requests,
+                }),
             );
-            self.gained.notify_one();
+            self.news.notify_one();
         }
         accepted
-    }
-
-    /// How long ago a database was handed over to this server, if it was and found it on time.
-    pub fn received(&self, database: DatabaseId) -> Option<Duration> {
-        Some(self.entry(database)?.received?.elapsed())
     }
 
     /// Stops any owner of a database here, and returns the last version that this server knew of it.
@@ -153,11 +153,6 @@ impl OwnerTable {
     /// Says that this server is leaving, and takes no more databases.
     pub fn close(&self) {
         self.leaving.store(true, Relaxed);
-    }
-
-    /// Counts the requests of a period that has just ended into each database's load, and returns those.
-    pub fn weigh(&self, period: Duration) -> Vec<(DatabaseId, u64)> {
-        self.entries().iter().map(|entry| (entry.owner.ownership().listing.id, entry.weigh(period))).collect()
     }
 
     /// Has each owner let go of what silent clients have left, and evicts those that are over. Call it every second.

@@ -39,7 +39,8 @@ pub fn for_tenant(mut refusal: Refusal) -> Refusal {
             let Some(length) = pagefold_store::public_length(why) else { return refusal };
             (why[..length].to_owned(), why)
         }
-        NotOwner | Abandoned | NoDatabase | Overloaded | NoRoom | Recount(_) => return refusal,
+        NotOwner | Abandoned | NoDatabase | Overloaded | NoRoom | Recount(_) | Crowded(..)
+        | AwaitingHolder => return refusal,
     };
     let second = SystemClock.steady().as_secs() + 1;
     if LAST_LOGGED.swap(second, Relaxed) != second {

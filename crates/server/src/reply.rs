@@ -1,6 +1,7 @@
 //! The right, and the duty, to answer one request.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use pagefold_access::Grant;
 use pagefold_format::Author;
@@ -12,6 +13,7 @@ use crate::budget::Charge;
 use crate::overload::WorkPermit;
 use crate::stages::{Stage, StageTimer};
 use crate::throttle::Throttle;
+use crate::traffic::Traffic;
 
 /// The way back to one client process.
 pub trait Peer: Send + Sync {
@@ -49,6 +51,8 @@ pub struct Reply {
     /// And, for a commit, its room in the log.
     pub reservation: Option<Reservation>,
     pub timer: StageTimer,
+    /// Where the size of its answer counts.
+    pub traffic: Option<Arc<Traffic>>,
 }
 
 impl Reply {
@@ -67,6 +71,7 @@ impl Reply {
             process: None,
             reservation: None,
             timer: StageTimer::start(),
+            traffic: None,
             author: Author::default(),
         }
     }
@@ -131,6 +136,7 @@ impl Reply {
         self.timer.enter(Stage::Answer);
         match frame::encode(self.id, response) {
             Ok(frame) => {
+                self.traffic.iter().for_each(|it| _ = it.answer_bytes.fetch_add(frame.len() as u64, Relaxed));
                 // What the socket does not take at once is charged anew, and must find this room free.
                 (self.id, self.charge) = (frame::ONE_WAY, None);
                 self.peer.send(frame);

@@ -5,7 +5,8 @@
 //!
 //! No record can say that it has been done, since an old copy would say the same. Only a *witness* can: a server that
 //! knows it, and has watched the group ever since. Witnesses keep raising a count there. So a server that sees the count
-//! rise needs no pack store, and becomes a witness itself. One that finds it lower, or can't read it for long, is one no more.
+//! rise needs no pack store, and becomes a witness itself. One that finds it lower or of another history, or can't read it
+//! for long, is one no more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -18,6 +19,7 @@ use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::recovery::Condition;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::catalog::{Catalog, key};
@@ -41,6 +43,38 @@ const WATCH_FOR: Duration = Duration::from_secs(600);
 const READ_UNASKED_WITHIN: Duration = Duration::from_secs(30);
 const PARALLEL_NAMES: usize = 32;
 
+/// Witnesses add about one in each look, so this is far more than a blink's worth.
+const TRAIL: usize = 64;
+
+/// The witnesses' count.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Witnessed {
+    count: u64,
+    /// How many of its rises were for a name that had just been given out.
+    names: u64,
+    /// A random number for each of the last looks, oldest first. A copy that runs on by itself draws others.
+    trail: Vec<u32>,
+}
+
+impl Witnessed {
+    fn goes_on_from(&self, earlier: &Self) -> bool {
+        self.count >= earlier.count
+            && self.names >= earlier.names
+            && earlier.trail.last().is_none_or(|last| self.trail.contains(last))
+    }
+
+    fn after_name(&self) -> Self {
+        Self { count: self.count + 1, names: self.names + 1, ..self.clone() }
+    }
+
+    fn after_look(&self) -> Self {
+        let mut next = Self { count: self.count + 1, ..self.clone() };
+        next.trail.push(fastrand::u32(..));
+        next.trail.drain(..next.trail.len().saturating_sub(TRAIL));
+        next
+    }
+}
+
 pub struct Seeder {
     groups: Arc<Groups>,
     catalog: Arc<Catalog>,
@@ -48,11 +82,11 @@ pub struct Seeder {
     marked: Arc<OnceLock<Arc<Marked>>>,
     seeding: SingleFlight<(), Result<(), Refusal>>,
     /// While this server is a witness: the count that it last read, and its uptime just before.
-    witnessed: Mutex<Option<(u64, Duration)>>,
+    witnessed: Mutex<Option<(Witnessed, Duration)>>,
     last_asked: Mutex<Option<Instant>>,
 }
 
-fn count(first: &Group) -> Key<'_, u64> {
+fn count(first: &Group) -> Key<'_, Witnessed> {
     Key::new(&first.records, "witnessed".into())
 }
 
@@ -70,7 +104,7 @@ impl Seeder {
     /// Fails unless the catalog has every name that the pack store has. `new` is the id that is to get a name.
     pub async fn seed_if_due(&self, new: DatabaseId) -> Result<(), Refusal> {
         *self.last_asked.lock() = Some(Instant::now());
-        if self.is_witness().await? {
+        if self.look().await?.is_some() {
             return Ok(());
         }
         // Like a takeover it waits for the pack store, which must not hold up the tenant's other opens.
@@ -105,38 +139,61 @@ impl Seeder {
         }
     }
 
+    /// Raises the count after a name has been given out, so that this server knows any copy without the name for one.
+    pub async fn outdate_copies(&self) {
+        if let Ok(Some(now)) = self.look().await {
+            // If another has raised it meanwhile, that will do.
+            if self.raise(&now, now.after_name()).await != Ok(true) {
+                _ = self.look().await;
+            }
+        }
+    }
+
     /// Raises the count if this server is a witness and no other has just done so. Says whether it is one.
     async fn testify(&self) -> Result<bool, Refusal> {
-        let (first, last) = (self.groups.first(), self.witnessed.lock().map(|(count, _)| count));
-        let is_witness = self.is_witness().await?;
-        let now = self.witnessed.lock().map(|(count, _)| count);
-        if let Some(now) = now.filter(|_| is_witness && now == last && !first.records.is_exclusive()) {
-            self.raise(now).await?;
+        let last = self.witnessed.lock().clone();
+        let Some(now) = self.look().await? else { return Ok(false) };
+        if last.is_some_and(|(last, _)| last.trail == now.trail) {
+            self.raise(&now, now.after_look()).await?;
         }
-        Ok(is_witness)
+        Ok(true)
     }
 
-    async fn raise(&self, from: u64) -> Result<(), Refusal> {
+    async fn raise(&self, from: &Witnessed, to: Witnessed) -> Result<bool, Refusal> {
         let first = self.groups.first();
-        if count(&first).swap((from > 0).then_some(&from), Some(&(from + 1))).await? {
-            self.witnessed.lock().iter_mut().for_each(|(known, _)| *known = (from + 1).max(*known));
+        let is_raised = !first.records.is_exclusive()
+            && count(&first).swap((from.count > 0).then_some(from), Some(&to)).await?;
+        if is_raised
+            && let Some((known, _)) = &mut *self.witnessed.lock()
+            && to.goes_on_from(known)
+        {
+            *known = to;
         }
-        Ok(())
+        Ok(is_raised)
     }
 
-    async fn is_witness(&self) -> Result<bool, Refusal> {
-        let Some(last @ (known, at)) = *self.witnessed.lock() else { return Ok(false) };
+    /// The count, if this server is still a witness.
+    async fn look(&self) -> Result<Option<Witnessed>, Refusal> {
+        let Some((known, at)) = self.witnessed.lock().clone() else { return Ok(None) };
+        let first = self.groups.first();
         // Nobody can put back a store that only this process may open.
-        if self.groups.first().records.is_exclusive() {
-            return Ok(true);
+        if first.records.is_exclusive() {
+            return Ok(Some(known));
         }
-        let now = self.read_count().await?;
-        let goes_on = now.0 >= known && self.uptime().saturating_sub(at) < LONGEST_BLINK;
-        let mut witnessed = self.witnessed.lock();
-        if *witnessed == Some(last) {
-            *witnessed = goes_on.then_some(now);
+        let (now, read) = self.read_count().await?;
+        let has_watched = self.uptime().saturating_sub(at) < LONGEST_BLINK;
+        if has_watched && now.goes_on_from(&known) {
+            if let Some(last) = self.witnessed.lock().as_mut().filter(|it| now.goes_on_from(&it.0)) {
+                *last = (now.clone(), read.max(last.1));
+            }
+            return Ok(Some(now));
         }
-        Ok(goes_on)
+        let has_resigned = self.witnessed.lock().take_if(|(_, since)| *since <= at).is_some();
+        // The other witnesses may have seen nothing that the copy lacks. A count that has begun anew has ended them already.
+        if has_resigned && has_watched && now.trail.iter().any(|it| known.trail.contains(it)) {
+            count(&first).set(None).await?;
+        }
+        Ok(None)
     }
 
     /// Reads every cell of the pack store, unless another witness is heard first.
@@ -155,11 +212,11 @@ impl Seeder {
                 )));
             }
             let after = self.read_count().await?;
-            if after.0 < before {
+            if !after.0.goes_on_from(&before) {
                 return Err(Refusal::Later("the commit store has just gone back".into()));
             }
-            *self.witnessed.lock() = Some(after);
-            self.raise(after.0).await
+            *self.witnessed.lock() = Some(after.clone());
+            self.raise(&after.0, after.0.after_look()).await.map(drop)
         };
         tokio::select! {
             biased;
@@ -170,11 +227,12 @@ impl Seeder {
 
     /// Waits until the count rises.
     async fn hear_witness(&self) {
-        let mut last = None;
+        let mut last: Option<(Witnessed, Duration)> = None;
         loop {
             let now = self.read_count().await.ok();
-            if let Some((now, (known, at))) = now.zip(last)
-                && now.0 > known
+            if let Some((now, (known, at))) = now.clone().zip(last)
+                && now.0.count > known.count
+                && now.0.goes_on_from(&known)
                 && self.uptime().saturating_sub(at) < LONGEST_BLINK
             {
                 *self.witnessed.lock() = Some(now);
@@ -185,12 +243,14 @@ impl Seeder {
         }
     }
 
-    async fn read_count(&self) -> Result<(u64, Duration), Refusal> {
+    async fn read_count(&self) -> Result<(Witnessed, Duration), Refusal> {
         let (first, before) = (self.groups.first(), self.uptime());
         match count(&first).get().await {
             // One damaged record must not stop all creation.
-            Err(Refusal::Damaged(_)) => count(&first).set(None).await.map(|()| (0, before)),
-            count => Ok((count?.unwrap_or(0), before)),
+            Err(Refusal::Damaged(_)) => {
+                count(&first).set(None).await.map(|()| (Witnessed::default(), before))
+            }
+            count => Ok((count?.unwrap_or_default(), before)),
         }
     }
 

@@ -15,12 +15,14 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::authorization::Security;
 use crate::contact::host_name;
+use crate::examiner::Examiner;
 use crate::groups::{CommitStores, Groups, Host};
 use crate::marks::Marked;
 use crate::node::Node;
 use crate::owner::TurnSettings;
 use crate::sole_use::SoleUse;
-use crate::{monitor, net};
+use crate::whereabouts::Whereabouts;
+use crate::{Usage, gauge, monitor, net};
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
 const START_TIMEOUT: Duration = Duration::from_secs(30);
@@ -43,6 +45,8 @@ pub struct Config {
     pub advertise: Option<String>,
     /// The `host:port` of the supervisor that started it, which `pagefold status` is pointed to.
     pub supervisor: Option<String>,
+    /// Whether that supervisor was given the pack store, and does not run it itself.
+    pub packs_are_given: bool,
     /// Where commits are kept.
     pub commits: CommitStores,
     /// The number of the group in which it reports, and whose databases it is given first.
@@ -91,6 +95,7 @@ impl Server {
         let cannot_listen = |error| StartError::Listen(config.listen, error);
         let listener = net::listen(config.listen).map_err(cannot_listen)?;
         let address = config.advertise.map_or_else(|| own_address(&listener), Ok).map_err(cannot_listen)?;
+        let [for_runs, for_packs] = ["runs", "packs"].map(|it| Whereabouts::new(&config.commits, it));
         let groups = Groups::new(config.commits, config.options.locator.clone(), Host::REAL)
             .map_err(|error| StartError::Store(error.to_string()))?;
         let no_home = || StartError::Store(format!("there is no group {} to be its home", config.home));
@@ -98,19 +103,21 @@ impl Server {
         groups.mark_cells(|number| !config.packs.is_in_first_cell(number));
         let Config { supervisor, packs, options, turn_lease, forces_rows, schedules_at_random, .. } = config;
         let turns = TurnSettings { lease: turn_lease, forces_rows, schedules_at_random };
-        // Supervisors give all their servers one bucket, and that of their own Ceph may be founded anew.
-        let may_be_wrong = supervisor.is_none() || packs.may_be_unmounted();
+        // The supervisors' own Ceph may be founded anew.
+        let may_be_wrong = supervisor.is_none() || config.packs_are_given || packs.may_be_unmounted();
         let may_be_shared = config.folder_id.is_some() || !home.records.is_exclusive();
-        let sole_use = may_be_shared.then(|| Arc::new(SoleUse::new(address.clone(), config.folder_id)));
+        let sole_use = may_be_shared
+            .then(|| Arc::new(SoleUse::new(address.clone(), config.folder_id, for_packs, groups.first())));
         let marked =
             may_be_wrong.then(|| Marked::new(packs.clone(), groups.clone(), home.number, sole_use.clone()));
         let packs = marked.clone().map_or(packs, |marked| marked as _);
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
+        *node.heartbeat.gauge.lock() = gauge::of_this_process();
         node.clocks.compare().await;
         let began = Instant::now();
         let place = format!("{} ({})", host_name(), listener.local_addr().map_err(cannot_listen)?);
-        let claim_address = || node.run.claim_address(&place, &node.members);
+        let claim_address = || node.run.claim_address(&place, &node.members, &for_runs);
         while let Err(refusal) = claim_address().and_then(|()| node.announce()).await {
             if let Refusal::Invalid(why) = refusal {
                 return Err(StartError::Address(why));
@@ -141,6 +148,8 @@ impl Server {
             has_packs = timeout(FIRST_CHECK_OF_PACKS, marked.check_all()).await.is_ok();
             tasks.spawn(marked.clone().keep_answering_copies());
             tasks.spawn(node.marked.get_or_init(|| marked).clone().keep_checking());
+        } else {
+            tasks.spawn(crate::marks::note_supervised(node.members.home.clone()));
         }
         if has_packs {
             // Before it has any database that another cluster could recover.
@@ -162,11 +171,30 @@ impl Server {
         &self.node.address
     }
 
-    /// Also serves `/metrics`, `/healthz` and `/readyz` over HTTP.
-    pub fn monitor(&mut self, address: SocketAddr) -> Result<(), StartError> {
+    /// Names the rack that this server's machine is in, so that its databases get standbys in others.
+    pub fn set_rack(&self, rack: String) {
+        *self.node.heartbeat.rack.lock() = Some(rack);
+    }
+
+    /// For tests: has placement go by this, which is asked every second, and not by what Linux says of the process.
+    pub fn measure_with(&self, mut gauge: impl FnMut() -> Usage + Send + 'static) {
+        *self.node.heartbeat.gauge.lock() = Box::new(move || Some(gauge()));
+    }
+
+    /// Also serves `/metrics`, `/healthz` and `/readyz` over HTTP. At each scrape, `add` can add metrics.
+    pub fn monitor(
+        &mut self,
+        address: SocketAddr,
+        add: impl Fn(&mut prometheus_client::registry::Registry) + Send + Sync + 'static,
+    ) -> Result<(), StartError> {
         let listener = net::listen(address).map_err(|error| StartError::Listen(address, error))?;
-        self.tasks.spawn(monitor::serve(listener, self.node.clone()));
+        self.tasks.spawn(monitor::serve(listener, self.node.clone(), Arc::new(add)));
         Ok(())
+    }
+
+    /// Also answers `pagefold doctor`.
+    pub fn examine_with(&self, examiner: Examiner) {
+        _ = self.node.examiner.set(examiner);
     }
 
     /// Also shows a supervisor, at an abstract Unix socket of this name, that it has not hung.
@@ -218,6 +246,7 @@ mod tests {
             listen: ([127, 0, 0, 1], 0).into(),
             advertise: None,
             supervisor: None,
+            packs_are_given: false,
             commits: CommitStores::Given(vec![Arc::new(commits)]),
             home: 0,
             folder_id: None,

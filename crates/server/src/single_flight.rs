@@ -17,6 +17,10 @@ impl<K, V> Default for SingleFlight<K, V> {
 }
 
 impl<K: Copy + Eq + Hash, V: Clone> SingleFlight<K, V> {
+    pub fn is_under_way(&self, key: K) -> bool {
+        self.0.lock().contains_key(&key)
+    }
+
     /// Does `work`, or shares the result of the work already under way for `key`.
     pub async fn share(&self, key: K, work: impl Future<Output = V>) -> V {
         let flight = self.0.lock().entry(key).or_default().clone();

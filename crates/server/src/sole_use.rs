@@ -7,8 +7,12 @@
 //! It shows it in a call to their [contacts](crate::contact), which takes a moment. Unless that finds a peer, or proves that none
 //! is running, it also puts it beside the mark, where an original soon deletes it. If none does, the stores have only
 //! moved or restarted. A lone server skips all this while its folder is the one that last used the pack store.
+//!
+//! An original that is paused can do neither. So a server whose commit store has [moved](crate::whereabouts) also keeps out
+//! for as long as one of those that it calls takes the connection and says nothing.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
@@ -17,21 +21,28 @@ use pagefold_store::{PackError, PackStore};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::contact::{AT_ONCE, Contact, Outcome, Question, read_contacts};
+use crate::contact::{AT_ONCE, Contact, Outcome, Question, read_contacts, secret_key};
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::members;
+use crate::whereabouts::Whereabouts;
 
 /// How often a server looks for a question.
 pub const LISTEN_EVERY: Duration = Duration::from_secs(2);
 const TO_ANSWER: Duration = Duration::from_secs(7);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// Ends the name of an original's contact, once that has been asked. Later starts pass over it, but a recovery calls it.
+const PARTED: &str = "-parted";
 
 /// A server's claim to a pack store outside its folder.
 pub struct SoleUse {
     /// A lone server has one. See [`Config::folder_id`](crate::Config::folder_id).
     folder_id: Option<String>,
+    whereabouts: Whereabouts,
+    /// The group that has the cluster's secret.
+    first: Arc<Group>,
     address: String,
     question: Question,
     /// Whether it may use each group's. A no stands when the original stops, which still needs its packs.
@@ -57,6 +68,21 @@ fn question_key(group: &Group, question: Question) -> Key<'_, u64> {
 
 fn questions(mark: &str) -> String {
     format!("{mark}.asked")
+}
+
+/// The folder whose one object is named for the last `--data` that a lone server has moved to.
+fn users(mark: &str) -> String {
+    format!("{mark}.user")
+}
+
+fn user(mark: &str, folder_id: &str) -> String {
+    format!("{}/{:016x}", users(mark), xxh3_64(folder_id.as_bytes()))
+}
+
+/// The objects by which other folders have said that they use a mark.
+async fn other_users(store: &dyn PackStore, mark: &str, folder_id: &str) -> Result<Vec<String>, PackError> {
+    let names = store.list(&users(mark)).await?.into_iter().map(|it| it.name);
+    Ok(names.filter(|name| *name != user(mark, folder_id)).collect())
 }
 
 fn parse_question(name: &str) -> Option<Question> {
@@ -95,9 +121,22 @@ pub async fn has(store: &dyn PackStore, name: &str) -> Result<bool, PackError> {
 }
 
 impl SoleUse {
-    pub fn new(address: String, folder_id: Option<String>) -> Self {
+    pub fn new(
+        address: String,
+        folder_id: Option<String>,
+        whereabouts: Whereabouts,
+        first: Arc<Group>,
+    ) -> Self {
         let question = Question { position: members::position(&address), nonce: fastrand::u64(..) };
-        Self { folder_id, address, question, verdicts: Mutex::default(), met_original: Notify::new() }
+        Self {
+            folder_id,
+            whereabouts,
+            first,
+            address,
+            question,
+            verdicts: Mutex::default(),
+            met_original: Notify::new(),
+        }
     }
 
     /// Notes that this server's commit store is the one which uses the pack store.
@@ -105,6 +144,7 @@ impl SoleUse {
         if let Some(folder_id) = &self.folder_id {
             folder_key(group).set(Some(folder_id)).await.map_err(unavailable)?;
         }
+        self.whereabouts.note(group).await.map_err(unavailable)?;
         self.verdicts.lock().insert(group.number, true);
         Ok(())
     }
@@ -115,23 +155,70 @@ impl SoleUse {
             return Ok(*verdict);
         }
         let calls = match &self.folder_id {
-            Some(own) if folder_key(group).get().await.is_ok_and(|last| last.as_ref() == Some(own)) => {
+            Some(own)
+                if folder_key(group).get().await.is_ok_and(|last| last.as_ref() == Some(own))
+                    && other_users(store, mark, own).await?.is_empty() =>
+            {
                 return Ok(true);
             }
             Some(_) => Calls::Ask(Vec::new()),
             None => self.call(group, store, mark).await?,
         };
         if let Calls::Ask(originals) = calls {
-            if self.is_answered(group, store, mark).await? {
+            let (is_answered, is_paused) = futures::join!(
+                self.is_answered(group, store, mark),
+                self.may_have_paused_original(group, store)
+            );
+            if is_answered? {
                 self.verdicts.lock().insert(group.number, false);
                 return Ok(false);
+            } else if is_paused? {
+                return Ok(false);
             }
-            // The pack store is a copy too. Without these, later starts take the cluster for one in its own right.
+            // The pack store is a copy too, or else the original is cut off from it.
             for name in originals {
+                store.put(&format!("{name}{PARTED}"), store.get(&name).await.map_err(unavailable)?).await?;
+                store.delete(&name).await?;
+            }
+        }
+        if let Some(own) = &self.folder_id {
+            store
+                .put(&user(mark, own), "A Pagefold server with another folder must ask first.\n".into())
+                .await?;
+            for name in other_users(store, mark, own).await? {
                 store.delete(&name).await?;
             }
         }
         self.take(group).await.map(|()| true)
+    }
+
+    /// Unless the commit store has moved, a server that is paused is taken for a peer, which must hold nobody up.
+    async fn may_have_paused_original(
+        &self,
+        group: &Group,
+        store: &dyn PackStore,
+    ) -> Result<bool, PackError> {
+        if self.folder_id.is_none() && !self.whereabouts.has_moved(group).await.map_err(unavailable)? {
+            return Ok(false);
+        }
+        let secret = secret_key(&self.first).get().await.ok().flatten();
+        let contacts = read_contacts(store, &Contact::folder(group.number)).await?;
+        let is_kin = |it: &&Contact| it.address != self.address && secret.is_none_or(|own| own == it.secret);
+        let probes: Vec<_> =
+            contacts.iter().map(|(_, it)| it).filter(is_kin).map(|it| it.probe().boxed()).collect();
+        let mut probes = stream::iter(probes).buffer_unordered(AT_ONCE);
+        while let Some((contact, outcome)) = probes.next().await {
+            if outcome == Outcome::Silent {
+                tracing::warn!(
+                    "the server at {} seems paused, and this may be a copy of it. Wake it or end it. If another program \
+                     has that address now, delete {}* from the pack store",
+                    contact.address,
+                    contact.place(group.number).1
+                );
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn note_question(&self, group: &Group) -> Result<(), PackError> {
@@ -142,6 +229,7 @@ impl SoleUse {
     async fn call(&self, group: &Group, store: &dyn PackStore, mark: &str) -> Result<Calls, PackError> {
         let mut contacts = read_contacts(store, &Contact::folder(group.number)).await?;
         contacts.retain(|(_, contact)| !(contact.is_in_this_network() && contact.address == self.address));
+        contacts.retain(|(name, _)| !name.ends_with(PARTED));
         if !contacts.is_empty() {
             self.note_question(group).await?;
         }
@@ -157,7 +245,7 @@ impl SoleUse {
             match outcome {
                 Outcome::Done => return Ok(Calls::NoOriginal),
                 Outcome::Original => originals.push(name),
-                Outcome::Unknown => is_in_doubt = true,
+                Outcome::Unknown | Outcome::Silent => is_in_doubt = true,
                 Outcome::Gone => {}
             }
         }

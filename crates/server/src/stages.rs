@@ -11,12 +11,14 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use prometheus_client::collector::Collector;
-use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
 
 /// The first ends at a microsecond and each later one at twice the last, up to 17 s. One more has the rest.
 const BUCKETS: usize = 26;
 const SHARDS: usize = 16;
+/// The histogram of whole requests follows those of their stages.
+const WHOLE: usize = Stage::COUNT;
 
 /// The way that a request takes.
 #[derive(Clone, Copy)]
@@ -96,12 +98,14 @@ pub struct StageTimer {
     path: Option<Path>,
     stage: Stage,
     since: Instant,
+    began: Instant,
 }
 
 impl StageTimer {
     /// For a request that has just been decoded.
     pub fn start() -> Self {
-        Self { path: None, stage: Stage::Admit, since: Instant::now() }
+        let began = Instant::now();
+        Self { path: None, stage: Stage::Admit, since: began, began }
     }
 
     /// Says that the request has been admitted, and where it goes.
@@ -129,6 +133,9 @@ impl StageTimer {
 impl Drop for StageTimer {
     fn drop(&mut self) {
         self.enter(self.stage);
+        if let Some(path) = self.path {
+            HISTOGRAMS[SHARD.with(|shard| *shard)][path as usize][WHOLE].observe(self.since - self.began);
+        }
     }
 }
 
@@ -139,7 +146,7 @@ struct Histogram {
     buckets: [AtomicU64; BUCKETS],
 }
 
-static HISTOGRAMS: [[[Histogram; Stage::COUNT]; Path::ALL.len()]; SHARDS] =
+static HISTOGRAMS: [[[Histogram; WHOLE + 1]; Path::ALL.len()]; SHARDS] =
     [const { [const { [const { Histogram::new() }; _] }; _] }; _];
 
 thread_local! {
@@ -176,18 +183,23 @@ pub struct StageMetrics;
 
 impl Collector for StageMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
+        let encode = |mut metric: MetricEncoder, path: Path, index: usize| {
+            let (seconds, buckets) = total(HISTOGRAMS.iter().map(|it| &it[path as usize][index]));
+            let count = buckets.iter().map(|(_, count)| count).sum();
+            metric.encode_histogram::<NoLabelSet>(seconds, count, &buckets, None)
+        };
         let help = "How long requests spent in each stage";
         let mut family = encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
         for path in Path::ALL {
             for &stage in path.stages() {
-                let (seconds, buckets) =
-                    total(HISTOGRAMS.iter().map(|it| &it[path as usize][stage as usize]));
-                let count = buckets.iter().map(|(_, count)| count).sum();
                 let labels = [("request", path.label()), ("stage", stage.label())];
-                family
-                    .encode_family(&labels)?
-                    .encode_histogram::<NoLabelSet>(seconds, count, &buckets, None)?;
+                encode(family.encode_family(&labels)?, path, stage as usize)?;
             }
+        }
+        let help = "How long requests took, from their decoding to their answers";
+        let mut family = encoder.encode_descriptor("request_seconds", help, None, MetricType::Histogram)?;
+        for path in Path::ALL {
+            encode(family.encode_family(&[("request", path.label())])?, path, WHOLE)?;
         }
         Ok(())
     }

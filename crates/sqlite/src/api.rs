@@ -12,6 +12,9 @@ use crate::ffi::{Db, EntryPoint, Stmt, TraceCallback, Value, Vfs};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Api(NonNull<*const c_void>);
 
+// SAFETY: the table is a constant of SQLite's.
+unsafe impl Send for Api {}
+
 macro_rules! routines {
     ($($slot:literal fn $name:ident($($argument:ident: $type:ty),*) -> $result:ty;)*) => {
         /// The slot and the name of each function that is called without a check.
@@ -78,6 +81,7 @@ routines! {
     187 fn uri_boolean(file: *const c_char, key: *const c_char, default: c_int) -> c_int;
     189 fn uri_parameter(file: *const c_char, key: *const c_char) -> *const c_char;
     192 fn auto_extension(entry: EntryPoint) -> c_int;
+    197 fn malloc64(size: u64) -> *mut c_void;
     198 fn msize(memory: *mut c_void) -> u64;
     204 fn value_dup(value: *mut Value) -> *mut Value;
     205 fn value_free(value: *mut Value) -> ();
@@ -117,6 +121,33 @@ impl Api {
         unsafe { self.0.add(slot).cast::<F>().read() }
     }
 
+    /// A copy of the main database's file, unless this build has left that out. The connection must be open.
+    pub unsafe fn serialize(self, db: *mut Db) -> Option<Vec<u8>> {
+        type Serialize = Option<unsafe extern "C" fn(*mut Db, *const c_char, *mut i64, c_uint) -> *mut u8>;
+        let mut size = 0;
+        // SAFETY: sqlite3ext.h gives this slot this signature, or null. The bytes are that many, and ours to free.
+        unsafe {
+            let bytes = NonNull::new(self.routine::<Serialize>(263)?(db, c"main".as_ptr(), &mut size, 0))?;
+            let file = std::slice::from_raw_parts(bytes.as_ptr(), size as usize).to_vec();
+            self.free(bytes.as_ptr().cast());
+            Some(file)
+        }
+    }
+
+    /// The reverse of [`Api::serialize`].
+    pub unsafe fn deserialize(self, db: *mut Db, file: &[u8]) -> Option<()> {
+        type Deserialize =
+            Option<unsafe extern "C" fn(*mut Db, *const c_char, *mut u8, i64, i64, c_uint) -> c_int>;
+        const FREE_ON_CLOSE_AND_RESIZE: c_uint = 3;
+        // SAFETY: sqlite3ext.h gives this slot this signature, or null. SQLite frees the copy, even if it fails.
+        unsafe {
+            let (deserialize, size) = (self.routine::<Deserialize>(262)?, file.len() as i64);
+            let copy = NonNull::new(self.malloc64(size as u64))?.cast::<u8>().as_ptr();
+            copy.copy_from_nonoverlapping(file.as_ptr(), file.len());
+            (deserialize(db, c"main".as_ptr(), copy, size, size, FREE_ON_CLOSE_AND_RESIZE) == 0).then_some(())
+        }
+    }
+
     /// `sqlite3_expired`, which a build may leave out. The statement must exist.
     pub unsafe fn expired(self, statement: *mut Stmt) -> bool {
         type Expired = Option<unsafe extern "C" fn(*mut Stmt) -> c_int>;
@@ -145,12 +176,12 @@ impl Api {
         unsafe { self.routine::<Progress>(75).map(|set| set(db, c_int::MAX, callback, null_mut())) };
     }
 
-    /// Clears the callback of `sqlite3_profile`, which a build may leave out, but not the context that it hands back.
+    /// Sets the callback of `sqlite3_profile`, which a build may leave out, but not the context that it hands back.
     /// The connection must be open.
-    pub unsafe fn forget_profile_callback(self, db: *mut Db) {
+    pub unsafe fn set_profile_callback(self, db: *mut Db, callback: *const c_void) {
         type Profile = Option<unsafe extern "C" fn(*mut Db, *const c_void, *mut c_void) -> *mut c_void>;
         // SAFETY: sqlite3ext.h gives this slot this signature, or null.
-        unsafe { self.routine::<Profile>(74).map(|set| set(db, null(), set(db, null(), null_mut()))) };
+        unsafe { self.routine::<Profile>(74).map(|set| set(db, callback, set(db, null(), null_mut()))) };
     }
 
     /// A copy of `text` for SQLite to free, or null if memory has run out.

@@ -96,4 +96,8 @@ impl BusyHandler for Waiter {
             }
         }
     }
+
+    fn bounds_outages(&self) -> bool {
+        true
+    }
 }

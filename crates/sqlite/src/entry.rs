@@ -53,7 +53,7 @@ unsafe fn enter(error: *mut *mut c_char, routines: *const c_void) -> c_int {
             *error = api.string(&message);
             return ffi::ERROR;
         }
-        fork::close_sockets_in_children();
+        fork::watch();
         // If SQLite is going through its automatic extensions, it comes to this one for the same connection.
         // A connection has one callback, and another copy's files would hear nothing from ours.
         if !vfs::is_another_copys(api) {

@@ -6,12 +6,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::slice;
 use std::sync::Mutex;
 
-use pagefold_callbacks::{Event, Failure, HostView, Recovery, StatementView, sql};
+use pagefold_callbacks::{Event, Failure, HostView, Recovery, StatementView};
 
 use crate::api::{Api, optional};
 use crate::database::Database;
 use crate::host::{Host, Statement};
 use crate::journal::Journal;
+use crate::running::LastStarted;
 use crate::tracker::IdleFile;
 use crate::{attached, ffi, internals, leftover, pragma, super_journal, wal};
 
@@ -41,6 +42,8 @@ pub trait Contents {
 struct Open<T> {
     base: ffi::File,
     api: Api,
+    /// It is kept up to date even while the contents are in use.
+    last_started: LastStarted,
     /// A panic poisons it, so that nothing is ever committed from a state that may be broken.
     contents: Box<Mutex<T>>,
 }
@@ -61,14 +64,24 @@ static DATABASE: ffi::IoMethods = ffi::IoMethods {
 
 /// Puts a database in `file`, which must have room for [`BYTES`].
 pub unsafe fn open_database(file: *mut ffi::File, api: Api, database: Database) {
-    let open = Open { base: ffi::File { methods: &DATABASE }, api, contents: Box::new(database.into()) };
+    let open = Open {
+        base: ffi::File { methods: &DATABASE },
+        api,
+        last_started: LastStarted::default(),
+        contents: Box::new(database.into()),
+    };
     // SAFETY: the caller's promise.
     unsafe { file.cast::<Open<Database>>().write(open) }
 }
 
 /// Puts an empty journal in `file`, which must have room for [`BYTES`].
 pub unsafe fn open_journal(file: *mut ffi::File, api: Api) {
-    let open = Open { base: ffi::File { methods: &JOURNAL }, api, contents: Box::<Mutex<_>>::default() };
+    let open = Open {
+        base: ffi::File { methods: &JOURNAL },
+        api,
+        last_started: LastStarted::default(),
+        contents: Box::<Mutex<_>>::default(),
+    };
     // SAFETY: the caller's promise.
     unsafe { file.cast::<Open<Journal>>().write(open) }
 }
@@ -77,6 +90,14 @@ pub unsafe fn open_journal(file: *mut ffi::File, api: Api) {
 pub unsafe fn as_database<'a>(file: *mut ffi::File) -> Option<&'a Mutex<Database>> {
     // SAFETY: only `open_database` gives a file these methods.
     unsafe { std::ptr::eq((*file).methods, &DATABASE).then(|| &*(*file.cast::<Open<Database>>()).contents) }
+}
+
+/// What `file` remembers of its connection, if it is a database of ours. The file must outlive `'a`.
+pub unsafe fn last_started<'a>(file: *mut ffi::File) -> Option<&'a LastStarted> {
+    // SAFETY: only `open_database` gives a file these methods.
+    unsafe {
+        std::ptr::eq((*file).methods, &DATABASE).then(|| &(*file.cast::<Open<Database>>()).last_started)
+    }
 }
 
 thread_local! {
@@ -236,7 +257,7 @@ fn lower_exclusive_lock(cell: &Mutex<Database>, host: &Host, ended: Statement<'_
 /// Learns whether the local files that commit before ours have journals, after a statement that may have changed that.
 fn look_at_journals(cell: &Mutex<Database>, host: &Host, ended: Statement<'_>) {
     let is_idle = DEPTH.get() == 1 && host.autocommit() && host.running().next().is_none();
-    let is_attach = || ended.verb().is_some_and(|verb| sql::is_any(verb, &["attach"]));
+    let is_attach = || ended.has_verb(&["attach"]);
     let has_main_file = || host.schemas().next().is_some_and(|main| main.is_shared_file());
     if is_idle && (is_attach() || ended.is_pragma("journal_mode")) && has_main_file() {
         let have_journals = host.earlier_files().all(|file| file.is_off_after("") == Some(false));

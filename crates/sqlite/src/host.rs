@@ -1,16 +1,16 @@
 //! The SQLite connection that a file belongs to, as its public API shows it.
 
-use std::ffi::{CStr, OsStr, c_int};
+use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::iter;
 use std::marker::PhantomData;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::ptr::{self, null_mut};
+use std::ptr::{self, NonNull, null_mut};
 use std::sync::Arc;
 
 use pagefold_bytecode::{Unsupported, Value};
 use pagefold_callbacks::{HostView, StatementView, sql};
-use pagefold_client::{Obstacle, Statements};
+use pagefold_client::{IndexRecipe, Obstacle, Statements, TreeSet};
 use pagefold_format::Key;
 
 use crate::api::{Api, optional};
@@ -18,7 +18,7 @@ use crate::database::Database;
 use crate::internals::{Counters, ForeignCode, Internals, Listing, Pager};
 use crate::programs::Compiled;
 use crate::query::{Calculator, Query};
-use crate::{exclusive, ffi, file, trace, values};
+use crate::{exclusive, ffi, file, running, trace, values};
 
 /// A statement that is longer than this with its values written out is not looked into.
 const LONGEST_EXPANSION: usize = 8 << 10;
@@ -48,7 +48,8 @@ pub struct Statement<'a> {
 /// One of a connection's databases: main, temp, or an attached one.
 pub struct Schema<'a> {
     host: &'a Host,
-    name: &'a CStr,
+    /// A C string, whose length is seldom needed.
+    name: NonNull<c_char>,
     file: *mut ffi::File,
 }
 
@@ -156,7 +157,10 @@ impl Host {
             // SAFETY: SQLite holds the connection's mutex.
             place.map_or(stepping == Some(it.id()), |place| unsafe { place.is_timed(it.raw) })
         };
-        self.prepared().any(|it| is_untold(it) && !it.is_running())
+        // SAFETY: SQLite holds the connection's mutex.
+        let may_be_profiled = unsafe { trace::may_be_profiled(self.api, self.db()) };
+        // A callback that has just removed itself was called before we heard of that end.
+        (may_be_profiled || stepping.is_some()) && self.prepared().any(|it| is_untold(it) && !it.is_running())
     }
 
     /// Whether the application is known to have set a trace callback. Some statements may then have gone unheard.
@@ -186,14 +190,16 @@ impl Host {
 
     /// Whether a statement's program is known to write this file.
     pub fn is_written_by(&self, statement: Statement<'_>) -> bool {
-        let (Some(layout), Some(own)) = (Internals::of(self.api).layout(), self.schema()) else {
-            return false;
-        };
+        let known = Internals::of(self.api).layout().zip(self.index());
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.
-        unsafe {
-            let index = names(self.api, self.db()).position(|name| name == own.name);
-            index.is_some_and(|index| layout.writes_database(statement.raw, index))
-        }
+        known.is_some_and(|(layout, index)| unsafe { layout.writes_database(statement.raw, index) })
+    }
+
+    /// This file's place among the connection's databases.
+    fn index(&self) -> Option<usize> {
+        let own = self.schema()?;
+        // SAFETY: the connection is open, and SQLite holds its mutex.
+        unsafe { names(self.api, self.db()).position(|name| name == own.name()) }
     }
 
     fn status(&self, which: c_int) -> c_int {
@@ -268,7 +274,7 @@ impl Host {
     /// This file's pager, unless we must keep out of SQLite's memory.
     pub fn pager(&self) -> Option<Pager> {
         // SAFETY: the file is that database's, and SQLite holds the connection's mutex.
-        unsafe { Pager::find(self.api, self.db(), self.schema()?.name, self.file) }
+        unsafe { Pager::find(self.api, self.db(), self.schema()?.name(), self.file) }
     }
 
     /// Whether the main database is not Pagefold's, so that no file of ours is shown a pragma that names no database.
@@ -356,7 +362,7 @@ impl Host {
     fn prepare(&self, sql: impl FnOnce(&str) -> String) -> (*mut ffi::Stmt, c_int) {
         let (mut statement, mut code) = (null_mut(), ffi::OK);
         if let Some(schema) = self.schema() {
-            let sql = sql(&format!("\"{}\"", schema.name.to_string_lossy().replace('"', "\"\"")));
+            let sql = sql(&format!("\"{}\"", schema.name().to_string_lossy().replace('"', "\"\"")));
             let length = sql.len() as c_int;
             // SAFETY: the connection is open.
             code = unsafe {
@@ -410,10 +416,17 @@ unsafe fn status(api: Api, db: *mut ffi::Db, which: c_int) -> c_int {
     now
 }
 
-unsafe fn databases<'a>(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = (&'a CStr, *mut ffi::File)> {
+unsafe fn databases(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = (NonNull<c_char>, *mut ffi::File)> {
     // SAFETY: the connection is open.
     unsafe {
-        names(api, db).filter_map(move |name| Some((name, pointer(api, db, name, ffi::FCNTL_FILE_POINTER)?)))
+        let most =
+            if Internals::if_proved(api).is_some_and(|it| it.has_only_main(db)) { 1 } else { usize::MAX };
+        let file = move |name| pointer(api, db, name, ffi::FCNTL_FILE_POINTER);
+        // SQLite finds the main database quickest by no name.
+        let names = (0..).map(move |index| (index, api.db_name(db, index))).take(most);
+        names.map_while(|(index, name)| Some((index, NonNull::new(name.cast_mut())?))).filter_map(
+            move |(index, name)| Some((name, file(if index == 0 { ptr::null() } else { name.as_ptr() })?)),
+        )
     }
 }
 
@@ -423,10 +436,15 @@ unsafe fn names<'a>(api: Api, db: *mut ffi::Db) -> impl Iterator<Item = &'a CStr
     (0..).map_while(move |index| unsafe { optional(api.db_name(db, index)) })
 }
 
-unsafe fn pointer(api: Api, db: *mut ffi::Db, schema: &CStr, operation: c_int) -> Option<*mut ffi::File> {
+unsafe fn pointer(
+    api: Api,
+    db: *mut ffi::Db,
+    schema: *const c_char,
+    operation: c_int,
+) -> Option<*mut ffi::File> {
     let mut file: *mut ffi::File = null_mut();
     // SAFETY: both operations store one pointer, and neither calls the file.
-    unsafe { api.file_control(db, schema.as_ptr(), operation, (&raw mut file).cast()) };
+    unsafe { api.file_control(db, schema, operation, (&raw mut file).cast()) };
     (!file.is_null()).then_some(file)
 }
 
@@ -436,6 +454,18 @@ unsafe impl Send for Host {}
 impl Statements for Host {
     fn fingerprint(&self) -> Option<u64> {
         self.running().next()?.sql().map(sql::fingerprint)
+    }
+
+    fn trees(&self) -> Option<TreeSet> {
+        let (layout, index, mut trees) =
+            (Internals::of(self.api).layout()?, self.index()?, TreeSet::default());
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        self.running().all(|it| unsafe { layout.add_trees(it.raw, index, &mut trees) }).then_some(trees)
+    }
+
+    fn index_recipe(&self) -> Option<IndexRecipe> {
+        let statement = self.only_running()?;
+        crate::index_build::recipe(self.api, self, statement, &statement.listing().ok()?)
     }
 
     fn values(&self) -> Option<Key> {
@@ -479,7 +509,8 @@ impl HostView for Host {
     }
 
     fn running(&self) -> impl Iterator<Item = Statement<'_>> {
-        self.prepared().filter(|statement| statement.is_running())
+        // SAFETY: SQLite holds the connection's mutex, and the file outlives its host.
+        unsafe { running::of(self.api, self.db(), file::last_started(self.file)) }
     }
 
     fn has_other_writer(&self) -> bool {
@@ -528,6 +559,16 @@ impl<'a> StatementView<'a> for Statement<'a> {
     fn sql(self) -> Option<&'a [u8]> {
         // SAFETY: the text lasts as long as the statement.
         unsafe { optional(self.api.sql(self.raw)).map(CStr::to_bytes) }
+    }
+
+    /// The first letter usually settles it, and then the text need not be measured.
+    #[inline]
+    fn has_verb(self, verbs: &[&str]) -> bool {
+        // SAFETY: the text lasts as long as the statement, and has at least its closing zero.
+        let Some(first) = (unsafe { self.api.sql(self.raw).cast::<u8>().as_ref() }) else { return false };
+        (!first.is_ascii_alphabetic()
+            || verbs.iter().any(|verb| verb.as_bytes()[0].eq_ignore_ascii_case(first)))
+            && self.verb().is_some_and(|verb| sql::is_any(verb, verbs))
     }
 
     fn is_running(self) -> bool {
@@ -621,6 +662,11 @@ impl Statement<'_> {
         self.has_same_schema() == Some(false)
     }
 
+    /// Whether the opposite is known, and nothing else makes SQLite prepare it again.
+    pub fn has_current_schema(self) -> bool {
+        self.has_same_schema() == Some(true) && !self.is_expired()
+    }
+
     fn has_same_schema(self) -> Option<bool> {
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.
         unsafe { Internals::of(self.api).layout()?.has_same_schema(self.raw) }
@@ -639,6 +685,19 @@ impl Statement<'_> {
         unsafe { layout.listing(self.api, self.raw) }
     }
 
+    /// Whether those are the same as in a listing that was made in its own copy of SQLite.
+    pub fn has_program(self, listing: &Listing) -> bool {
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        Internals::of(self.api)
+            .layout()
+            .is_some_and(|it| unsafe { it.has_program(self.api, self.raw, listing) })
+    }
+
+    /// Tells that copy from any other in the process.
+    pub fn sqlite(self) -> usize {
+        self.api.as_ptr().addr()
+    }
+
     fn status(self, which: c_int) -> u32 {
         // SAFETY: the statement exists.
         unsafe { self.api.stmt_status(self.raw, which, 0) as u32 }
@@ -652,13 +711,18 @@ impl Statement<'_> {
     }
 }
 
-impl Schema<'_> {
+impl<'a> Schema<'a> {
+    fn name(&self) -> &'a CStr {
+        // SAFETY: a name lasts until its database is detached.
+        unsafe { CStr::from_ptr(self.name.as_ptr()) }
+    }
+
     pub fn is_this_file(&self) -> bool {
         ptr::eq(self.file, self.host.file)
     }
 
     pub fn is_temp(&self) -> bool {
-        self.name == c"temp"
+        self.name() == c"temp"
     }
 
     pub fn is_pagefold(&self) -> bool {
@@ -668,7 +732,7 @@ impl Schema<'_> {
 
     /// Whether the statement is that of `sqlite3_serialize` for this database.
     pub fn is_serialized_by(&self, statement: Statement<'_>) -> bool {
-        let text = format!("PRAGMA \"{}\".page_count", self.name.to_string_lossy());
+        let text = format!("PRAGMA \"{}\".page_count", self.name().to_string_lossy());
         statement.sql() == Some(text.as_bytes())
     }
 
@@ -709,7 +773,7 @@ impl Schema<'_> {
 
     /// Runs `PRAGMA journal_mode` with this ending, and says whether the mode is then `OFF`.
     pub fn is_off_after(&self, change: &str) -> Option<bool> {
-        let name = self.name.to_string_lossy().replace('"', "\"\"");
+        let name = self.name().to_string_lossy().replace('"', "\"\"");
         let sql = format!("PRAGMA \"{name}\".journal_mode{change}");
         // SAFETY: the connection is open, and the statement is ours alone.
         let mode = self.host.with_prepared(sql.as_bytes(), |it| unsafe {
@@ -736,7 +800,8 @@ impl Schema<'_> {
     pub fn has_journal(&self) -> bool {
         // SAFETY: a journal's `sqlite3_file` lasts as long as its database's, open or not.
         unsafe {
-            let journal = pointer(self.host.api, self.host.db(), self.name, ffi::FCNTL_JOURNAL_POINTER);
+            let journal =
+                pointer(self.host.api, self.host.db(), self.name.as_ptr(), ffi::FCNTL_JOURNAL_POINTER);
             journal.is_some_and(|journal| !(*journal).methods.is_null())
         }
     }

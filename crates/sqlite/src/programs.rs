@@ -4,7 +4,8 @@
 //! Nor does it rest on hearing of anything: a program that has been kept is used only if the statement still has the
 //! very same instructions.
 
-use std::sync::Arc;
+use std::hash::BuildHasher;
+use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
 use pagefold_bytecode::{Environment, Program, Unsupported, Value};
@@ -15,7 +16,7 @@ use crate::internals::Listing;
 use crate::outline;
 use crate::query::Calculator;
 
-/// When the texts and listings that one connection keeps take more memory than this, they are all dropped.
+/// When the texts and listings that one connection keeps, or that all share, take more memory than this, they are all dropped.
 const MOST_BYTES: usize = 8 << 20;
 /// A longer statement is not worth following.
 pub const LONGEST_TEXT: usize = 256 << 10;
@@ -37,8 +38,7 @@ impl Compiled {
     /// Whether a statement has exactly this program at this moment, whichever statement it was made from. False while
     /// the statement is inside a trigger or a foreign key's action, since its own instructions can't be read then.
     pub fn is_program_of(&self, statement: Statement<'_>) -> bool {
-        statement.sql() == Some(&self.text)
-            && statement.listing().is_ok_and(|listing| self.listing.is_same_program(&listing))
+        statement.sql() == Some(&self.text) && statement.has_program(&self.listing)
     }
 
     fn bytes(&self) -> usize {
@@ -107,7 +107,7 @@ impl Programs {
             *runs -= 1;
             return Err(reason.clone());
         }
-        let compiled = compile(host, statement)?;
+        let compiled = Shared::get(host, statement)?;
         if self.bytes > MOST_BYTES {
             *self = Self::default();
         }
@@ -125,6 +125,41 @@ impl Programs {
         {
             entry.rest = Some((REST_AFTER_TOO_LONG, reason.clone()));
         }
+    }
+}
+
+/// The programs that any connection of the process has had. Databases with one schema give a text the same program.
+#[derive(Default)]
+struct Shared {
+    /// By their copy of SQLite, and a hash of their text.
+    programs: HashMap<(usize, u64), Arc<Compiled>>,
+    bytes: usize,
+}
+
+impl Shared {
+    fn get(host: &Host, statement: Statement<'_>) -> Result<Arc<Compiled>, Unsupported> {
+        let key = (statement.sqlite(), foldhash::fast::FixedState::default().hash_one(statement.sql()));
+        let known = Self::with(|shared| shared.programs.get(&key).cloned()).flatten();
+        // Two databases may have one cookie and different tables, so the statement's own must be there to compare.
+        let may_share = || host.other_main_file().is_none() && statement.has_current_schema();
+        if let Some(known) = known.filter(|it| may_share() && it.is_program_of(statement)) {
+            return Ok(known);
+        }
+        let compiled = compile(host, statement)?;
+        Self::with(|shared| {
+            if shared.bytes > MOST_BYTES {
+                *shared = Self::default();
+            }
+            let replaced = shared.programs.insert(key, compiled.clone());
+            shared.bytes = shared.bytes + compiled.bytes() - replaced.map_or(0, |it| it.bytes());
+        });
+        Ok(compiled)
+    }
+
+    /// Nobody waits for the lock, which a fork could leave held.
+    fn with<T>(work: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        static SHARED: Mutex<Option<Shared>> = Mutex::new(None);
+        SHARED.try_lock().ok().map(|mut shared| work(shared.get_or_insert_default()))
     }
 }
 

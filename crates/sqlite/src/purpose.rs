@@ -21,9 +21,7 @@ pub fn guess(host: &Host) -> Purpose {
     if !statement.writes() {
         // `PRAGMA integrity_check` needs a reader's exact view, even if writes usually follow it.
         // It may run beside an open cursor, or have a module connected as it is prepared.
-        let may_be_a_check = |it: Statement<'_>| {
-            it.verb().is_some_and(|verb| sql::is_any(verb, &["pragma"])) || it.looks_like_a_modules()
-        };
+        let may_be_a_check = |it: Statement<'_>| it.has_verb(&["pragma"]) || it.looks_like_a_modules();
         return if host.autocommit() || host.running().any(may_be_a_check) {
             Purpose::Read
         } else {

@@ -8,7 +8,7 @@ use pagefold_bytecode::{LONGEST_VALUE, Origin, P4, Value};
 
 use crate::api::Api;
 use crate::ffi;
-use crate::internals::Internals;
+use crate::internals::{Internals, Listing};
 
 /// A connection to nothing. It has no mutex, so it needs none held when its values are read.
 pub struct Scratch {
@@ -39,6 +39,18 @@ impl Scratch {
         // SAFETY: the connection is open.
         let code = unsafe { self.api.exec(self.db, sql.as_ptr(), null_mut(), null_mut(), null_mut()) };
         (code == ffi::OK).then_some(())
+    }
+
+    /// Replaces its database with a copy of a file.
+    pub fn load(&self, file: &[u8]) -> Option<()> {
+        // SAFETY: the connection is open.
+        unsafe { self.api.deserialize(self.db, file) }
+    }
+
+    /// Its database as a file.
+    pub fn file(&self) -> Option<Vec<u8>> {
+        // SAFETY: the connection is open.
+        unsafe { self.api.serialize(self.db) }
     }
 
     pub fn query(&self, sql: &str) -> Option<Query> {
@@ -129,14 +141,17 @@ impl Query {
         unsafe { copy_of(self.api, self.api.column_value(self.raw, column)) }
     }
 
+    pub fn listing(&self) -> Option<Listing> {
+        // SAFETY: the statement is ours alone.
+        Internals::of(self.api).layout().and_then(|it| unsafe { it.listing(self.api, self.raw) }.ok())
+    }
+
     /// An automatic extension may have replaced a function here, and not in the application's connection.
     fn calls_only_builtins(&self) -> bool {
-        // SAFETY: the statement is ours alone.
-        let listing =
-            Internals::of(self.api).layout().and_then(|it| unsafe { it.listing(self.api, self.raw) }.ok());
         let is_replaced =
             |p4: &P4| matches!(p4, P4::Function(function) if function.origin != Origin::Builtin);
-        listing.is_some_and(|listing| !listing.routines[0].iter().any(|listed| is_replaced(&listed.p4)))
+        self.listing()
+            .is_some_and(|listing| !listing.routines[0].iter().any(|listed| is_replaced(&listed.p4)))
     }
 }
 

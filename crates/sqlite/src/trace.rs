@@ -18,6 +18,7 @@ use crate::api::Api;
 use crate::file::guard;
 use crate::host::{self, Host, Statement};
 use crate::internals::{Hook, Internals};
+use crate::running::LastStarted;
 use crate::{ffi, file};
 
 /// The events that we always listen to.
@@ -101,6 +102,29 @@ pub unsafe fn was_replaced(api: Api, db: *mut ffi::Db) -> bool {
     Internals::of(api).trace_hook().is_some_and(|place| unsafe { place.get(db) }.callback != OURS as usize)
 }
 
+/// Whether the callback is known to be ours or a relay, and not to be suspended.
+pub unsafe fn is_heard(api: Api, db: *mut ffi::Db) -> bool {
+    // SAFETY: the caller holds the connection's mutex.
+    let hook = Internals::of(api).trace_hook().map(|place| unsafe { place.get(db) });
+    hook.is_some_and(|it| {
+        c_uint::from(it.events) & EVENTS == EVENTS
+            && (it.callback == OURS as usize || relayed_by(it).is_some())
+    })
+}
+
+/// Whether the application may have a callback that is told of a statement's end.
+pub unsafe fn may_be_profiled(api: Api, db: *mut ffi::Db) -> bool {
+    let internals = Internals::of(api);
+    let is_deaf_to_ends = |theirs: Hook| c_uint::from(theirs.events) & ffi::TRACE_PROFILE == 0;
+    let is_ours_alone =
+        |it: Hook| it.callback == OURS as usize || relayed_by(it).is_some_and(is_deaf_to_ends);
+    // SAFETY: the caller holds the connection's mutex.
+    unsafe {
+        internals.may_have_profile_callback(db)
+            || !internals.trace_hook().is_some_and(|it| is_ours_alone(it.get(db)))
+    }
+}
+
 /// Whether the callback is neither ours nor a relay, if that can be learned. `db` is the host's connection.
 ///
 /// SQLite has no function that says so. Without its private memory, we run a statement and see whether we hear of it.
@@ -138,8 +162,9 @@ pub unsafe fn listen_again(api: Api, db: *mut ffi::Db, host: &Host) -> Option<()
     unsafe {
         // Setting a trace callback cancels that of `sqlite3_profile`, but only in that no statement is timed any more.
         if c_uint::from(theirs.events) & (ffi::TRACE_PROFILE | ffi::TRACE_LEGACY_PROFILE) == 0 {
-            api.forget_profile_callback(db);
+            api.set_profile_callback(db, ptr::null());
         }
+        host::files(api, db).filter_map(|it| file::last_started(it)).for_each(LastStarted::forget);
         place.set(db, Hook { callback: RELAYS[index] as usize, events });
         host.running().filter(|it| it.sql().is_some()).for_each(|it| place.ask_for_end(it.raw()));
     }
@@ -246,7 +271,7 @@ unsafe extern "C" fn on_trace(
         return ffi::OK;
     }
     // SAFETY: SQLite passes the table that `listen` gave it and a statement, and holds the connection's mutex.
-    guard(ffi::OK, || unsafe {
+    unsafe {
         let Some(api) = Api::new(api) else { return ffi::OK };
         let event = match kind {
             // For a trigger, or a statement that runs inside another, the detail is a comment instead.
@@ -256,9 +281,18 @@ unsafe extern "C" fn on_trace(
             ffi::TRACE_PROFILE => Event::End,
             _ => return ffi::OK,
         };
-        for file in host::files(api, api.db_handle(raw)) {
-            file::hear(file, event, Statement::new(api, raw));
+        let (db, statement) = (api.db_handle(raw), Statement::new(api, raw));
+        let memories = || host::files(api, db).filter_map(|it| file::last_started(it));
+        if matches!(event, Event::Start | Event::NestedStart) {
+            memories().for_each(|it| it.before(api, event, statement));
+        }
+        guard(ffi::OK, || {
+            host::files(api, db).for_each(|file| file::hear(file, event, statement));
+            ffi::OK
+        });
+        if event == Event::End {
+            memories().for_each(|it| it.after_end(raw));
         }
         ffi::OK
-    })
+    }
 }

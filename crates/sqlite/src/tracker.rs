@@ -121,6 +121,11 @@ impl<'a> IdleFile<'a> {
     /// The application has started a statement.
     fn start(self, statement: Statement<'_>) -> Option<()> {
         self.settle_last_run(statement)?;
+        if self.enter()?.connection.lacks_trees() {
+            self.flush_cache(Some(statement));
+            let Database { connection, waiter, .. } = &mut *self.enter()?;
+            connection.protect_ahead(waiter);
+        }
         let mut database = self.enter()?;
         let is_open = database.machine.is_locked();
         let Database { machine, connection, .. } = &mut *database;

@@ -137,7 +137,7 @@ unsafe extern "C" fn open(
         (*file).methods = ptr::null();
         enter(vfs, |api, local, files| {
             // As the unix VFS does. Or all children of one parent would draw the same random numbers.
-            let process = std::process::id();
+            let process = pagefold_client::process_id();
             if (*vfs.cast::<Pagefold>()).process.swap(process, Relaxed) != process {
                 api.randomness(0, ptr::null_mut());
             }

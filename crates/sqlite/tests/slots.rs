@@ -6,7 +6,9 @@ use std::process::{Command, Stdio};
 const API: &str = include_str!("../src/api.rs");
 
 /// The functions that take any number of arguments or may be missing, and so can't be in the list: each by its type's name there.
-const UNLISTED: [(&str, &str); 7] = [
+const UNLISTED: [(&str, &str); 9] = [
+    ("Serialize", "serialize"),
+    ("Deserialize", "deserialize"),
     ("WalHook", "wal_hook"),
     ("Mprintf", "mprintf"),
     ("Log", "log"),

@@ -15,6 +15,7 @@ use pagefold_format::Locator;
 
 use crate::objects::Objects;
 use crate::pack::{PackEntry, PackError, PackStore};
+use crate::space::Space;
 
 /// Each recovery leaves an object in this folder, so that a server need not look for each database's fence. Every
 /// server lists it all the time, so each cell has all of it.
@@ -183,6 +184,14 @@ impl PackStore for Cells {
             Ok(_) if folder_of(name) != ANNOUNCEMENTS => own.delete(name).await,
             _ => self.in_all(|store| store.delete(name)).await.map(drop),
         }
+    }
+
+    fn space(&self, group: u16) -> Option<Space> {
+        self.cells[self.cell_of_group(group)].store().ok()?.space(group)
+    }
+
+    async fn measure_space(&self, group: u16) -> Option<Space> {
+        self.cells[self.cell_of_group(group)].store().ok()?.measure_space(group).await
     }
 
     fn may_be_unmounted(&self) -> bool {

@@ -152,6 +152,14 @@ impl CommitStore for Checksummed {
         self.inner.is_exclusive()
     }
 
+    fn leader(&self) -> Option<&str> {
+        self.inner.leader()
+    }
+
+    fn check_room(&self) -> Result<(), StoreError> {
+        self.inner.check_room()
+    }
+
     async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
         let only = key.clone()..[&key[..], &[0]].concat().into();
         let mut entries = match self.inner.get(key.clone()).await? {

@@ -132,6 +132,16 @@ pub trait CommitStore: Send + Sync + 'static {
         false
     }
 
+    /// The `HOST:PORT` of the replica that led when the store was last called. A write from its machine saves a round trip.
+    fn leader(&self) -> Option<&str> {
+        None
+    }
+
+    /// Fails while the room that is left must be kept for other writes than commits. It does not wait.
+    fn check_room(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Makes independent writes, which must not share keys, in one durable step.
     /// Says for each whether its guards held. The store never repeats a write by itself.
     ///

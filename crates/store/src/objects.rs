@@ -16,6 +16,7 @@ use url::Url;
 use crate::endpoints::Endpoints;
 use crate::files;
 use crate::folder::Folder;
+use crate::gauge::Gauge;
 use crate::pack::{PackEntry, PackError, PackStore};
 use crate::{s3, space};
 
@@ -35,6 +36,8 @@ pub struct Objects {
     folder: Option<Folder>,
     /// On a disk that is nearly full, packs are put one at a time, or each would count on the same room.
     near_the_end: tokio::sync::Mutex<()>,
+    expiry: s3::Expiry,
+    gauge: Gauge,
 }
 
 impl Objects {
@@ -77,6 +80,8 @@ impl Objects {
             endpoints: Endpoints::new(vec![Box::new(store.with_fsync(true))], ""),
             folder: Some(Folder(folder.into())),
             near_the_end: Default::default(),
+            expiry: Default::default(),
+            gauge: Gauge::default(),
         })
     }
 
@@ -86,16 +91,26 @@ impl Objects {
             endpoints: Endpoints::new(vec![Box::new(InMemory::new())], ""),
             folder: None,
             near_the_end: Default::default(),
+            expiry: Default::default(),
+            gauge: Gauge::default(),
         }
     }
 
+    /// What a bucket has said so far, if anything, of a lifecycle rule that will delete one of our objects.
+    pub fn expiry(&self) -> Option<&str> {
+        self.expiry.get().map(String::as_str)
+    }
+
     fn s3(url: &Url) -> Result<Self, PackError> {
-        let stores = s3::open(url).map_err(unavailable)?;
+        let expiry = s3::Expiry::default();
+        let stores = s3::open(url, expiry.clone()).map_err(unavailable)?;
         // A 404 alone may be about the bucket, or come from something that is no S3 at all.
         Ok(Self {
             endpoints: Endpoints::new(stores, "NoSuchKey"),
             folder: None,
             near_the_end: Default::default(),
+            expiry,
+            gauge: Gauge::default(),
         })
     }
 
@@ -118,6 +133,7 @@ impl PackStore for Objects {
             .call(|store| store.put(&path, content.clone().into()))
             .await
             .map(drop)
+            .inspect_err(|error| self.gauge.note_failed_put(&error.to_string()))
             .map_err(unavailable)
     }
 
@@ -176,6 +192,17 @@ impl PackStore for Objects {
         match self.endpoints.call(|store| store.delete(&path)).await {
             Err(e) if !self.endpoints.is_missing(&e) => Err(unavailable(e)),
             _ => Ok(()),
+        }
+    }
+
+    fn space(&self, _group: u16) -> Option<space::Space> {
+        self.folder.as_ref().map_or_else(|| self.gauge.space(), |folder| space::of(&folder.0))
+    }
+
+    async fn measure_space(&self, _group: u16) -> Option<space::Space> {
+        match &self.folder {
+            Some(folder) => space::of(&folder.0).or(folder.0.is_dir().then_some(space::Space::UNLIMITED)),
+            None => self.gauge.measure(self).await,
         }
     }
 

@@ -7,6 +7,8 @@ use std::time::SystemTime;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+use crate::space::Space;
+
 /// One stored pack.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PackEntry {
@@ -61,6 +63,11 @@ pub trait PackStore: Send + Sync + 'static {
     /// What a put has left unfinished may be listed too, under a longer name, so that it can be deleted.
     async fn list(&self, folder: &str) -> Result<Vec<PackEntry>, PackError>;
 
+    /// The same, for a caller that relies on what is absent. It fails if this may be another store than the cluster's.
+    async fn list_own(&self, folder: &str) -> Result<Vec<PackEntry>, PackError> {
+        self.list(folder).await
+    }
+
     /// Lists, sorted, the first parts of the names that have several.
     async fn folders(&self) -> Result<Vec<String>, PackError> {
         let first_part = |pack: &PackEntry| Some(pack.name.split_once('/')?.0.to_owned());
@@ -76,6 +83,16 @@ pub trait PackStore: Send + Sync + 'static {
         false
     }
 
+    /// The space in a commit group's cell, if that is known. It answers at once, perhaps with what it last heard.
+    fn space(&self, _group: u16) -> Option<Space> {
+        None
+    }
+
+    /// The same, but it asks the cell unless it has lately. It waits for seconds at most. `None` if there is no answer.
+    async fn measure_space(&self, group: u16) -> Option<Space> {
+        self.space(group).or(Some(Space::UNLIMITED))
+    }
+
     /// How many parts it has that can fail on their own.
     fn cell_count(&self) -> usize {
         1
@@ -84,6 +101,13 @@ pub trait PackStore: Send + Sync + 'static {
     /// Which of those has a commit group's packs.
     fn cell_of_group(&self, _group: u16) -> usize {
         0
+    }
+
+    /// The first commit group of a cell.
+    fn group_in(&self, cell: usize) -> Option<u16> {
+        (0..=u16::MAX)
+            .take_while(|_| cell < self.cell_count())
+            .find(|group| self.cell_of_group(*group) == cell)
     }
 
     /// Whether a commit group's packs are where a server that has not been told of the group would look.

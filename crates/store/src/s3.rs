@@ -1,39 +1,61 @@
 //! What an `s3://` location means, and what may be repeated of S3's errors.
 
+mod exchange;
+mod repeats;
+mod transport;
+
 use std::error::Error;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{BackoffConfig, Certificate, ClientOptions, ObjectStore, RetryConfig};
+use object_store::{BackoffConfig, ObjectStore, RetryConfig};
+use pagefold_access::Authorities;
 use url::Url;
+
+use self::transport::Connector;
+pub use self::transport::Expiry;
 
 /// The bucket, once through each of the location's endpoints. What the location says overrules the environment.
 ///
 /// No error repeats a value, since that may be a key.
-pub fn open(url: &Url) -> Result<Vec<Box<dyn ObjectStore>>, Box<dyn Error>> {
+pub fn open(url: &Url, expiry: Expiry) -> Result<Vec<Box<dyn ObjectStore>>, Box<dyn Error>> {
     let bucket = url.host_str().filter(|bucket| *bucket == url.authority());
     let bucket =
         bucket.ok_or("write s3://BUCKET/PREFIX, and name the server with ?endpoint=http://HOST:PORT")?;
     // A token or an endpoint that goes with other keys must not be mixed in.
     let has_keys = url.query_pairs().any(|(key, _)| matches!(key.parse(), Ok(Key::AccessKeyId)));
     let mut builder = if has_keys { AmazonS3Builder::new() } else { AmazonS3Builder::from_env() };
-    if let Some((_, file)) = url.query_pairs().find(|(key, _)| key == "authority") {
-        let pem = std::fs::read(&*file).map_err(|error| format!("cannot read {file}: {error}"))?;
-        let authority = Certificate::from_pem(&pem)?;
-        builder = builder.with_client_options(ClientOptions::new().with_root_certificate(authority));
-    }
+    let authority = url.query_pairs().find(|(key, _)| key == "authority").map(|(_, file)| file.into_owned());
+    let tls =
+        Authorities::system_and(authority.as_ref().map(AsRef::as_ref))?.client(rustls::DEFAULT_VERSIONS);
+    builder = builder.with_http_connector(Connector(tls.with_no_client_auth(), expiry));
+    // We delete one object at a time, which every store can do.
+    builder = builder.with_disable_bulk_delete(true);
     let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
     let retry = RetryConfig { backoff, max_retries: 5, retry_timeout: Duration::from_secs(30) };
     builder = builder.with_bucket_name(bucket).with_allow_http(true).with_retry(retry);
 
     let mut endpoints = [Key::S3Endpoint, Key::Endpoint].iter().find_map(|key| builder.get_config_value(key));
+    // Object Lock wants one on each put. This one is computed anyway, for the signature.
+    let mut checksum = builder.get_config_value(&Key::Checksum).unwrap_or("sha256".into());
     for (key, value) in url.query_pairs().filter(|(key, _)| key != "authority") {
-        match is_endpoint(&key) {
-            true => endpoints = Some(value.into()),
-            false => builder = builder.with_config(key.parse()?, value),
+        match key.parse()? {
+            Key::Endpoint | Key::S3Endpoint => endpoints = Some(value.into()),
+            Key::Checksum => checksum = value.into(),
+            key => builder = builder.with_config(key, value),
         }
+    }
+    if checksum != "none" {
+        builder = builder.with_config(Key::Checksum, checksum);
+    }
+    // Or the machine's own role would be used in that profile's place.
+    if builder.get_config_value(&Key::AccessKeyId).is_none()
+        && std::env::var("AWS_PROFILE").is_ok_and(|it| !it.is_empty())
+    {
+        let advice = "unset it, or set what `aws configure export-credentials --format env` prints";
+        return Err(format!("AWS_PROFILE is not read; {advice}").into());
     }
     // These go into a request's headers, where `object_store` panics on what does not fit.
     for key in [Key::AccessKeyId, Key::SecretAccessKey, Key::Token, Key::Region] {

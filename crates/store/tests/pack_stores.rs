@@ -53,6 +53,12 @@ async fn ceph_conforms() {
     }
 }
 
+#[tokio::test]
+#[ignore = "for an S3 of your own: PAGEFOLD_PACKS must name an empty prefix in it"]
+async fn the_named_store_conforms() {
+    conforms(&Objects::open(&std::env::var("PAGEFOLD_PACKS").unwrap()).unwrap()).await;
+}
+
 /// A web server that knows no page.
 fn stranger() -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -27,9 +27,12 @@ mod view;
 mod write_set;
 
 pub use blocks::{OpenSpillFile, SpillFile};
-pub use commit::{Conversion, Parcel, Plan, Saved};
+pub use commit::{Conversion, EntryMaker, IndexBuild, IndexRecipe, Parcel, Plan, Saved};
 pub use error::Error;
-pub use file::{Advisor, Context, Event, FileState, Movable, PageSource};
+pub use file::{
+    Advisor, Catalog, Context, Event, FileState, Footing, Movable, PageSource, SequenceTable,
+    may_show_sequences,
+};
 pub use read_set::ReadSet;
 pub use rows::{
     DryRun, FallbackReason, IdFailure, IdState, OnMiss, Planner, RowTransaction, StatementInfo, Wish,

@@ -46,6 +46,12 @@ impl ReadSet {
         self.kept.clear();
     }
 
+    /// Adds some pages, and lets go of any content that it has for them.
+    pub(crate) fn renew(&mut self, pages: &PageSet) {
+        self.reads |= pages;
+        self.kept.retain(|(number, _)| !pages.contains(number.0));
+    }
+
     /// Starts again from a commit, after which SQLite still holds these pages.
     pub(crate) fn keep(&mut self, pages: PageSet) {
         *self = Self { reads: pages, kept: Vec::new() };

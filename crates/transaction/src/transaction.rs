@@ -144,7 +144,19 @@ impl Transaction {
         let (write_set, can_move) = (WriteSet::over(view.shape(), open_spill_file), !view.is_exact());
         let status = Status::new(mode);
         Self {
-            file: FileState { snapshot, view, read_set, write_set, status, can_move, is_writing: false },
+            file: FileState {
+                snapshot,
+                view,
+                read_set,
+                write_set,
+                status,
+                can_move,
+                is_writing: false,
+                catalog: None,
+                hides_sequences: false,
+                has_savepoint: false,
+                is_settled: false,
+            },
             phase,
         }
     }
@@ -219,11 +231,13 @@ impl Transaction {
     }
 
     /// Lets the context wait for other writers, after which the snapshot may have moved.
-    pub(crate) fn between_pages<T>(&mut self, wait: impl FnOnce(&mut Movable<'_>) -> T) -> T {
-        let (before, has_read_rows) =
-            (self.file.snapshot.version, self.rows().is_some_and(|rows| rows.has_begun()));
-        let result = wait(&mut Movable { file: &mut self.file, has_read_rows });
-        if let Some((rows, _)) = self.rows_mut().filter(|(_, file)| file.snapshot.version != before) {
+    pub fn between_pages<T>(&mut self, wait: impl FnOnce(&mut Movable<'_>) -> T) -> T {
+        let before = self.file.snapshot.version;
+        let rows = if let Phase::Rows(rows) = &mut self.phase { Some(&mut **rows as _) } else { None };
+        let result = wait(&mut Movable { file: &mut self.file, rows });
+        if let Some((rows, _)) =
+            self.rows_mut().filter(|(rows, file)| file.snapshot.version != before && !rows.has_begun())
+        {
             rows.forget_pages();
         }
         result
@@ -294,8 +308,16 @@ impl Transaction {
     fn block(&mut self, number: PageNo, context: &mut dyn Context) -> Result<Option<Page>, Error> {
         if let Some((rows, file)) = self.rows_of(number) {
             rows.check_readable(file, context)?;
+        }
+        let block = self.find_block(number, context);
+        // Only now, since the snapshot may yet have moved for the sake of this page.
+        if let Some((rows, _)) = self.rows_of(number) {
             rows.note_read(number);
         }
+        block
+    }
+
+    fn find_block(&mut self, number: PageNo, context: &mut dyn Context) -> Result<Option<Page>, Error> {
         if let Some(block) = self.file.write_set.blocks.get(number)? {
             if let Some((rows, file)) = self.rows_of(number) {
                 rows.note_own_read(file, number);
@@ -353,6 +375,16 @@ impl Transaction {
     /// The part that is about rows, unless the page is the first, which is SQLite's own.
     fn rows_of(&mut self, number: PageNo) -> Option<(&mut RowTransaction, &mut FileState)> {
         self.rows_mut().filter(|_| number != PageNo::FIRST)
+    }
+
+    /// Says whether every statement so far has been heard of, and none [may show](crate::may_show_sequences) the sequences.
+    pub fn set_hides_sequences(&mut self, hides_sequences: bool) {
+        self.file.hides_sequences = hides_sequences;
+    }
+
+    /// Says that one of them has opened a savepoint.
+    pub fn note_savepoint(&mut self) {
+        self.file.has_savepoint = true;
     }
 
     /// Says that it is about to write.
@@ -421,7 +453,7 @@ impl Transaction {
     pub fn roll_back(&mut self) {
         self.file.write_set.take(self.file.view.shape());
         self.file.status.roll_back();
-        self.file.can_move = false;
+        (self.file.can_move, self.file.is_settled) = (false, true);
         if let Some((rows, _)) = self.rows_mut() {
             rows.roll_back();
         }

@@ -27,6 +27,11 @@ impl Validator {
             (footprint.reads.contains(PageNo::FIRST.0), "it didn't read page 1"),
             (footprint.exact || !footprint.reshapes, "it reshapes a file that it saw only part of"),
             (inline.is_disjoint(staged) && written.is_disjoint(&footprint.freed), "it changes a page twice"),
+            (written.is_disjoint(&proposal.discarded), "it discards a page that it writes"),
+            (
+                proposal.discarded.is_empty() || !footprint.exact,
+                "it discards pages of a file that it saw whole",
+            ),
             (writes.iter().all(is_as_declared), "a page isn't what it declares"),
             (footprint.allocated.is_subset(&written), "a new page has no content"),
             ((written - &footprint.allocated).is_subset(&footprint.reads), "it overwrites a page unread"),

@@ -22,6 +22,11 @@
 //!
 //! 11. It can't make the commit of anyone fail who has been promised that it won't: see [`Reservations`].
 //!
+//! And for a commit of pages that says which rows of `sqlite_sequence` it has used, if a page of that table has changed:
+//!
+//! 12. Each of those rows has the value that it had, or is still missing. The commit's changes to them are then made in
+//!     the newest tree, in place of its own pages of that table.
+//!
 //! Whatever can't be parsed, isn't at hand, or is too much to compare, is a conflict.
 
 mod form;
@@ -37,6 +42,7 @@ mod reconcile;
 mod renumber;
 mod reservations;
 mod rows;
+mod sequences;
 mod space;
 
 use std::time::Instant;
@@ -173,6 +179,22 @@ impl Validator {
     /// Closes them all, which costs an attempt to each holder that has no predicate lock.
     pub fn forget_loose_ids(&mut self) {
         self.loose_ids = LooseIds::default();
+    }
+
+    /// Has other commits' new pages go elsewhere than to these. Rule 5 decides all the same who gets one.
+    pub fn set_aside(&mut self, pages: PageSet) {
+        self.space.set_aside(pages);
+    }
+
+    /// The pages that are neither in use nor set aside, with at least `count` of them above `floor`.
+    pub fn unclaimed_pages(&self, floor: u32, count: u32) -> PageSet {
+        // One more, in case the lock page is among them.
+        self.space.unclaimed(self.space.end().max(floor).saturating_add(count).min(u32::MAX - 2) + 1)
+    }
+
+    /// Whether a commit that left a gap in the file would be refused, since another such is not yet durable.
+    pub fn has_unsaved_gap(&self) -> bool {
+        self.last_gap > self.saved
     }
 
     /// Whether a commit after `version` changed the page. For scheduling: it looks back only so far.
@@ -313,6 +335,7 @@ impl Validator {
         past: &impl Past,
     ) -> Result<CheckedRows, Rejection> {
         self.reservations.check_commit(writer, &proposal.rows)?;
+        self.check_sequences_at_hand(proposal, past)?;
         let edits = self.edits_of(&proposal.rows, &mut proposal.precheck, past)?;
         Ok(CheckedRows { writer, head: self.head(), edits })
     }
@@ -364,7 +387,8 @@ impl Validator {
         assert_eq!(rows.head, self.head(), "rows were checked against another version");
         self.check_form(&proposal).map_err(Rejection::Malformed)?;
         let footprint = &proposal.footprint;
-        let (snapshot, stale) = (footprint.snapshot, self.stale(footprint.snapshot, &footprint.reads, past));
+        let (snapshot, mut stale) =
+            (footprint.snapshot, self.stale(footprint.snapshot, &footprint.reads, past));
         let is_alone = footprint.snapshot == self.head();
         if (footprint.reshapes || proposal.is_exclusive) && !is_alone {
             return Err(if footprint.reshapes { AbortReason::NotAlone } else { AbortReason::LockLost }.into());
@@ -373,8 +397,13 @@ impl Validator {
             return Err(self.why_stale(stale[0], snapshot, past).into());
         }
         let mut repairs = Repairs::default();
-        let mut page_count = if is_alone && footprint.exact {
-            footprint.page_count
+        let is_small = proposal.writes.len() * footprint.page_size.bytes() <= MOST_DELTA_BYTES / 2;
+        // One that could be refused for making way might have been promised its commit.
+        let makes_way = is_small && !footprint.reshapes && self.space.is_any_set_aside(&footprint.allocated);
+        let keeps_numbers = is_alone && footprint.exact && !makes_way;
+        self.merge_sequences(&mut proposal, &mut stale, &mut repairs, past)?;
+        let mut page_count = if keeps_numbers {
+            proposal.footprint.page_count
         } else {
             self.place_new_pages(&mut proposal, &mut repairs)?
         };
@@ -434,7 +463,7 @@ impl Validator {
     }
 
     fn apply(&mut self, proposal: Proposal, page_count: u32, repairs: Repairs) -> Effects {
-        let Proposal { footprint, writes, staged, checksum_change, .. } = proposal;
+        let Proposal { footprint, writes, staged, discarded, checksum_change, .. } = proposal;
         let version = self.head().next();
         let mut unseen = staged | &footprint.freed;
         if footprint.page_size != self.space.page_size() {
@@ -454,7 +483,7 @@ impl Validator {
         }
         self.recent.push(unseen, writes.iter().map(|write| write.number));
         let (shape, checksum) = (self.space.shape(), self.checksum);
-        Effects { version, shape, checksum, writes, freed: footprint.freed, repairs }
+        Effects { version, shape, checksum, writes, freed: footprint.freed, discarded, repairs }
     }
 
     /// A page as of the head, if it has content that is at hand.

@@ -44,6 +44,8 @@ pub struct Effects {
     pub writes: Vec<Rewrite>,
     /// The pages that it frees.
     pub freed: PageSet,
+    /// The staged pages that it leaves free.
+    pub discarded: PageSet,
     /// What it took to fit it in.
     pub repairs: Repairs,
 }

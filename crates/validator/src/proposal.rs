@@ -1,6 +1,7 @@
 //! What goes into validation.
 
-use pagefold_format::{Checksum, PageSet, PageSize};
+use pagefold_format::{Checksum, PageNo, PageSet, PageSize};
+use pagefold_protocol::protection::SequenceUse;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::Footprint;
 
@@ -16,11 +17,15 @@ pub struct Proposal {
     pub writes: Vec<Rewrite>,
     /// The pages that it wrote whose content is already in the pack store, and so can't be altered.
     pub staged: PageSet,
+    /// Pages that are in the pack store with those, and that it has no use for. They must be vacant, and stay so.
+    pub discarded: PageSet,
     /// What the freed, dropped and staged pages do to the database's checksum.
     pub checksum_change: Checksum,
     /// What it read and changed as rows.
     pub rows: Rows,
-    /// The work on those that has been done already.
+    /// What it depends on of `sqlite_sequence`, if that is less than the pages that it has read.
+    pub sequences: Option<Box<SequenceUse>>,
+    /// The work on its rows that has been done already.
     pub precheck: Precheck,
     /// The most bytes to which it may grow the file.
     pub size_limit: u64,
@@ -29,6 +34,12 @@ pub struct Proposal {
 }
 
 impl Proposal {
+    /// Whether it changes page 1, which makes every other open transaction lose.
+    pub fn changes_schema(&self) -> bool {
+        self.staged.contains(PageNo::FIRST.0)
+            || self.writes.first().is_some_and(|it| it.number == PageNo::FIRST)
+    }
+
     /// Takes the pages that its changes have made as its own writes.
     pub(super) fn add(&mut self, RowEdits { writes, freed }: RowEdits, page_size: PageSize) {
         self.footprint.page_size = page_size;

@@ -18,8 +18,9 @@ impl Validator {
         proposal: &mut Proposal,
         repairs: &mut Repairs,
     ) -> Result<u32, AbortReason> {
-        let Proposal { footprint, writes, staged, .. } = proposal;
-        let may_move = !footprint.allocated.is_empty() && !footprint.opaque && staged.is_empty();
+        let Proposal { footprint, writes, staged, discarded, .. } = proposal;
+        let may_move =
+            !footprint.allocated.is_empty() && !footprint.opaque && staged.is_empty() && discarded.is_empty();
         if may_move && cell_count(writes) > MOST_CELLS {
             return Err(AbortReason::TooHardToFit);
         }
@@ -27,7 +28,7 @@ impl Validator {
             may_move.then(|| Links::find(writes, &footprint.allocated, self.highest(footprint))).flatten();
         let movable = links.as_ref().map(Links::movable).unwrap_or_default();
         let fixed = &footprint.allocated - &movable;
-        if let Some(taken) = fixed.iter().find(|page| !self.space.is_vacant(*page)) {
+        if let Some(taken) = fixed.iter().chain(&*discarded).find(|page| !self.space.is_vacant(*page)) {
             return Err(AbortReason::Stale(PageNo(taken)));
         }
         let places: PageSet = self
@@ -43,7 +44,7 @@ impl Validator {
             repairs.renumbered = moves.len() as u64;
         }
         footprint.allocated = fixed | places;
-        Ok(self.space.page_count().max(footprint.allocated.max().unwrap_or(0)))
+        Ok(self.space.page_count().max(footprint.allocated.max().max(discarded.max()).unwrap_or(0)))
     }
 }
 

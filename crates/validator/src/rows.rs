@@ -105,7 +105,7 @@ fn value_of(Sequence { root, name }: &Sequence, pages: &mut impl Pages) -> Resul
 }
 
 /// A tree that can't be read as the client said is most likely one that has been dropped, so that is a conflict.
-fn blame(root: PageNo) -> impl Fn(tree::Error) -> Rejection {
+pub fn blame(root: PageNo) -> impl Fn(tree::Error) -> Rejection {
     move |error| match error {
         tree::Error::Missing(page) => Rejection::Missing(page),
         tree::Error::TooLarge => AbortReason::TooMuchWork(root).into(),

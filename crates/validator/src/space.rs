@@ -8,11 +8,13 @@ pub struct Space {
     page_size: PageSize,
     page_count: u32,
     free: PageSet,
+    /// Pages that are left to commits which are on their way. It is advice, and changes only which pages others get.
+    set_aside: PageSet,
 }
 
 impl Space {
     pub fn new(shape: Shape, free: PageSet) -> Self {
-        Self { page_size: shape.page_size, page_count: shape.page_count, free }
+        Self { page_size: shape.page_size, page_count: shape.page_count, free, set_aside: PageSet::new() }
     }
 
     /// A file with no pages.
@@ -45,10 +47,34 @@ impl Space {
         page != 0 && page != self.page_size.lock_page().0 && !self.is_vacant(page)
     }
 
-    /// Every page that could be allocated, lowest first.
+    /// Every page that could be allocated and is not set aside, lowest first.
     pub fn released_allocations(&self) -> impl Iterator<Item = u32> {
-        let beyond = (self.page_count..u32::MAX - 1).map(|page| page + 1);
-        self.free.iter().chain(beyond.filter(|page| self.is_vacant(*page)))
+        let (is_plain, end) = (self.set_aside.is_empty(), self.end());
+        let holes = is_plain.then_some(&self.free).into_iter().flatten();
+        // Most commits take no page, so this is worked out only if one is asked for.
+        let unclaimed = (!is_plain).then_some(end).into_iter().flat_map(|end| self.unclaimed(end));
+        let beyond = (end..u32::MAX - 1).map(|page| page + 1);
+        holes.chain(unclaimed).chain(beyond.filter(|page| self.is_vacant(*page)))
+    }
+
+    /// The last page that is in the file, or set aside.
+    pub fn end(&self) -> u32 {
+        self.page_count.max(self.set_aside.max().unwrap_or(0))
+    }
+
+    /// The pages that are vacant and not set aside: the holes, and those past the file's end up to `end`.
+    pub fn unclaimed(&self, end: u32) -> PageSet {
+        let mut pages = (pages_above(self.page_count, end) | &self.free) - &self.set_aside;
+        pages.remove(self.page_size.lock_page().0);
+        pages
+    }
+
+    pub fn set_aside(&mut self, pages: PageSet) {
+        self.set_aside = pages;
+    }
+
+    pub fn is_any_set_aside(&self, pages: &PageSet) -> bool {
+        !self.set_aside.is_disjoint(pages)
     }
 
     /// The pages above `page_count` that have content.

@@ -1,13 +1,13 @@
-"""After a finished `pagefold move`, a transaction that deletes a row of 3 MB is busy at COMMIT though it is alone.
+"""After a finished `pagefold move`, a transaction that updates 700 rows is busy at COMMIT though it is alone.
 
-The process has read the row before, so it has the pages and the new owner has not. `control` leaves the move out."""
+The process has read the rows before, so it has the pages and the new owner has not. `control` leaves the move out."""
 from lib import *
 
 group = etcd('etcd')
 servers = [server(name, '--etcd', group.url, '--packs', TMP + '/packs') for name in 'ab']
 time.sleep(2)
-run('shop', 'CREATE TABLE files(id INTEGER PRIMARY KEY, body)', 'CREATE TABLE visits(at)',
-    'INSERT INTO files VALUES (1, randomblob(3000000)), (2, 2)')
+run('shop', 'CREATE TABLE files(id INTEGER PRIMARY KEY, n, body)', 'CREATE TABLE visits(at)',
+    'WITH n(i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n LIMIT 700) INSERT INTO files SELECT i, 2, randomblob(2100) FROM n')
 db = connect('shop', timeout=30)
 db.execute('SELECT body FROM files').fetchall()
 must('gc', 'shop')
@@ -20,7 +20,8 @@ for attempt in range(10):
         each.execute('INSERT INTO visits VALUES (1)')
     try:
         db.execute('BEGIN')
-        db.execute('DELETE FROM files WHERE id = 1')
+        for key in range(700):
+            db.execute('UPDATE files SET n = 3 WHERE id = ?', (key,))
         db.execute('COMMIT')
         break
     except sqlite3.OperationalError as error:

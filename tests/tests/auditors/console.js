@@ -82,7 +82,8 @@ async function thePageWorks(browser) {
   await page.goto(url);
   await see("Use a token", "token");
   await signIn(auditor);
-  await see("ours/shop", "databases");
+  await see("The load is that of one second", "databases");
+  assert.match((await texts("tbody td"))[5], /^[\d.]+ kB$/);
   assert.deepEqual(await texts("td a"), ["ours/shop"]);
   await click("ours/shop");
   await see("rows 1 to 100", "tables");
@@ -114,6 +115,34 @@ async function thePageWorks(browser) {
   const downloaded = new Promise((done) => session.on("Browser.downloadProgress", ({ state }) => state !== "inProgress" && done()));
   await click("Download this version");
   await downloaded;
+
+  const saved = async (file) => {
+    const done = new Promise((end) => session.on("Browser.downloadProgress", ({ state }) => state !== "inProgress" && end()));
+    await click("Save as CSV");
+    return done.then(() => fs.readFileSync(file, "utf8").slice(1).split("\r\n").slice(0, -1));
+  };
+  const long = "x".repeat(999);
+  await page.goto(`${url}#db=ours/shop&at=151&view=sql&sql=${encodeURIComponent(`VALUES (9, '=1+1'), (-10, 'a"b'), (10, '${long}')`)}`);
+  await see("3 rows");
+  await click("column1");
+  assert.deepEqual(await texts("td:first-child"), ["-10", "9", "10"]);
+  assert.deepEqual(await saved("rows.csv"), ['"column1","column2"', `9,"'=1+1"`, '-10,"a""b"', `10,"${long}"`]);
+  await page.locator("[type=search]").fill("XX");
+  assert.deepEqual(await texts("td:first-child"), ["10"]);
+
+  // A table is sorted and filtered as a whole, and not only the page of it that is shown.
+  await click("Tables");
+  await see("rows 1 to 100");
+  assert.equal((await saved("bookings.csv")).length, 151);
+  for (const order of ["ascending", "descending"]) {
+    await page.locator("th button").click();
+    await page.waitForSelector(`th[aria-sort=${order}]`);
+  }
+  assert.equal((await texts("td .value"))[0], "150");
+  await page.locator("[type=search]").fill("149");
+  await page.keyboard.press("Enter");
+  await page.waitForFunction(() => document.querySelectorAll("tbody tr").length === 1);
+  await see("149", "filtered");
 
   await click("Commits");
   await see("order 150", "commits");

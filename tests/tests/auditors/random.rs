@@ -1,4 +1,4 @@
-//! `diff` and `blame` against brute force: SQLite reads every row after every commit of a random history.
+//! `diff`, `changes` and `blame` against brute force: SQLite reads every row after every commit of a random history.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
@@ -102,6 +102,7 @@ impl<'a> History<'a> {
         let head = self.versions.len() as u64 - 1;
         assert_eq!(self.versions.keys().last(), Some(&head));
         (0..head).for_each(|version| self.check_diff(version, version + 1));
+        self.check_feed();
         for round in 0..30 {
             let from = if round == 0 { 0 } else { self.rng.u64(..=head) };
             let to =
@@ -117,9 +118,22 @@ impl<'a> History<'a> {
 
     fn check_diff(&self, from: u64, to: u64) {
         let diff = json(self.pagefold, &format!("diff {} --from {from} --to {to}", self.name));
+        self.check_rows(&diff["rows"], from, to);
+    }
+
+    fn check_feed(&self) {
+        let feed = run(self.pagefold, &format!("changes {} --from 0 --json", self.name));
+        assert_eq!(feed.lines().count(), self.versions.len() - 1);
+        for (version, line) in (1..).zip(feed.lines()) {
+            let line: Value = line.parse().unwrap();
+            assert_eq!(line["version"], version);
+            self.check_rows(&line["changes"], version - 1, version);
+        }
+    }
+
+    fn check_rows(&self, rows: &Value, from: u64, to: u64) {
         let mut found = BTreeMap::new();
-        for row in
-            diff["rows"].as_array().unwrap().iter().filter(|row| TABLES.iter().any(|it| row["table"] == it.0))
+        for row in rows.as_array().unwrap().iter().filter(|row| TABLES.iter().any(|it| row["table"] == it.0))
         {
             let key = Value::from_iter(row["key"].as_object().unwrap().values().cloned()).to_string();
             let place = (row["table"].as_str().unwrap().to_owned(), key);

@@ -188,3 +188,25 @@ fn under_pythons_middleware_everything_runs_once_and_nothing_loses() {
     let pagefold = serve_for_rivals();
     output(install_wheel(&pagefold)().arg(suite("python/locked.py")));
 }
+
+#[test]
+fn a_stalled_database_keeps_only_a_few_of_pythons_threads() {
+    let pagefold = Pagefold::serve();
+    output(install_wheel(&pagefold)().arg(suite("python/stalled.py")).arg(pagefold.pid().to_string()));
+}
+
+#[test]
+fn a_stalled_database_does_not_keep_nodes_one_thread() {
+    let pagefold = Pagefold::serve();
+    output(node(&pagefold).arg(suite("node/stalled.js")).arg(pagefold.pid().to_string()));
+}
+
+#[test]
+fn pools_replace_a_connection_whose_token_has_expired() {
+    let keys = tempfile::tempdir().unwrap();
+    let (key, trusted) = (keys.path().join("signing.key"), keys.path().join("trusted"));
+    fs::write(&trusted, output(Command::new(binary()).args(["token", "keygen"]).arg(&key))).unwrap();
+    let pagefold = Pagefold::serve_with(&["--token-keys", trusted.to_str().unwrap()]);
+    fs::copy(key, pagefold.path("signing.key")).unwrap();
+    output(install_wheel(&pagefold)().arg(suite("python/expiry.py")).arg(binary()));
+}

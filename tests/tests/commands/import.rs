@@ -113,3 +113,23 @@ fn a_dangling_link_stops_no_other_file_and_an_empty_file_is_an_empty_database() 
     pagefold.command(&["import", "new.db", "new"]);
     assert_eq!(pagefold.open("new").number("SELECT count(*) FROM sqlite_schema"), 0);
 }
+
+#[test]
+fn an_untidy_folder_imports_with_a_file_as_android_makes_them() {
+    let pagefold = Pagefold::serve();
+    fs::create_dir_all(pagefold.path("all/lost+found")).unwrap();
+    let db = Connection::open(pagefold.path("all/one.db")).unwrap();
+    db.create_collation("LOCALIZED", |a: &str, b: &str| b.cmp(a)).unwrap();
+    db.run("PRAGMA auto_vacuum = 1; CREATE TABLE t(a UNIQUE COLLATE LOCALIZED); INSERT INTO t VALUES ('a'), ('b')");
+    for (link, target) in [("all/up", "."), ("all/itself", "itself")] {
+        symlink(target, pagefold.path(link)).unwrap();
+    }
+    for junk in ["all/._one.db", "all/lost+found/12.db"] {
+        fs::write(pagefold.path(junk), "junk").unwrap();
+    }
+    pagefold.command(&["import", "all", "a"]);
+    let imported = pagefold.open("a/one");
+    imported.create_collation("LOCALIZED", |a: &str, b: &str| b.cmp(a)).unwrap();
+    assert_eq!(imported.text("SELECT min(a) FROM t"), "b");
+    imported.check();
+}

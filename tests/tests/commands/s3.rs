@@ -86,6 +86,10 @@ fn a_location_or_a_key_that_cannot_be_used_is_explained() {
         backup("s3://bucket").env("AWS_ACCESS_KEY_ID", "key\n"),
         "aws_access_key_id has a line break",
     );
+    let mut by_profile = backup("s3://bucket");
+    by_profile.env_remove("AWS_ACCESS_KEY_ID").env_remove("AWS_SECRET_ACCESS_KEY");
+    by_profile.env("AWS_PROFILE", "backups").env("AWS_METADATA_ENDPOINT", &store.endpoint);
+    assert_refused(&mut by_profile, "AWS_PROFILE is not read");
     assert_eq!(store.requests.load(SeqCst), 0);
 }
 

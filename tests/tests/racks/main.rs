@@ -267,3 +267,40 @@ fn copies_move_apart_when_a_cluster_is_told_of_its_racks() {
     load.store(&site);
     load.check(&site);
 }
+
+#[test]
+fn named_machines_on_ipv6_are_retired_alive_or_dead_and_then_any_rack_can_be_lost() {
+    let racks = [0, 1, 2, 0, 1];
+    let Some(mut site) = Site::new(&racks, racks.len()) else { return };
+    site.use_names();
+    start_all(&mut site);
+    let load = Load::start(&site, &names(6));
+    let retire = |site: &Site, machine: usize| site.command(&["cluster", "retire", &format!("m{machine}")]);
+    let refusal = String::from_utf8(retire(&site, 2).stderr).unwrap();
+    assert!(refusal.contains("should span three racks"), "{refusal}");
+
+    let doctor = String::from_utf8(site.command(&["doctor"]).stdout).unwrap();
+    assert!(doctor.contains("m0-osd0 can fill its disk") && doctor.contains("pack store"), "{doctor}");
+
+    let alive = retire(&site, 0);
+    assert!(String::from_utf8_lossy(&alive.stdout).contains("give m3 `monitor = true`"), "{alive:?}");
+    assert!(site.nodes(0).is_empty() && site.command(&["status"]).status.success());
+    site.power_off(1);
+    let dead = retire(&site, 1);
+    assert!(String::from_utf8_lossy(&dead.stdout).contains("give m4 `monitor = true`"), "{dead:?}");
+    assert!(site.holders(2).iter().all(|holders| [2, 3, 4].iter().all(|it| holders.contains(it))));
+    let status = site.command(&["status"]);
+    assert!(status.status.success(), "{status:?}");
+
+    // Now only the two successors are left.
+    site.power_off(2);
+    load.store(&site);
+    site.power_on(1);
+    until(|| site.log(1).contains("this machine is retired").then_some(()).ok_or("it has not heard"));
+    let hosts = fs::read(site.path("hosts")).unwrap();
+    fs::write(site.path("hosts"), "").unwrap();
+    site.power_on(2);
+    site.until_it_succeeds(&["status", "--supervisor", "[fd00::1:2]:7434"]);
+    fs::write(site.path("hosts"), hosts).unwrap();
+    load.check(&site);
+}

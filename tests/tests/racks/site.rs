@@ -25,6 +25,7 @@ struct Machine {
     /// Keeps the namespace while the machine is off.
     namespace: Child,
     supervisor: Option<Child>,
+    host: String,
 }
 
 impl Site {
@@ -67,6 +68,25 @@ impl Site {
         let old = config.lines().filter(|line| !line.starts_with("rack") && !line.starts_with("cell"));
         fs::write(self.path("cluster.toml"), old.collect::<Vec<_>>().join("\n")).unwrap();
         config
+    }
+
+    /// Gives each machine an IPv6 address, and a name for it, by which the configuration and the test then know it.
+    pub fn use_names(&mut self) {
+        shell("ip address add fd00::ffff/64 dev site nodad");
+        let (mut hosts, mut config) = (String::new(), fs::read_to_string(self.path("cluster.toml")).unwrap());
+        for (n, machine) in self.machines.iter_mut().enumerate() {
+            output(
+                machine.command("sh").args(["-ec", &format!("ip address add fd00::1:{n}/64 dev eth0 nodad")]),
+            );
+            machine.host = format!("m{n}.test");
+            hosts += &format!("fd00::1:{n} {}\n", machine.host);
+            config = config.replace(&format!("{:?}", host(n)), &format!("{:?}", machine.host));
+        }
+        fs::write(self.path("cluster.toml"), config).unwrap();
+        for (name, text) in [("hosts", &*hosts), ("nsswitch.conf", "hosts: files\n")] {
+            fs::write(self.path(name), text).unwrap();
+            output(Command::new("mount").arg("--bind").arg(self.path(name)).arg(format!("/etc/{name}")));
+        }
     }
 
     /// Gives a machine that is off another rack and a new address, which it returns.
@@ -158,7 +178,7 @@ impl Site {
     pub fn url(&self) -> String {
         format!(
             "pagefold://{}",
-            self.all().map(|n| format!("{}:7433", host(n))).collect::<Vec<_>>().join(",")
+            self.machines.iter().map(|it| format!("{}:7433", it.host)).collect::<Vec<_>>().join(",")
         )
     }
 
@@ -176,7 +196,7 @@ impl Site {
 
     /// Waits until `status`, asked of one machine, finds fault with exactly these machines, and returns what it says.
     pub fn until_only_troubled(&self, asked: usize, machines: &[usize]) -> String {
-        let supervisor = format!("{}:7434", host(asked));
+        let supervisor = format!("{}:7434", self.machines[asked].host);
         until(|| {
             let status = self.command(&["status", "--json", "--supervisor", &supervisor]).stdout;
             let mut rows: Vec<Value> = serde_json::from_slice(&status).map_err(|error| error.to_string())?;
@@ -193,7 +213,7 @@ impl Site {
 
     /// Waits until `status`, asked of one machine, finds the etcd members and the monitors of these machines well.
     pub fn until_voters_are_well(&self, asked: usize, machines: &[usize]) {
-        let supervisor = format!("{}:7434", host(asked));
+        let supervisor = format!("{}:7434", self.machines[asked].host);
         let names: Vec<_> = machines.iter().flat_map(|machine| voters(*machine)).collect();
         until(|| {
             let status = self.command(&["status", "--json", "--supervisor", &supervisor]);
@@ -247,7 +267,7 @@ impl Machine {
         shell(&format!(
             "ip link add m{number} type veth peer name eth0 netns {pid}; ip link set m{number} up"
         ));
-        let machine = Self { namespace, supervisor: None };
+        let machine = Self { namespace, supervisor: None, host: host.clone() };
         let script = format!("ip link set lo up; ip address add {host}/24 dev eth0; ip link set eth0 up");
         output(machine.command("sh").args(["-ec", &script]));
         machine
@@ -276,7 +296,7 @@ fn shell(script: &str) {
 fn run_again_in_own_network() {
     let unshare = || {
         let mut command = Command::new("unshare");
-        command.args(["--map-root-user", "--net"]);
+        command.args(["--map-root-user", "--net", "--mount"]);
         command
     };
     if !unshare().arg("true").status().is_ok_and(|status| status.success()) {

@@ -2,6 +2,7 @@
 
 mod caches;
 mod disk;
+mod erasure;
 mod prefetch;
 mod staleness;
 mod statement_prefetch;

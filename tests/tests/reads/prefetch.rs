@@ -15,6 +15,8 @@ fn cold_queries_stay_within_their_round_trips_and_bytes() {
     for (cases, most) in [
         (&["scan", "scan-down", "scan-without-rowid", "writer-scan", "values-1MB", "values-10KB"][..], 50),
         (&["index", "index-down", "index-without-rowid", "values-by-index", "join"], 250),
+        (&["index-nocase-key", "index-desc-key", "in-select", "in-select-sparse"], 250),
+        (&["join-computed"], 500),
     ] {
         for case in cases {
             assert!(count(case, "round_trips") <= most, "{case}: {costs:#?}");

@@ -3,6 +3,7 @@
 use pagefold_tests::Sql;
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::rehearsals::Etcd;
 use crate::*;
 
 const INSERT: &str = "INSERT INTO t VALUES (2)";
@@ -132,6 +133,20 @@ fn a_recovery_in_an_old_copy_of_the_commit_store_calls_the_original() {
     eventually("it left its contact", || !files(&packs_of(&old).join("servers")).is_empty());
     cut_off(&packs_of(&old), &packs_of(&new));
     new.start();
+    assert!(recover(&new, &[]).contains_key("shop"));
+    assert!(db.execute_batch(INSERT).is_err());
+}
+
+#[test]
+fn a_recovery_in_a_fresh_copy_of_a_clusters_commit_store_calls_the_original() {
+    let (folder, etcd) = (tempfile::tempdir().unwrap(), Etcd::start());
+    let [packs, moved] = ["packs", "moved"].map(|name| folder.path().join(name));
+    let (old, copied) = (with_shop(etcd.serve(&packs), |_| packs.clone()), etcd.copy());
+    let db = old.open("shop");
+    db.run(INSERT);
+    old.command(&["gc", "shop"]);
+    cut_off(&packs, &moved);
+    let new = copied.serve(&moved);
     assert!(recover(&new, &[]).contains_key("shop"));
     assert!(db.execute_batch(INSERT).is_err());
 }

@@ -17,6 +17,7 @@ mod mounts;
 mod neighbours;
 mod pack_store;
 mod record;
+mod rehearsals;
 mod shrinking;
 
 use std::collections::BTreeMap;

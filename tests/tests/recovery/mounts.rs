@@ -28,23 +28,22 @@ fn commits_stay_in_the_log_while_the_mount_is_missing() {
         let mut pagefold = Pagefold::serve();
         pagefold.open("shop").run("CREATE TABLE t AS SELECT 7");
         if is_restarted {
-            drop(pagefold.open("new"));
+            pagefold.open("new").run("CREATE TABLE t AS SELECT 8");
             pagefold.kill();
         }
         unmount(&pagefold);
         if is_restarted {
             pagefold.start();
             // For all that it knows, its commit store is an old copy, and the real pack store has this name.
-            let mut fork = pagefold.client(binary());
-            let refused =
-                fork.env("PAGEFOLD_TIMEOUT", "12s").args(["fork", "shop", "other"]).output().unwrap();
-            assert!(
-                String::from_utf8_lossy(&refused.stderr).contains("no database can be created"),
-                "{refused:?}"
-            );
+            let refused = refusal(&pagefold, &["fork", "shop", "other"]);
+            assert!(refused.contains(WRONG), "{refused}");
+            rusqlite::Connection::open(pagefold.path("local.db")).unwrap().run("CREATE TABLE t(a)");
+            let refused = refusal(&pagefold, &["import", "local.db", "other"]);
+            assert!(refused.contains("no database can be created"), "{refused}");
+        } else {
+            pagefold.open("new").run("CREATE TABLE t AS SELECT 8");
         }
-        pagefold.open("new").run("CREATE TABLE t AS SELECT 8");
-        assert!(complaint(&pagefold, &["gc", "new"]).contains(WRONG));
+        assert!(refusal(&pagefold, &["gc", "new"]).contains(WRONG));
         assert!(!attempt(&pagefold, &["status"]).0);
         mount(&mut pagefold);
         for (name, value) in [("shop", 7), ("new", 8)] {
@@ -60,7 +59,7 @@ fn a_bare_mount_point_does_not_get_the_first_mark_of_a_cluster_that_has_packs() 
     let mut pagefold = Pagefold::serve();
     pagefold.open("shop").run("CREATE TABLE t AS SELECT 7");
     pagefold.command(&["gc", "shop"]);
-    drop(pagefold.open("new"));
+    pagefold.open("new").run("CREATE TABLE t AS SELECT 8");
     pagefold.stop();
     // As an earlier release leaves it.
     fs::remove_dir_all(packs_of(&pagefold).join("marks")).unwrap();
@@ -70,8 +69,7 @@ fn a_bare_mount_point_does_not_get_the_first_mark_of_a_cluster_that_has_packs() 
     });
     unmount(&pagefold);
     pagefold.start();
-    pagefold.open("new").run("CREATE TABLE t AS SELECT 8");
-    assert!(complaint(&pagefold, &["gc", "new"]).contains(WRONG));
+    assert!(refusal(&pagefold, &["gc", "new"]).contains(WRONG));
     mount(&mut pagefold);
     pagefold.command(&["gc", "new"]);
     pagefold.command(&["verify", "shop"]);
@@ -221,4 +219,27 @@ fn a_cold_copy_from_before_a_pack_store_was_replaced_takes_the_new_one() {
     pagefold.start();
     recover(&pagefold, &[]);
     assert_eq!(shell(&pagefold, "shop", "SELECT count(*) FROM t").unwrap(), "2");
+}
+
+#[test]
+fn a_server_that_restarts_on_a_bare_mount_point_does_not_commit_to_what_was_recovered_elsewhere() {
+    let mut old = Pagefold::serve();
+    drop(old.open("shop"));
+    old.command(&["gc", "shop"]);
+    old.open("shop").run("CREATE TABLE t AS SELECT 7");
+    old.kill();
+    assert_eq!(packs_in(&packs_of(&old)), Vec::<PathBuf>::new());
+    unmount(&old);
+    assert!(recover(&serve_on(&old.path("real")), &[]).contains_key("shop"));
+    old.start();
+    let db = pagefold_tests::connect(&format!("{}&timeout=3s", old.uri("shop")));
+    assert!(db.and_then(|db| db.execute_batch("INSERT INTO t VALUES (8)")).is_err());
+    assert!(refusal(&old, &["gc", "shop"]).contains(WRONG));
+}
+
+/// What a command says once it has given up waiting.
+fn refusal(pagefold: &Pagefold, arguments: &[&str]) -> String {
+    let result = pagefold.client(binary()).env("PAGEFOLD_TIMEOUT", "5s").args(arguments).output().unwrap();
+    assert!(!result.status.success(), "{arguments:?} succeeded");
+    String::from_utf8(result.stderr).unwrap()
 }

@@ -7,6 +7,7 @@
 //! fails does not stop the others. `scripts/replay` makes a long run.
 
 pub(crate) mod actor;
+mod large;
 pub(crate) mod pauses;
 pub(crate) mod record;
 pub(crate) mod round;
@@ -16,11 +17,10 @@ pub(crate) mod workload;
 
 use std::env;
 use std::ops::Range;
-use std::process::Command;
 use std::sync::Mutex;
 use std::thread;
 
-use pagefold_tests::{Pagefold, output};
+use pagefold_tests::{Pagefold, is_rerun_with};
 
 use crate::pauses::Order;
 use crate::record::Counts;
@@ -49,10 +49,8 @@ fn scheduling_is_only_advice() {
 #[test]
 fn threads_that_race_with_tiny_caches_match_a_serial_run() {
     // Only the environment sets the cache's size, so this takes a process of its own.
-    if env::var_os("PAGEFOLD_CACHE").is_none() {
-        let name = thread::current().name().unwrap().to_owned();
-        let mut again = Command::new(env::current_exe().unwrap());
-        return print!("{}", output(again.args([&name, "--nocapture"]).env("PAGEFOLD_CACHE", "12KB")));
+    if is_rerun_with("PAGEFOLD_CACHE", "12KB") {
+        return;
     }
     play(&["--turn-lease=0"], Order::Free, 200..208).assert_some(&["commits"]);
 }

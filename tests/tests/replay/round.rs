@@ -53,14 +53,15 @@ pub fn play(pagefold: &Pagefold, order: Order, seed: u64) -> Counts {
     db.check();
     let last = db.version();
     let sample: Vec<_> = (0..PAST_VERSIONS).map(|_| rng.u64(first..=last)).collect();
+    let contents: Vec<_> = stage.workload.contents().collect();
     let mut serial = Serial::new(&setup, first, &attempts);
     for version in first..=last {
         serial.replay(version);
         if sample.contains(&version) {
-            serial.compare(&open(&format!("{uri}&version={version}")), &stage.workload);
+            serial.compare(&open(&format!("{uri}&version={version}")), &contents);
         }
     }
-    serial.compare(&db, &stage.workload);
+    serial.compare(&db, &contents);
     serial.finish();
     pagefold.command(&["verify", &name]);
     pagefold.command(&["drop", &name, "--forever", "--yes"]);

@@ -6,7 +6,7 @@ use pagefold_tests::Sql;
 use rusqlite::Connection;
 
 use crate::record::{Attempt, Place, Step};
-use crate::workload::{Workload, define_filler};
+use crate::workload::define_filler;
 
 pub struct Serial<'a> {
     db: Connection,
@@ -50,10 +50,10 @@ impl<'a> Serial<'a> {
     }
 
     /// Asserts that a connection sees a sound file, which holds what the replay has come to.
-    pub fn compare(&self, other: &Connection, workload: &Workload) {
+    pub fn compare(&self, other: &Connection, queries: &[String]) {
         other.check();
-        for query in workload.contents() {
-            let (found, expected) = (Step::run(other, &query), Step::run(&self.db, &query));
+        for query in queries {
+            let (found, expected) = (Step::run(other, query), Step::run(&self.db, query));
             assert!(found == expected, "version {} differs: {}", self.version, difference(&found, &expected));
         }
     }

@@ -225,6 +225,8 @@ fn a_fork_hides_its_past_on_whichever_server_of_a_replicated_cluster_owns_it() {
 pagefold_tests::test_previous_release!(
     a_fork_of_the_previous_release_hides_its_past_after_an_upgrade,
     a_fork_of_the_previous_release_hides_its_past_when_it_is_recovered_without_its_parent,
+    a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_though_it_has_merged_them,
+    a_backup_of_the_previous_release_hides_commits_that_were_dated_ahead_of_a_fork,
     a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_even_after_a_recovery,
 );
 
@@ -268,10 +270,11 @@ fn a_fork_of_the_previous_release_hides_its_past_when_it_is_recovered_without_it
     recover_fork(&mut server);
 }
 
-fn a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_even_after_a_recovery(old: Release) {
+/// Has the previous release make the forks, before the date of the commits that they inherit.
+fn fork_what_is_dated_ahead(old: Release) -> (Guarded, WrongClock) {
     let (clock, keys) = (WrongClock::right_for(&old), Keys::new());
     let wrong = Release { binary: clock.program(), ..old };
-    let mut server =
+    let server =
         Guarded::on(Pagefold::serve_release(&wrong, &[&keys.option("--token-keys", "trusted")]), keys);
     let operator = server.keys.token("*", "admin");
     clock.set_ahead_by(120);
@@ -280,6 +283,50 @@ fn a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_even_after
     for command in ["fork theirs/shop template", "fork template ours/copy"] {
         server.command(&operator, command).unwrap();
     }
+    (server, clock)
+}
+
+fn a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_though_it_has_merged_them(
+    old: Release,
+) {
+    for has_parent in [true, false] {
+        let (mut server, _clock) = fork_what_is_dated_ahead(old.clone());
+        let operator = server.keys.token("*", "admin");
+        let ours = server.open("ours/copy", &operator).unwrap();
+        for round in 0..12 {
+            ours.run(&format!("UPDATE t SET a = 'own {round}'"));
+            server.command(&operator, "gc ours/copy").unwrap();
+        }
+        if has_parent {
+            // Format 2 had no log. A backup moves all of that to the pack store.
+            server.command(&operator, "backup --to backup").unwrap();
+            fs::remove_dir_all(server.pagefold.data().join("packs/actions")).unwrap();
+        } else {
+            back_up_without_parents(&server);
+        }
+        upgrade(&mut server);
+        let token = server.keys.token("ours/*", "read");
+        let blame = server.command(&token, "blame ours/copy t 1").unwrap();
+        assert!(
+            blame.contains(if has_parent { "0 → own 0" } else { "own 11" }) && !blame.contains("secret"),
+            "{blame}"
+        );
+        assert!(
+            connect(&format!("{}&token={token}&version={SECRET}", server.pagefold.uri("ours/copy"))).is_err()
+        );
+    }
+}
+
+fn a_backup_of_the_previous_release_hides_commits_that_were_dated_ahead_of_a_fork(old: Release) {
+    let (mut server, _clock) = fork_what_is_dated_ahead(old);
+    server.open("ours/copy", &server.keys.token("*", "admin")).unwrap().run("UPDATE t SET a = 'own'");
+    back_up_without_parents(&server);
+    recover_fork(&mut server);
+}
+
+fn a_fork_of_the_previous_release_hides_commits_that_were_dated_ahead_even_after_a_recovery(old: Release) {
+    let (mut server, _clock) = fork_what_is_dated_ahead(old);
+    let operator = server.keys.token("*", "admin");
     upgrade(&mut server);
     server.open("ours/copy", &operator).unwrap().run("UPDATE t SET a = 'own'");
     back_up_without_parents(&server);

@@ -7,6 +7,7 @@ use pagefold_format::btree::{Interior, Tree};
 use pagefold_format::row::Value;
 use pagefold_format::{CommitId, DatabaseId, Delta, Epoch, PageNo, PageSize, Timestamp, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
+use pagefold_protocol::protection::{PagesWanted, Protection};
 use pagefold_protocol::rows::{Acquire, Needs, PredicateLock, Rows};
 use pagefold_protocol::transaction::{
     Answer as Reply, Batch, Commit, Footprint, Lookup, Request as Step, WriterHints,
@@ -76,6 +77,8 @@ fn changing(database: DatabaseId) -> Vec<Request> {
         Step::PredicateLock(predicate_lock.into()),
         Step::CommitRows(commit, Rows::default()),
         Step::Resolve { id, snapshot: SNAPSHOT, epoch },
+        Step::SetAside(PagesWanted { snapshot: SNAPSHOT, own: Default::default(), count: 1, is_more: false }),
+        Step::Protect(Box::new(Protection { snapshot: SNAPSHOT, ..Protection::default() })),
         Step::Renew,
         Step::Heartbeat,
         Step::PassLock(pagefold_protocol::Handle(1)),

@@ -87,7 +87,7 @@ impl Writer {
         match self.ask(Step::Lock { seen: None, position: None, is_reclaimable: true }) {
             Ok(Answer::Transaction(Reply::Locked { name, .. })) => name.unwrap(),
             // It sends no heartbeat, and so is passed over if it has had to wait.
-            Err(Refusal::Later(_)) => self.lock(),
+            Err(Refusal::Later(_) | Refusal::AwaitingHolder) => self.lock(),
             other => panic!("{other:?}"),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::process::Command;
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, SystemTime};
 use std::{fs, thread};
@@ -307,4 +308,84 @@ fn a_transaction_under_the_lock_ends_with_its_token() {
     next.run("BEGIN EXCLUSIVE; COMMIT");
     assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_AUTH);
     assert_eq!(next.number(COUNT), 1);
+}
+
+#[test]
+fn keys_and_tokens_that_other_tools_make_are_accepted_and_they_can_read_ours() {
+    let folder = tempfile::tempdir().unwrap();
+    let ours = output(Command::new(binary()).args(["token", "keygen", "ours"]).current_dir(&folder));
+    let program = "
+        const crypto = require('crypto'), fs = require('fs'), pem = type => ({type, format: 'pem'});
+        const der = Buffer.from(fs.readFileSync('ours', 'utf8').replace('pagefold-secret-', ''), 'base64url');
+        const keys = [['EdDSA', crypto.createPrivateKey({key: der, type: 'pkcs8', format: 'der'})]];
+        for (const [alg, kind] of [['EdDSA', 'ed25519'], ['ES256', 'ec'], ['RS256', 'rsa']]) {
+            const pair = crypto.generateKeyPairSync(kind, {namedCurve: 'P-256', modulusLength: 2048});
+            fs.appendFileSync('trusted', pair.publicKey.export(pem('spki')));
+            fs.writeFileSync(alg, pair.privateKey.export(pem('pkcs8')));
+            keys.push([alg, pair.privateKey]);
+        }
+        for (const [alg, key] of keys) {
+            const parts = [{alg}, {databases: '*', access: 'read', exp: Date.now() / 1000 + 3600}];
+            const text = parts.map(it => Buffer.from(JSON.stringify(it)).toString('base64url')).join('.');
+            const hash = alg == 'EdDSA' ? null : 'sha256', how = {key, dsaEncoding: 'ieee-p1363'};
+            console.log(text + '.' + crypto.sign(hash, Buffer.from(text), how).toString('base64url'));
+        }";
+    let path = |name: &str| folder.path().join(name).display().to_string();
+    fs::write(path("trusted"), ours).unwrap();
+    let mut tokens = output(Command::new("node").args(["-e", program]).current_dir(&folder));
+    let pagefold = Pagefold::serve_with(&["--token-keys", &path("trusted")]);
+    tokens += &pagefold.command(&["token", "--key", &path("EdDSA"), "--database", "*"]);
+    assert_eq!(tokens.lines().count(), 5);
+    for token in tokens.lines() {
+        let list = |token: &str| pagefold.client(binary()).arg("list").env("PAGEFOLD_TOKEN", token).output();
+        assert!(list(token).unwrap().status.success(), "{token}");
+        let forged = format!("{}AAAAAA", &token[..token.len() - 6]);
+        assert!(!list(&forged).unwrap().status.success(), "{forged}");
+    }
+}
+
+#[test]
+fn open_connections_follow_their_token_file() {
+    const PROGRAM: &str = "
+import os, pathlib, sqlite3, subprocess, sys, time
+_, extension, pagefold, key = sys.argv
+loader = sqlite3.connect(':memory:')
+loader.enable_load_extension(True)
+loader.load_extension(extension)
+file = pathlib.Path(os.environ['PAGEFOLD_TOKEN_FILE'])
+def issue(scope, life):
+    file.write_bytes(subprocess.check_output([pagefold, 'token', key, '--database', scope, '--access=write', '--expires', life]))
+def is_denied(work):
+    try: work()
+    except sqlite3.DatabaseError as error: return error.sqlite_errorname == 'SQLITE_AUTH'
+connect = lambda more='': sqlite3.connect('file:ours/shop?vfs=pagefold' + more, uri=True, isolation_level=None)
+issue('ours/*', '1h')
+db = connect()
+count = lambda: db.execute('SELECT count(*) FROM t').fetchall()
+assert is_denied(lambda: connect('&url=' + os.environ['PAGEFOLD_URL'].replace('127.0.0.1', 'localhost')))
+file.write_text('')
+time.sleep(1.1)
+assert count() == [(1,)]
+issue('theirs/*', '1h')
+time.sleep(1.1)
+assert is_denied(count)
+issue('ours/*', '6s')
+db.executescript('BEGIN EXCLUSIVE; INSERT INTO t VALUES (2)')
+issue('ours/*', '1h')
+time.sleep(7)
+db.execute('COMMIT')
+assert count() == [(2,)]
+";
+    let server = Guarded::start();
+    let with_file = |mut command: std::process::Command| attempt(command.env("PAGEFOLD_TOKEN_FILE", "token"));
+    let list = || {
+        let mut command = server.pagefold.client(binary());
+        command.arg("list");
+        with_file(command)
+    };
+    assert!(list().unwrap_err().contains("PAGEFOLD_TOKEN_FILE"));
+    let mut python = server.pagefold.client("/usr/bin/python3");
+    python.args(["-c", PROGRAM]).arg(extension()).arg(binary()).arg(server.keys.option("--key", "first"));
+    with_file(python).unwrap();
+    assert!(list().unwrap().contains("ours/shop"));
 }

@@ -1,10 +1,6 @@
 //! An address may lead to another server than is meant, or to none. A client uses only the servers of its own cluster.
 
-use std::io::Read;
-use std::net::{Shutdown, TcpListener, TcpStream};
-use std::sync::atomic::{AtomicU16, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
-use std::thread;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use pagefold_client::{Admin, Client, Settings};
@@ -13,49 +9,15 @@ use pagefold_tests::{Pagefold, Ports, Sql, connect};
 
 use crate::copies::{afresh, book, booked, collect, copy_running, restart_on, with_ann};
 use crate::rack::{Cable, Rack};
+use crate::tunnel::Tunnel;
 use crate::{admin, eventually, uri};
-
-/// An address whose connections are passed on to a port that can be changed.
-struct Tunnel {
-    address: String,
-    port: Arc<AtomicU16>,
-    /// All that clients have sent.
-    sent: Arc<Mutex<Vec<u8>>>,
-}
-
-impl Tunnel {
-    fn to(port: u16) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = listener.local_addr().unwrap().to_string();
-        let this = Self { address, port: Arc::new(port.into()), sent: Arc::default() };
-        let (port, sent) = (this.port.clone(), this.sent.clone());
-        thread::spawn(move || {
-            for client in listener.incoming().map_while(Result::ok) {
-                let Ok(server) = TcpStream::connect(("127.0.0.1", port.load(SeqCst))) else { continue };
-                let (back, sent) = ((server.try_clone().unwrap(), client.try_clone().unwrap()), sent.clone());
-                thread::spawn(move || pass_on(client, server, &sent));
-                thread::spawn(|| pass_on(back.0, back.1, &Mutex::default()));
-            }
-        });
-        this
-    }
-}
-
-fn pass_on(mut from: TcpStream, mut to: TcpStream, passed: &Mutex<Vec<u8>>) {
-    let mut buffer = vec![0; 1 << 16];
-    while let Ok(count @ 1..) = from.read(&mut buffer) {
-        passed.lock().unwrap().extend(&buffer[..count]);
-        _ = std::io::Write::write_all(&mut to, &buffer[..count]);
-    }
-    _ = to.shutdown(Shutdown::Both);
-}
 
 fn port_of(address: &str) -> u16 {
     address.rsplit(':').next().unwrap().parse().unwrap()
 }
 
 /// Adds a server that listens at a port and advertises an address.
-fn add_behind(rack: &mut Rack, port: u16, address: &str) -> Result<(), StartError> {
+pub fn add_behind(rack: &mut Rack, port: u16, address: &str) -> Result<(), StartError> {
     rack.try_to_add(Cable::default(), |config| {
         config.listen.set_port(port);
         config.advertise = Some(address.into());
@@ -201,4 +163,21 @@ fn an_open_transaction_is_not_saved_in_a_copy_that_has_collected_its_version() {
         book(&db, "fay");
         assert_eq!(booked(&other), "ann,evelyn,fay");
     }
+}
+
+#[test]
+fn servers_are_found_and_replaced_at_ipv6_addresses_and_under_names() {
+    if std::net::TcpListener::bind("[::1]:0").is_err() {
+        return pagefold_tests::skip("this machine has no IPv6");
+    }
+    let (ports, mut rack) = (Ports::claim(), Rack::of(0));
+    rack.try_to_add(Cable::default(), |config| config.listen = "[::1]:0".parse().unwrap()).unwrap();
+    let named = format!("localhost:{}", ports.first);
+    add_behind(&mut rack, ports.first, &named).unwrap();
+    let db = with_ann(connect(&uri("shop", &format!("pagefold://{},{named}", rack.address(0)))).unwrap());
+    admin(&named).move_to("shop", rack.address(0)).unwrap();
+    book(&db, "bob");
+    rack.servers.remove(0);
+    book(&db, "cy");
+    assert_eq!(booked(&db), "ann,bob,cy");
 }

@@ -98,6 +98,7 @@ fn a_copy_of_a_running_cluster_takes_the_databases_over_and_leaves_the_original_
     let (original, mut rehearsal) = (Rack::of(2), Rack::of(0));
     let real = with_ann(connect(&uri("shop", original.address(0))).unwrap());
     put_back(&rehearsal, entries(&original));
+    copy_packs(&original, &rehearsal);
     rehearsal.add();
 
     let db = connect(&uri("shop", rehearsal.address(0))).unwrap();
@@ -339,18 +340,33 @@ fn a_look_into_the_past_does_not_go_on_in_another_history() {
     assert!(refused.contains("put back from a copy"), "{refused}");
 }
 
+fn copy_packs(original: &Rack, rehearsal: &Rack) {
+    for name in objects(original, "") {
+        if let Ok(content) = block_on(original.packs.get(&name)) {
+            block_on(rehearsal.packs.put(&name, content)).unwrap();
+        }
+    }
+}
+
 fn objects(rack: &Rack, folder: &str) -> Vec<String> {
     block_on(rack.packs.list(folder)).unwrap().into_iter().map(|it| it.name).collect()
 }
 
 #[test]
 fn a_copy_of_a_cluster_leaves_its_originals_pack_store_alone_even_if_it_cannot_reach_the_original() {
-    for is_reachable in [true, false] {
+    for (is_reachable, is_supervised) in [(true, false), (false, false), (true, true)] {
         let (ports, mut original, mut rehearsal) = (Ports::claim(), Rack::of(0), Rack::of(0));
         let silent = TcpListener::bind("127.0.0.1:0").unwrap();
         let url = format!("127.0.0.1:{}", ports.first);
         let advertise = (!is_reachable).then(|| silent.local_addr().unwrap().to_string());
-        let configure = |it: &mut Config| (it.listen, it.advertise) = (url.parse().unwrap(), advertise);
+        let supervisor = format!("127.0.0.1:{}", ports.first + 1);
+        let supervise = |it: &mut Config| {
+            (it.supervisor, it.packs_are_given) = (is_supervised.then(|| supervisor.clone()), true);
+        };
+        let configure = |it: &mut Config| {
+            (it.listen, it.advertise) = (url.parse().unwrap(), advertise);
+            supervise(it);
+        };
         original.try_to_add(Cable::default(), configure).unwrap();
         with_ann(afresh(&url));
         admin(&url).collect("shop").unwrap();
@@ -360,7 +376,7 @@ fn a_copy_of_a_cluster_leaves_its_originals_pack_store_alone_even_if_it_cannot_r
 
         put_back(&rehearsal, entries(&original));
         rehearsal.packs = original.packs.clone();
-        rehearsal.add();
+        rehearsal.try_to_add(Cable::default(), supervise).unwrap();
         let mut drop = Command::new(binary());
         drop.args(["drop", "shop", "--forever", "--yes"]).env("PAGEFOLD_URL", rehearsal.address(0));
         drop.env("PAGEFOLD_TIMEOUT", "8s").output().unwrap();
@@ -373,6 +389,30 @@ fn a_copy_of_a_cluster_leaves_its_originals_pack_store_alone_even_if_it_cannot_r
         book(&afresh(&url), "bob");
         admin(&url).collect("shop").unwrap();
     }
+}
+
+#[test]
+fn a_server_that_is_started_by_hand_on_a_copy_leaves_the_supervisors_own_pack_store_alone() {
+    let (ports, mut original, mut rehearsal) = (Ports::claim(), Rack::of(0), Rack::of(0));
+    let supervisor = format!("127.0.0.1:{}", ports.first);
+    original.try_to_add(Cable::default(), |it| it.supervisor = Some(supervisor)).unwrap();
+    with_ann(afresh(original.address(0)));
+    admin(original.address(0)).collect("shop").unwrap();
+    let packs: Vec<_> = objects(&original, "").into_iter().filter(|it| it.ends_with(".pack")).collect();
+    assert!(!packs.is_empty());
+
+    put_back(&rehearsal, entries(&original));
+    rehearsal.packs = original.packs.clone();
+    rehearsal.try_to_add(Cable::default(), |_| {}).unwrap();
+    let mut drop = Command::new(binary());
+    drop.args(["drop", "shop", "--forever", "--yes"]).env("PAGEFOLD_URL", rehearsal.address(0));
+    drop.env("PAGEFOLD_TIMEOUT", "3s").output().unwrap();
+    let left = objects(&original, "");
+    assert!(packs.iter().all(|it| left.contains(it)), "{packs:?} {left:?}");
+    crate::eventually("status told of it", || {
+        let nodes = admin(rehearsal.address(0)).status().map(|it| it.nodes).unwrap_or_default();
+        nodes.iter().any(|it| !it.healthy && it.detail.contains("/accepted"))
+    });
 }
 
 #[test]
@@ -389,11 +429,7 @@ fn a_copy_of_a_running_cluster_is_a_stranger_at_an_address_that_the_original_has
     original.servers.pop();
 
     put_back(&rehearsal, entries(&original));
-    for name in objects(&original, "") {
-        if let Ok(content) = block_on(original.packs.get(&name)) {
-            block_on(rehearsal.packs.put(&name, content)).unwrap();
-        }
-    }
+    copy_packs(&original, &rehearsal);
     crate::eventually("the copy started", || rehearsal.try_to_add(Cable::default(), at_port).is_ok());
     // It has a pack store of its own, and may write there.
     book(&afresh(rehearsal.address(0)), "copy");

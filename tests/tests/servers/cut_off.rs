@@ -56,6 +56,20 @@ fn a_holder_takes_the_lock_along_from_an_owner_that_is_cut_off() {
 }
 
 #[test]
+fn a_holder_that_is_thinking_takes_it_along_too() {
+    let rack = Rack::of(2);
+    connect(&uri("shop", rack.address(0))).unwrap().run("CREATE TABLE t(x)");
+    let owner = rack.owner("shop");
+    let [holder, rival] =
+        [owner, 1 - owner].map(|server| connect(&uri("shop", rack.address(server))).unwrap());
+    holder.run("BEGIN EXCLUSIVE; INSERT INTO t VALUES (1)");
+    rack.cable(owner).cut.store(true, SeqCst);
+    // Its busy timeout is longer than a new owner waits for a holder.
+    assert!(is_busy(&rival.execute_batch("INSERT INTO t VALUES (2)").unwrap_err()));
+    holder.run("COMMIT");
+}
+
+#[test]
 fn a_write_that_stays_in_doubt_is_never_called_lost() {
     let rack = Rack::of(1);
     Ledger::run(&uri("shop", rack.address(0)), 2, |_| {

@@ -1,10 +1,14 @@
 //! A cluster that grows, and ownership that follows load.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
 
-use pagefold_tests::{Pagefold, Sql, connect};
+use pagefold_client::NodeStatus;
+use pagefold_server::Usage;
+use pagefold_tests::{Pagefold, Sql, binary, connect};
+use serde_json::Value;
 
 use crate::failover::Cluster;
 use crate::rack::Rack;
@@ -22,11 +26,10 @@ fn a_server_and_a_group_can_be_added_while_running() {
     let old = cluster.pagefold.open("old");
     old.run("CREATE TABLE t(x)");
 
-    // Another cluster, whose servers have been given no databases, lends its etcd group.
-    let lender = Cluster::with(&["--servers", "1", "--groups", "2"]);
-    let spare = etcd(&lender).splitn(4, ',').last().unwrap().to_owned();
+    let spare = crate::own_etcd::small_etcd();
     let packs = cluster.packs.path().to_str().unwrap();
-    let mut added = Pagefold::serve_with(&["--etcd", &etcd(&cluster), "--etcd", &spare, "--packs", packs]);
+    let mut added =
+        Pagefold::serve_with(&["--etcd", &etcd(&cluster), "--etcd", &spare.url, "--packs", packs]);
 
     let (admin, mut places, mut names) = (admin(&cluster.pagefold.url), BTreeSet::new(), Vec::new());
     eventually("both servers had databases in both groups", || {
@@ -62,6 +65,7 @@ fn in_a_large_cluster_each_server_gets_databases_of_one_group() {
 #[test]
 fn busy_databases_on_one_server_spread_out_with_no_failed_transaction() {
     let rack = Rack::of(2);
+    rack.servers.iter().for_each(|(server, _)| server.measure_with(|| Usage { idle: 0.0, ..Usage::IDLE }));
     let names = (0..).map(|number| format!("shop{number}")).filter(|name| {
         connect(&uri(name, rack.address(0))).unwrap().run("CREATE TABLE t(x)");
         rack.owner(name) == 0
@@ -79,6 +83,19 @@ fn busy_databases_on_one_server_spread_out_with_no_failed_transaction() {
                 }
             });
         }
-        eventually("a database moved", || names.iter().any(|name| owners.info(name).unwrap().owner != url));
+        let full = Usage { used: 1.0, idle: 0.0, running: 1.0, ..Usage::IDLE };
+        rack.servers.iter().for_each(|(server, _)| server.measure_with(move || full));
+        let warns = |it: &NodeStatus| it.name == "warning" && it.detail.contains(url);
+        eventually("status named the server", || owners.status().unwrap().nodes.iter().any(warns));
+        assert!(names.iter().all(|name| owners.info(name).unwrap().owner == url), "the other has no room");
+
+        rack.servers[1].0.measure_with(|| Usage::IDLE);
+        eventually("top said why a database had moved", || {
+            let mut top = Command::new(binary());
+            let top = top.args(["top", "--json", "-n", "1", "--every", "10ms"]).env("PAGEFOLD_URL", url);
+            let rows: Vec<Value> = serde_json::from_slice(&top.output().unwrap().stdout).unwrap();
+            rows.iter().any(|it| it["placed"] == format!("from {url}, since that server was overloaded"))
+                && rows.iter().all(|it| it["overloaded"] == (it["owner"] == url))
+        });
     });
 }

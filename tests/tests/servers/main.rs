@@ -2,9 +2,11 @@
 
 mod addresses;
 mod bad_input;
+mod cells;
 mod clocks;
 mod copies;
 mod cut_off;
+mod doctor;
 mod failover;
 mod growth;
 mod ledger;
@@ -13,12 +15,15 @@ mod lost_answers;
 mod moves;
 mod names;
 mod overload;
+mod own_etcd;
 mod rack;
 mod settings;
 mod slow_packs;
 mod snapshots;
 mod starting;
 mod supervision;
+mod tunnel;
+mod waiting;
 
 use std::thread;
 use std::time::{Duration, Instant};

@@ -162,6 +162,7 @@ impl Rack {
         let mut config = Config {
             security: Default::default(),
             supervisor: None,
+            packs_are_given: false,
             turn_lease: Duration::from_millis(50),
             forces_rows: false,
             schedules_at_random: false,

@@ -417,6 +417,29 @@ fn a_program_in_go_needs_a_note_and_is_refused_a_database_that_it_may_have_taken
 }
 
 #[test]
+fn a_program_that_has_had_a_static_helper_look_for_its_file_needs_a_note() {
+    let pagefold = Pagefold::serve();
+    let source =
+        "#include <unistd.h>\nint main(int count, char **words) { return access(words[1], F_OK) != 0; }";
+    fs::write(pagefold.path("exists.c"), source).unwrap();
+    output(pagefold.client("cc").args(["-static", "-o", "exists", "exists.c"]));
+    output(&mut order(&pagefold, "first", "../exists $0", "ann.db"));
+
+    let spawned =
+        "python3 -c 'import os, sys; os.posix_spawn(\"../exists\", sys.argv, {}); exit(os.wait()[1] > 0)' $0";
+    for look in ["../exists $0", "env PATH=/nowhere:.. exists $0", spawned] {
+        assert!(
+            complaint(&mut order(&pagefold, "second", look, "ann.db")).contains("pagefold link"),
+            "{look}"
+        );
+    }
+    assert_eq!(rows(&pagefold, "t/ann"), 2);
+
+    output(&mut order(&pagefold, "third", "/sbin/ldconfig -p >/dev/null; test -e $0", "ann.db"));
+    assert_eq!(rows(&pagefold, "t/ann"), 3);
+}
+
+#[test]
 fn link_gives_each_database_with_data_one_file() {
     let pagefold = Pagefold::serve();
     set_up(&pagefold, &["t/ann", "t/acme/pay", "t/city-journal", "other"]);

@@ -45,18 +45,40 @@ fn a_client_of_version_3_is_refused_and_told_what_to_upgrade() {
 
 pagefold_tests::test_previous_release!(
     an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_it,
+    an_old_extension_that_was_ahead_of_a_copy_stays_refused_when_that_draws_level,
     the_releases_validate_each_other_by_rows,
     old_writers_and_new_ones_are_serializable_together,
 );
 
 fn an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_it(old: Release) {
+    assert_eq!(write_after_putting_back(&old, Copy::Overtakes), "eve,fay");
+    assert_eq!(write_after_putting_back(&old, Copy::OvertakesAndRestarts), "eve,fay");
+}
+
+fn an_old_extension_that_was_ahead_of_a_copy_stays_refused_when_that_draws_level(old: Release) {
+    assert_eq!(write_after_putting_back(&old, Copy::IsAskedAndDrawsLevel), "refused");
+}
+
+#[derive(PartialEq)]
+enum Copy {
+    Overtakes,
+    OvertakesAndRestarts,
+    IsAskedAndDrawsLevel,
+}
+
+/// An old extension inserts "bob", which is lost, another process "eve", and the first "fay". Returns what that then reads.
+fn write_after_putting_back(old: &Release, copy: Copy) -> String {
     let mut server = Pagefold::serve();
     let sql = |server: &Pagefold, statements: &str| server.open("shop").execute_batch(statements).unwrap();
     sql(&server, "CREATE TABLE t(who); CREATE TABLE visits(n)");
     server.stop();
     output(server.client("cp").args(["-a", "data", "copy"]));
     server.start();
-    let mut shell = server.client("sqlite3").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut shell = server.client("sqlite3");
+    if copy == Copy::IsAskedAndDrawsLevel {
+        shell.env("PAGEFOLD_TIMEOUT", "3s");
+    }
+    let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let (mut input, mut lines) =
         (shell.stdin.take().unwrap(), BufReader::new(shell.stdout.take().unwrap()).lines());
     let query = "SELECT group_concat(who) FROM t;";
@@ -68,12 +90,24 @@ fn an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_
     std::fs::remove_dir_all(server.data()).unwrap();
     std::fs::rename(server.path("copy"), server.data()).unwrap();
     server.start();
+    if copy == Copy::IsAskedAndDrawsLevel {
+        sql(&server, "SELECT * FROM t");
+        writeln!(input, "{query}\n.print refused").unwrap();
+        assert_eq!(lines.next().unwrap().unwrap(), "refused");
+    }
     sql(&server, "INSERT INTO t VALUES ('eve')");
-    sql(&server, "INSERT INTO visits VALUES (1)");
-    writeln!(input, "INSERT INTO t VALUES ('fay'); {query}").unwrap();
+    if copy != Copy::IsAskedAndDrawsLevel {
+        sql(&server, "INSERT INTO visits VALUES (1)");
+    }
+    if copy == Copy::OvertakesAndRestarts {
+        server.stop();
+        server.start();
+    }
+    writeln!(input, "INSERT INTO t VALUES ('fay'); {query}\n.print refused").unwrap();
     drop(input);
-    assert_eq!(lines.next().unwrap().unwrap(), "eve,fay");
+    let read = lines.next().unwrap().unwrap();
     shell.wait().unwrap();
+    read
 }
 
 fn the_releases_validate_each_other_by_rows(old: Release) {

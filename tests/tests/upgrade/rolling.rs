@@ -40,6 +40,7 @@ impl Stores {
                 &peers,
             ]);
             etcd.arg(format!("--max-txn-ops={}", pagefold_store::MAX_WRITE_OPS));
+            etcd.arg("--max-request-bytes=9437184");
             (etcd.stderr(Stdio::null()).spawn().unwrap(), url)
         });
         Self { groups, folder, _ports: ports }

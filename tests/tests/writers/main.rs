@@ -7,6 +7,7 @@ mod late_commits;
 mod loose_rowids;
 mod merges;
 mod one_writer;
+mod online_index;
 mod open_statements;
 mod predicate_locks;
 mod programs;
@@ -15,6 +16,7 @@ mod reclaiming;
 mod row_hazards;
 mod space;
 mod traffic;
+mod trees;
 mod views;
 mod waiting;
 

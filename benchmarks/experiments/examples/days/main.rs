@@ -1,172 +1,222 @@
-//! Seventy simulated days of a 30-day window, through stock SQLite: is history exact, and what does it cost?
+//! Sixty simulated days of a 30-day window, through stock SQLite: is history exact, and what does it cost?
 //!
-//! `cargo run --release --example days -- PLOT.svg`
+//! `PAGEFOLD_CACHE=16MB cargo run --release -p pagefold-experiments --example days -- --size 20GB --folder /mnt/scratch`
 //!
-//! Each day a tenth of the rows, drawn at random, get new text. The independent record is the sum of all
-//! rows' hashes after each commit, worked out without reading the database.
+//! Writers and readers of the past go on throughout, and one reader of the first day is forgotten if that is asked for.
+//! The packs take up to one and a half times `--size`.
 
+mod notes;
 mod plot;
 mod rig;
 
-use std::collections::VecDeque;
-use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::atomic::Ordering::Relaxed;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread;
 use std::time::{Duration, Instant};
 
+use bytesize::ByteSize;
+use clap::Parser;
 use fastrand::Rng;
-use pagefold_history::Clock;
+use pagefold_client::At;
+use pagefold_format::Timestamp;
+use pagefold_history::{Clock, Options};
 use pagefold_tests::Sql;
 use rusqlite::Connection;
 
+use crate::notes::{Notes, ROW_BYTES};
 use crate::rig::Rig;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
-const DAYS: u32 = 70;
-const ROWS: usize = 100_000;
-const COMMITS_A_DAY: u32 = 1000;
-const ROWS_A_COMMIT: usize = ROWS / 10 / COMMITS_A_DAY as usize;
-/// Maintenance goes by real time, so the simulation has to call for it.
-const COMMITS_A_FOLD: u32 = 10;
+const WINDOW_DAYS: u32 = 30;
+const WRITERS: u64 = 4;
+const ROWS_A_COMMIT: u64 = 8;
+/// The least that a commit's own record can take: its id, its checksum and two digests.
+const COMMIT_BYTES: f64 = 88.0;
 const NAME: &str = "shop";
 
-/// The time of each commit, and the sum of the rows' hashes after it.
-type Record = Vec<(u64, u64)>;
-
-fn main() {
-    let plot = std::env::args().nth(1).expect("name a file for the plot");
-    pagefold_sqlite::register().unwrap();
-    let (mut rig, mut rng) = (Rig::start(), Rng::with_seed(35));
-    let words: Vec<String> =
-        (0..2000).map(|_| (0..rng.usize(3..9)).map(|_| rng.lowercase()).collect()).collect();
-    let mut hashes = vec![0u64; ROWS];
-    let mut record = Record::new();
-    let mut write = |db: &Connection, rng: &mut Rng, ids: Vec<usize>, record: &mut Record| {
-        db.run("BEGIN IMMEDIATE; CREATE TABLE IF NOT EXISTS notes(id INTEGER PRIMARY KEY, body TEXT)");
-        let mut sum = record.last().map_or(0, |(_, sum)| *sum);
-        for id in ids {
-            let body = (0..30).map(|_| &*words[rng.usize(..words.len())]).collect::<Vec<_>>().join(" ");
-            db.execute("REPLACE INTO notes VALUES (?, ?)", (id as i64, &body)).unwrap();
-            let new = hash(id as i64, &body);
-            sum = sum.wrapping_sub(std::mem::replace(&mut hashes[id], new)).wrapping_add(new);
-        }
-        db.run("COMMIT");
-        let time: jiff::Timestamp = db.text("PRAGMA pagefold_time").parse().unwrap();
-        record.push((time.as_microsecond() as u64, sum));
-    };
-
-    let (db, admin) = (open(&rig, NAME, None), rig.admin());
-    write(&db, &mut rng, (0..ROWS).collect(), &mut record);
-    admin.collect(NAME).unwrap();
-    let mut space = vec![rig.stored_bytes(NAME)];
-    let mut readers = VecDeque::new();
-    for day in 1..=DAYS {
-        for commit in 1..=COMMITS_A_DAY {
-            rig.clock.wind(DAY / COMMITS_A_DAY);
-            let ids = (0..ROWS_A_COMMIT).map(|_| rng.usize(..ROWS)).collect();
-            write(&db, &mut rng, ids, &mut record);
-            if commit % COMMITS_A_FOLD == 0 {
-                admin.collect(NAME).unwrap();
-            }
-        }
-        // Each reader stays for two days, so some of them outlive the window.
-        let time = time_in_window(&rig, &record, &mut rng);
-        readers.push_back((open(&rig, NAME, Some(time)), time));
-        if readers.len() > 2 {
-            let (reader, time) = readers.pop_front().unwrap();
-            check(&reader, time, &record);
-        }
-        space.push(rig.stored_bytes(NAME));
-        eprint!("day {day}\r");
-        if day == 35 {
-            check_random_times(&rig, &record, &mut rng);
-        }
-    }
-    let (loaded, written) = (space[0] as f64, rig.packs.bytes_written.load(Relaxed) as f64);
-    let commits = f64::from(DAYS * COMMITS_A_DAY);
-    let kept = (space[30] as f64 - loaded) / f64::from(30 * COMMITS_A_DAY);
-    let pages =
-        admin.log(NAME, Default::default(), 1000).unwrap().iter().map(|commit| commit.pages).sum::<u64>();
-    let (dirtied, rewritten) = (pages as f64 * 4.096, (written - loaded) / commits);
-    println!("bytes for each commit: {dirtied:.0} of pages, {kept:.0} kept, {rewritten:.0} written to packs");
-    let megabytes: Vec<_> = space.iter().map(|bytes| *bytes as f64 / 1e6).collect();
-    println!("MB in packs, day by day: {megabytes:.1?}");
-    std::fs::write(plot, plot::svg("Space in packs: 10% of rows rewritten a day, 30 days kept", &megabytes))
-        .unwrap();
-
-    drop((db, readers));
-    cold_queries(&mut rig, &mut rng);
-    rig.clock.wind(31 * DAY);
-    compare_with_fresh_copy(&rig);
+#[derive(Parser)]
+struct Args {
+    /// The size of the database
+    #[arg(long, default_value = "100MB")]
+    size: ByteSize,
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    days: u32,
+    /// The pages that are written in a day, for each that the database has
+    #[arg(long, default_value_t = 0.1)]
+    churn: f64,
+    /// Maintenance goes by real time, so the simulation calls for it this many times a day
+    #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u32).range(1..))]
+    folds: u32,
+    /// The largest layer that a merge makes
+    #[arg(long, default_value = "16GiB")]
+    merge_limit: ByteSize,
+    /// The server's memory for pages
+    #[arg(long, default_value = "128MiB")]
+    cache: ByteSize,
+    /// Write only layers that protocol version 4 reads, as during an upgrade
+    #[arg(long)]
+    before_upgrade: bool,
+    /// Leave a snapshot of the first day open
+    #[arg(long)]
+    forget_reader: bool,
+    /// Where to make a folder for the packs
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    folder: PathBuf,
+    /// An SVG file for the space, day by day
+    #[arg(long)]
+    plot: Option<PathBuf>,
 }
 
-fn open(rig: &Rig, name: &str, time: Option<u64>) -> Connection {
+/// As in `pagefold serve`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() {
+    let args = Args::parse();
+    pagefold_sqlite::register().unwrap();
+    let (folder, may_reshape) = (tempfile::tempdir_in(&args.folder).unwrap(), !args.before_upgrade);
+    let options = Options {
+        cache_bytes: args.cache.as_u64(),
+        merge_bytes: args.merge_limit.as_u64(),
+        may_reshape: std::sync::Arc::new(move || may_reshape),
+        ..Options::default()
+    };
+    let (mut rig, notes, mut rng) =
+        (Rig::start(folder.path(), options), Notes::new(args.size.as_u64()), Rng::with_seed(1));
+    notes.load(&open(&rig, None));
+    rig.admin().collect(NAME).unwrap();
+    let (began, loaded, load_written) =
+        (rig.clock.wall().0, rig.stored(NAME).bytes as f64, rig.packs.bytes_written.load(Relaxed));
+    let forgotten = args.forget_reader.then(|| open(&rig, Some(began)));
+    forgotten.iter().for_each(|snapshot| notes.check(snapshot, began, &mut rng));
+
+    let pages = (notes.rows * ROW_BYTES / 4096) as f64;
+    let commits = (args.churn * pages / f64::from(args.folds) / (WRITERS * ROWS_A_COMMIT) as f64)
+        .round()
+        .max(1.0) as u32;
+    let (mut space, mut peak, mut most_layers) = (vec![loaded / 1e6], 0, 0);
+    for day in 1..=args.days {
+        for _ in 0..args.folds {
+            pass(&rig, &notes, DAY / args.folds, commits, began, &mut rng);
+        }
+        let stored = rig.stored(NAME);
+        space.push(stored.bytes as f64 / 1e6);
+        (peak, most_layers) = (peak.max(rig.packs.take_peak()), most_layers.max(stored.layers));
+        eprintln!(
+            "day {day}: {} MB in {} layers, {} MB of memory",
+            stored.bytes / 1_000_000,
+            stored.layers,
+            peak_memory_mb()
+        );
+    }
+    forgotten.iter().for_each(|snapshot| (0..2000).for_each(|_| notes.check(snapshot, began, &mut rng)));
+    drop(forgotten);
+
+    let commits_a_day = f64::from(commits * args.folds) * WRITERS as f64;
+    let (window, rows_a_day) = (f64::from(args.days.min(WINDOW_DAYS)), commits_a_day * ROWS_A_COMMIT as f64);
+    let needed = loaded + window * (rows_a_day * loaded / notes.rows as f64 + commits_a_day * COMMIT_BYTES);
+    let level = &space[window as usize..];
+    let mean = 1e6 * level.iter().sum::<f64>() / level.len() as f64;
+    let (changed, written) =
+        (rows_a_day * 4096.0, (rig.packs.bytes_written.load(Relaxed) - load_written) as f64);
+    println!(
+        "{:.0} MB of pages in {:.0} MB of packs; {:.1}% written a day",
+        pages * 4096e-6,
+        loaded / 1e6,
+        100.0 * rows_a_day / pages
+    );
+    println!("the window needs {:.0} MB: the rows, all their texts in it, and its commits", needed / 1e6);
+    println!(
+        "space against that: {:.2} on average, {:.2} at the worst moment",
+        mean / needed,
+        peak as f64 / needed
+    );
+    println!(
+        "for each byte of changed pages: {:.3} kept, {:.2} written",
+        (mean - loaded) / window / changed,
+        written / f64::from(args.days) / changed
+    );
+    println!(
+        "at most {most_layers} layers; {} MB of memory, with the clients and the record",
+        peak_memory_mb()
+    );
+    if let Some(file) = args.plot {
+        std::fs::write(file, plot::svg("Space in packs, with 30 days kept", &space)).unwrap();
+    }
+    for age in [0.0, 0.02, 0.2, 0.5, 0.97] {
+        read_cold(&mut rig, &notes, DAY.mul_f64(age * window), &mut rng);
+    }
+    for at in [At::Latest, At::Time(Timestamp(time_in_window(began, rig.clock.wall().0, &mut rng)))] {
+        println!("version {} has its checksum and its digest", rig.admin().verify(NAME, at).unwrap().version);
+    }
+}
+
+/// Lets some time pass, in which each writer makes some commits, the past is read, and the last stretch is tidied up.
+fn pass(rig: &Rig, notes: &Notes, time: Duration, commits: u32, began: u64, rng: &mut Rng) {
+    let (now, is_over) = (rig.clock.wall().0, AtomicBool::new(false));
+    thread::scope(|scope| {
+        let write = |mut rng: Rng| {
+            scope.spawn(move || {
+                let db = open(rig, None);
+                for _ in 0..commits {
+                    notes.rewrite(&db, ROWS_A_COMMIT, &mut rng);
+                    rig.clock.wind(time / commits / WRITERS as u32);
+                }
+            })
+        };
+        let mut work: Vec<_> = (0..WRITERS).map(|_| write(rng.fork())).collect();
+        work.push(scope.spawn(|| rig.admin().collect(NAME).unwrap()));
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                let at = time_in_window(began, now, rng).saturating_add(time.as_micros() as u64).min(now);
+                let snapshot = open(rig, Some(at));
+                (0..10).for_each(|_| notes.check(&snapshot, at, rng));
+                thread::sleep(Duration::from_millis(20));
+            }
+        });
+        let outcomes: Vec<_> = work.into_iter().map(|thread| thread.join()).collect();
+        is_over.store(true, Relaxed);
+        outcomes.into_iter().for_each(Result::unwrap);
+    });
+}
+
+fn open(rig: &Rig, time: Option<u64>) -> Connection {
     let time = time.map(|time| format!("&at={:.6}", jiff::Timestamp::from_microsecond(time as i64).unwrap()));
-    Connection::open(format!("file:{name}?vfs=pagefold&url={}{}", rig.url(), time.unwrap_or_default()))
+    Connection::open(format!("file:{NAME}?vfs=pagefold&url={}{}", rig.url(), time.unwrap_or_default()))
         .unwrap()
 }
 
-fn hash(id: i64, body: &str) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    (id, body).hash(&mut hasher);
-    hasher.finish()
+fn time_in_window(began: u64, now: u64, rng: &mut Rng) -> u64 {
+    rng.u64((now - (WINDOW_DAYS * DAY - DAY / 24).as_micros() as u64).max(began)..=now)
 }
 
-/// Any time, or that of a commit, or the microsecond before one.
-fn time_in_window(rig: &Rig, record: &Record, rng: &mut Rng) -> u64 {
-    let now = rig.clock.wall().0;
-    let time = rng.u64((now - (30 * DAY - DAY / 24).as_micros() as u64).max(record[1].0)..now);
-    let commit = record[record.partition_point(|(at, _)| *at <= time) - 1].0;
-    [time, commit, commit - 1][rng.usize(..3)]
+/// Opens a version under a new server, warms the indexes, and then measures reads that mostly miss every cache.
+fn read_cold(rig: &mut Rig, notes: &Notes, age: Duration, rng: &mut Rng) {
+    rig.restart();
+    let (time, start) = (rig.clock.wall().0 - age.as_micros() as u64, Instant::now());
+    let counts = || [&rig.packs.reads, &rig.packs.bytes_read].map(|count| count.swap(0, Relaxed) as f64);
+    counts();
+    let snapshot = open(rig, Some(time).filter(|_| !age.is_zero()));
+    notes.check(&snapshot, time, rng);
+    let (opening, [first_reads, _]) = (start.elapsed(), counts());
+    (0..notes.rows / 1500).for_each(|_| notes.check(&snapshot, time, rng));
+    let fetched = || {
+        let stats: serde_json::Value = snapshot.text("PRAGMA pagefold_stats").parse().unwrap();
+        ["cache_misses", "foreseen"].map(|count| stats[count].as_f64().unwrap()).iter().sum::<f64>()
+    };
+    let (_, before, start) = (counts(), fetched(), Instant::now());
+    (0..(notes.rows / 500).clamp(50, 2000)).for_each(|_| notes.check(&snapshot, time, rng));
+    let (micros, pages) = (start.elapsed().as_micros() as f64, fetched() - before);
+    let [reads, bytes] = counts().map(|count| count / pages);
+    println!(
+        "{:4.1} days ago: opens in {opening:.0?} with {first_reads} reads; a cold page takes {reads:.2} reads, {bytes:.0} bytes, {:.0} µs",
+        age.div_duration_f64(DAY),
+        micros / pages
+    );
 }
 
-fn check(snapshot: &Connection, time: u64, record: &Record) {
-    let mut rows = snapshot.prepare("SELECT id, body FROM notes").unwrap();
-    let hashes = rows.query_map([], |row| Ok(hash(row.get(0)?, row.get_ref(1)?.as_str()?))).unwrap();
-    let sum = hashes.map(Result::unwrap).fold(0, u64::wrapping_add);
-    assert_eq!(sum, record[record.partition_point(|(at, _)| *at <= time) - 1].1, "at {time}");
-}
-
-fn check_random_times(rig: &Rig, record: &Record, rng: &mut Rng) {
-    let times: Vec<_> = (0..1000).map(|_| time_in_window(rig, record, rng)).collect();
-    std::thread::scope(|scope| {
-        for times in times.chunks(125) {
-            scope.spawn(move || {
-                times.iter().for_each(|time| check(&open(rig, NAME, Some(*time)), *time, record))
-            });
-        }
-    });
-    println!("day 35: every row is right at each of {} random times", times.len());
-}
-
-/// Opens the database and reads one row, with every cache empty and each pack read taking 30 ms.
-fn cold_queries(rig: &mut Rig, rng: &mut Rng) {
-    const TRIES: u32 = 20;
-    rig.packs.read_delay_ms.store(30, Relaxed);
-    for age in [None, Some(29 * DAY)] {
-        let (reads, mut total) = (rig.packs.reads.load(Relaxed), Duration::ZERO);
-        for _ in 0..TRIES {
-            rig.restart();
-            let start = Instant::now();
-            let db = open(rig, NAME, age.map(|age| rig.clock.wall().0 - age.as_micros() as u64));
-            db.text(&format!("SELECT body FROM notes WHERE id = {}", rng.usize(..ROWS)));
-            total += start.elapsed();
-        }
-        let reads = (rig.packs.reads.load(Relaxed) - reads) / u64::from(TRIES);
-        let when = if age.is_some() { "29 days ago" } else { "the present" };
-        println!("a cold point query on {when}: {:.0?}, {reads} pack reads", total / TRIES);
-    }
-    rig.packs.read_delay_ms.store(0, Relaxed);
-}
-
-fn compare_with_fresh_copy(rig: &Rig) {
-    let (db, mut copy) = (open(rig, NAME, None), open(rig, "copy", None));
-    rusqlite::backup::Backup::new(&db, &mut copy).unwrap().step(-1).unwrap();
-    // A restart leaves the clock in doubt for one more window.
-    for _ in 0..2 {
-        rig.admin().collect(NAME).unwrap();
-        rig.clock.wind(31 * DAY);
-    }
-    rig.admin().collect("copy").unwrap();
-    let ratio = rig.stored_bytes(NAME) as f64 / rig.stored_bytes("copy") as f64;
-    println!("after the window: {ratio:.2} times the space of a fresh copy");
+fn peak_memory_mb() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let kilobytes = status.split("VmHWM:").nth(1).and_then(|rest| rest.split_whitespace().next());
+    kilobytes.unwrap().parse::<u64>().unwrap() * 1024 / 1_000_000
 }

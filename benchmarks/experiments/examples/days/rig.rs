@@ -1,8 +1,10 @@
 //! A real server in this process, with a clock that can be wound on and a pack store that is metered.
 
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
-use std::sync::Arc;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -38,13 +40,32 @@ pub struct Metered {
     packs: Objects,
     pub bytes_written: AtomicU64,
     pub reads: AtomicU64,
-    pub read_delay_ms: AtomicU64,
+    pub bytes_read: AtomicU64,
+    sizes: Mutex<HashMap<String, u64>>,
+    peak: AtomicU64,
+}
+
+impl Metered {
+    /// The most that it has held since the last call.
+    pub fn take_peak(&self) -> u64 {
+        self.peak.swap(0, Relaxed)
+    }
+}
+
+pub struct Stored {
+    pub bytes: u64,
+    pub layers: usize,
 }
 
 #[async_trait]
 impl PackStore for Metered {
     async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
         self.bytes_written.fetch_add(content.len() as u64, Relaxed);
+        {
+            let mut sizes = self.sizes.lock().unwrap();
+            sizes.insert(name.into(), content.len() as u64);
+            self.peak.fetch_max(sizes.values().sum(), Relaxed);
+        }
         self.packs.put(name, content).await
     }
 
@@ -54,9 +75,7 @@ impl PackStore for Metered {
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
         self.reads.fetch_add(1, Relaxed);
-        if let delay @ 1.. = self.read_delay_ms.load(Relaxed) {
-            tokio::time::sleep(Duration::from_millis(delay)).await;
-        }
+        self.bytes_read.fetch_add(range.end - range.start, Relaxed);
         self.packs.get_range(name, range).await
     }
 
@@ -65,6 +84,7 @@ impl PackStore for Metered {
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
+        self.sizes.lock().unwrap().remove(name);
         self.packs.delete(name).await
     }
 }
@@ -73,23 +93,27 @@ pub struct Rig {
     pub clock: Arc<WoundClock>,
     pub packs: Arc<Metered>,
     commits: Arc<Memory>,
+    options: Options,
     server: Option<Server>,
     runtime: Runtime,
 }
 
 impl Rig {
-    pub fn start() -> Self {
+    pub fn start(folder: &Path, options: Options) -> Self {
         let packs = Metered {
-            packs: Objects::memory(),
+            packs: Objects::folder(folder).unwrap(),
             bytes_written: 0.into(),
             reads: 0.into(),
-            read_delay_ms: 0.into(),
+            bytes_read: 0.into(),
+            sizes: Mutex::default(),
+            peak: 0.into(),
         };
         let runtime = Runtime::new().unwrap();
         let mut rig = Self {
             clock: Arc::default(),
             packs: packs.into(),
             commits: Arc::default(),
+            options,
             server: None,
             runtime,
         };
@@ -110,11 +134,12 @@ impl Rig {
             forces_rows: false,
             schedules_at_random: false,
             supervisor: None,
+            packs_are_given: false,
             commits: CommitStores::Given(vec![self.commits.clone()]),
             home: 0,
             folder_id: None,
             packs: self.packs.clone(),
-            options: Options { clock: self.clock.clone(), pin_grace: Duration::ZERO, ..Options::default() },
+            options: Options { clock: self.clock.clone(), pin_grace: Duration::ZERO, ..self.options.clone() },
         };
         self.server = Some(self.runtime.block_on(Server::start(config)).unwrap());
     }
@@ -128,8 +153,10 @@ impl Rig {
     }
 
     /// All that the pack store has for a database, whether or not its manifest knows.
-    pub fn stored_bytes(&self, name: &str) -> u64 {
+    pub fn stored(&self, name: &str) -> Stored {
         let folder = self.admin().info(name).unwrap().listing.id.to_string();
-        self.runtime.block_on(self.packs.list(&folder)).unwrap().iter().map(|pack| pack.size).sum()
+        let packs = self.runtime.block_on(self.packs.list(&folder)).unwrap();
+        let layers: BTreeSet<_> = packs.iter().map(|pack| pack.name.split('/').nth(1)).collect();
+        Stored { bytes: packs.iter().map(|pack| pack.size).sum(), layers: layers.len() }
     }
 }

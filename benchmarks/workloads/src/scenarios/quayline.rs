@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::prelude::*;
-use crate::draw::micros_now;
+use crate::draw::{Sizes, micros_now};
 use crate::scenario::Tables;
 
 pub const HOT: Scenario = Scenario {
@@ -27,6 +27,7 @@ pub const PEAK: Scenario = Scenario {
 pub const FLEET: Scenario = Scenario {
     name: "fleet",
     about: "peak, spread over many databases",
+    sizes: Some(sizes),
     mb: 4.0,
     databases: 400,
     processes: 300,
@@ -203,6 +204,15 @@ fn cancel(db: &Db, draw: &mut Draw) -> Step {
     db.change("DELETE FROM payments WHERE booking_id = ?", [booking]).map(drop)
 }
 
+fn sizes(mb: f64, keys: Keys) -> Sizes {
+    let ids = match keys {
+        Keys::Random => 0,
+        Keys::Serial => 1,
+        Keys::Autoincrement => 2,
+    };
+    [((10.0 * mb) as i64).max(5), ((1250.0 * mb) as i64).max(10), ids]
+}
+
 fn load(db: &Db, draw: &mut Draw, mb: f64, keys: Keys) -> Step {
     let autoincrement = if keys == Keys::Autoincrement { "AUTOINCREMENT" } else { "" };
     db.script(&format!(
@@ -226,8 +236,7 @@ fn load(db: &Db, draw: &mut Draw, mb: f64, keys: Keys) -> Step {
     if serial {
         db.script("CREATE INDEX bookings_by_time ON bookings(created_at)")?;
     }
-    let [resources, customers, bookings] = [10.0, 1250.0, 3000.0].map(|each_mb| (each_mb * mb) as i64);
-    let (resources, customers) = (resources.max(5), customers.max(10));
+    let ([resources, customers, _], bookings) = (sizes(mb, keys), (3000.0 * mb) as i64);
     draw.sizes = [resources, customers, serial.into()];
     let nightly_price = |draw: &mut Draw| 5000 + draw.below(30_000);
 

@@ -33,8 +33,10 @@ def transaction(work: Callable[[], _T], *, using: str | None = None, timeout: fl
 
     def run(attempt: _attempt.Attempt) -> _T:
         def begin(execute: Callable[..., Any], sql: str, *more: Any) -> Any:
-            is_first = attempt.db is None and str(sql).startswith("BEGIN")
-            return execute(attempt.begin_statement(connection.connection) if is_first else sql, *more)
+            if attempt.db is not None or not str(sql).startswith("BEGIN"):
+                return execute(sql, *more)
+            with attempt.beginning():
+                return execute(attempt.begin_statement(connection.connection), *more)
 
         with connection.execute_wrapper(begin), atomic(using):
             # The hooks after this one run once, and may save anything.

@@ -19,7 +19,7 @@ pub struct Database {
     active_lists: u64,
     /// Its retention, if short enough for collection to run during a round.
     pub window: Option<Micros>,
-    /// Whether it gets large transactions, schema changes and `VACUUM`, which stall other writers by design.
+    /// Whether it gets large transactions, schema changes and `VACUUM`, which stall the writers of their tables by design.
     pub bulk: bool,
 }
 
@@ -37,6 +37,22 @@ const NEW_LISTS_PER_SECOND: i64 = 100;
 const REMEMBERED: usize = 2000;
 /// What a reader that accepts staleness asks for.
 const STALENESS: Micros = SECOND / 5;
+
+/// Each with its name in place of `@`. The second reads all the padding of the largest table.
+const INDEXES: [(&str, &str); 4] = [
+    ("scattered_by_elements", "INDEX @ ON scattered(elements)"),
+    ("inline_by_elements", "INDEX @ ON inline(elements DESC, substr(pad, -500))"),
+    ("clustered_by_place", "UNIQUE INDEX @ ON clustered(place, key)"),
+    ("serial_by_pad", "INDEX @ ON serial(pad) WHERE length(pad) > 20"),
+];
+
+/// A migration that copies a table, and changes no list.
+const REBUILD: &str = "
+    CREATE TABLE rebuilt(id INTEGER PRIMARY KEY AUTOINCREMENT, key INTEGER, elements TEXT, pad BLOB);
+    INSERT INTO rebuilt SELECT * FROM serial;
+    DROP TABLE serial;
+    ALTER TABLE rebuilt RENAME TO serial;
+    CREATE INDEX serial_by_key ON serial(key)";
 
 /// What a client does once its steps have succeeded.
 #[derive(Clone, Copy, PartialEq)]
@@ -104,6 +120,7 @@ impl Workload {
             10..40 if self.database.bulk => self.large(4_000..100_000),
             40..60 if self.database.bulk => self.maintenance(),
             60..75 => self.copy(),
+            1100..1160 if self.database.bulk => self.maintenance(),
             100..1000 => self.snapshot(),
             1000..1100 if self.database.bulk => self.large(4_000..8_000),
             _ => self.next_short(),
@@ -172,12 +189,17 @@ impl Workload {
     }
 
     fn maintenance(&mut self) -> Plan {
-        let sql = match self.rng.u8(..5) {
-            0 => "VACUUM",
-            1 | 2 => "CREATE INDEX IF NOT EXISTS scattered_by_elements ON scattered(elements)",
-            _ => "DROP INDEX IF EXISTS scattered_by_elements",
+        let (name, index) = INDEXES[self.rng.usize(..INDEXES.len())];
+        let sql = match self.rng.u8(..10) {
+            0 => "VACUUM".into(),
+            1 | 2 => {
+                let ops = vec![self.read(), Op::Maintain(REBUILD.into()), self.append()];
+                return self.writer(ops);
+            }
+            3..7 => format!("CREATE {}", index.replace('@', &format!("IF NOT EXISTS {name}"))),
+            _ => format!("DROP INDEX IF EXISTS {name}"),
         };
-        Plan::commit(Mode::Autocommit, vec![Op::Maintain(sql.into())])
+        Plan::commit(Mode::Autocommit, vec![Op::Maintain(sql)])
     }
 
     /// Outlasts the window, then reads pages that it has not touched before.

@@ -1,3 +1,4 @@
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -34,7 +35,7 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Args { to, every, mut verify }: Args) -> Result<()> {
     crate::daemon::allow_many_files();
-    let (cluster, store) = (Cluster::new(admin()?), Objects::open(&to)?);
+    let (cluster, store) = (Cluster::new(admin()?), Arc::new(Objects::open(&to)?));
     let Some(every) = every else { return once(&cluster, &store, &to, verify).await };
     loop {
         let began = Instant::now();
@@ -43,13 +44,16 @@ pub async fn run(Args { to, every, mut verify }: Args) -> Result<()> {
     }
 }
 
-async fn once(cluster: &Cluster, store: &Objects, to: &str, verify: bool) -> Result<()> {
+async fn once(cluster: &Cluster, store: &Arc<Objects>, to: &str, verify: bool) -> Result<()> {
     // What follows a question mark may be a key.
     let description = to.split('?').next().unwrap_or_default();
     let progress = Progress::default();
-    let done =
-        output::showing("Backing up", &progress, backup(cluster, store, description, verify, &progress))
-            .await?;
+    let done = output::showing(
+        "Backing up",
+        &progress,
+        backup(cluster, store.clone(), description, verify, &progress),
+    )
+    .await?;
     output::warn(&done.warnings);
     ensure!(done.problems.is_empty(), "the backup is not complete:\n  {}", output::lines(&done.problems));
     let (databases, copied) = (output::databases(done.databases), output::size(progress.copied()));

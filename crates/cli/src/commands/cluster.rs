@@ -1,13 +1,16 @@
+use std::cell::RefCell;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use pagefold_cluster::{Layout, Local, Plan, Supervisor};
+use pagefold_cluster::{Layout, Local, Plan, Supervisor, configuration_file};
 
+use super::machine_metrics;
 use super::serve::resolve;
+use crate::options::admin;
 use crate::{daemon, output, security};
 
-/// Run a replicated cluster on this machine, or plan one of many
+/// Run a replicated cluster on this machine, plan one of many, or retire a machine
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -20,6 +23,23 @@ enum Action {
     Up(Up),
     /// Print the configuration for a list of machines, with cells and roles that suit their racks and sizes
     Plan(PlanArgs),
+    /// Take a machine out for good, whether it still runs or not
+    ///
+    /// This moves its copies, votes and databases to others in its cell, and ends once the cluster
+    /// can again lose any one rack. If it is interrupted, run it again.
+    Retire(Retire),
+}
+
+#[derive(clap::Args)]
+struct Retire {
+    /// Its name in the configuration
+    machine: String,
+    /// The machine that takes over its votes [default: one that keeps them in three racks]
+    #[arg(long, value_name = "MACHINE")]
+    successor: Option<String>,
+    /// The configuration, whose secret you must be able to read [default: the path that the supervisors use]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -71,7 +91,31 @@ pub fn run(args: Args) -> Result<()> {
     match args.action {
         Action::Up(args) => up(args),
         Action::Plan(args) => plan(args),
+        Action::Retire(args) => retire(args),
     }
+}
+
+fn retire(Retire { machine, successor, config }: Retire) -> Result<()> {
+    daemon::allow_many_files();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let supervisors_own = || {
+        let supervisor = admin()?.status()?.supervisor.context("no supervisor runs this server")?;
+        runtime.block_on(configuration_file(&supervisor))
+    };
+    let config =
+        config.map_or_else(supervisors_own, Ok).context("cannot find the configuration; give --config")?;
+    let (plan, said) = (Plan::read(&config, true)?, RefCell::new(String::new()));
+    let waiting = |why: String| {
+        if said.replace(why.clone()) != why {
+            output::warn(&[format!("waiting: {why}")]);
+        }
+    };
+    let retired = runtime.block_on(pagefold_cluster::retire(plan, &machine, successor.as_deref(), waiting));
+    let changes = retired.with_context(|| format!("cannot retire {machine}"))?.join(", ");
+    output::print(format!(
+        "Retired {machine}, which can be switched off. The others remember that.\n\
+         When you next edit the configuration, {changes}."
+    ))
 }
 
 fn plan(PlanArgs { machines, name, data, extend, cell_size }: PlanArgs) -> Result<()> {
@@ -95,14 +139,18 @@ fn up(up: Up) -> Result<()> {
 /// Runs one machine's nodes until a signal says to stop.
 #[tokio::main(flavor = "current_thread")]
 pub async fn supervise(mut plan: Plan, machine: &str, security: &security::Options) -> Result<()> {
+    plan.locate(machine).await?;
     // A server would refuse the same, but only to its log, and again at every restart.
     if let Some(address) = plan.server_addresses(machine).first() {
         security.load(resolve(address)?)?;
     }
     plan.server_arguments = security.arguments();
+    let metrics = plan.supervisor(machine).map(|address| machine_metrics::address(&address)).transpose()?;
     let stop = daemon::stop_signal()?;
     let url = plan.url().replace(pagefold_client::SCHEME, security.scheme());
     let supervisor = Supervisor::start(plan, machine, &std::env::current_exe()?).await?;
+    let _metrics =
+        metrics.flatten().map(|address| tokio::spawn(machine_metrics::serve(address, supervisor.checker())));
     let announce = async {
         supervisor.ready().await;
         // The cluster is of use even if nobody reads this.

@@ -53,7 +53,7 @@ pub fn moment(snapshot: Snapshot) -> Value {
     json!({"version": snapshot.version, "time": output::time(snapshot.time)})
 }
 
-pub fn schema(diff: &Diff) -> Value {
+pub fn schema(diff: &Diff) -> Vec<Value> {
     let change = |SchemaChange { kind, name, before, after }| json!({"type": kind, "name": name, "before": before, "after": after});
     diff.schema_changes().into_iter().map(change).collect()
 }
@@ -61,7 +61,11 @@ pub fn schema(diff: &Diff) -> Value {
 /// The rows are written as they are found, since there may be more than fit in memory.
 fn write_json(diff: &mut Diff, out: &mut impl Write) -> Result<(), Error> {
     let [from, to] = diff.snapshots().map(moment);
-    write!(out, r#"{{"from":{from},"to":{to},"schema":{},"rows":["#, printable(&schema(diff).to_string()))?;
+    write!(
+        out,
+        r#"{{"from":{from},"to":{to},"schema":{},"rows":["#,
+        printable(&json!(schema(diff)).to_string())
+    )?;
     let mut separator = "";
     for table in diff.tables() {
         let object = |table: &Option<Table>, row: &Option<Row>| {

@@ -5,7 +5,7 @@ use pagefold_client::{Admin, Error, Name};
 use pagefold_format::DatabaseId;
 
 use super::undrop::find_dropped;
-use crate::options::admin;
+use crate::options::{admin, agrees};
 use crate::output;
 
 /// Drop a database. `undrop` brings it back, for as long as its retention window
@@ -101,9 +101,7 @@ fn delete(admin: &Admin, name: &Name) -> Result<bool> {
 
 fn confirm(name: &Name) -> Result<()> {
     ensure!(std::io::stdin().is_terminal(), "without a terminal to ask on, --forever needs --yes");
-    eprint!("This deletes {name} and all of its history, and cannot be undone. Go on? [y/N] ");
-    let mut answer = String::new();
-    std::io::stdin().read_line(&mut answer)?;
-    ensure!([name.as_str(), "y", "yes"].contains(&answer.trim()), "nothing was dropped");
+    let warning = format!("This deletes {name} and all of its history, and cannot be undone.");
+    ensure!(agrees(&warning, name)?, "nothing was dropped");
     Ok(())
 }

@@ -1,4 +1,5 @@
-use pagefold_client::Name;
+use anyhow::ensure;
+use pagefold_client::{Admin, Name};
 
 use crate::options::admin;
 use crate::output;
@@ -11,13 +12,52 @@ use crate::output;
 pub struct Args {
     /// The database
     name: Name,
+    /// Remove from packs and disk caches every byte that no kept version has, whatever that costs
+    #[arg(long)]
+    purge: bool,
 }
 
-pub fn run(Args { name }: Args) -> anyhow::Result<()> {
+pub fn run(Args { name, purge: is_purge }: Args) -> anyhow::Result<()> {
     let (admin, collecting) = (admin()?, output::spinner("collecting"));
-    admin.collect(name.as_str())?;
+    let notes =
+        if is_purge { purge(&admin, &name)? } else { admin.collect(name.as_str()).map(|()| Vec::new())? };
     let info = admin.info(name.as_str())?;
     drop(collecting);
     let (size, stored) = (output::size(info.head.shape.file_size()), output::size(info.stored_bytes));
-    output::print(format!("{name} is {size}, and takes {stored} with its history."))
+    output::print(format!("{name} is {size}, and takes {stored} with its history."))?;
+    notes.into_iter().try_for_each(output::print)
+}
+
+/// Returns what is left, in words.
+fn purge(admin: &Admin, name: &Name) -> anyhow::Result<Vec<String>> {
+    let report = admin.purge_expired(name.as_str())?;
+    let mut copies = report.copies.unwrap_or_default();
+    let mut notes = Vec::from_iter(
+        report.oldest_bytes.map(|time| format!("Its oldest stored bytes are from {}.", output::time(time))),
+    );
+    if report.pinned_versions > 0 {
+        notes.push(format!(
+            "Expired versions that stay while readers have them open: {}.",
+            report.pinned_versions
+        ));
+    }
+    // A pack that a fork shares can have later versions than the fork does.
+    for fork in &copies.forks {
+        copies.servers.extend(admin.purge_expired(fork.as_str())?.copies.unwrap_or_default().servers);
+        notes.push(format!("Its fork {fork} was purged too, and keeps its own versions."));
+    }
+    if copies.other_forks > 0 {
+        notes.push(format!(
+            "Forks that are dropped or outside the token's scope, and keep the packs that they share: {}.",
+            copies.other_forks
+        ));
+    }
+    copies.servers.sort();
+    copies.servers.dedup();
+    ensure!(
+        copies.servers.is_empty(),
+        "the packs are purged, but these servers did not answer, and purge their disk caches when they next start, or within a day: {}",
+        copies.servers.join(", ")
+    );
+    Ok(notes)
 }

@@ -19,6 +19,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         admin.info(args.name.as_str())?;
     let [validation, ids] = admin.settings(args.name.as_str())?.each().map(|setting| setting.words().1);
     let hold = admin.hold(args.name.as_str(), None)?;
+    let storage = admin.storage(args.name.as_str())?;
+    let storage = storage.as_ref();
+    let cells =
+        storage.map(|it| Vec::from_iter(it.cells.iter().map(|(cell, _)| cell.to_string())).join(", "));
     args.format.record(json!({
         "name": listing.name,
         "id": listing.id.to_string(),
@@ -30,13 +34,18 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "pages": head.shape.page_count,
         "checksum": head.checksum.to_string(),
         "oldest_version": oldest,
+        "oldest_bytes": storage.and_then(|it| it.oldest_bytes).map(output::time),
+        "pinned_versions": storage.map(|it| it.pinned_versions),
         "retention": output::duration(retention),
         "validation": validation,
         "ids": ids,
+        "secure_delete": if storage.is_some_and(|it| it.zeroes) { "on" } else { "off" },
         "held_until": hold.map(output::time),
         "stored": stored_bytes,
         "owner": owner,
         "epoch": epoch,
         "group": listing.group,
+        "cell": storage.map(|it| it.cell),
+        "packs_in_cells": cells,
     }))
 }

@@ -3,11 +3,14 @@
 mod backup;
 mod bench;
 mod blame;
+mod changes;
 mod cluster;
 mod completions;
 mod console;
+mod create;
 mod demo;
 mod diff;
+mod doctor;
 mod drop;
 mod export;
 mod fork;
@@ -19,8 +22,12 @@ mod info;
 mod link;
 mod list;
 mod log;
+mod machine_metrics;
+mod migrate;
 mod r#move;
 mod node;
+mod queries;
+mod query;
 mod recover;
 mod restore;
 mod retention;
@@ -32,6 +39,7 @@ mod status;
 mod token;
 mod top;
 mod undrop;
+mod usage;
 mod verify;
 
 #[derive(clap::Subcommand)]
@@ -41,16 +49,21 @@ pub enum Command {
     Cluster(cluster::Args),
     Node(node::Args),
     Status(status::Args),
+    Doctor(doctor::Args),
     Run(run::Args),
     Link(link::Args),
     Import(import::Args),
     Export(export::Args),
     Sql(sql::Args),
+    Create(create::Args),
+    Migrate(migrate::Args),
+    Query(query::Args),
     List(list::Args),
     Info(info::Args),
     Log(log::Args),
     Diff(diff::Args),
     Blame(blame::Args),
+    Changes(changes::Args),
     Verify(verify::Args),
     Fork(fork::Args),
     Restore(restore::Args),
@@ -65,6 +78,8 @@ pub enum Command {
     Recover(recover::Args),
     Hot(hot::Args),
     Top(top::Args),
+    Usage(usage::Args),
+    Queries(queries::Args),
     Console(console::Args),
     Token(token::Args),
     Bench(Box<bench::Args>),
@@ -82,16 +97,21 @@ impl Command {
             Self::Cluster(args) => cluster::run(args),
             Self::Node(args) => node::run(args),
             Self::Status(args) => status::run(args),
+            Self::Doctor(args) => doctor::run(args),
             Self::Run(args) => run::run(args),
             Self::Link(args) => link::run(args),
             Self::Import(args) => import::run(args),
             Self::Export(args) => export::run(args),
             Self::Sql(args) => sql::run(args),
+            Self::Create(args) => create::run(args),
+            Self::Migrate(args) => migrate::run(args),
+            Self::Query(args) => query::run(args),
             Self::List(args) => list::run(args),
             Self::Info(args) => info::run(args),
             Self::Log(args) => log::run(args),
             Self::Diff(args) => diff::run(args),
             Self::Blame(args) => blame::run(args),
+            Self::Changes(args) => changes::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Fork(args) => fork::run(args),
             Self::Restore(args) => restore::run(args),
@@ -106,6 +126,8 @@ impl Command {
             Self::Recover(args) => recover::run(args),
             Self::Hot(args) => hot::run(args),
             Self::Top(args) => top::run(args),
+            Self::Usage(args) => usage::run(args),
+            Self::Queries(args) => queries::run(args),
             Self::Console(args) => console::run(args),
             Self::Token(args) => token::run(args),
             Self::Bench(args) => bench::run(*args),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use pagefold_client::{Error, Name};
 use pagefold_recovery::{Choose, Cluster, Options, Progress, Recovered, recover};
-use pagefold_store::{Objects, PackStore};
+use pagefold_store::{Cells, PackStore};
 use serde_json::json;
 
 use crate::options::admin;
@@ -24,7 +24,7 @@ const TO_TAKE_PACK_STORE: Duration = Duration::from_secs(8);
 /// cluster's pack store, it loses the databases that are recovered here, so at a terminal this asks first.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A backup, or a dead cluster's pack store, as seen from this machine [default: this cluster's pack store]
+    /// A backup, or a dead cluster's pack store, as seen from this machine; for several cells, a line for each etcd group [default: this cluster's pack store]
     #[arg(long, value_name = "PATH|s3://BUCKET")]
     from: Option<String>,
     /// Only the database with this name. It can be given several times
@@ -114,9 +114,11 @@ fn confirm(question: &str) -> bool {
     std::io::stdin().read_line(&mut answer).is_ok() && ["y", "yes"].contains(&answer.trim())
 }
 
-fn open(location: &str) -> Result<Arc<dyn PackStore>> {
-    ensure!(location.contains("://") || Path::new(location).is_dir(), "there is no folder {location}");
-    Ok(Arc::new(Objects::open(location)?))
+fn open(locations: &str) -> Result<Arc<dyn PackStore>> {
+    for location in locations.trim_end_matches('\n').split('\n') {
+        ensure!(location.contains("://") || Path::new(location).is_dir(), "there is no folder {location}");
+    }
+    Ok(Cells::open(locations, 0, Default::default())?)
 }
 
 /// A store that can't be searched is no reason to leave other databases unrecovered.

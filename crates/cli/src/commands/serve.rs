@@ -6,10 +6,14 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
+use futures::FutureExt;
 use pagefold_client::RENEW_AFTER;
-use pagefold_server::{CommitStores, Config, DiskCache, Options, Server};
-use pagefold_store::{Cells, Embedded, Objects, files};
+use pagefold_cluster::Surroundings;
+use pagefold_server::{CommitStores, Config, DiskCache, Examiner, Options, Server};
+use pagefold_store::{Cells, Embedded, Etcd, Objects, files, space};
 
+use super::machine_metrics;
+use super::status::of_health;
 use crate::{daemon, output, security};
 
 /// Run one page server
@@ -30,9 +34,15 @@ pub struct Args {
     /// Keep commits in this etcd group; repeat it for each group, in the same order on every server
     #[arg(long, value_name = "URL,URL,URL")]
     etcd: Vec<String>,
+    /// Whether supervisors run those groups, and so have set their limits
+    #[arg(long, env = "PAGEFOLD_ETCD_IS_SUPERVISED", hide = true)]
+    etcd_is_supervised: bool,
     /// The number of the etcd group whose databases this server is given first, counting from 0
     #[arg(long, value_name = "GROUP", default_value_t = 0)]
     home: u16,
+    /// The rack of this machine. Standbys are put in other racks than their owners
+    #[arg(long, value_name = "NAME", env = "PAGEFOLD_RACK")]
+    rack: Option<String>,
     /// Where to keep packs, which all servers must share; or a line for each etcd group [default: DIR/packs]
     #[arg(long, value_name = "PATH|s3://BUCKET", env = "PAGEFOLD_PACKS", hide_env_values = true)]
     packs: Option<String>,
@@ -42,7 +52,7 @@ pub struct Args {
     // Gains: a takeover and one query took 12 ms from this cache against 61 from Ceph, in one run. Off unless
     // packs are in S3, since a copy of a local folder would only take room. The gain over a folder was not
     // measured. Turn it on if that folder is on a slow or remote disk. See journal/caches.md.
-    /// The room in DIR/cache for copies of the packs that are read [default: 10GB with S3, else 0]
+    /// The room in DIR/cache for what is read from packs [default: with S3, half of the disk's free space, else 0]
     #[arg(long, value_name = "SIZE", env = "PAGEFOLD_DISK_CACHE")]
     disk_cache: Option<ByteSize>,
     /// The memory that one database's log may take when it is opened; one that needs more is set aside
@@ -51,6 +61,9 @@ pub struct Args {
     /// Where the supervisor that started this server answers
     #[arg(long, hide = true)]
     supervisor: Option<String>,
+    /// That supervisor was given the pack store, and does not run it itself
+    #[arg(long, env = "PAGEFOLD_PACKS_ARE_GIVEN", hide = true)]
+    packs_are_given: bool,
     /// The abstract Unix socket at which that supervisor asks whether this server has hung
     #[arg(long, env = "PAGEFOLD_PROBE_SOCKET", hide = true)]
     probe_socket: Option<String>,
@@ -103,8 +116,26 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let scheme = args.security.scheme();
         let metrics = args.metrics_address().context("cannot use --metrics")?;
         let probe_socket = args.probe_socket.clone();
-        let mut server = Server::start(args.config()?).await?;
-        metrics.map(|address| server.monitor(address)).transpose()?;
+        let rack = args.rack.clone();
+        let surroundings = args.surroundings();
+        let unchecked = args.etcd.get(usize::from(args.home)).filter(|_| !args.etcd_is_supervised).cloned();
+        let (own_disk, config) = (args.supervisor.is_none().then(|| args.data.clone()), args.config()?);
+        let identity = config.security.identity.clone();
+        let add_metrics = move |registry: &mut _| {
+            own_disk.iter().for_each(|folder| machine_metrics::add_lone_server(registry, space::of(folder)));
+            let expiry = identity.as_ref().and_then(|identity| identity.borrow().expiry);
+            expiry.into_iter().for_each(|expiry| machine_metrics::add_certificate(registry, expiry));
+        };
+        let mut server = Server::start(config).await?;
+        // Only now has an etcd that was started at the same moment come up.
+        let warning = match unchecked {
+            Some(home) => Etcd::new(&home)?.misfit().await?,
+            None => None,
+        };
+        warning.iter().for_each(|warning| tracing::warn!("{warning}"));
+        server.examine_with(examiner(surroundings, server.address().into(), warning));
+        metrics.map(|address| server.monitor(address, add_metrics)).transpose()?;
+        rack.into_iter().for_each(|rack| server.set_rack(rack));
         if let Some(socket) = probe_socket {
             server.answer_probes(&socket).context("cannot listen for the supervisor's probes")?;
         }
@@ -115,20 +146,36 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
+fn examiner(surroundings: Surroundings, name: String, warning: Option<String>) -> Examiner {
+    let examine = move |with_stores| {
+        let findings = surroundings.clone().examine(name.clone(), with_stores);
+        findings.map(|findings| findings.into_iter().map(of_health).collect()).boxed()
+    };
+    Examiner { warning, examine: Box::new(examine) }
+}
+
 impl Args {
+    fn surroundings(&self) -> Surroundings {
+        let data = std::path::absolute(&self.data).unwrap_or_else(|_| self.data.clone());
+        Surroundings {
+            etcd: self.etcd.clone(),
+            is_etcd_supervised: self.etcd_is_supervised,
+            packs: self.packs.clone().or_else(|| data.join("packs").to_str().map(Into::into)),
+            certificate: self.security.tls_cert.clone(),
+            data,
+        }
+    }
+
     fn metrics_address(&self) -> anyhow::Result<Option<SocketAddr>> {
-        let Some(text) = &self.metrics else { return Ok(None) };
-        let Some(offset) = text.strip_prefix('+') else { return resolve(text).map(Some) };
-        let port = self.listen.port().checked_add(offset.parse()?).context("there is no such port")?;
-        Ok(Some(SocketAddr::new(self.listen.ip(), port)))
+        self.metrics.as_ref().map(|wish| machine_metrics::beside(self.listen, wish)).transpose()
     }
 
     /// A server does without a cache that it can't have.
     fn open_disk_cache(&self) -> Option<Arc<DiskCache>> {
         let is_remote = self.packs.as_ref().is_some_and(|packs| packs.starts_with("s3:"));
-        let size =
-            self.disk_cache.or(is_remote.then_some(ByteSize::gb(10))).filter(|size| size.as_u64() > 0)?;
-        let opened = DiskCache::open(self.data.join("cache"), size.as_u64());
+        let size = self.disk_cache.map(|size| size.as_u64());
+        size.map_or(is_remote, |size| size > 0).then_some(())?;
+        let opened = DiskCache::open(self.data.join("cache"), size);
         opened.inspect_err(|error| tracing::warn!(%error, "cannot cache packs on the local disk")).ok()
     }
 
@@ -176,6 +223,7 @@ impl Args {
             listen: self.listen,
             advertise: self.advertise,
             supervisor: self.supervisor,
+            packs_are_given: self.packs_are_given,
             commits,
             home: self.home,
             security,

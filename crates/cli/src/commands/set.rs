@@ -1,7 +1,8 @@
-use pagefold_client::{Name, Setting};
+use pagefold_client::Setting;
 
+use crate::each::Each;
 use crate::options::admin;
-use crate::output;
+use crate::pattern::Pattern;
 
 /// Change one of a database's settings while it runs
 ///
@@ -12,19 +13,22 @@ use crate::output;
 /// and commit out of order, so that no writer waits for another's id. `ids declared`
 /// allows that only of the hidden rowids of a table with another PRIMARY KEY.
 ///
+/// `secure_delete on` clears the bytes of whatever is deleted from then on, so that `pagefold gc --purge` can erase it.
+///
 /// `pagefold info` shows the settings, and a fork starts with those of its parent.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The database
-    name: Name,
-    /// `validation` or `ids`
+    /// The databases: a name, or a pattern such as 'tenants/*'
+    pattern: Pattern,
+    /// `validation`, `ids` or `secure_delete`
     setting: String,
-    /// `columns`, `rows` or `pages` for validation, `exact`, `declared` or `loose` for ids
+    /// `columns`, `rows` or `pages` for validation, `exact`, `declared` or `loose` for ids, `on` or `off` for secure_delete
     value: String,
+    #[command(flatten)]
+    each: Each,
 }
 
-pub fn run(Args { name, setting, value }: Args) -> anyhow::Result<()> {
-    let setting = Setting::parse(&setting, &value)?;
-    admin()?.set(name.as_str(), setting)?;
-    output::print(format!("{name} has {setting}."))
+pub fn run(Args { pattern, setting, value, each }: Args) -> anyhow::Result<()> {
+    let (setting, admin) = (Setting::parse(&setting, &value)?, admin()?);
+    each.run_on(&admin, &pattern, |name| Ok(admin.set(name, setting).map(|()| format!("has {setting}"))?))
 }

@@ -1,6 +1,6 @@
 use anyhow::{Context, Result, ensure};
 use pagefold_client::{Admin, NodeStatus};
-use pagefold_cluster::survey;
+use pagefold_cluster::{Health, survey};
 use serde_json::{Value, json};
 
 use crate::options::admin;
@@ -20,7 +20,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let nodes = match args.supervisor {
-        Some(supervisor) => supervised(&supervisor)?,
+        Some(supervisor) => supervised(&supervisor)?.into_iter().map(of_health).collect(),
         None => seen_by_servers(&admin()?)?,
     };
     args.format.rows(nodes.iter().map(row).collect())?;
@@ -40,7 +40,13 @@ pub fn seen_by_servers(admin: &Admin) -> Result<Vec<NodeStatus>> {
     let mut nodes = status.nodes;
     match status.supervisor.as_deref().map(supervised) {
         None => {}
-        Some(Ok(rest)) => nodes.extend(rest.into_iter().filter(|it| it.role != "server" || !it.healthy)),
+        Some(Ok(rest)) => {
+            // The servers would miss one that has died for an hour.
+            nodes.retain(|node| {
+                node.healthy || !rest.iter().any(|it| it.role == "retired" && it.address == node.name)
+            });
+            nodes.extend(rest.into_iter().map(of_health).filter(|it| it.role != "server" || !it.healthy));
+        }
         Some(Err(why)) => nodes.push(NodeStatus {
             name: "supervisor".into(),
             role: "supervisor".into(),
@@ -52,12 +58,15 @@ pub fn seen_by_servers(admin: &Admin) -> Result<Vec<NodeStatus>> {
 }
 
 #[tokio::main(flavor = "current_thread")]
-async fn supervised(supervisor: &str) -> Result<Vec<NodeStatus>> {
-    let nodes = survey(supervisor).await?.into_iter().map(|node| NodeStatus {
+async fn supervised(supervisor: &str) -> Result<Vec<Health>> {
+    survey(supervisor).await
+}
+
+pub fn of_health(node: Health) -> NodeStatus {
+    NodeStatus {
         name: node.name,
         role: node.role,
         healthy: node.trouble.is_none(),
         detail: node.trouble.or(node.warning).unwrap_or_else(|| format!("is up at {}", node.address)),
-    });
-    Ok(nodes.collect())
+    }
 }

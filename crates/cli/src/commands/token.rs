@@ -1,18 +1,18 @@
 use std::fs::File;
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use bytesize::ByteSize;
-use pagefold_access::{Access, Grant, Quota, Scope, SigningKey};
+use pagefold_access::{Access, BadToken, Grant, Keyring, Quota, Scope, SigningKey, revocation};
 use pagefold_client::Name;
-use pagefold_format::Label;
+use pagefold_format::{Label, Timestamp};
 
-use crate::output::print;
+use crate::output::{Format, harmless, print, time};
 
-/// Make an access token, or a key to sign tokens with
+/// Make or revoke an access token, or make a key to sign tokens with
 ///
 /// This needs no server. To start:
 ///
@@ -51,6 +51,9 @@ pub struct Args {
     /// How many databases may be in its scope [default: the server's]
     #[arg(long, value_name = "COUNT")]
     max_databases: Option<u64>,
+    /// It creates no database, so that a mistyped name is an error
+    #[arg(long, conflicts_with = "max_databases")]
+    no_create: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -59,6 +62,16 @@ enum Tool {
     Keygen {
         /// A file that does not exist yet
         file: PathBuf,
+    },
+    /// End one token, by adding a line to the servers' keyring. Each server obeys its own copy within a second
+    Revoke {
+        /// The token, or - for standard input
+        token: String,
+        /// The keyring
+        #[arg(long, value_name = "FILE", env = "PAGEFOLD_TOKEN_KEYS", default_value = "trusted.keys")]
+        token_keys: PathBuf,
+        #[command(flatten)]
+        format: Format,
     },
 }
 
@@ -70,8 +83,12 @@ fn parse_scope(text: &str) -> anyhow::Result<Scope> {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    if let Some(Tool::Keygen { file }) = args.tool {
-        return generate(&file).with_context(|| format!("cannot make {}", file.display()));
+    match args.tool {
+        Some(Tool::Keygen { file }) => {
+            return generate(&file).with_context(|| format!("cannot make {}", file.display()));
+        }
+        Some(Tool::Revoke { token, token_keys, format }) => return revoke(token, &token_keys, &format),
+        None => {}
     }
     let databases = args.database.context("say what the token is for, with --database")?;
     let read = || anyhow::Ok(std::fs::read_to_string(&args.key)?.parse::<SigningKey>()?);
@@ -80,7 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let quota = Quota {
         max_database_size: args.max_database_size.map(|size| size.0),
         max_history_size: args.max_history_size.map(|size| size.0),
-        max_databases: args.max_databases,
+        max_databases: if args.no_create { Some(0) } else { args.max_databases },
     };
     let subject = args.subject.map(|subject| subject.to_string());
     print(key.sign(&Grant { databases, access: args.access, expires, subject, quota }))
@@ -93,4 +110,36 @@ fn generate(path: &Path) -> anyhow::Result<()> {
     file.sync_all()?;
     pagefold_store::files::sync_folder_of(path)?;
     print(key.public())
+}
+
+fn revoke(token: String, path: &Path, format: &Format) -> anyhow::Result<()> {
+    let token = if token == "-" { io::read_to_string(io::stdin())? } else { token };
+    let unusable = || format!("cannot use {} as the --token-keys", path.display());
+    let mut file = File::options().read(true).append(true).open(path).with_context(unusable)?;
+    let (text, line) = (io::read_to_string(&file).with_context(unusable)?, revocation(token.trim()));
+    match text.parse::<Keyring>().with_context(unusable)?.verify(token.trim()) {
+        Err(BadToken::Revoked) => {}
+        verdict @ (Ok(_) | Err(BadToken::Early)) => {
+            let remark = |Grant { databases, access, expires, subject, .. }| {
+                let (subject, end) =
+                    (subject.unwrap_or("a token".into()), Timestamp(expires.saturating_mul(1_000_000)));
+                harmless(&format!(
+                    " # {subject}, {access} in {}, would have lasted until {}",
+                    databases.0,
+                    time(end)
+                ))
+            };
+            let start = if text.ends_with('\n') { "" } else { "\n" };
+            file.write_all(format!("{start}{line}{}\n", verdict.map(remark).unwrap_or_default()).as_bytes())?;
+            file.sync_all()?;
+        }
+        Err(why) => return Err(why).context("nothing was revoked"),
+    }
+    match format.json {
+        true => format.record(serde_json::json!({"keyring": path, "line": line})),
+        false => print(format!(
+            "Revoked it in {}. Copy that file to any other machine that has a server.",
+            path.display()
+        )),
+    }
 }

@@ -2,15 +2,25 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use console::Term;
-use pagefold_client::{Activity, Admin, Name};
+use pagefold_client::usage::{Load, Usage, Usages};
+use pagefold_client::{Admin, Error, Name};
+use pagefold_format::words::printable;
 use serde_json::{Value, json};
 
+use super::usage::Figure;
 use crate::options::admin;
 use crate::output::{Format, print};
+use crate::pattern::Pattern;
 
-/// Watch commits, aborts, waits and hot tables, with the busiest databases first
+/// Watch each database's reads, commits, server time, aborts and waits, with the busiest first
 #[derive(clap::Args)]
 pub struct Args {
+    /// The databases: a name, or a pattern such as 'tenants/*'
+    #[arg(default_value = "*")]
+    pattern: Pattern,
+    /// Put those first that have the most of this
+    #[arg(long, value_name = "FIGURE", default_value = "time")]
+    by: Figure,
     /// How often to look
     #[arg(long, value_name = "TIME", default_value = "2s", value_parser = humantime::parse_duration)]
     every: Duration,
@@ -21,17 +31,23 @@ pub struct Args {
     format: Format,
 }
 
-pub fn run(Args { every, count, format }: Args) -> anyhow::Result<()> {
+pub fn run(Args { pattern, by, every, count, format }: Args) -> anyhow::Result<()> {
     let (admin, terminal) = (admin()?, Term::stdout());
-    let mut before = Sample::take(&admin)?;
+    let mut before = Sample::take(&admin, &pattern)?;
     for _ in 0..count.unwrap_or(usize::MAX) {
         std::thread::sleep(every);
-        let after = Sample::take(&admin)?;
-        let mut rows = after.rates_since(&before);
+        let after = Sample::take(&admin, &pattern)?;
+        let mut rows = after.rates_since(&before, by);
         if terminal.is_term() && !format.json {
             terminal.clear_screen()?;
             let commits: u64 = rows.iter().filter_map(|row| row["commits_per_s"].as_u64()).sum();
-            print(format!("{commits} commits a second in {} open databases\n", rows.len()))?;
+            print(format!("{commits} commits a second in {} open databases", rows.len()))?;
+            let overloaded = after.overloaded.join(", ");
+            print(if overloaded.is_empty() {
+                overloaded
+            } else {
+                format!("overloaded: {}", printable(&overloaded))
+            })?;
             rows.truncate(usize::from(terminal.size().0).saturating_sub(4));
         }
         format.rows(rows)?;
@@ -43,31 +59,62 @@ pub fn run(Args { every, count, format }: Args) -> anyhow::Result<()> {
 /// Every open database's counts at one moment, and its owner.
 pub struct Sample {
     taken: Instant,
-    databases: HashMap<Name, (String, Activity)>,
+    databases: Usages,
+    /// Each one's cores, and why it is where it is.
+    placed: HashMap<Name, (f32, Option<String>)>,
+    /// The servers that want relief.
+    overloaded: Vec<String>,
 }
 
 impl Sample {
-    pub fn take(admin: &Admin) -> anyhow::Result<Self> {
-        let by_name = |(server, activity): (String, Activity)| (activity.name.clone(), (server, activity));
-        Ok(Self { taken: Instant::now(), databases: admin.activities()?.into_iter().map(by_name).collect() })
+    pub fn take(admin: &Admin, pattern: &Pattern) -> anyhow::Result<Self> {
+        let (mut databases, servers) = match admin.servers() {
+            // A tenant's token finds the servers through its databases.
+            Err(Error::Denied(_)) => {
+                let names = Vec::from_iter(pattern.list(admin)?.into_iter().map(|listing| listing.name));
+                (admin.usage_of(&names, pattern.prefix()), Vec::new())
+            }
+            servers => servers
+                .map(|servers| (admin.usage_on(&servers, pattern.prefix()), admin.placements(&servers)))?,
+        };
+        databases.retain(|name, _| pattern.matches(name));
+        let overloaded =
+            servers.iter().filter(|(_, it)| it.is_overloaded).map(|(it, _)| it.clone()).collect();
+        let placed = servers.into_iter().flat_map(|(_, it)| it.databases).map(|it| {
+            let kept = it.is_assigned.then(|| "kept here by `move`".to_owned());
+            (it.name, (it.cores, it.why.into_iter().chain(kept).reduce(|why, kept| format!("{why}; {kept}"))))
+        });
+        Ok(Self { taken: Instant::now(), databases, placed: placed.collect(), overloaded })
     }
 
     /// A row for each database, the busiest first.
-    pub fn rates_since(&self, before: &Self) -> Vec<Value> {
+    pub fn rates_since(&self, before: &Self, by: Figure) -> Vec<Value> {
         let seconds = (self.taken - before.taken).as_secs_f64();
-        let rates = |(server, after): &(String, Activity)| {
-            row(server, before.databases.get(&after.name).map_or(after, |it| &it.1), after, seconds)
+        let rates = |(server, after): &(String, Usage)| {
+            let mut row = row(
+                server,
+                before.databases.get(&after.activity.name).map_or(after, |it| &it.1),
+                after,
+                seconds,
+            );
+            let (cores, why) = self.placed.get(&after.activity.name).cloned().unzip();
+            row["cores"] = json!(cores.map(|cores| (f64::from(cores) * 100.0).round() / 100.0));
+            row["overloaded"] = self.overloaded.contains(server).into();
+            row["placed"] = json!(why);
+            row
         };
         let mut rows: Vec<_> = self.databases.values().map(rates).collect();
-        rows.sort_by_cached_key(|row| {
-            (std::cmp::Reverse(row["commits_per_s"].as_u64()), row["database"].to_string())
-        });
+        by.sort(&mut rows);
         rows
     }
 }
 
 /// Counts start again under a new owner, so a difference may come out as nothing for one view.
-fn row(server: &str, before: &Activity, after: &Activity, seconds: f64) -> Value {
+fn row(server: &str, before: &Usage, after: &Usage, seconds: f64) -> Value {
+    let (loads, before, after) = (before.load.zip(after.load), &before.activity, &after.activity);
+    let rate = |count: fn(Load) -> u64| {
+        loads.map(|(old, new)| count(new).saturating_sub(count(old)) as f64 / seconds)
+    };
     let commits = after.version.0.saturating_sub(before.version.0) as f64;
     let conflicts = after.conflicts.saturating_sub(before.conflicts) as f64;
     let waits = after.waits.saturating_sub(before.waits) as f64;
@@ -83,12 +130,16 @@ fn row(server: &str, before: &Activity, after: &Activity, seconds: f64) -> Value
     let tenths = |value: f64| (value * 10.0).round() / 10.0;
     json!({
         "database": after.name,
+        "reads_per_s": rate(|it| it.reads).map(|rate| rate.round() as u64),
         "commits_per_s": (commits / seconds).round() as u64,
+        "bytes_per_s": rate(|it| it.bytes_read + it.bytes_written).map(|rate| rate as u64),
+        "server_ms_per_s": rate(|it| it.work.as_micros() as u64).map(|rate| tenths(rate / 1000.0)),
         "abort_percent": tenths(100.0 * conflicts / (commits + conflicts).max(1.0)),
         "waits_per_s": (waits / seconds).round() as u64,
         "mean_wait_ms": tenths(1000.0 * waited / waits.max(1.0)),
         "hottest": hottest,
         "size": after.size,
+        "stored": after.stored_bytes,
         "owner": server,
     })
 }

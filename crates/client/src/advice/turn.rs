@@ -9,14 +9,35 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{Page, PageNo, Version};
+use pagefold_protocol::protection::TreeSet;
 use pagefold_protocol::transaction::{LockHints, RENEW_AFTER, Request, WriterHints};
-use pagefold_transaction::FileState;
+use pagefold_transaction::{EntryMaker, FileState};
 
 /// A writer that has read or written this many pages has too much to lose.
 const LARGE: usize = 1024;
 
-/// One that is only expected to write keeps the others out for no longer than this, while it goes on reading.
-const LONGEST_PRELUDE: Duration = Duration::from_millis(400);
+/// What a transaction that has much to lose has asked for.
+#[derive(Default)]
+pub struct Protection {
+    /// The trees that a change of the schema has named as it started.
+    pub foreseen: TreeSet,
+    /// The trees that it has.
+    pub trees: TreeSet,
+    /// When it last asked for them.
+    pub asked: Option<Instant>,
+    /// Whether it should ask again now, as one that may still be alone does once it is large.
+    pub is_due: bool,
+    /// Whether it has had to take the whole database instead.
+    pub is_whole: bool,
+    /// The statement for which it asks before it is known to be large.
+    pub suspect: Option<u64>,
+    /// The fingerprint of a statement that builds an index, and the root of its table, which it leaves to others meanwhile.
+    pub spared: Option<(u64, PageNo)>,
+    /// Whether others have taken the pages that were set aside for it.
+    pub has_lost_places: bool,
+    /// What it needs to catch up with them, until its commit takes that.
+    pub entry_maker: Option<Box<EntryMaker>>,
+}
 
 /// Where a transaction stands with the owner's scheduler.
 #[derive(Default)]
@@ -34,12 +55,14 @@ pub struct Turn {
     /// How many pages it has read or written.
     touched: usize,
     /// Whether it has asked that nobody else commit before it.
-    pub is_protected: bool,
+    pub is_alone: bool,
+    pub protection: Protection,
     /// Whether it locks nothing until it writes.
     is_tentative: bool,
     /// The tree in which it lost.
     blamed: Option<PageNo>,
     pub is_large: bool,
+    pub is_committing: bool,
 }
 
 impl Turn {
@@ -51,13 +74,17 @@ impl Turn {
             is_tentative: tentative,
             losses,
             lock_hints,
-            is_protected: alone,
+            is_alone: alone,
             ..Self::default()
         }
     }
 
     pub fn touched(&self) -> usize {
         self.touched
+    }
+
+    pub fn has_done_much(&self) -> bool {
+        self.touched >= LARGE
     }
 
     pub fn losses(&self) -> u8 {
@@ -99,6 +126,7 @@ impl Turn {
     pub fn may_lock(&self, file: &FileState, number: PageNo) -> bool {
         let read_set = file.read_set();
         self.lock_hints.is_some()
+            && self.protection.asked.is_none()
             && number != PageNo::FIRST
             && !read_set.reads().contains(number.0)
             && read_set.is_short()
@@ -140,11 +168,12 @@ impl Turn {
     pub fn touch(&mut self) {
         self.touched += 1;
         self.is_large |= self.touched > LARGE;
+        self.protection.is_due |= self.touched == LARGE;
     }
 
-    /// Whether it has had the database to itself for longer than the reads before a write usually take.
-    pub fn has_been_alone_long(&self) -> bool {
-        self.alone_since.is_some_and(|since| since.elapsed() > LONGEST_PRELUDE)
+    /// Whether it began with the database to itself, and so long ago.
+    pub fn has_been_alone_for(&self, time: Duration) -> bool {
+        self.alone_since.is_some_and(|since| since.elapsed() > time)
     }
 
     /// The owner has answered it.

@@ -19,6 +19,13 @@ use crate::{At, BusyHandler, Error, Purpose, Writers};
 /// It waits for nobody, and among other writers is shown a view that can move when it takes the lock.
 const TENTATIVE: WriterHints = WriterHints { losses: 0, alone: false, tentative: true };
 
+const MIGRATION_HEADROOM: u32 = 1024;
+const HEADROOM_FACTOR: u32 = 32;
+const MOST_HEADROOM_PAGES: u32 = 1 << 15;
+const MOST_HEADROOM_BYTES: usize = 256 << 20;
+/// In a file of twice as many, an overflow page can look like a page of a tree, and its link can't be told.
+const MOST_PAGES_TO_RELOCATE: u32 = 1 << 24;
+
 impl Connection {
     /// Lets a reader take a snapshot that is up to this old, and so make no round trip. It still sees every
     /// commit of this process.
@@ -70,15 +77,16 @@ impl Connection {
             return self.begin_writing(purpose, writer_hints, seen, opening, busy_handler);
         }
         let was_new = seen.is_none() || self.is_unproven;
-        let mut take_snapshot = |this: &mut Self| match is_locking {
+        let take_snapshot = |this: &mut Self, busy_handler: &mut dyn BusyHandler| match is_locking {
             true => this.begin_locked(purpose, busy_handler),
             false => this.take_snapshot(At::Latest, purpose, writer_hints, busy_handler),
         };
-        match take_snapshot(self) {
+        match take_snapshot(self, busy_handler) {
             Err(Error::NotFound(_)) if self.is_unproven => {
-                self.session.remote.find_or_create()?;
+                self.session.find_or_create(busy_handler)?;
+                self.read_only |= !self.session.remote.is_writable();
                 self.is_unproven = false;
-                take_snapshot(self)?;
+                take_snapshot(self, busy_handler)?;
             }
             // It may only want to read, and a reader is never kept out.
             Err(error)
@@ -143,7 +151,7 @@ impl Connection {
         let asked = Moment::now(database);
         let answer = match writer_hints {
             Some(_) => self.await_start(&request, busy_handler)?,
-            None => self.session.remote.ask(&request)?,
+            None => self.session.await_turn(&request, false, busy_handler)?,
         };
         match answer {
             Answer::Begun { snapshot, epoch, changes, lock_hints, first_pages, found } => {
@@ -219,14 +227,30 @@ impl Connection {
     ) {
         let is_exact_by_request =
             writer_hints.is_some() && std::mem::take(&mut self.session.wants_exact_view);
-        let wants_exact_view =
-            is_exact_by_request || writer_hints.is_some_and(|writer_hints| writer_hints.alone);
-        let lock_hints = lock_hints.filter(|_| snapshot.shape.page_count > 0 && !wants_exact_view);
-        let headroom = lock_hints.as_ref().map(|lock_hints| lock_hints.headroom);
+        // A migration that takes long lets the others in again, and must then be able to follow them.
+        let may_share = self.expects_migration && validation_mode.is_some() && self.has_plain_pages;
+        let lock_hints = match writer_hints.filter(|writer_hints| writer_hints.alone) {
+            Some(WriterHints { losses: 0, .. }) if may_share => {
+                Some(LockHints { headroom: MIGRATION_HEADROOM, ..LockHints::default() })
+            }
+            Some(_) => None,
+            None => lock_hints,
+        };
+        let lock_hints = lock_hints.filter(|_| snapshot.shape.page_count > 0 && !is_exact_by_request);
+        let headroom = lock_hints.as_ref().map(|lock_hints| self.headroom(snapshot, lock_hints.headroom));
         let start = Start { snapshot, is_reader: purpose == Purpose::Read, headroom, validation_mode };
         let advice = TransactionAdvice::new(purpose, writer_hints, lock_hints);
         self.activate(start, TransactionAdvice { is_exact_by_request, ..advice });
         self.session.remote.pin_snapshot(Some(snapshot.version));
+    }
+
+    /// By how many pages to pad a view. What the owner suggests is for a short transaction, and this may be a long one.
+    ///
+    /// More costs nothing, unless new pages can't be moved out from behind it.
+    fn headroom(&self, Snapshot { shape, .. }: Snapshot, suggested: u32) -> u32 {
+        let most = MOST_HEADROOM_PAGES.min((MOST_HEADROOM_BYTES / shape.page_size.bytes()) as u32);
+        let can_relocate = self.has_plain_pages && shape.page_count < MOST_PAGES_TO_RELOCATE;
+        suggested.max(if can_relocate { most.min(suggested.saturating_mul(HEADROOM_FACTOR)) } else { 0 })
     }
 
     /// Waits for the answer to a request that begins a transaction.

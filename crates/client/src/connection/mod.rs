@@ -6,16 +6,21 @@ mod statements;
 
 use std::time::Duration;
 
+use pagefold_format::header::Header;
 use pagefold_format::{DatabaseId, Epoch, Label, Timestamp, Version};
 use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::transaction::{Request, Snapshot};
 use pagefold_transaction::{FileState, Idle, Plan, RowTransaction, Start, Transaction};
 
 use crate::advice::{Opening, TransactionAdvice};
+use crate::busy::{BusyWait, NoWait};
 use crate::context::{Reservation, TransactionContext};
-use crate::net::Remote;
+use crate::net::{Hindrance, Remote};
 use crate::session::ClientSession;
 use crate::{At, BusyHandler, Client, Error, Purpose, Statements, Stats, fill_standard_streams};
+
+/// A reader keeps a few pages between its transactions only once it has met the same version so many more times.
+const REPEATS_TO_KEEP: u32 = 4;
 
 /// What to open.
 #[derive(Clone, Debug)]
@@ -33,7 +38,8 @@ pub struct Target {
 /// A database seen as a file, one transaction at a time.
 pub struct Connection {
     client: Client,
-    session: ClientSession,
+    /// Boxed, or each function that passes a new connection on would keep copies of it on the application's stack.
+    session: Box<ClientSession>,
     state: State,
     /// Whether it was opened in the past, and so keeps one snapshot for life.
     fixed: bool,
@@ -41,8 +47,13 @@ pub struct Connection {
     /// Whether its name may have been dropped before it was opened, which its first snapshot will tell.
     is_unproven: bool,
     staleness: Duration,
+    /// Whether the header that was last read is of a file whose pages can be renumbered.
+    has_plain_pages: bool,
+    expects_migration: bool,
     /// What its lineage said of that when [`Connection::take_doubt`] last looked.
     kept_from: Version,
+    /// How many transactions in a row could have used what SQLite had cached for the one before.
+    repeats: u32,
 }
 
 enum State {
@@ -92,30 +103,45 @@ impl Connection {
         let (process, name, fixed) = (client.process()?, target.name.parse()?, target.at != At::Latest);
         let read_only = target.read_only || fixed;
         let create = target.create && !read_only;
-        Remote::open(&process.network, &name, create, |remote, exists| {
+        let open = |remote: Remote, exists: bool| {
             let mut connection = Self {
                 client: client.clone(),
                 read_only: read_only || !remote.is_writable(),
                 kept_from: remote.lineage().kept_from(),
-                session: ClientSession::new(process.clone(), remote),
+                session: ClientSession::new(process.clone(), remote).into(),
                 state: State::default(),
                 fixed,
                 is_unproven: false,
                 staleness: Duration::ZERO,
+                has_plain_pages: false,
+                expects_migration: false,
+                repeats: 0,
             };
             // A name that was looked up just now needs no second proof that its database exists. Nor does
             // opening depend on one, if a missing database would be made.
             connection.is_unproven = !exists && create && !connection.read_only;
             if fixed || !exists && !connection.is_unproven {
-                match connection.take_snapshot(target.at, Purpose::Read, None, &mut || None) {
-                    // An owner that is too busy for it is proof enough.
+                let busy_handler: &mut dyn BusyHandler = if fixed { &mut || None } else { &mut NoWait };
+                match connection.take_snapshot(target.at, Purpose::Read, None, busy_handler) {
+                    // The owner is overloaded or stuck. The first statement has a busy handler, and will find out.
                     Err(Error::Busy(_)) if !fixed => {}
                     taken => taken?,
                 }
                 connection.end();
             }
             Ok(connection)
-        })
+        };
+        // No busy handler is known yet. A name that would be made if it were missing can be looked up once there is one.
+        let (network, mut no_handler) = (&process.network, || None);
+        let mut wait = BusyWait::refusable(&mut no_handler, DatabaseId(0));
+        let mut while_stuck = |why: &str| match create && network.has_other_work() {
+            true => Err(Error::Busy(why.into())),
+            false => wait.check(&Hindrance::Stuck(why.into()), network, || network.has_other_work()),
+        };
+        match Remote::open_unless(network, &name, create, &mut while_stuck, open) {
+            Err(Error::Busy(_)) if create => open(Remote::unopened(network, &name), false),
+            opened => opened,
+        }
     }
 
     /// The open transaction.
@@ -158,7 +184,8 @@ impl Connection {
     /// Makes a transaction.
     fn activate(&mut self, start: Start, advice: TransactionAdvice) {
         let idle = std::mem::take(&mut self.state).into_idle();
-        if !idle.keeps_cache(&start) {
+        self.repeats = if idle.keeps_cache(&start) { self.repeats.saturating_add(1) } else { 0 };
+        if self.repeats == 0 {
             self.session.predictor = Default::default();
         }
         let (transaction, reservation) = (idle.begin(start), Reservation::default());
@@ -170,9 +197,17 @@ impl Connection {
         self.state = State::Idle(std::mem::take(&mut self.state).into_idle(), None);
     }
 
+    /// Whether the next transaction is likely to use the pages that SQLite has cached for the open one. If not, their memory
+    /// is better given back at once, for whichever connection is used next.
+    pub fn is_cache_worth_keeping(&self) -> bool {
+        self.file().is_some_and(|file| {
+            !file.is_writing() && (self.repeats >= REPEATS_TO_KEEP || !file.read_set().is_short())
+        })
+    }
+
     /// Drops the buffered writes and the snapshot.
     pub fn end(&mut self) {
-        let fixed = self.fixed;
+        let (fixed, keeps_cache) = (self.fixed, self.is_cache_worth_keeping());
         let Some((transaction, mut context)) = self.active_or_inherited() else { return };
         let file = transaction.file();
         if context.session.process.is_current() {
@@ -196,7 +231,10 @@ impl Connection {
             context.session.fallbacks.report_if_due(&mut context.session.remote);
         }
         context.release_turn();
-        self.session.predictor.rest();
+        match keeps_cache {
+            true => self.session.predictor.rest(),
+            false => self.session.predictor = Default::default(),
+        }
         self.deactivate();
     }
 
@@ -229,6 +267,9 @@ impl Connection {
             offset,
             &mut TransactionContext { busy_handler: Some(busy_handler), ..context },
         );
+        if let Some(header) = Some(&*buffer).filter(|_| offset == 0).and_then(Header::parse) {
+            self.has_plain_pages = !header.is_opaque();
+        }
         if is_peek {
             self.end();
         }
@@ -250,9 +291,40 @@ impl Connection {
 
     /// Says that the open transaction is about to write much of the database.
     pub fn expect_bulk(&mut self) {
-        if let Some((_, context)) = self.active() {
-            context.advice.turn.is_large = true;
+        if let Some((_, mut context)) = self.active() {
+            context.expect_bulk();
         }
+    }
+
+    /// Says whether all of its statements have been heard of, and none [may show](crate::may_show_sequences) the sequences.
+    pub fn set_hides_sequences(&mut self, hides_sequences: bool) {
+        if let Some((transaction, _)) = self.active_or_inherited() {
+            transaction.set_hides_sequences(hides_sequences);
+        }
+    }
+
+    /// Says that one of them has opened a savepoint.
+    pub fn note_savepoint(&mut self) {
+        if let Some((transaction, _)) = self.active_or_inherited() {
+            transaction.note_savepoint();
+        }
+    }
+
+    /// Whether the transaction is a large one, and has yet to lock some of the trees of the statement that is starting.
+    pub fn lacks_trees(&mut self) -> bool {
+        self.active().is_some_and(|(transaction, context)| context.lacks_trees(transaction.file()))
+    }
+
+    /// Has it lock them. Its snapshot is more likely to move if SQLite's cache has been emptied.
+    pub fn protect_ahead(&mut self, busy_handler: &mut dyn BusyHandler) {
+        if let Some((transaction, context)) = self.active() {
+            TransactionContext { busy_handler: Some(busy_handler), ..context }.protect_ahead(transaction);
+        }
+    }
+
+    /// Says whether the next transaction may go on after the change of the schema that begins it.
+    pub fn expect_migration(&mut self, is_migration: bool) {
+        self.expects_migration = is_migration;
     }
 
     /// Buffers a write.
@@ -387,11 +459,23 @@ impl Connection {
         self.session.statement_prefetcher.watch(statements);
     }
 
+    /// What kept the last transaction from beginning: `stuck`, `overloaded`, `crowded` if it was refused early, or nothing.
+    pub fn hindrance(&self) -> &'static str {
+        self.session.hindrance
+    }
+
     /// What this connection has cost so far.
     pub fn stats(&self) -> Stats {
         let traffic = self.session.remote.traffic;
         let (bytes_sent, bytes_received) = (traffic.bytes_sent, traffic.bytes_received);
         Stats { round_trips: traffic.round_trips, bytes_sent, bytes_received, ..self.session.stats }
+    }
+
+    /// Tells the owner what its statements have cost, if that can be done at once.
+    pub fn report_costs(&mut self, costs: crate::usage::Costs) {
+        if self.session.process.is_current() {
+            self.session.remote.tell(&Request::ReportCosts(costs));
+        }
     }
 
     /// What the database's owner understands. It is exact from a transaction's first answer until a failover.
@@ -416,7 +500,7 @@ impl Connection {
 
     /// The session, unless it is a parent's. Its locks may then be held by threads that this process does not have.
     fn own_session(&self) -> Option<&ClientSession> {
-        Some(&self.session).filter(|session| session.process.is_current())
+        Some(&*self.session).filter(|session| session.process.is_current())
     }
 
     /// Lets a connection that was inherited through `fork` go on with sockets and a cache of the child's own.

@@ -1,11 +1,13 @@
 //! Fetching pages before SQLite asks for them, keeping a turn, and learning from what a transaction does.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use pagefold_format::row::Chain;
-use pagefold_format::{Key, PageNo};
-use pagefold_protocol::transaction::{Answer, Fetched, Lookup, PREFETCH_BYTES, Request, Snapshot, Want};
-use pagefold_transaction::{Advisor, Event, FileState, Movable};
+use pagefold_format::{Key, PageNo, PageSet};
+use pagefold_protocol::protection::PagesWanted;
+use pagefold_protocol::transaction::{Answer, Fetched, Lookup, PREFETCH_BYTES, Request, Snapshot};
+use pagefold_transaction::{Advisor, Event, FileState, Movable, PageSource};
 
 use super::TransactionContext;
 use crate::session::ClientSession;
@@ -14,6 +16,8 @@ use crate::{Error, Purpose, Writers};
 
 /// A process's connections share its sockets. When more than this many prefetch at once, their batches shrink.
 const SIDE_BY_SIDE: usize = 4;
+/// One that is only expected to write keeps the others out for no longer than this, while it goes on reading.
+const LONGEST_PRELUDE: Duration = Duration::from_millis(400);
 
 impl Advisor for TransactionContext<'_> {
     /// If a page has to be fetched, and others are likely to follow it, fetches them all.
@@ -52,7 +56,7 @@ impl Advisor for TransactionContext<'_> {
                 table: None,
             });
         }
-        match self.session.remote.ask(&Request::LookUp { snapshot, lookups })? {
+        match self.read(&Request::LookUp { snapshot, lookups })? {
             Answer::Pages(pages) => self.keep_ahead(file.snapshot(), pages),
             _ => Err(Error::unexpected_answer()),
         }
@@ -60,14 +64,14 @@ impl Advisor for TransactionContext<'_> {
 
     fn keep_turn(&mut self, file: &mut Movable<'_>) {
         self.advice.turn.touch();
-        if self.advice.turn.is_large && file.is_writing() {
-            self.protect(file);
+        if file.is_writing() {
+            self.keep_protected(file);
         }
         let is_only_expected_to_write = self.session.writers == Writers::One
             && matches!(self.advice.purpose, Some(Purpose::Unsure { .. }))
             && !self.reservation.is_held
             && !file.is_writing();
-        if is_only_expected_to_write && self.advice.turn.has_been_alone_long() {
+        if is_only_expected_to_write && self.advice.turn.has_been_alone_for(LONGEST_PRELUDE) {
             self.release_turn();
         }
         self.renew_turn();
@@ -76,7 +80,35 @@ impl Advisor for TransactionContext<'_> {
     fn before_staging(&mut self, file: &mut Movable<'_>) {
         self.advice.turn.is_large = true;
         self.advice.turn.stay();
-        self.protect(file);
+        self.protect(file, None);
+    }
+
+    fn is_alone(&self) -> bool {
+        self.advice.turn.is_alone
+    }
+
+    fn places_for(&mut self, file: &FileState, own: &PageSet, count: u32) -> Result<PageSet, Error> {
+        self.ask_for_places(file, own, count)
+    }
+
+    fn more_places(&mut self, file: &FileState, holds: &PageSet, count: u32) -> Result<PageSet, Error> {
+        let wanted =
+            PagesWanted { snapshot: file.snapshot().version, own: holds.clone(), count, is_more: true };
+        match self.session.remote.ask(&Request::SetAside(wanted))? {
+            // They go with a reset connection or a change of owner, and others have taken them since.
+            Answer::FreePages(pages) if pages.is_empty() => {
+                self.advice.turn.protection.has_lost_places = true;
+                Ok(pages)
+            }
+            Answer::FreePages(pages) => Ok(pages - holds),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
+    fn fetch_ahead(&mut self, snapshot: Snapshot, numbers: &[PageNo]) -> Result<(), Error> {
+        self.renew_turn();
+        let lacking = numbers.iter().filter(|number| self.cached(snapshot.version, **number).is_none());
+        self.fetch_early(snapshot, lacking.copied().map(Chain::single).collect())
     }
 
     fn observe(&mut self, event: Event<'_>) {
@@ -100,7 +132,6 @@ impl Advisor for TransactionContext<'_> {
             Event::Lost(tree) => advice.turn.note_loss(tree),
             Event::RowsFailed => advice.rows.learn_from_failure(session),
             Event::NeedsExactView => session.wants_exact_view = true,
-            Event::NeedsToRunAlone => (advice.turn.is_large, session.wants_exact_view) = (true, true),
         }
     }
 }
@@ -109,17 +140,6 @@ impl TransactionContext<'_> {
     pub(super) fn renew_turn(&mut self) {
         if self.advice.turn.is_due_to_renew() {
             self.session.remote.tell(&Request::Renew);
-        }
-    }
-
-    /// Asks that nobody else commit before this transaction.
-    fn protect(&mut self, file: &mut Movable<'_>) {
-        if !file.status().has_failed() && !std::mem::replace(&mut self.advice.turn.is_protected, true) {
-            // If the owner can't be reached, the commit will say so.
-            let mut busy_handler = Some(self.session.process.network.timeout);
-            if let Err(error) = self.advisory_lock(file, Want::Protection, &mut || busy_handler.take()) {
-                file.fail(error);
-            }
         }
     }
 
@@ -142,7 +162,7 @@ impl TransactionContext<'_> {
             self.advice.ahead.prefetched.clear();
         }
         self.session.process.prefetches.fetch_add(1, Relaxed);
-        let answer = self.session.remote.ask(&Request::Prefetch { snapshot: snapshot.version, chains });
+        let answer = self.read(&Request::Prefetch { snapshot: snapshot.version, chains });
         self.session.process.prefetches.fetch_sub(1, Relaxed);
         let Answer::Pages(pages) = answer? else { return Err(Error::unexpected_answer()) };
         self.session.stats.prefetched += pages.len() as u64;

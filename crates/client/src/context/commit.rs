@@ -5,16 +5,16 @@
 
 use std::time::Instant;
 
-use pagefold_format::{CommitId, PageNo, PageSet};
+use pagefold_format::{CommitId, PageSet};
+use pagefold_protocol::ProtocolVersion;
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, Rows};
-use pagefold_protocol::transaction::{
-    AbortReason, Answer, BATCH_BYTES, Batch, Changes, Commit, Fetched, Request, Snapshot,
-};
-use pagefold_transaction::{Conversion, FileState, PageSource, Parcel, Plan, Saved, Transaction};
+use pagefold_protocol::transaction::{AbortReason, Answer, Changes, Commit, Fetched, Request, Snapshot};
+use pagefold_transaction::{Conversion, EntryMaker, FileState, IndexBuild, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
+use super::upload::Upload;
+use crate::busy::WaitForRoom;
 use crate::net::{Deadline, Outcome, Retry};
-use crate::session::WaitForRoom;
 use crate::{At, BusyHandler, Error, cache};
 
 /// An owner reads all that a commit cuts off the file before it answers. It gets the usual time for each so many bytes.
@@ -145,7 +145,14 @@ impl TransactionContext<'_> {
         plan: &mut Plan,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Option<Saved>, Error> {
-        let Some(parcel) = plan.pack(transaction, self)? else { return Ok(None) };
+        self.advice.turn.is_committing = true;
+        let maker = self.advice.turn.protection.entry_maker.take().filter(|_| !self.reservation.is_held);
+        // Which pages an index has is settled only as it catches up.
+        let pack = |plan: &mut Plan, transaction: &mut Transaction, this: &mut Self| match maker {
+            Some(_) => Ok(Some(Parcel::default())),
+            None => plan.pack(transaction, this),
+        };
+        let Some(mut parcel) = pack(plan, transaction, self)? else { return Ok(None) };
         // The clock starts at the first failure, since a large commit can take any time.
         let (network, mut retries) = (self.session.process.network.clone(), None);
         let retry = |retries: &mut Option<Deadline>, reason: &str| {
@@ -153,77 +160,107 @@ impl TransactionContext<'_> {
         };
         let (mut wait_for_room, mut holders_wait) = (WaitForRoom::default(), None);
         loop {
-            let may_retry =
-                match self.attempt(transaction.file(), plan, &parcel, &mut wait_for_room, busy_handler)? {
-                    Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
-                        self.session.stats.commits += 1;
-                        self.session.stats.count_changes(&plan.rows().changes);
-                        cache::count_commit(self.session.remote.database());
-                        self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
-                        return Ok(Some(Saved { snapshot, altered, read_no_stale_page }));
+            let outcome =
+                self.attempt(transaction, plan, &parcel, maker.as_deref(), &mut wait_for_room, busy_handler)?;
+            let was_cut_off = matches!(
+                outcome,
+                Outcome::Answered(Answer::NotSaved(_)) | Outcome::Again(Retry::Outage(_)) | Outcome::Lost(_)
+            );
+            let may_retry = match outcome {
+                Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
+                    self.session.stats.commits += 1;
+                    self.session.stats.online_indexes += u64::from(maker.is_some());
+                    self.session.stats.count_changes(&plan.rows().changes);
+                    cache::count_commit(self.session.remote.database());
+                    self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
+                    return Ok(Some(Saved { snapshot, altered, read_no_stale_page }));
+                }
+                Outcome::Answered(Answer::Lost(loss)) => {
+                    return Err(transaction.file().refusal(loss, self));
+                }
+                Outcome::Answered(Answer::NotSaved(epoch)) => {
+                    // A new owner says so only after the whole upload, which was no time without service.
+                    if epoch > self.session.epoch && (!parcel.staged.is_empty() || maker.is_some()) {
+                        retries.iter_mut().for_each(Deadline::skip);
                     }
-                    Outcome::Answered(Answer::Lost(loss)) => {
-                        return Err(transaction.file().refusal(loss, self));
-                    }
-                    Outcome::Answered(Answer::NotSaved(epoch)) => {
-                        // A new owner says so only after the whole upload, which was no time without service.
-                        if epoch > self.session.epoch && !parcel.staged.is_empty() {
-                            retries.iter_mut().for_each(Deadline::skip);
-                        }
-                        self.session.epoch = epoch;
-                        retry(&mut retries, "the commit was interrupted")
-                    }
-                    Outcome::Answered(_) | Outcome::Again(Retry::Recount(_)) => {
-                        return Err(Error::Unknown(Error::unexpected_answer().to_string()));
-                    }
-                    // A holder goes on for as long as in an outage, and then for as long as any other writer.
-                    Outcome::Again(Retry::NoRoom) if !self.session.must_wait_for_room() => {
-                        wait_for_room.has_paused = true;
-                        Retry::NoRoom
-                            .wait(holders_wait.get_or_insert_with(|| network.deadline()))
-                            .or_else(|error| wait_for_room.pause(busy_handler).ok_or(error))
-                    }
-                    Outcome::Again(why @ (Retry::NoRoom | Retry::Overloaded)) => {
-                        wait_for_room.pause(busy_handler).ok_or(why.busy())
-                    }
-                    Outcome::Again(Retry::Outage(reason)) | Outcome::Lost(reason) => {
-                        retry(&mut retries, &reason)
-                    }
-                    Outcome::Failed(error) => Err(error),
-                };
+                    self.session.epoch = epoch;
+                    retry(&mut retries, "the commit was interrupted")
+                }
+                Outcome::Answered(_) | Outcome::Again(Retry::Recount(_)) => {
+                    return Err(Error::Unknown(Error::unexpected_answer().to_string()));
+                }
+                // A holder goes on for as long as in an outage, and then for as long as any other writer.
+                Outcome::Again(Retry::NoRoom) if !self.session.must_wait_for_room() => {
+                    wait_for_room.has_paused = true;
+                    Retry::NoRoom
+                        .wait(holders_wait.get_or_insert_with(|| network.deadline()))
+                        .or_else(|error| wait_for_room.pause(busy_handler).ok_or(error))
+                }
+                Outcome::Again(why @ Retry::Crowded(_, after)) => {
+                    wait_for_room.pause_for(after, busy_handler).ok_or(why.busy())
+                }
+                Outcome::Again(why @ Retry::NoRoom) => wait_for_room.pause(busy_handler).ok_or(why.busy()),
+                Outcome::Again(Retry::Outage(reason)) | Outcome::Lost(reason) => retry(&mut retries, &reason),
+                Outcome::Failed(error) => Err(error),
+            };
             may_retry.or_else(|error| self.session.remote.wait_out(error))?;
+            if was_cut_off && plan.is_placed() {
+                self.advice.turn.protection.is_due = true;
+                *plan = Plan::new(transaction, self)?;
+                parcel = pack(plan, transaction, self)?.ok_or_else(Error::unexpected_answer)?;
+            }
         }
     }
 
     /// Makes one attempt. Whatever is returned but `Saved` or [`Error::Unknown`], nothing was saved.
     fn attempt(
         &mut self,
-        file: &FileState,
-        plan: &Plan,
+        transaction: &mut Transaction,
+        plan: &mut Plan,
         parcel: &Parcel,
+        maker: Option<&EntryMaker>,
         wait_for_room: &mut WaitForRoom,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Outcome, Error> {
         self.session.remote.notice_hang_up();
         let id = self.session.process.commit_id();
         let began = Instant::now();
-        let staged = self.stage(file, id, plan, &parcel.staged, wait_for_room.has_paused);
+        let staged = match maker {
+            Some(maker) => {
+                let mut build = IndexBuild::new(maker, plan, transaction, self)?;
+                let batches = self.stage_index(&mut build, maker.table(), id, wait_for_room.has_paused);
+                let (footprint, Parcel { inline, staged }) = build.finish()?;
+                batches.map(|batches| (batches, Some(staged - &footprint.allocated), footprint, inline))
+            }
+            None => {
+                let (file, footprint) = (transaction.file(), plan.footprint().clone());
+                let mut upload = Upload::new(
+                    Request::Stage,
+                    id,
+                    file.snapshot().version,
+                    plan.page_size(),
+                    wait_for_room.has_paused,
+                );
+                let sent = upload.send(self.session, &parcel.staged, |page| plan.staged_page(file, page));
+                sent.map(|()| (upload.batches, None, footprint, parcel.inline.clone()))
+            }
+        };
         wait_for_room.upload_time = began.elapsed();
-        let batches = match staged {
-            Ok(batches) => batches,
+        let (batches, discarded, footprint, writes) = match staged {
+            Ok(staged) => staged,
             Err(interruption) => return Ok(*interruption),
         };
-        let commit = Commit {
-            id,
-            epoch: self.session.epoch,
-            seen: self.session.seen(),
-            footprint: plan.footprint().clone(),
-            writes: parcel.inline.clone(),
-            batches,
-        };
+        let (file, epoch, seen) = (transaction.file(), self.session.epoch, self.session.seen());
+        let commit = Commit { id, epoch, seen, footprint, writes, batches };
         let Rows { ranges, max_rowids, changes } = plan.rows();
         let request = match ranges.is_empty() && max_rowids.is_empty() && changes.is_empty() {
+            _ if let Some(pages) = discarded => Request::CommitDiscarding(commit, pages),
             _ if self.reservation.is_insisted_on => Request::CommitLocked(commit, plan.rows().clone()),
+            _ if let Some(used) =
+                plan.sequences().filter(|_| self.session.remote.version() >= ProtocolVersion::V5) =>
+            {
+                Request::CommitSequences(commit, plan.rows().clone(), used.clone().into())
+            }
             true => Request::Commit(commit),
             false => Request::CommitRows(commit, plan.rows().clone()),
         };
@@ -245,36 +282,6 @@ impl TransactionContext<'_> {
             .remote
             .ask_until(&request, &mut deadline)
             .map_err(|error| Error::Unknown(error.to_string()))
-    }
-
-    /// Sends pages ahead, and returns the number of batches, or else what interrupted them. If the owner `was_full`, the first
-    /// batch is one page, so that it costs little to be put off again.
-    fn stage(
-        &mut self,
-        file: &FileState,
-        attempt: CommitId,
-        plan: &Plan,
-        pages: &PageSet,
-        was_full: bool,
-    ) -> Result<u32, Box<Outcome>> {
-        let (snapshot, page_size) = (file.snapshot().version, plan.page_size());
-        let (mut numbers, mut batches, mut sent) = (pages.iter().map(PageNo), 0, None);
-        loop {
-            // Each batch is read while the owner works on the one before.
-            let content = |page: PageNo| Ok((page, plan.staged_page(file, page)?));
-            let count = if was_full && batches == 0 { 1 } else { BATCH_BYTES / page_size.bytes() };
-            let pages = numbers.by_ref().take(count).map(content);
-            let pages: Vec<_> = pages.collect::<Result<_, _>>().map_err(Outcome::Failed)?;
-            let mut deadline = self.session.process.network.deadline();
-            match sent.take().map(|call| self.session.remote.answer(call, &mut deadline)) {
-                None | Some(Outcome::Answered(Answer::Staged)) if pages.is_empty() => return Ok(batches),
-                None | Some(Outcome::Answered(Answer::Staged)) => {}
-                Some(outcome) => return Err(outcome.into()),
-            }
-            let request = Request::Stage(Batch { attempt, number: batches, snapshot, page_size, pages });
-            sent = Some(self.session.remote.send(&request, &mut deadline).map_err(Outcome::Failed)?);
-            batches += 1;
-        }
     }
 
     /// Brings the cache up to the version just saved, so that the next transaction need not fetch it.
@@ -317,7 +324,16 @@ impl TransactionContext<'_> {
             && !std::mem::replace(&mut advice.has_counted_loss, true)
         {
             session.stats.conflicts += 1;
-            session.retry_state.lost(purpose, advice.turn.is_large);
+            if advice.turn.is_large {
+                let ranges = transaction.rows().into_iter().flat_map(|rows| rows.ranges());
+                session.lost_reads =
+                    transaction.file().read_set().reads() | &advice.turn.protection.trees.used;
+                session.lost_reads.extend(ranges.map(|(_, read)| read.tree.root.0));
+            }
+            // An index that could not catch up is next built under its table's lock, which is all that it needs.
+            let spared = advice.turn.protection.spared;
+            spared.inspect(|(statement, _)| session.prediction(*statement, |it| it.needs_its_table = true));
+            session.retry_state.lost(purpose, advice.turn.is_large && spared.is_none());
         }
     }
 }

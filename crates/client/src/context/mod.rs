@@ -2,8 +2,11 @@
 
 mod advisor;
 mod commit;
+mod index_build;
 mod needs;
+mod protection;
 mod statement;
+mod upload;
 
 use pagefold_format::{Page, PageNo, PageSet, Version};
 use pagefold_protocol::At;
@@ -54,7 +57,7 @@ impl TransactionContext<'_> {
 
     /// The owner has granted a reservation, which the heartbeat keeps until the transaction ends.
     pub fn keep_reservation(&mut self, has_rows: bool) {
-        (self.reservation.is_held, self.advice.turn.is_protected) = (true, true);
+        (self.reservation.is_held, self.advice.turn.is_alone) = (true, true);
         self.advice.turn.note_request();
         // Nobody can get ahead of it now, so there is nothing to lock.
         if !has_rows {
@@ -66,7 +69,11 @@ impl TransactionContext<'_> {
     fn finish_turn(&mut self) {
         if self.session.process.is_current() {
             self.session.remote.stop_keeping_alive();
+            self.learn_size();
         }
+        let Turn { protection, is_large, .. } = &self.advice.turn;
+        self.session.stats.locked_trees += u64::from(protection.asked.is_some());
+        self.session.stats.locked_database += u64::from(protection.is_whole && *is_large);
         (self.advice.turn, *self.reservation) = (Turn::default(), Reservation::default());
     }
 
@@ -152,8 +159,21 @@ impl TransactionContext<'_> {
         fetched.map(|fetched| self.session.receive_page(file.snapshot(), number, fetched)).transpose()
     }
 
+    fn read(&mut self, request: &Request) -> Result<Answer, Error> {
+        self.session.read(request, self.busy_handler.as_deref_mut())
+    }
+
+    fn newest_snapshot(&mut self) -> Result<Snapshot, Error> {
+        let seen = self.session.seen();
+        let request = Request::Begin { at: At::Latest, seen, writer_hints: None, lookups: Vec::new() };
+        match self.session.remote.ask(&request)? {
+            Answer::Begun { snapshot, .. } => Ok(snapshot),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+
     fn ask_for_page(&mut self, snapshot: Version, page: PageNo) -> Result<Option<Fetched>, Error> {
-        match self.session.remote.ask(&Request::Fetch { snapshot, page })? {
+        match self.read(&Request::Fetch { snapshot, page })? {
             Answer::Page(fetched) => Ok(fetched),
             _ => Err(Error::unexpected_answer()),
         }
@@ -188,16 +208,8 @@ impl PageSource for TransactionContext<'_> {
         }
     }
 
-    fn newest_snapshot(&mut self) -> Result<Snapshot, Error> {
-        let seen = self.session.seen();
-        let request = Request::Begin { at: At::Latest, seen, writer_hints: None, lookups: Vec::new() };
-        match self.session.remote.ask(&request)? {
-            Answer::Begun { snapshot, .. } => Ok(snapshot),
-            _ => Err(Error::unexpected_answer()),
-        }
-    }
-
     fn lock_page(&mut self, file: &mut Movable<'_>, number: PageNo) -> Result<Option<Page>, Error> {
+        self.protect_before(file, number);
         let Some(busy_handler) = self.busy_handler.take() else {
             return self.acquire_page_lock(file, number, &mut || None);
         };

@@ -1,6 +1,6 @@
 //! Getting ready for a statement: at most a few round trips for its locks, rowid allocations and pages.
 
-use pagefold_bytecode::Environment;
+use pagefold_bytecode::{Environment, Unsupported};
 use pagefold_protocol::rows::Needs;
 use pagefold_protocol::transaction::{Answer, Request};
 use pagefold_transaction::{DryRun, OnMiss, Transaction};
@@ -56,6 +56,14 @@ impl TransactionContext<'_> {
         if let Some(failure @ (table, _)) = planner.id_failure() {
             RowAdvice::learn_of_ids(self.session, planner.rows(), fingerprint, failure);
             self.advice.rows.learn_from_loss(self.session, planner.file(), planner.rows(), table);
+        }
+        if planned == Err(Unsupported::TooLong.into()) && statement.program.written_trees().next().is_some() {
+            self.suspect_large(fingerprint);
+            if self.lacks_trees(transaction.file()) {
+                let Self { session, advice, reservation, .. } = self;
+                TransactionContext { session, advice, reservation, busy_handler: Some(busy_handler) }
+                    .protect_ahead(transaction);
+            }
         }
         planned
     }

@@ -16,6 +16,8 @@ pub const LONGEST_WORK: Duration = Duration::from_secs(6 * 3600);
 
 /// How much longer an operation may go on.
 pub struct Deadline {
+    began: Instant,
+    spent: Duration,
     left: Duration,
     checked: Instant,
     pause: Duration,
@@ -29,8 +31,22 @@ pub struct Deadline {
 
 impl Deadline {
     pub fn after(left: Duration) -> Self {
-        let [pause, work, withheld] = [Duration::ZERO; 3];
-        Self { left, checked: Instant::now(), pause, work, withheld, cause: None }
+        let ([spent, pause, work, withheld], now) = ([Duration::ZERO; 4], Instant::now());
+        Self { began: now, spent, left, checked: now, pause, work, withheld, cause: None }
+    }
+
+    pub fn began(&self) -> Instant {
+        self.began
+    }
+
+    /// How much of its time has been used, as of the last check.
+    pub fn spent(&self) -> Duration {
+        self.spent
+    }
+
+    /// Why the last try failed.
+    pub fn cause(&self) -> Option<&str> {
+        self.cause.as_deref()
     }
 
     /// The same for a request that may take its owner this much longer. Finding the owner may not.
@@ -61,20 +77,24 @@ impl Deadline {
 
     pub fn passed(&mut self) -> bool {
         let now = Instant::now();
-        self.left = self.left.saturating_sub((now - self.checked).min(LONGEST_STEP));
-        self.checked = now;
+        let step = (now - self.checked).min(LONGEST_STEP);
+        (self.left, self.spent, self.checked) = (self.left.saturating_sub(step), self.spent + step, now);
         self.left.is_zero()
+    }
+
+    /// Gives up for `reason` if the time is over.
+    pub fn check(&mut self, reason: impl FnOnce() -> String) -> Result<(), Error> {
+        if !self.passed() {
+            return Ok(());
+        }
+        let (reason, advice) =
+            (self.cause.clone().unwrap_or_else(reason), "check PAGEFOLD_URL and `pagefold status`");
+        Err(Error::Unavailable(format!("the cluster did not serve in time ({reason}); {advice}")))
     }
 
     /// Pauses before another try, a little longer each time, or gives up for `reason`.
     pub fn retry(&mut self, reason: &str) -> Result<(), Error> {
-        if self.passed() {
-            let reason = self.cause.as_deref().unwrap_or(reason);
-            let advice = "check PAGEFOLD_URL and `pagefold status`";
-            return Err(Error::Unavailable(format!(
-                "the cluster did not serve in time ({reason}); {advice}"
-            )));
-        }
+        self.check(|| reason.into())?;
         self.cause = Some(reason.into());
         thread::sleep(self.pause);
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);

@@ -11,12 +11,12 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::DatabaseId;
 use pagefold_protocol::transaction::HeldLock;
-use pagefold_protocol::{Handle, Request, frame, transaction};
+use pagefold_protocol::{Handle, Request, transaction};
 
 use super::background;
 use super::confidence::Confidence;
 use super::link::Link;
-use super::route::Route;
+use super::route::{Inquiry, Route};
 use super::{Network, Outcome, Remote};
 use crate::{Error, lock};
 
@@ -108,6 +108,14 @@ impl Heartbeat {
         lock(&self.0).connections.values().any(|it| it.route.id == database && it.kept_lock.is_some())
     }
 
+    pub fn keeps_lock(&self, handle: Handle) -> bool {
+        lock(&self.0).connections.get(&handle).is_some_and(|it| it.kept_lock.is_some())
+    }
+
+    pub fn routes(&self) -> Vec<Arc<Route>> {
+        lock(&self.0).connections.values().map(|it| it.route.clone()).collect()
+    }
+
     /// A connection is about to send a commit, which ends its reservation before it is saved.
     pub fn note_commit(&self, handle: Handle) {
         lock(&self.0).connections.entry(handle).and_modify(|it| it.confidence.note_commit());
@@ -188,7 +196,7 @@ impl Heartbeat {
         if !may_go_on() {
             return;
         }
-        let (mut remote, asked) = (Remote::new(network, route.clone(), handle), Instant::now());
+        let (mut remote, asked) = (Remote::new(network.clone(), route.clone(), handle), Instant::now());
         let unconfirmed = self.with_confidence(handle, &kept_lock, |it| it.unconfirmed(asked));
         let claim = match kept_lock.claim {
             HeldLock::Predicate { .. } => {
@@ -207,6 +215,8 @@ impl Heartbeat {
                     remote.ask_once(description, &mut deadline);
                 }
             }
+            // Its application may be thinking, so that nobody else would ask whether the owner has been replaced.
+            Outcome::Again(_) => while route.inquire(&network, &link, false) == Inquiry::UnderWay {},
             // Once a token has expired, its lock is kept only for the sake of rows that are out. The token gets no other.
             Outcome::Failed(Error::Denied(_))
                 if lock(&self.0).connections.get(&handle).is_some_and(|it| it.is_insisted_on)
@@ -238,14 +248,13 @@ impl KeptLock {
     }
 }
 
+/// All that is for one link goes in one write.
 fn send(messages: &[Message]) {
-    for (link, database, handle, beat) in messages {
-        let request = match beat {
-            Beat::Alive => transaction::Request::Heartbeat,
-            Beat::Renewal => transaction::Request::Renew,
-        };
-        // A link that has broken has lost all that it held already.
-        let _ = link.send(frame::ONE_WAY, &Request::Transaction(*database, *handle, &request));
+    for messages in messages.chunk_by(|one, other| Arc::ptr_eq(&one.0, &other.0)) {
+        messages[0].0.tell_all(messages.iter().map(|(_, database, handle, beat)| match beat {
+            Beat::Alive => Request::Transaction(*database, *handle, transaction::Request::Heartbeat),
+            Beat::Renewal => Request::Transaction(*database, *handle, transaction::Request::Renew),
+        }));
     }
 }
 
@@ -255,23 +264,20 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use pagefold_protocol::admin::{Cluster, Destination};
+    use pagefold_protocol::frame;
 
     use super::*;
     use crate::Settings;
     use crate::net::Credentials;
 
-    /// A route that is in use, and the server's end of its socket.
-    fn route() -> (Arc<Route>, TcpStream) {
+    /// A route that is in use, the server's end of its socket, and the network that keeps that open.
+    fn route() -> (Arc<Route>, TcpStream, Arc<Network>) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let credentials = Credentials::new(&Settings::new(&address)).unwrap();
         let network = Network::new(vec![address.clone()], credentials, Duration::from_secs(120));
-        let route = Route::new(
-            "shop".parse().unwrap(),
-            network.lineage(DatabaseId(1)),
-            true,
-            Destination::Owner(address),
-        );
+        let route =
+            Route::new(&network, "shop".parse().unwrap(), DatabaseId(1), true, Destination::Owner(address));
         let server = thread::spawn(move || {
             let (mut socket, _) = listener.accept().unwrap();
             socket.write_all(&crate::net::meeting::welcome()).map(|()| socket)
@@ -279,7 +285,7 @@ mod tests {
         route.link(&network, &mut network.deadline()).unwrap();
         let socket = server.join().unwrap().unwrap();
         socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-        (route.into(), socket)
+        (route.into(), socket, network)
     }
 
     #[test]
@@ -289,9 +295,8 @@ mod tests {
         let credentials = Credentials::new(&Settings::new(&address)).unwrap();
         let network = Network::new(vec![address.clone()], credentials, Duration::from_secs(120));
         let [held, other] = [1, 2].map(|id| {
-            let (lineage, candidate) =
-                (network.lineage(DatabaseId(id)), Destination::Candidate(address.clone()));
-            Arc::new(Route::new("shop".parse().unwrap(), lineage, true, candidate))
+            let candidate = Destination::Candidate(address.clone());
+            Arc::new(Route::new(&network, "shop".parse().unwrap(), DatabaseId(id), true, candidate))
         });
         network.heartbeat.start(Handle(1), &held, Beat::Renewal).unwrap();
         let claim = HeldLock::Predicate { unconfirmed: Duration::ZERO };
@@ -322,7 +327,7 @@ mod tests {
 
     #[test]
     fn a_server_that_is_slow_to_read_costs_no_reservation_at_another() {
-        let ((slow, mut slow_end), (sound, mut sound_end)) = (route(), route());
+        let ((slow, mut slow_end, _one), (sound, mut sound_end, _other)) = (route(), route());
         let (link, heartbeat) = (slow.current().unwrap(), Heartbeat::default());
         let long = <Request>::Authenticate(pagefold_protocol::Token("x".repeat(15 << 20)));
         let upload = thread::spawn(move || drop(link.send(frame::ONE_WAY, &long)));

@@ -10,19 +10,21 @@ use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use pagefold_format::{DatabaseId, Locator};
 use pagefold_protocol::frame::{self, Decoder, Frame, FrameError};
 use pagefold_protocol::identity::{Identity, ServerId};
 use pagefold_protocol::{ProtocolVersion, Refusal, Request, Response, transaction, version_4};
 use serde::Serialize;
 
+use super::health::Health;
 use super::meeting::Meeting;
 use super::wire::Wire;
 use crate::lock;
 
 const MOST_PENDING_READS: usize = 64;
 
-/// How long a silence is remembered after it has ended.
-const SILENCE_MEMORY: Duration = Duration::from_secs(5);
+/// TCP retransmits ever more rarely, so after a partition a new connection is quicker than one that has been silent for this long.
+const RECONNECT_AFTER: Duration = Duration::from_secs(5);
 
 /// A transaction's request, or a reference to one.
 pub trait Step: Borrow<transaction::Request> + Serialize {}
@@ -35,6 +37,8 @@ pub struct Link {
     /// What the server understands.
     pub version: ProtocolVersion,
     identity: Option<Identity>,
+    /// The edition of the token that it has shown.
+    token: u64,
     wire: Wire,
     state: Mutex<State>,
     broken: AtomicBool,
@@ -45,12 +49,7 @@ struct State {
     decoder: Option<Decoder>,
     calls: BTreeMap<u32, Slot>,
     last_id: u32,
-    /// When anything was last heard.
-    heard: Instant,
-    /// When the first probe was sent since anything was last heard.
-    probed: Option<Instant>,
-    /// The longest silence that has ended lately, and when it did.
-    past_silence: Option<(Duration, Instant)>,
+    health: Health,
     /// Whether the server has said that the token is no good, and has carried out no request since.
     is_denied: bool,
     failure: Option<String>,
@@ -63,21 +62,19 @@ struct Slot {
 }
 
 impl Link {
-    pub fn new(address: &str, Meeting { wire, decoder, identity, .. }: Meeting) -> Self {
+    pub fn new(address: &str, Meeting { wire, decoder, identity, .. }: Meeting, token: u64) -> Self {
         let version = decoder.version().expect("the server has answered");
         let decoder = Some(decoder);
         let state = State {
             decoder,
             calls: BTreeMap::new(),
             last_id: 0,
-            heard: Instant::now(),
-            probed: None,
-            past_silence: None,
+            health: Health::new(Instant::now()),
             is_denied: false,
             failure: None,
         };
         let (state, broken) = (Mutex::new(state), AtomicBool::new(false));
-        Self { address: address.into(), version, identity, wire, state, broken }
+        Self { address: address.into(), version, identity, token, wire, state, broken }
     }
 
     pub fn is_broken(&self) -> bool {
@@ -94,6 +91,11 @@ impl Link {
         self.address == address || self.identity.as_ref().is_some_and(|identity| identity.address == address)
     }
 
+    /// Whether it was dialled at the address that the server gives out itself.
+    pub fn is_advertised(&self) -> bool {
+        self.identity.as_ref().is_some_and(|identity| identity.address == self.address)
+    }
+
     /// What stands for the response to a request that the server would not understand, and so is not sent.
     pub fn too_old(&self) -> Refusal {
         Refusal::Unavailable(format!(
@@ -105,10 +107,13 @@ impl Link {
     /// Makes room for a response, and returns its id. Follow it with [`Link::forget`].
     pub fn expect(&self) -> u32 {
         let mut state = lock(&self.state);
-        let id = state.last_id.checked_add(1).unwrap_or(frame::ONE_WAY + 1);
-        state.last_id = id;
+        let id = state.new_id();
         state.calls.insert(id, Slot::default());
         id
+    }
+
+    pub fn has_response(&self, id: u32) -> bool {
+        lock(&self.state).calls.get(&id).is_some_and(|slot| slot.response.is_some())
     }
 
     pub fn forget(&self, id: u32) {
@@ -127,15 +132,28 @@ impl Link {
         request: &Request<impl Step>,
         is_replaced: &dyn Fn() -> bool,
     ) -> Result<usize, FrameError> {
-        // A server whose version is not known yet may have the oldest.
-        let frame = match version_4::write_request(request) {
+        let frame = self.encode(id, request)?;
+        self.write(&frame, is_replaced);
+        Ok(frame.len())
+    }
+
+    /// Sends small requests that need no answer, in one write.
+    pub fn tell_all(&self, requests: impl Iterator<Item = Request>) {
+        let frames = requests.flat_map(|it| self.encode(frame::ONE_WAY, &it).expect("it fits in a frame"));
+        self.write(&Vec::from_iter(frames), &|| false);
+    }
+
+    fn encode(&self, id: u32, request: &Request<impl Step>) -> Result<Vec<u8>, FrameError> {
+        match version_4::write_request(request) {
             Some(older) if self.version < ProtocolVersion::V5 => frame::encode(id, &older),
             _ => frame::encode(id, request),
-        }?;
-        if let Err(error) = self.wire.write(&frame, is_replaced) {
+        }
+    }
+
+    fn write(&self, frames: &[u8], is_replaced: &dyn Fn() -> bool) {
+        if let Err(error) = self.wire.write(frames, is_replaced) {
             self.fail(&error.to_string());
         }
-        Ok(frame.len())
     }
 
     /// Waits for a response until `until`, or up to one read's slice longer.
@@ -187,47 +205,84 @@ impl Link {
         }
     }
 
-    /// The response to a probe, if it has already been read. Until then the server owes one, whatever else it has said.
-    pub fn take_probe(&self, id: u32) -> Option<Frame<Response>> {
-        let mut state = lock(&self.state);
-        let response = state.take(id);
-        if response.is_none() {
-            state.probed.get_or_insert_with(Instant::now);
+    /// Probes the server if that is due, for a call that was `sent` and is still waiting. Says why it seems unwell, if it does.
+    pub fn look_after(&self, database: Option<DatabaseId>, sent: Instant) -> Option<String> {
+        let (mut state, now) = (lock(&self.state), Instant::now());
+        let (group, silence) =
+            (database.map(|id| Locator::default().group_of(id)), state.health.silence(now));
+        let probe = state.health.wants_probe(sent, now).then(|| state.new_id());
+        probe.inspect(|id| state.health.note_probe(*id, group, now));
+        drop(state);
+        if let Some(id) = probe {
+            self.send(id, &<Request>::Probe(database)).expect("a probe fits in a frame");
+        } else if silence > RECONNECT_AFTER && self.wire.is_empty() {
+            self.fail("the server does not answer");
         }
-        response
+        self.suspicion(group)
     }
 
-    /// Notes that the server has been asked something that it should answer at once.
-    pub fn probed(&self) {
-        lock(&self.state).probed.get_or_insert_with(Instant::now);
-    }
-
-    /// When the server last said anything.
-    pub fn heard(&self) -> Instant {
-        lock(&self.state).heard
+    /// Why the server seems unwell, if it does. It is an owner if there is a `group`.
+    pub fn suspicion(&self, group: Option<u16>) -> Option<String> {
+        let (state, now) = (lock(&self.state), Instant::now());
+        // It may be this process that is late.
+        if state.health.is_silent(group.is_some(), now) && self.wire.is_empty() {
+            return Some(format!("{} does not answer", self.address));
+        }
+        state.health.ailment(group?, now).map(String::from)
     }
 
     /// How long the server has said nothing at all since it was probed.
     pub fn silence(&self) -> Duration {
-        lock(&self.state).probed.map_or(Duration::ZERO, |probed| probed.elapsed())
+        lock(&self.state).health.silence(Instant::now())
     }
 
-    /// Whether the server has said anything since it was last probed, even if nobody has read that yet.
-    pub fn is_answering(&self) -> bool {
-        self.silence().is_zero() || !self.wire.is_empty()
+    /// Notes whether an owner can renew its lease in a group, or why not.
+    pub fn note_fitness(&self, group: u16, fitness: Result<(), String>) {
+        let health = &mut lock(&self.state).health;
+        match fitness {
+            Ok(()) => health.note_recovery(group),
+            Err(reason) => health.note_ailment(group, reason, Instant::now()),
+        }
     }
 
-    /// The longest silence that has ended in the last few seconds.
-    pub fn recent_silence(&self) -> Duration {
-        lock(&self.state).recent_silence()
+    /// See [`Health::may_inquire`].
+    pub fn may_inquire(&self) -> bool {
+        lock(&self.state).health.may_inquire(Instant::now())
     }
 
-    /// Has later requests take a new link, if the server will soon close this one for its token. Those that are under way
-    /// still get their responses.
+    pub fn note_verdict(&self, is_replaced: bool) {
+        lock(&self.state).health.note_verdict(is_replaced, Instant::now());
+    }
+
+    /// Shows an owner that answers that it is reached, while this thread waits for another server.
+    pub fn keep_in_touch(&self, database: DatabaseId) {
+        self.read_pending();
+        if lock(&self.state).health.wants_touch(Instant::now()) {
+            self.tell_all([Request::Probe(Some(database))].into_iter());
+        }
+    }
+
+    /// When it was last used, unless a call is under way.
+    pub fn idle_since(&self) -> Option<Instant> {
+        let state = lock(&self.state);
+        state.calls.is_empty().then_some(state.health.heard)
+    }
+
+    /// Has later requests take a new link. Those that are under way still get their responses.
+    pub fn retire(&self) {
+        self.broken.store(true, Ordering::Relaxed);
+    }
+
+    /// The same, if the server will soon close this one for its token.
     pub fn retire_if_denied(&self) {
         if lock(&self.state).is_denied {
-            self.broken.store(true, Ordering::Relaxed);
+            self.retire();
         }
+    }
+
+    /// The same, if it has shown an earlier edition of the token. Says whether it has.
+    pub fn retire_if_older(&self, token: u64) -> bool {
+        (self.token < token).then(|| self.retire()).is_some()
     }
 
     /// Breaks the link, and tells everyone who waits on it.
@@ -248,7 +303,7 @@ impl Link {
         }
         let mut state = lock(&self.state);
         if heard {
-            state.hear();
+            state.health.hear(Instant::now());
         }
         state.decoder = Some(decoder);
         state
@@ -268,19 +323,18 @@ impl Link {
     }
 }
 
-impl State {
-    fn hear(&mut self) {
-        self.heard = Instant::now();
-        if let Some(silence) = self.probed.take().map(|probed| probed.elapsed())
-            && silence >= self.recent_silence()
-        {
-            self.past_silence = Some((silence, self.heard));
+impl Drop for Link {
+    fn drop(&mut self) {
+        if self.is_broken() && self.version < ProtocolVersion::V5 {
+            self.wire.close();
         }
     }
+}
 
-    fn recent_silence(&self) -> Duration {
-        let recent = self.past_silence.filter(|(_, ended)| ended.elapsed() < SILENCE_MEMORY);
-        recent.map_or(Duration::ZERO, |(silence, _)| silence)
+impl State {
+    fn new_id(&mut self) -> u32 {
+        self.last_id = self.last_id.checked_add(1).unwrap_or(frame::ONE_WAY + 1);
+        self.last_id
     }
 
     /// Keeps a response for its caller, and returns the thread to wake.
@@ -290,7 +344,10 @@ impl State {
             (frame::ONE_WAY, _) | (_, Err(_)) => {}
             (_, Ok(_)) => self.is_denied = false,
         }
-        let slot = self.calls.get_mut(&frame.id)?;
+        let Some(slot) = self.calls.get_mut(&frame.id) else {
+            self.health.note_response(frame.id, frame.message, Instant::now());
+            return None;
+        };
         slot.response = Some(frame);
         slot.sleeper.take()
     }

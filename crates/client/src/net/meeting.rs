@@ -1,18 +1,12 @@
 //! The first exchange on a new socket, in which the server says who it is.
 
 use std::io;
-use std::time::{Duration, Instant};
 
 use pagefold_protocol::frame::{self, Decoder, FrameError};
 use pagefold_protocol::identity::{Identity, Introduction};
 use pagefold_protocol::{Answer, ProtocolVersion, Response};
 
 use super::wire::Wire;
-
-/// How long a caller waits for the answer at a time, before it may turn to another server.
-const WAIT: Duration = Duration::from_millis(400);
-/// TCP retransmits ever more rarely, so after a partition a new connection is quicker than an older one than this.
-const LONGEST: Duration = Duration::from_secs(5);
 
 /// A socket on which the client has introduced itself, and has said nothing else.
 pub struct Meeting {
@@ -21,31 +15,18 @@ pub struct Meeting {
     pub shown: Introduction,
     /// The answer. A server before version 5 gives none.
     pub identity: Option<Identity>,
-    began: Instant,
 }
 
 impl Meeting {
     pub fn start(wire: Wire, shown: Introduction) -> io::Result<Self> {
         wire.write(&frame::greeting_with(&shown), &|| false)?;
-        Ok(Self { wire, decoder: Decoder::default(), shown, identity: None, began: Instant::now() })
+        Ok(Self { wire, decoder: Decoder::default(), shown, identity: None })
     }
 
-    pub fn is_overdue(&self) -> bool {
-        self.began.elapsed() > LONGEST
-    }
-
-    /// Goes on for a while, and says whether the server has said all that it will.
+    /// Goes on for a moment, and says whether the server has said all that it will.
     pub fn go_on(&mut self) -> io::Result<bool> {
-        let until = Instant::now() + WAIT;
-        loop {
-            let has_heard = self.wire.read(&mut self.decoder)?;
-            if self.take_answer().map_err(io::Error::other)? {
-                return Ok(true);
-            }
-            if Instant::now() > until && (!has_heard || self.is_overdue()) {
-                return Ok(false);
-            }
-        }
+        self.wire.read(&mut self.decoder)?;
+        self.take_answer().map_err(io::Error::other)
     }
 
     fn take_answer(&mut self) -> Result<bool, FrameError> {

@@ -2,29 +2,57 @@
 //!
 //! A [`Remote`] is one connection's line to its database. It follows a `Route`, which the process shares,
 //! to a `Link`, the process's one socket to that server.
+//!
+//! What a process sends while it waits does not grow with its threads. A link has one probe (`health`), a server one dial
+//! (`dial`), a database one search (`route`), and repeats take turns (`outage`, `gate`). None of these has a thread: whoever
+//! waits carries the work on for a moment (`baton`), and may leave it to others after any such step.
 
 mod acquaintance;
+mod attempt;
 mod background;
+mod baton;
 mod call;
 mod confidence;
 mod contact;
+mod credentials;
+mod crowd;
 mod deadline;
 mod dial;
+mod failure;
+mod gate;
+mod health;
 mod heartbeat;
 mod lineage;
 mod link;
 mod meeting;
+mod names;
 mod network;
+mod outage;
+mod pace;
 mod pins;
+mod pool;
+mod question;
 mod remote;
+mod resolver;
 mod route;
+mod servers;
+mod slow;
 mod socket;
 mod stack;
 mod wire;
 
+use std::time::Duration;
+
+pub use call::Call;
+pub use credentials::Credentials;
+pub use crowd::Permit;
 pub use deadline::{Deadline, LONGEST_WORK};
 pub use lineage::{Lineage, LineageId};
 pub use network::Network;
-pub use remote::{Outcome, Remote, Retry};
+pub use remote::{Hindrance, Outcome, Remote, Retry};
 pub use socket::take_inherited_sockets;
-pub use wire::Credentials;
+
+/// "A moment": the longest that one step of any wait blocks. It is fixed, because changing a socket's would cost a system call.
+const SLICE: Duration = Duration::from_millis(40);
+/// Work that nobody has carried on for this long is started afresh.
+const LEFT_AFTER: Duration = Duration::from_secs(2);

@@ -1,60 +1,65 @@
 //! The servers that a process knows of, and its links to them.
 
-use std::collections::{HashMap, VecDeque};
-use std::hash::BuildHasher;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
+use std::task::{Poll, ready};
 use std::time::{Duration, Instant};
 
-use foldhash::quality::FixedState;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{self, Cluster};
 use pagefold_protocol::identity::Introduction;
 use pagefold_protocol::{Answer, Change, Handle, Name, Refusal, Request, Response, recovery};
 
 use super::acquaintance::{Acquaintance, Admission};
-use super::call::{Call, Progress};
 use super::contact::Contact;
-use super::dial::Dial;
+use super::crowd::Crowd;
+use super::failure::{Failure, Fault};
 use super::heartbeat::Heartbeat;
 use super::link::Link;
 use super::meeting::Meeting;
+use super::names::Names;
+use super::outage::{Outage, Try};
 use super::pins::OpenSnapshots;
-use super::route::Route;
+use super::pool::{self, Pool};
+use super::question::Question;
+use super::servers::Servers;
 use super::{Credentials, Deadline, LONGEST_WORK, Lineage};
 use crate::{Error, lock};
 
-/// How many servers to remember, beyond those of the URL.
-const MAX_LEARNED: usize = 16;
-/// How long a server that failed is passed over.
-const SUSPECT_FOR: Duration = Duration::from_secs(5);
-/// And how long it is not asked for names, which another can look up as well.
-const SHUN_FOR: Duration = Duration::from_secs(600);
 /// A cluster that has never been reached is more likely misnamed than restarting.
 const FIRST_CONTACT: Duration = Duration::from_secs(2);
-/// How long an advertised address that has failed is left alone, while its server answers at an address of the URL.
+/// How long an address that has failed is left alone.
+const REST: Duration = Duration::from_millis(10);
+/// The same for an advertised one, while its server answers at an address of the URL.
 const GO_ROUND_FOR: Duration = Duration::from_secs(30);
+/// How often to look for sockets that only abandoned work keeps open.
+const TIDY_EVERY: Duration = Duration::from_secs(5);
+/// So many routes are enough to tell whether the process has other work, which it has if their owners have answered this lately.
+const ROUTES_LOOKED_AT: usize = 256;
+const IN_USE_FOR: Duration = Duration::from_secs(600);
+
+/// Called now and then during a wait, which an error ends.
+type Meanwhile<'a> = &'a mut dyn FnMut(&Deadline) -> Result<(), Error>;
 
 /// One process's view of the cluster.
 pub struct Network {
     pub timeout: Duration,
+    pub crowd: Arc<Crowd>,
     pub(super) open_snapshots: OpenSnapshots,
     pub(super) heartbeat: Heartbeat,
     pub(super) credentials: Credentials,
+    pub(super) names: Names,
+    pub(super) pool: Mutex<Pool>,
     acquaintance: Mutex<Acquaintance>,
-    dials: Mutex<HashMap<String, Arc<Dial>>>,
     servers: Mutex<Servers>,
-    routes: Mutex<HashMap<Name, Arc<Route>>>,
     lineages: Mutex<HashMap<DatabaseId, Arc<Lineage>>>,
+    groups: Mutex<HashMap<u16, Arc<Outage>>>,
+    /// That of the requests which any server can answer.
+    outage: Outage,
+    tidied: Mutex<Instant>,
     handles: AtomicU32,
     contact: Contact,
-}
-
-struct Servers {
-    seeds: Vec<String>,
-    /// Those to ask, best first. One that fails goes to the back.
-    queue: VecDeque<String>,
-    suspects: HashMap<String, Instant>,
 }
 
 /// It leaves room for a billion more.
@@ -64,23 +69,25 @@ fn first_handle() -> u32 {
 
 impl Network {
     pub fn new(seeds: Vec<String>, credentials: Credentials, timeout: Duration) -> Arc<Self> {
-        let contact = Contact::with(&seeds);
-        let mut queue = VecDeque::from(seeds.clone());
-        // Processes with one URL should not all start with one server.
-        queue.rotate_left(std::process::id() as usize % seeds.len());
-        Arc::new_cyclic(|network| Self {
+        let network = Arc::new_cyclic(|network| Self {
             timeout,
+            crowd: Arc::default(),
             open_snapshots: OpenSnapshots::new(network.clone()),
             heartbeat: Heartbeat::default(),
             credentials,
+            names: Names::default(),
+            pool: Mutex::default(),
+            contact: Contact::with(&seeds),
             acquaintance: Mutex::new(Acquaintance::new(seeds.clone())),
-            dials: Mutex::default(),
-            servers: Mutex::new(Servers { seeds, queue, suspects: HashMap::new() }),
-            routes: Mutex::default(),
+            servers: Mutex::new(Servers::new(seeds)),
             lineages: Mutex::default(),
+            groups: Mutex::default(),
+            outage: Outage::default(),
+            tidied: Mutex::new(Instant::now()),
             handles: AtomicU32::new(first_handle()),
-            contact,
-        })
+        });
+        pool::register(&network);
+        network
     }
 
     pub fn deadline(&self) -> Deadline {
@@ -89,19 +96,22 @@ impl Network {
 
     /// Asks whichever server will answer.
     pub fn ask_any(&self, request: Cluster) -> Result<Result<admin::Answer, Refusal>, Error> {
-        self.ask_first(None, request)
+        self.ask_first(None, request, &mut self.deadline(), &mut |_| Ok(()))
     }
 
     /// The same, but it starts with a server of the caller's choice.
-    fn ask_first(
+    pub(super) fn ask_first(
         &self,
         mut first: Option<String>,
         request: Cluster,
+        deadline: &mut Deadline,
+        meanwhile: Meanwhile<'_>,
     ) -> Result<Result<admin::Answer, Refusal>, Error> {
-        let (change, mut count, mut deadline) = (Change::Cluster(request), None, self.deadline());
+        let (change, mut count) = (Change::Cluster(request), None);
         loop {
             let server = first.take().unwrap_or_else(|| self.any_server());
-            match self.ask_at(&server, &change.request(count), &mut deadline) {
+            let response = self.ask_at_while(&server, &change.request(count), deadline, meanwhile)?;
+            match response.inspect(|_| self.outage.end()) {
                 Ok(Err(refusal @ Refusal::Recount(due))) => {
                     first = Some(server);
                     if count.replace(due).is_some() {
@@ -111,7 +121,15 @@ impl Network {
                 Ok(Ok(Answer::Admin(answer))) => return Ok(Ok(answer)),
                 Ok(Ok(_)) => return Err(Error::unexpected_answer()),
                 Ok(Err(refusal)) => return Ok(Err(refusal)),
-                Err(reason) => deadline.retry(&reason)?,
+                Err(reason) => {
+                    let is_first_failure = deadline.cause().is_none();
+                    self.outage.note_failure(Try::Search, &reason);
+                    deadline.retry(&reason)?;
+                    meanwhile(deadline)?;
+                    while !(is_first_failure || self.outage.await_turn(Try::Search) || deadline.passed()) {
+                        meanwhile(deadline)?;
+                    }
+                }
             }
         }
     }
@@ -123,59 +141,29 @@ impl Network {
         request: &Request,
         deadline: &mut Deadline,
     ) -> Result<Response, String> {
-        self.ask_at_while(address, request, deadline, || ())
+        self.ask_at_while(address, request, deadline, &mut |_| Ok(())).map_err(|error| error.to_string())?
     }
 
-    /// The same, and it calls `meanwhile` now and then as it waits.
-    pub(super) fn ask_at_while(
+    fn ask_at_while(
         &self,
         address: &str,
         request: &Request,
         deadline: &mut Deadline,
-        meanwhile: impl Fn(),
-    ) -> Result<Response, String> {
-        let link = self.link(address).inspect_err(|_| {
-            if !self.dial(address).is_slow() {
-                self.hurry_if_unreached(deadline);
+        meanwhile: Meanwhile<'_>,
+    ) -> Result<Result<Response, String>, Error> {
+        self.follow_token_file();
+        let (mut question, mut work) = (Question::to(address.into()), Deadline::after(work_of(request)));
+        loop {
+            if let Poll::Ready(response) = question.poll(self, deadline, || request.clone()) {
+                return Ok(response);
             }
-        })?;
-        self.note_contact(deadline);
-        if request.oldest_server() > link.version {
-            return Ok(Err(link.too_old()));
+            if deadline.passed() && work.passed() {
+                return Ok(Err(
+                    question.give_up(self, Failure::elsewhere(format!("{address} is slow to answer")))
+                ));
+            }
+            meanwhile(deadline)?;
         }
-        let mut call = Call::send(link, None, request, &|| false).map_err(|error| error.to_string())?;
-        let mut work = Deadline::after(work_of(request));
-        let reason = loop {
-            match call.wait(self.timeout) {
-                Progress::Responded(frame) => {
-                    match frame.message {
-                        Err(Refusal::Later(reason) | Refusal::Ailing(reason)) => break reason,
-                        // A server that loses the race to take a database over says that it is not the owner.
-                        Err(refusal @ (Refusal::Abandoned | Refusal::NotOwner | Refusal::NoRoom)) => {
-                            break refusal.to_string();
-                        }
-                        response => {
-                            self.trust(address);
-                            return Ok(response);
-                        }
-                    }
-                }
-                Progress::Suspect(reason) | Progress::Broken(reason) => break reason,
-                Progress::Waiting => {
-                    if deadline.passed() && work.passed() {
-                        break call.overdue();
-                    }
-                    meanwhile();
-                }
-            }
-        };
-        self.suspect(address);
-        Err(reason)
-    }
-
-    /// The route that this process has for a name. It may be to a database that was dropped since.
-    pub(super) fn known_route(&self, name: &Name) -> Option<Arc<Route>> {
-        lock(&self.routes).get(name).filter(|route| route.lineage.check().is_ok()).cloned()
     }
 
     /// What this process has seen of a database. It starts afresh once that has turned out to be of another history.
@@ -185,61 +173,92 @@ impl Network {
         known.unwrap_or_else(|| lineages.entry(database).insert_entry(Lineage::new(database)).get().clone())
     }
 
-    /// Asks for the route to a database. Says whether the server only recalled it, so that it may be as stale.
-    pub(super) fn look_up(
-        &self,
-        name: &Name,
-        create: bool,
-        may_recall: bool,
-    ) -> Result<(Arc<Route>, bool), Error> {
-        let request = Cluster::Open { name: name.clone(), create, may_recall };
-        let admin::Answer::Opened { database, directions, writable, is_recalled } =
-            self.ask_first(self.server_for(name), request)?.map_err(|why| Error::refused(why, name))?
-        else {
-            return Err(Error::unexpected_answer());
+    pub(super) fn outage_of(&self, group: u16) -> Arc<Outage> {
+        lock(&self.groups).entry(group).or_default().clone()
+    }
+
+    /// Whether the process uses a database that serves, and so has better work for its threads than to wait.
+    pub fn has_other_work(&self) -> bool {
+        self.has_work_beyond(None)
+    }
+
+    /// The same, on another server than that of `link`.
+    pub(super) fn has_work_beyond(&self, link: Option<Arc<Link>>) -> bool {
+        let is_in_use = |other: Arc<Link>| {
+            link.as_ref().is_none_or(|link| !Arc::ptr_eq(link, &other))
+                && other.idle_since().is_none_or(|since| since.elapsed() < IN_USE_FOR)
         };
-        self.learn(directions.others);
-        let route =
-            Arc::new(Route::new(name.clone(), self.lineage(database), writable, directions.destination));
-        lock(&self.routes).insert(name.clone(), route.clone());
-        Ok((route, is_recalled))
+        let routes = self.names.routes(ROUTES_LOOKED_AT);
+        let mut well = routes.iter().filter(|it| !it.gate.is_narrow() && !it.outages[0].is_on());
+        well.any(|route| route.stuck().is_none() && route.current().is_some_and(is_in_use))
     }
 
-    /// The server that every process with this URL asks for a name, and that therefore knows it by heart.
-    fn server_for(&self, name: &Name) -> Option<String> {
-        let Servers { seeds, suspects, .. } = &*lock(&self.servers);
-        let is_well = |seed: &&String| suspects.get(*seed).is_none_or(|since| since.elapsed() > SHUN_FOR);
-        seeds.iter().filter(is_well).max_by_key(|seed| FixedState::default().hash_one((name, seed))).cloned()
-    }
-
-    /// Forgets a database that no longer exists, so that its name is looked up again.
-    pub(super) fn forget(&self, route: &Route) {
-        let mut routes = lock(&self.routes);
-        if routes.get(&route.name).is_some_and(|known| known.id == route.id) {
-            routes.remove(&route.name);
-        }
+    pub(super) fn server_for(&self, name: &Name) -> Option<String> {
+        lock(&self.servers).for_name(name)
     }
 
     pub(super) fn handle(&self) -> Handle {
         Handle(self.handles.fetch_add(1, Ordering::Relaxed))
     }
 
-    /// The link to a server, connected afresh if need be.
-    pub(super) fn link(&self, address: &str) -> Result<Arc<Link>, String> {
-        let dial = |address: &str, rest| self.dial(address).link(address, self, rest);
-        let way = lock(&self.acquaintance).way_to(address).map(|(seed, it)| (seed.to_owned(), it.is_alone));
-        let Some((seed, is_alone)) = way else {
-            return dial(address, Duration::ZERO).inspect_err(|_| self.suspect(address));
+    /// The link to a server, connected afresh if need be. It waits only a moment.
+    pub(super) fn poll_link(&self, address: &str) -> Poll<Result<Arc<Link>, String>> {
+        self.tidy_if_due();
+        let dial = |address: &str, rest| {
+            let dial = lock(&self.pool).dial(address);
+            dial.poll(address, self, rest)
         };
+        let dial_in_earnest = |address: &str| {
+            dial(address, REST).map_err(|Failure { fault, reason }| {
+                self.note_failure(address, fault);
+                reason
+            })
+        };
+        let way = lock(&self.acquaintance).way_to(address).map(|(seed, it)| (seed.to_owned(), it.is_alone));
+        let Some((seed, is_alone)) = way else { return dial_in_earnest(address) };
         // Behind a tunnel, the address that a server advertises leads nowhere, or to another. The URL's still leads to it.
         // But that may be a load balancer's, and so is second best unless there is nothing to balance.
-        if !is_alone && let Ok(link) = dial(address, GO_ROUND_FOR) {
-            return Ok(link);
+        if !is_alone && let Ok(link) = ready!(dial(address, GO_ROUND_FOR)) {
+            return Poll::Ready(Ok(link));
         }
-        match dial(&seed, Duration::ZERO).inspect_err(|_| self.suspect(&seed)) {
-            Ok(link) if link.leads_to(address) => Ok(link),
-            Err(reason) if is_alone => Err(reason),
-            _ => dial(address, Duration::ZERO).inspect_err(|_| self.suspect(address)),
+        match ready!(dial_in_earnest(&seed)) {
+            Ok(link) if link.leads_to(address) => Poll::Ready(Ok(link)),
+            Err(reason) if is_alone => Poll::Ready(Err(reason)),
+            _ => dial_in_earnest(address),
+        }
+    }
+
+    fn tidy_if_due(&self) {
+        let mut tidied = lock(&self.tidied);
+        if tidied.elapsed() > TIDY_EVERY {
+            *tidied = Instant::now();
+            drop(tidied);
+            self.names.routes(usize::MAX).iter().for_each(|route| route.tidy());
+            lock(&self.pool).tidy();
+        }
+    }
+
+    /// Reads the token's file if that is due.
+    pub(super) fn follow_token_file(&self) {
+        if self.credentials.is_due() {
+            self.read_token_file();
+        }
+    }
+
+    /// Whether a request that `link` was denied may do better over a new one.
+    pub(super) fn has_newer_token_than(&self, link: &Link) -> bool {
+        self.read_token_file();
+        link.retire_if_older(self.credentials.token().1)
+    }
+
+    /// A link shows one token, so a new one takes new links. Open transactions carry on over them, as after any reset.
+    fn read_token_file(&self) {
+        if self.credentials.refresh() {
+            let (edition, links) = (self.credentials.token().1, lock(&self.pool).links());
+            links.iter().for_each(|link| _ = link.retire_if_older(edition));
+            lock(&self.pool).tidy();
+            // The new token may allow more or less.
+            self.names.forget_all();
         }
     }
 
@@ -252,74 +271,90 @@ impl Network {
         let admission = lock(&self.acquaintance).admit(address, &meeting.shown, meeting.identity.as_ref())?;
         if admission == Some(Admission::NewCluster) {
             // Open connections keep their links while those last. Whatever they reach after that has to have their history.
-            lock(&self.routes).clear();
-            lock(&self.dials).retain(|dialled, _| dialled == address);
-            let Servers { seeds, queue, suspects } = &mut *lock(&self.servers);
-            queue.retain(|known| seeds.contains(known));
-            suspects.clear();
+            self.names.forget_all();
+            lock(&self.pool).start_afresh(address);
+            lock(&self.servers).forget_learned();
+            lock(&self.groups).clear();
         }
         Ok(admission.is_some())
     }
 
-    fn dial(&self, address: &str) -> Arc<Dial> {
-        let mut dials = lock(&self.dials);
-        dials.get(address).cloned().unwrap_or_else(|| {
-            dials.retain(|_, dial| !dial.is_idle());
-            dials.entry(address.into()).or_default().clone()
-        })
-    }
-
     /// The server that has gone longest without failing.
     pub(super) fn any_server(&self) -> String {
-        lock(&self.servers).queue[0].clone()
+        lock(&self.servers).best_first().next().expect("a URL names a server").clone()
+    }
+
+    /// The same among those that `link` does not lead to.
+    pub(super) fn other_server(&self, link: &Link) -> Option<String> {
+        lock(&self.servers).best_first().find(|server| !link.leads_to(server)).cloned()
+    }
+
+    pub(super) fn has_other_server(&self, address: &str) -> bool {
+        lock(&self.servers).best_first().any(|server| server != address)
     }
 
     pub(super) fn learn(&self, addresses: Vec<String>) {
         let acquaintance = lock(&self.acquaintance);
-        let Servers { seeds, queue, .. } = &mut *lock(&self.servers);
-        for address in addresses.into_iter().take(MAX_LEARNED) {
-            if queue.contains(&address) || acquaintance.way_to(&address).is_some_and(|(_, it)| it.is_alone) {
-                continue;
-            }
-            if queue.len() >= seeds.len() + MAX_LEARNED
-                && let Some(worst) = queue.iter().rposition(|known| !seeds.contains(known))
-            {
-                queue.remove(worst);
-            }
-            queue.insert(1, address);
-        }
+        let is_at_seed = |address: &String| acquaintance.way_to(address).is_some_and(|(_, it)| it.is_alone);
+        lock(&self.servers).learn(addresses.into_iter().filter(|address| !is_at_seed(address)));
     }
 
-    pub(super) fn suspect(&self, address: &str) {
-        let mut servers = lock(&self.servers);
-        servers.suspects.insert(address.into(), Instant::now());
-        servers.queue.make_contiguous().sort_by_key(|known| known == address);
+    pub(super) fn note_failure(&self, address: &str, fault: Fault) {
+        lock(&self.servers).note_failure(address, fault);
     }
 
-    /// The servers that have failed lately, as the cluster knows them.
-    pub(super) fn suspects(&self) -> Vec<String> {
+    pub(super) fn note_success(&self, address: &str) {
+        lock(&self.servers).note_success(address);
+    }
+
+    /// See [`super::dial::Dial::pass_over`].
+    pub(super) fn pass_over(&self, address: &str) {
+        lock(&self.pool).find(address).inspect(|dial| dial.pass_over());
+    }
+
+    /// Whether the last that is known of a server is that it could not be reached.
+    pub(super) fn has_failed(&self, address: &str) -> bool {
+        self.link_to(address).is_none() && lock(&self.servers).last_fault(address) == Some(Fault::Server)
+    }
+
+    fn link_to(&self, address: &str) -> Option<Arc<Link>> {
+        lock(&self.pool).find(address)?.link()
+    }
+
+    /// The servers that the databases of a group should avoid, as the cluster knows them. One that has failed and has answered
+    /// since is not among them, since a quiet server could lose a database by being named.
+    pub(super) fn suspects(
+        &self,
+        group: u16,
+        besides: impl IntoIterator<Item = String>,
+        spared: Option<&str>,
+    ) -> Vec<String> {
+        let mut suspects = lock(&self.servers).suspects();
+        suspects.retain(|address| {
+            Some(&address[..]) != spared
+                && self.link_to(address).is_none_or(|it| it.suspicion(Some(group)).is_some())
+        });
+        suspects.extend(besides);
         let acquaintance = lock(&self.acquaintance);
-        let mut servers = lock(&self.servers);
-        servers.suspects.retain(|_, since| since.elapsed() < SHUN_FOR);
-        let recent = servers.suspects.iter().filter(|(_, since)| since.elapsed() < SUSPECT_FOR);
-        recent.map(|(address, _)| acquaintance.advertised(address).into()).collect()
+        let advertised = suspects.iter().map(|address| acquaintance.advertised(address).to_owned());
+        std::collections::BTreeSet::from_iter(advertised).into_iter().collect()
     }
 
-    fn hurry_if_unreached(&self, deadline: &mut Deadline) {
-        let Servers { seeds, suspects, .. } = &*lock(&self.servers);
-        if !self.contact.was_made() && seeds.iter().all(|seed| suspects.contains_key(seed)) {
+    /// Notes what has come of a dial. A cluster that has been reached is not misnamed, and so gets its full time.
+    pub(super) fn note_contact(&self, address: &str, is_made: bool, deadline: &mut Deadline) {
+        if is_made {
+            self.contact.made();
+            deadline.restore();
+        } else if !self.contact.was_made()
+            && !lock(&self.pool).dial(address).is_slow()
+            && lock(&self.servers).have_all_seeds_failed()
+        {
             deadline.shorten(FIRST_CONTACT);
         }
     }
 
-    /// The cluster is not misnamed after all, so it gets its full time.
-    fn note_contact(&self, deadline: &mut Deadline) {
-        self.contact.made();
-        deadline.restore();
-    }
-
-    fn trust(&self, address: &str) {
-        lock(&self.servers).suspects.remove(address);
+    pub(super) fn has_run_out_of_first_contact(&self, deadline: &Deadline) -> bool {
+        !self.contact.was_made() && deadline.spent() > FIRST_CONTACT
     }
 }
 
@@ -373,7 +408,7 @@ mod tests {
         let credentials = Credentials::new(&Settings::new(&slow)).unwrap();
         let network = Network::new(vec![dead.clone(), slow.clone()], credentials, Duration::from_secs(120));
         let (request, mut deadline) = (Request::Cluster(Cluster::Status), network.deadline());
-        network.suspect(&slow);
+        network.note_failure(&slow, Fault::Server);
         network.ask_at(&dead, &request, &mut deadline).unwrap_err();
         while let Err(reason) = network.ask_at(&slow, &request, &mut deadline) {
             deadline.retry(&reason).unwrap();

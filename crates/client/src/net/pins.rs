@@ -75,6 +75,10 @@ impl OpenSnapshots {
         lock(&self.state).open.remove(&connection)?.pin
     }
 
+    pub fn routes(&self) -> Vec<Arc<Route>> {
+        lock(&self.state).open.values().map(|it| it.route.clone()).collect()
+    }
+
     /// The pins to renew, or `None` if there are no open snapshots at all and the thread should end.
     fn due(&self, network: &Network) -> Option<Vec<Renewal>> {
         let mut state = lock(&self.state);

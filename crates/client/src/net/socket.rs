@@ -5,14 +5,21 @@ use std::net::TcpStream;
 use std::os::fd::{AsRawFd, IntoRawFd, RawFd};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+/// How many sockets a process keeps track of.
+pub const MOST: usize = 1024;
+
 /// The descriptor and the inode of each open socket, or 0. A forked child reads this, so it has no lock.
-/// A process has a few for each server. Any that find no place here are left open in the child.
-static OPEN: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
+/// Any that find no place here are left open in the child.
+static OPEN: [AtomicU64; MOST] = [const { AtomicU64::new(0) }; _];
 
 /// The descriptors of this process's sockets, each with the low half of its inode, for a child to close just after a fork.
 pub fn take_inherited_sockets() -> impl Iterator<Item = (RawFd, u32)> {
     let entries = OPEN.iter().filter(|slot| slot.load(Relaxed) != 0).map(|slot| slot.swap(0, Relaxed));
     entries.map(|entry| ((entry >> 32) as RawFd, entry as u32))
+}
+
+pub fn count() -> usize {
+    OPEN.iter().filter(|slot| slot.load(Relaxed) != 0).count()
 }
 
 fn replace_entry(old: u64, new: u64) {

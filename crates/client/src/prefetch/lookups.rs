@@ -12,6 +12,7 @@ use pagefold_format::btree::{DEEPEST, Kind, Tree};
 use pagefold_format::row::Value;
 
 use super::SHORTEST_STREAK;
+use super::order::KeyOrder;
 use super::scan::Scan;
 use super::seen::{Leaf, node};
 use super::walk::{Cell, Direction, Sight, Streak, Walk};
@@ -34,6 +35,7 @@ pub struct Lookups<'a> {
     columns: Vec<usize>,
     /// The root of the tree that is searched.
     target: PageNo,
+    order: KeyOrder,
 }
 
 /// Where a search for a key ends.
@@ -48,15 +50,23 @@ impl<'a> Lookups<'a> {
     pub fn find(sight: &'a Sight<'a>, page: PageNo) -> Option<Self> {
         let target = sight.seen.root(page);
         let bounds = Direction::BOTH.map(|direction| Walk::pages(sight, page, direction).divider());
+        let order = KeyOrder::of(sight, page, LONGEST_KEY);
         let mut best: Option<Self> = None;
         for source in sight.seen.leaves().filter(|leaf| leaf.root != target && target != page) {
             let cells = rows_around(sight, source);
-            for (columns, fitting) in choices(&cells, &bounds) {
+            for (columns, fitting) in choices(&cells, &bounds, &order) {
                 for direction in Direction::BOTH {
                     let at = if direction == Direction::Up { fitting[0] } else { fitting[fitting.len() - 1] };
                     let (at, columns) = (cells[at].clone(), columns.clone());
-                    let mut lookups =
-                        Self { streak: Streak::default(), sight, at, direction, columns, target };
+                    let mut lookups = Self {
+                        streak: Streak::default(),
+                        sight,
+                        at,
+                        direction,
+                        columns,
+                        target,
+                        order: order.clone(),
+                    };
                     lookups.streak = lookups.look_back(page, LEAVES_TO_JUDGE);
                     let is_better = best.as_ref().is_none_or(|best| lookups.streak > best.streak);
                     if lookups.streak.length >= SHORTEST_STREAK && is_better {
@@ -85,7 +95,7 @@ impl<'a> Lookups<'a> {
     pub fn found(&self, direction: Direction) -> impl Iterator<Item = Found> {
         Walk::rows(self.sight, &self.at, direction).filter_map(|cell| {
             let values: Vec<_> = cell.row()?.values().take(WIDEST_ROW).collect();
-            search(self.sight, self.target, &key(&values, &self.columns)?)
+            search(self.sight, self.target, &self.order, &key(&values, &self.columns)?)
         })
     }
 }
@@ -114,7 +124,7 @@ fn rows_around(sight: &Sight<'_>, leaf: &Leaf) -> Vec<Cell> {
 }
 
 /// Each choice of columns that gives some of `cells` a key between two dividers, and which cells those are.
-fn choices(cells: &[Cell], bounds: &[Option<Cell>; 2]) -> Vec<(Vec<usize>, Vec<usize>)> {
+fn choices(cells: &[Cell], bounds: &[Option<Cell>; 2], order: &KeyOrder) -> Vec<(Vec<usize>, Vec<usize>)> {
     let is_by_rowid = bounds
         .iter()
         .flatten()
@@ -136,8 +146,8 @@ fn choices(cells: &[Cell], bounds: &[Option<Cell>; 2]) -> Vec<(Vec<usize>, Vec<u
             let (mut inside, mut ties) = (Vec::new(), Vec::new());
             for &at in &candidates {
                 let Some(key) = key(&rows[at], &columns) else { continue };
-                let from_low = low.map_or(Ordering::Greater, |row| row.place(&key));
-                match (from_low, high.map_or(Ordering::Less, |row| row.place(&key))) {
+                let from_low = low.map_or(Ordering::Greater, |row| order.place(&key, row));
+                match (from_low, high.map_or(Ordering::Less, |row| order.place(&key, row))) {
                     (Ordering::Less, _) | (_, Ordering::Greater) => {}
                     (Ordering::Greater, Ordering::Less) => inside.push(at),
                     (Ordering::Greater, Ordering::Equal) if is_by_rowid => inside.push(at),
@@ -159,14 +169,14 @@ fn key<'a>(values: &[Value<'a>], columns: &[usize]) -> Option<Vec<Value<'a>>> {
 }
 
 /// Goes down a tree as SQLite would.
-fn search(sight: &Sight<'_>, root: PageNo, key: &[Value<'_>]) -> Option<Found> {
+fn search(sight: &Sight<'_>, root: PageNo, order: &KeyOrder, key: &[Value<'_>]) -> Option<Found> {
     let mut number = root;
     for _ in 0..DEEPEST {
         let Some(page) = sight.page(number) else { return Some(Found::Page(number)) };
         let node = node(number, &page);
-        let index = node.seek(key)?;
+        let index = node.seek_by(|row| order.place(key, row))?;
         let is_here = node.kind() == Kind::Interior(Tree::Index)
-            && node.row(index).is_some_and(|row| row.place(key).is_eq());
+            && node.row(index).is_some_and(|row| order.place(key, row).is_eq());
         if is_here || !node.is_interior() {
             return Some(Found::Row(Cell { number, page, index }));
         }

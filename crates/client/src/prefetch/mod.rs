@@ -5,26 +5,30 @@
 //! | reading a leaf and then its neighbour ([`scan`]) | the interior pages above |
 //! | looking up keys that it found in another tree ([`lookups`]) | the rest of that tree's rows |
 //! | reading long values to their ends ([`values`]) | the rows that come next |
+//! | reading leaves in order with gaps, or many under one parent in no order | the interior pages above |
 //! | reading the file in order, as a backup does | counting |
 //!
 //! One rule sizes every guess: look back along the same course, count the pages that were read, and ask for
-//! fewer than that ahead. So a guess grows as it comes true, and wastes less than was used.
+//! fewer than that ahead. So a guess grows as it comes true, and wastes less than was used. Where leaves are skipped,
+//! it wastes fewer than [`PAGES_FOR_A_ROUND_TRIP`] for each that was used.
 //!
 //! This is pure: it takes what was read and what is at hand, and returns page numbers. A wrong guess, or a
 //! page that is not what it seems, costs only time. journal/prefetch.md has the figures.
 
 mod lookups;
+mod order;
 mod scan;
 mod seen;
 mod values;
 mod walk;
 
+use foldhash::HashSet;
 use pagefold_format::row::Chain;
 use pagefold_format::{Page, PageNo};
 
 use self::lookups::Lookups;
 use self::scan::Scan;
-use self::seen::Seen;
+use self::seen::{Seen, node};
 use self::walk::Sight;
 
 /// A course is trusted once this many leaves lie behind on it. Splitting a page reads fewer neighbours.
@@ -34,6 +38,11 @@ const FEWEST_LOOKUPS: usize = 12;
 /// After this many misses without a guess of half as many pages, only one miss in this many searches for lookups.
 const TIMEOUT: usize = 16;
 
+/// Fetching so many more pages costs less than one more round trip.
+const PAGES_FOR_A_ROUND_TRIP: usize = 16;
+/// After this many misses with no guess, a transaction's reads are taken to follow no course.
+const MOST_UNGUESSED: usize = 64;
+
 /// One connection's guesses.
 #[derive(Default)]
 pub struct Predictor {
@@ -42,6 +51,10 @@ pub struct Predictor {
     failures: usize,
     /// How many pages this transaction has had to ask for.
     asked: usize,
+    /// How many of those it has asked for alone.
+    unguessed: usize,
+    /// The pages whose children it has all asked for.
+    families: HashSet<PageNo>,
 }
 
 impl Predictor {
@@ -58,7 +71,8 @@ impl Predictor {
     /// Notes the end of a transaction. What it read is remembered, since SQLite may not ask for that again.
     pub fn rest(&mut self) {
         self.seen.rest();
-        (self.failures, self.asked) = (0, 0);
+        self.families.clear();
+        (self.failures, self.asked, self.unguessed) = (0, 0, 0);
     }
 
     /// Whether a guess is worth trying. A short transaction pays for no more than this question.
@@ -85,7 +99,11 @@ impl Predictor {
             let next = (missed.0..=u32::MAX).take(sight.reach(in_file_order)).map(PageNo);
             chains = next.filter(|page| at_hand(*page).is_none()).map(Chain::single).collect();
         }
+        if size(&chains) <= 1 && self.unguessed >= MOST_UNGUESSED {
+            chains = rest_of_family(&sight, missed, &mut self.families).unwrap_or_default();
+        }
         let size = size(&chains);
+        self.unguessed += usize::from(size <= 1);
         self.asked += size.max(1);
         self.failures = if size < TIMEOUT / 2 { self.failures + 1 } else { 0 };
         if size > 1 { chains } else { Vec::new() }
@@ -106,7 +124,9 @@ impl Predictor {
             Some(value) => value.ahead(sight, lookups.as_ref(), self.asked),
             None => vec![Chain::single(missed)],
         };
-        let pages = match (lookups, scan) {
+        let may_skip = lookups.is_none() && self.seen.pace.leaves >= FEWEST_LOOKUPS && scanned < sight.window;
+        let skipping = may_skip.then(|| Scan::with_gaps(sight, leaf)).flatten();
+        let pages = match (lookups, skipping.filter(|it| it.streak.length > scanned).or(scan)) {
             (Some(lookups), _) => lookups.ahead(),
             (None, Some(scan)) => scan.ahead(),
             (None, None) => Vec::new(),
@@ -114,6 +134,21 @@ impl Predictor {
         chains.extend(pages.into_iter().filter(|page| *page != missed).map(Chain::single));
         chains
     }
+}
+
+/// A page and its missing siblings, if so many of those have been read that the rest cost less than they did.
+fn rest_of_family(sight: &Sight<'_>, missed: PageNo, families: &mut HashSet<PageNo>) -> Option<Vec<Chain>> {
+    let (parent, _) = sight.seen.ancestors(missed).next()?;
+    let page = sight.page(parent)?;
+    let siblings = || node(parent, &page).children().filter(|child| *child != missed);
+    let read = siblings().filter(|child| sight.seen.read_lately_at(*child).is_some()).count();
+    let missing =
+        siblings().filter(|child| sight.seen.read_at(*child).is_none() && sight.page(*child).is_none());
+    // Only once, since a cache that has lost them would lose them again.
+    (read >= SHORTEST_STREAK
+        && siblings().count() <= read * PAGES_FOR_A_ROUND_TRIP
+        && families.insert(parent))
+    .then(|| [missed].into_iter().chain(missing).take(2 * sight.window).map(Chain::single).collect())
 }
 
 fn size(chains: &[Chain]) -> usize {

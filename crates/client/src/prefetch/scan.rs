@@ -3,13 +3,17 @@
 use pagefold_format::PageNo;
 use pagefold_format::btree::Kind;
 
-use super::SHORTEST_STREAK;
 use super::seen::node;
 use super::walk::{Direction, Sight, Step, Streak, Walk};
+use super::{PAGES_FOR_A_ROUND_TRIP, SHORTEST_STREAK};
 
 /// An interior page that is not at hand hides its leaves, and counts for one in this many of them. Counting
 /// for one leaf could fetch hundreds of interior pages early; counting for all leaves batches half empty.
 const HIDDEN_SHARE: usize = 16;
+
+/// A cursor that skips leaves is trusted once it has read this many, and has never skipped more than so many at once.
+const FEWEST_WITH_GAPS: usize = 12;
+const LONGEST_GAP: usize = 4 * PAGES_FOR_A_ROUND_TRIP;
 
 pub struct Scan<'a> {
     pub streak: Streak,
@@ -26,6 +30,22 @@ impl<'a> Scan<'a> {
             Self { streak, sight, at, direction }
         });
         scans.into_iter().filter(|scan| scan.streak.length >= SHORTEST_STREAK).max_by_key(|scan| scan.streak)
+    }
+
+    /// The same for one that skips leaves, as when it looks up a sorted list of keys. Those count as behind it.
+    pub fn with_gaps(sight: &'a Sight<'a>, at: PageNo) -> Option<Self> {
+        Direction::BOTH.into_iter().find_map(|direction| {
+            let (mut later, mut read, mut span) = (u64::MAX, 0, 0);
+            for ((leaf, _), distance) in leaves(sight, at, direction.back()).zip(1..2 * sight.window) {
+                match sight.seen.read_lately_at(leaf) {
+                    Some(time) if time < later => (later, read, span) = (time, read + 1, distance),
+                    None if distance - span <= LONGEST_GAP => {}
+                    _ => break,
+                }
+            }
+            let is_worthwhile = read >= FEWEST_WITH_GAPS && span <= read * PAGES_FOR_A_ROUND_TRIP;
+            is_worthwhile.then(|| Self { streak: Streak::of(span), sight, at, direction })
+        })
     }
 
     /// Those of the next pages that are not at hand.

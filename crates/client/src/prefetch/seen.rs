@@ -22,6 +22,8 @@ pub struct Seen {
     queue: Vec<(PageNo, Page)>,
     /// Counts reads.
     clock: u64,
+    /// Where that stood as the transaction began.
+    began_at: u64,
     read_at: HashMap<PageNo, u64>,
     /// The newest, and when they were read. The cache may be too small for them, or have moved on.
     interiors: HashMap<PageNo, (u64, Page)>,
@@ -89,6 +91,7 @@ impl Seen {
     }
 
     pub fn rest(&mut self) {
+        self.began_at = self.clock + self.queue.len() as u64;
         self.pace = Pace { in_file_order: self.pace.in_file_order, last: self.pace.last, ..Pace::default() };
     }
 
@@ -117,6 +120,11 @@ impl Seen {
     /// When a page was last read, if it was.
     pub fn read_at(&self, number: PageNo) -> Option<u64> {
         self.read_at.get(&number).copied()
+    }
+
+    /// The same, if that was in this transaction.
+    pub fn read_lately_at(&self, number: PageNo) -> Option<u64> {
+        self.read_at(number).filter(|time| *time > self.began_at)
     }
 
     pub fn is_finished(&self, chain: Chain) -> bool {

@@ -47,6 +47,12 @@ pub struct Streak {
     pub length: usize,
 }
 
+impl Streak {
+    pub fn of(length: usize) -> Self {
+        Self { latest: 0, length }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Direction {
     Up = 1,

@@ -15,6 +15,7 @@ use std::sync::{Arc, Mutex};
 use foldhash::HashMap;
 use pagefold_format::btree::Node;
 use pagefold_format::{Key, Page, PageNo};
+use pagefold_protocol::protection::TreeSet;
 use pagefold_protocol::transaction::{Lookup, MOST_LOOKUPS, Table};
 use pagefold_transaction::ReadSet;
 
@@ -41,6 +42,10 @@ pub trait Statements: Send {
     fn fingerprint(&self) -> Option<u64>;
     /// Its literals and bound parameters, in order. `None` if they are too long to be worth looking at.
     fn values(&self) -> Option<Key>;
+    /// The trees that the running statements are seen to use. `None` if they can't be looked at, or rewrite the whole file.
+    fn trees(&self) -> Option<TreeSet>;
+    /// What it takes to build its index for other rows, if it is such a statement.
+    fn index_recipe(&self) -> Option<pagefold_transaction::IndexRecipe>;
 }
 
 /// What a process has learned, by fingerprint. It serves every database: a fleet's have the same roots, and
@@ -85,6 +90,10 @@ pub enum Occasion {
 }
 
 impl StatementPrefetcher {
+    pub fn statements(&self) -> Option<&dyn Statements> {
+        self.statements.as_deref()
+    }
+
     pub fn watch(&mut self, statements: impl Statements + 'static) {
         self.statements = Some(Box::new(statements));
     }

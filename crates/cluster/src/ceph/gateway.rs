@@ -23,7 +23,7 @@ use crate::{files, process};
 
 const USER: &str = "pagefold";
 /// The name that the gateway expects. It makes its other pools, which stay small, by itself.
-const DATA_POOL: &str = "default.rgw.buckets.data";
+pub const DATA_POOL: &str = "default.rgw.buckets.data";
 /// Comes into being with the bucket.
 pub const INDEX_POOL: &str = "default.rgw.buckets.index";
 /// With three copies, each OSD then holds 48 to 96: enough to fill them evenly, and few enough for its memory.
@@ -41,11 +41,17 @@ pub struct Gateway {
     deferring_since: OnceLock<Instant>,
 }
 
-/// A cell's bucket, as [`Objects::open`] takes it: through a machine's own gateway, or else some in other racks.
+/// A cell's bucket, as [`Objects::open`] takes it.
 pub fn bucket_url(cell: Cell, machine: usize) -> Option<String> {
+    let gateways = gateways_for(cell, machine);
+    (!gateways.is_empty()).then(|| url_through(cell.plan, machine, &gateways))
+}
+
+/// A machine's own gateway if it has one there, and some in other racks.
+pub fn gateways_for(cell: Cell<'_>, machine: usize) -> Vec<&NodePlan> {
     let mut rest: Vec<_> = cell.with_role(Role::Gateway).collect();
     let own = rest.iter().position(|gateway| gateway.machine == machine);
-    let first = own.or(machine.checked_rem(rest.len()))?;
+    let first = own.or(machine.checked_rem(rest.len())).unwrap_or(0);
     rest.rotate_left(first);
     let rack = |gateway: &NodePlan| &cell.plan.machines[gateway.machine].rack;
     let mut chosen: Vec<&NodePlan> = Vec::new();
@@ -53,16 +59,19 @@ pub fn bucket_url(cell: Cell, machine: usize) -> Option<String> {
         let apart = rest.iter().position(|gateway| chosen.iter().all(|other| rack(other) != rack(gateway)));
         chosen.push(rest.remove(apart.unwrap_or(0)));
     }
-    Some(url_through(cell.plan, machine, &chosen))
+    chosen
 }
 
 fn url_through(plan: &Plan, here: usize, gateways: &[&NodePlan]) -> String {
     let endpoint = |gateway: &&NodePlan| match gateway.machine == here {
         true => format!("http://{}", plan.address(gateway)),
-        false if plan.secret.is_some() => format!("https://{}", outer_address(plan, gateway)),
-        false => format!("http://{}", outer_address(plan, gateway)),
+        false if plan.secret.is_some() => {
+            format!("https://{}", outer_address(&plan.machines[gateway.machine].host, gateway))
+        }
+        false => format!("http://{}", outer_address(&plan.machines[gateway.machine].host, gateway)),
     };
-    let hosts = gateways.iter().flat_map(|it| [plan.host(it), &plan.machines[it.machine].host]);
+    let hosts = gateways.iter().flat_map(|it| [plan.host(it), plan.machines[it.machine].host.clone()]);
+    let hosts = hosts.map(|host| host.replace(['[', ']'], ""));
     let mut query = form_urlencoded::Serializer::new(String::new());
     query.append_pair("endpoint", &gateways.iter().map(endpoint).collect::<Vec<_>>().join(","));
     query.append_pair("access_key_id", USER).append_pair("secret_access_key", &secret_key(plan));
@@ -77,12 +86,13 @@ fn url_through(plan: &Plan, here: usize, gateways: &[&NodePlan]) -> String {
 }
 
 /// Where other machines reach a gateway.
-fn outer_address(plan: &Plan, gateway: &NodePlan) -> String {
-    format!("{}:{}", plan.machines[gateway.machine].host, gateway.port + 1)
+fn outer_address(host: &str, gateway: &NodePlan) -> String {
+    format!("{host}:{}", gateway.port + 1)
 }
 
 fn frontend(node: &Node) -> String {
-    let (inner, outer) = (node.plan.address(&node.me), outer_address(&node.plan, &node.me));
+    let inner = node.plan.address(&node.me);
+    let outer = outer_address(&node.machine().nearest_host(), &node.me);
     let outer = match node.plan.secret {
         // The paths are relative to the data folder, since Ceph would split them at any space.
         Some(_) => format!(

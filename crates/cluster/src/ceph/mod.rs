@@ -1,6 +1,7 @@
 //! Running Ceph, which is the pack store of a cell, through its own command-line tools.
 
 mod disk;
+mod drain;
 mod election;
 mod gateway;
 mod guard;
@@ -12,6 +13,7 @@ mod osd;
 mod outages;
 mod query;
 mod racks;
+pub mod release;
 mod voters;
 
 use std::path::PathBuf;
@@ -21,7 +23,8 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use tokio::process::Command;
 
-pub use self::gateway::{Gateway, bucket_url};
+pub use self::drain::Drain;
+pub use self::gateway::{Gateway, bucket_url, gateways_for};
 pub use self::manager::Manager;
 pub use self::monitor::Monitor;
 pub use self::osd::Osd;
@@ -46,7 +49,9 @@ pub fn configure(cell: Cell, machine: &Machine) -> Result<()> {
     let rack = rack_bucket(machine).map(|rack| format!(" rack={rack}")).unwrap_or_default();
     let mode = if plan.secret.is_some() { "secure" } else { "crc" };
     let links = ["cluster", "service", "client", "mon_cluster", "mon_service", "mon_client"];
+    let is_ipv6 = machine.ip().is_some_and(|address| address.is_ipv6());
     let own = [
+        format!("ms_bind_ipv4 = {}\nms_bind_ipv6 = {is_ipv6}", !is_ipv6),
         links.map(|link| format!("ms_{link}_mode = {mode}")).join("\n"),
         format!("keyring = \"{}\"", keys::founding_keyring(machine).display()),
         format!("fsid = {}", cell.id()),
@@ -100,7 +105,8 @@ fn daemon(node: &Node, name: &str) -> Command {
     command.current_dir(&node.machine().data);
     command.arg("--foreground").stdout(process::log_to(&node.log()));
     if matches!(node.me.role, Role::Mgr | Role::Osd) {
-        command.args(["--public-addr", &node.machine().host, "--cluster-addr", &node.machine().host]);
+        let host = node.machine().nearest_host();
+        command.args(["--public-addr", &host, "--cluster-addr", &host]);
         command.arg(format!("--ms-bind-port-min={}", node.me.port));
         command.arg(format!("--ms-bind-port-max={}", node.me.port + node.me.role.ports() - 1));
     }

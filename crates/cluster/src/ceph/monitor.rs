@@ -20,7 +20,7 @@ use uuid::Uuid;
 
 use super::keys::restore_monitor_keyring;
 use super::voters::{self, Quorum};
-use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, election, guard, outages, program, racks, tell};
+use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, election, guard, outages, program, racks, release, tell};
 use crate::erasure::{Cover, Erasure, Evidence, Failures, Trial, judge};
 use crate::leadership::{self, BrokenLink, Voter};
 use crate::node::{Node, Service};
@@ -40,6 +40,7 @@ pub struct Monitor {
 #[async_trait]
 impl Service for Monitor {
     async fn prepare(&self, node: &Node, failures: Failures) -> Result<Command> {
+        release::check(node).await?;
         // A change is committed only once every monitor in the quorum has accepted it.
         let change = format!("config-key set pagefold/proof {}", Uuid::new_v4());
         let admission = node.admission(|| async { tell(node, &change).await.map(drop) }).await?;
@@ -91,6 +92,7 @@ impl Service for Monitor {
 
     /// A forgotten election does no harm here: a leader commits nothing without all of its quorum.
     async fn disk(&self, node: &Node) -> Result<Disk> {
+        release::check(node).await?;
         let store = node.folder().join("store.db");
         let copy = tokio::task::spawn_blocking(move || copy_store(&store)).await??;
         let state = node.state.borrow().clone();
@@ -265,6 +267,7 @@ async fn write_map(
     let map = NamedTempFile::new()?;
     let mut list = program(node, "monmaptool");
     list.args(["--create", "--clobber", "--fsid", &id.to_string()]);
+    list.args(release::cipher_flag(node).await?);
     for monitor in monitors {
         list.args(["--addv", &monitor.name, &format!("[v2:{}]", node.plan.address(monitor))]);
     }

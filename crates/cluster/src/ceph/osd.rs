@@ -32,7 +32,7 @@ use super::guard::{self, USUAL_COPIES};
 use super::keys::daemon_keyring;
 use super::map::{Group, OsdEntry, OsdId, OsdMap, Placement, family};
 use super::query::CephQuery;
-use super::{SETUP_LIMIT, ask, daemon, program, racks, tell};
+use super::{SETUP_LIMIT, ask, daemon, program, racks, release, tell};
 use crate::erasure::{Cover, Erasure, Evidence, Failures, judge};
 use crate::node::{Node, Service};
 use crate::plan::Role;
@@ -97,6 +97,8 @@ impl Osd {
 #[async_trait]
 impl Service for Osd {
     async fn prepare(&self, node: &Node, failures: Failures) -> Result<Command> {
+        release::check(node).await?;
+        let classes = release::class_folder(node).await?;
         let map = mark_down(node, false).await?;
         disk::check_not_foreign(node, &map)?;
         if failures.count > 0 || identity(node, &map).is_none() {
@@ -126,6 +128,7 @@ impl Service for Osd {
         self.started_at.store(map.epoch, Ordering::Relaxed);
         let mut command = daemon(node, "ceph-osd");
         command.args(["--id", &id.to_string(), "--osd-data"]).arg(node.folder());
+        command.arg("--osd-class-dir").arg(classes);
         command.arg("--keyring").arg(daemon_keyring(node, "osd", &id.to_string()).await?);
         Ok(command)
     }

@@ -58,7 +58,7 @@ async fn look(node: &Node) -> Result<Option<(OsdMap, Placement)>> {
     Ok(Some(tokio::try_join!(OsdMap::fetch(node), Placement::fetch(node))?))
 }
 
-fn may_give_shares_away(map: &OsdMap, placement: &Placement) -> bool {
+pub fn may_give_shares_away(map: &OsdMap, placement: &Placement) -> bool {
     let last_loss = map.osds.iter().map(|osd| osd.down_at).max().unwrap_or(0);
     !guard::is_up(map) && placement.all_since(last_loss, Group::has_history)
 }

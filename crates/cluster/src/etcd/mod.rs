@@ -26,14 +26,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use futures::future::select_ok;
-use pagefold_store::etcd::MemberClient;
-use pagefold_store::{CommitStore, Etcd, MAX_WRITE_BYTES, MAX_WRITE_OPS, Write};
+use pagefold_store::etcd::{MAX_REQUEST_BYTES, MemberClient, QUOTA_BYTES};
+use pagefold_store::{CommitStore, Etcd, MAX_WRITE_OPS, Write};
 use parking_lot::Mutex;
 use tokio::process::Command;
 use tokio::task::spawn_blocking;
 
 pub use self::origin::unchecked_copy;
-use self::release::Release;
+pub use self::release::Release;
 use self::salvage::Receiver;
 pub use self::salvage::{Excerpt, excerpt};
 pub use self::store::snapshot_index;
@@ -58,7 +58,6 @@ const SETTINGS: &[&str] = &[
     // The store is a log that is trimmed, and nobody reads its old revisions.
     "--auto-compaction-mode=periodic",
     "--auto-compaction-retention=5s",
-    "--quota-backend-bytes=8589934592",
     // Raft's log stays in memory and on disk between snapshots.
     "--max-wals=2",
     // etcd's own check wants five quiet seconds. Ours is a write that the other two have just made.
@@ -80,7 +79,7 @@ pub struct Member {
 impl Service for Member {
     async fn prepare(&self, node: &Node, failures: Failures) -> Result<Command> {
         let release = Release::parse(&process::release(node.me.role).await?.unwrap_or_default())?;
-        check_format(node)?;
+        written_by(node).map_or(Ok(()), |last| release.check_follows(&last))?;
         let others = node.plan.client_urls(node.plan.peers(&node.me));
         let others = Etcd::with_credentials(&others, &node.plan.credentials(node.machine()))?;
         // A write that changes nothing still goes through the log, after every earlier one.
@@ -236,8 +235,11 @@ async fn disk(node: &Node) -> Result<Disk> {
 
 /// Fails if a member has files from a release that we don't know, as a later Pagefold may have run.
 fn check_format(node: &Node) -> Result<()> {
-    let written_by = control::last_release(node).filter(|_| node.folder().join("member").exists());
-    written_by.map_or(Ok(()), |release| Release::parse(&release).map(drop))
+    written_by(node).map_or(Ok(()), |release| Release::parse(&release).map(drop))
+}
+
+fn written_by(node: &Node) -> Option<String> {
+    control::last_release(node).filter(|_| node.folder().join("member").exists())
 }
 
 /// What a member's log says, and its store, which outlives a log that was cut short.
@@ -424,8 +426,10 @@ fn command(node: &Node, me: &NodePlan, peer_url: &str, folder: &Path, release: R
         // A machine with several addresses may call from any. Its certificate is proof enough.
         command.arg(release.any_address_flag());
     }
-    // With room for the encoding.
-    command.arg(format!("--max-request-bytes={}", MAX_WRITE_BYTES + (1 << 20)));
+    command.arg(format!("--max-request-bytes={MAX_REQUEST_BYTES}"));
+    if std::env::var_os("ETCD_QUOTA_BACKEND_BYTES").is_none() {
+        command.arg(format!("--quota-backend-bytes={QUOTA_BYTES}"));
+    }
     command.arg(format!("--snapshot-count={}", snapshots::ENTRIES));
     command.arg(format!("--max-txn-ops={MAX_WRITE_OPS}"));
     command.stdout(process::log_to(&node.log()));

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 /// The second numbers of 3.x. From 3.8 on there are no `.snap` files, by which we tell how far a log reaches back.
 const KNOWN: RangeInclusive<u32> = 4..=7;
@@ -26,6 +26,15 @@ impl Release {
         })
     }
 
+    /// Fails if it would misread the files of the release that this line names. Other steps are left for etcd to judge.
+    pub fn check_follows(self, line: &str) -> Result<()> {
+        let (last, patch) = (Self::parse(line)?.0, line.rsplit('.').next().and_then(|it| it.parse().ok()));
+        // Earlier ones note a learner's promotion only where 3.6 does not look, and every replaced member was a learner.
+        let is_ready = self.0 < 6 || last != 5 || patch >= Some(20);
+        ensure!(is_ready, "its files are from \"{line}\", so run the latest etcd 3.5 first");
+        Ok(())
+    }
+
     /// Makes it list its store's free pages in a map, as later releases do unasked.
     pub fn free_pages_flag(self) -> Option<&'static str> {
         (self.0 < 5).then_some("--experimental-backend-bbolt-freelist-type=map")
@@ -43,6 +52,13 @@ impl Release {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_early_3_5_does_not_lead_straight_to_3_6() {
+        let may = |(from, to)| Release(to).check_follows(&format!("etcd Version: {from}")).is_ok();
+        assert_eq!([("3.4.23", 5), ("3.5.30", 6), ("3.6.0", 6), ("3.6.2", 7)].map(may), [true; 4]);
+        assert_eq!([("3.5.16", 6), ("3.5.19", 7), ("3.8.0", 7)].map(may), [false; 3]);
+    }
 
     #[test]
     fn only_known_releases_are_run_and_each_with_flags_that_it_has() {

@@ -30,6 +30,8 @@ pub struct Applied {
 /// The roots of a store's last two versions.
 pub struct Roots {
     file: File,
+    /// How many times [`PAGE_BYTES`] its pages are. All that we look for is at a page's start.
+    stride: u64,
     /// Only one if the other is gone. The next version's pages overwrite the older root, so a power loss can do that.
     numbers: Vec<u64>,
     /// The lower of their figures.
@@ -39,13 +41,14 @@ pub struct Roots {
 impl Roots {
     pub fn read(folder: &Path) -> Option<Self> {
         let file = File::open(folder.join("member/snap/db")).ok()?;
-        let root = |version| {
-            let meta = page(&file, version).filter(|meta| meta[MAGIC.0..].starts_with(&MAGIC.1))?;
+        let stride = super::structure::page_size(&file).map_or(1, |size| size / PAGE_BYTES as u64);
+        let root = |version: u64| {
+            let meta = page(&file, version * stride).filter(|meta| meta[MAGIC.0..].starts_with(&MAGIC.1))?;
             let number = u64::from_le_bytes(*meta[ROOT_OFFSET..].first_chunk()?);
-            Some((number, figure_in(&page(&file, number)?)?))
+            Some((number, figure_in(&page(&file, number.checked_mul(stride)?)?)?))
         };
         let (numbers, figures): (_, Vec<_>) = (0..2).filter_map(root).unzip();
-        Some(Self { file, numbers, index: figures.into_iter().min()? })
+        Some(Self { file, stride, numbers, index: figures.into_iter().min()? })
     }
 
     /// `logged` is the last index in the member's log.
@@ -66,9 +69,9 @@ impl Roots {
 
     /// Where there is only one root, a second figure must come from an earlier root that has been freed.
     fn earlier_figure(&self) -> Option<u64> {
-        let root = page(&self.file, self.numbers[0])?;
-        let others = (2..SEARCHED_PAGES).filter(|number| *number != self.numbers[0]);
-        let pages = others.map_while(|number| page(&self.file, number));
+        let root = page(&self.file, self.numbers[0] * self.stride)?;
+        let others = (2..SEARCHED_PAGES / self.stride).filter(|number| *number != self.numbers[0]);
+        let pages = others.map_while(|number| page(&self.file, number * self.stride));
         pages.filter(|it| it[KIND_AND_COUNT] == root[KIND_AND_COUNT]).filter_map(|it| figure_in(&it)).max()
     }
 }
@@ -112,11 +115,31 @@ mod tests {
             pages[version][ROOT_OFFSET] = roots[version];
             pages[2 + version][100..124].copy_from_slice(&[APPLIED_KEY, &figure.to_be_bytes()].concat());
         }
+        applied_in(&pages, logged)
+    }
+
+    fn applied_in(pages: &[[u8; PAGE_BYTES]], logged: u64) -> (u64, bool) {
         let folder = tempfile::tempdir().unwrap();
         fs::create_dir_all(folder.path().join("member/snap")).unwrap();
         fs::write(folder.path().join("member/snap/db"), pages.concat()).unwrap();
         let applied = Roots::read(folder.path()).unwrap().applied(logged);
         (applied.proved, applied.contradicts_log)
+    }
+
+    #[test]
+    fn a_store_from_a_kernel_with_larger_pages_proves_its_commits_too() {
+        let mut pages = vec![[0; PAGE_BYTES]; 4 * 4];
+        for (version, figure) in [50_u64, 48].into_iter().enumerate() {
+            let meta = &mut pages[4 * version];
+            meta[MAGIC.0..][..4].copy_from_slice(&MAGIC.1);
+            meta[24..28].copy_from_slice(&(4 * PAGE_BYTES as u32).to_le_bytes());
+            meta[ROOT_OFFSET] = 2 + version as u8;
+            let checksum = super::super::structure::checksum(meta);
+            meta[72..80].copy_from_slice(&checksum.to_le_bytes());
+            pages[4 * (2 + version)][100..124]
+                .copy_from_slice(&[APPLIED_KEY, &figure.to_be_bytes()].concat());
+        }
+        assert_eq!(applied_in(&pages, 50), (48, false));
     }
 
     #[test]

@@ -64,8 +64,12 @@ fn newest_meta(file: &File) -> Option<[u8; PAGE_BYTES]> {
     metas.filter(|meta| checksum(meta) == number(&meta[CHECKSUM])).max_by_key(|meta| number(&meta[VERSION]))
 }
 
+pub fn page_size(file: &File) -> Option<u64> {
+    newest_meta(file).map(|meta| number(&meta[PAGE_SIZE]))
+}
+
 /// It is FNV-1a.
-fn checksum(meta: &[u8; PAGE_BYTES]) -> u64 {
+pub fn checksum(meta: &[u8; PAGE_BYTES]) -> u64 {
     let step = |sum: u64, byte: &u8| (sum ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
     meta[CHECKED].iter().fold(0xcbf2_9ce4_8422_2325, step)
 }

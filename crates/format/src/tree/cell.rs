@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use super::work_budget::{PAGE, VALUE};
 use super::{BTree, Error, Order, Pages};
@@ -20,7 +21,8 @@ pub struct Entry {
 }
 
 impl Entry {
-    pub(super) fn new(number: PageNo, page: &Page, index: usize) -> Result<Self, Error> {
+    /// One of a page's cells.
+    pub fn new(number: PageNo, page: &Page, index: usize) -> Result<Self, Error> {
         node(page).row(index).ok_or(Error::Malformed)?;
         Ok(Self { number, page: page.clone(), index })
     }
@@ -33,6 +35,11 @@ impl Entry {
     /// Its cell, without the number of a child. It includes that of the first overflow page.
     pub fn body(&self) -> &[u8] {
         node(&self.page).body(self.index).expect("it was read when the entry was made")
+    }
+
+    /// Whether it is not one of an index's dividers.
+    pub fn is_in_leaf(&self) -> bool {
+        !node(&self.page).is_interior()
     }
 
     /// Whether both are the same cell of the same page.
@@ -56,6 +63,7 @@ impl Entry {
 }
 
 /// A page that was reached through a tree, which never leads to page 1.
+#[inline]
 pub(super) fn node(page: &[u8]) -> Node<'_> {
     Node::guess(PageNo(0), page)
 }
@@ -79,7 +87,7 @@ impl BTree {
         &self,
         values: impl Iterator<Item = Value<'a>>,
         pages: &mut impl Pages,
-    ) -> Result<Vec<Value<'a>>, Error> {
+    ) -> Result<SmallVec<[Value<'a>; 4]>, Error> {
         pages.spend(VALUE * self.order.key_length())?;
         Ok(values.take(self.order.key_length()).collect())
     }

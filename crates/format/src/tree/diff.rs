@@ -94,9 +94,7 @@ impl Difference {
             return Err(Error::Malformed);
         }
         if versions.was_written(number) {
-            let (mut before, mut after) = (Side::default(), Side::default());
-            before.flatten(tree, number, depth, &mut Reader(versions, false), &mut self.involved)?;
-            after.flatten(tree, number, depth, &mut Reader(versions, true), &mut self.involved)?;
+            let [before, after] = self.sides(tree, number, depth, versions)?;
             self.accounted.extend(after.numbers.iter().filter(|number| versions.was_written(**number)));
             self.involved.extend(before.numbers.iter().filter(|number| !after.numbers.contains(number)));
             return self.merge(tree, &before, &after, versions).map(|()| true);
@@ -120,6 +118,34 @@ impl Difference {
         Ok(leads_to_write)
     }
 
+    /// Lists what was and is below a written page. Of a leaf that is still one, only the cells round the changes count.
+    fn sides(
+        &mut self,
+        tree: &BTree,
+        number: PageNo,
+        depth: usize,
+        versions: &impl Versions,
+    ) -> Result<[Side; 2], Error> {
+        let (mut earlier, mut later) = (Reader(versions, false), Reader(versions, true));
+        let pages = [tree.read(number, &mut earlier)?, tree.read(number, &mut later)?];
+        let (old, new) = (node(&pages[0]), node(&pages[1]));
+        if old.is_interior() || new.is_interior() || versions.may_have_written_overflow() {
+            let (mut before, mut after) = (Side::default(), Side::default());
+            before.flatten(tree, number, depth, &mut earlier, &mut self.involved)?;
+            after.flatten(tree, number, depth, &mut later, &mut self.involved)?;
+            return Ok([before, after]);
+        }
+        let (head, tail) = old.common_ends(&new);
+        self.involved.push(number);
+        Ok(pages.map(|page| Side {
+            items: (head..node(&page).cell_count() - tail)
+                .map(|index| Item::Cell { page: 0, index })
+                .collect(),
+            pages: vec![page],
+            numbers: vec![number],
+        }))
+    }
+
     fn merge(
         &mut self,
         tree: &BTree,
@@ -139,7 +165,8 @@ impl Difference {
                 }
                 // Equal cells may still be different keys: a new entry can be given the overflow page of an old one.
                 (Some(a @ Item::Cell { .. }), Some(b @ Item::Cell { .. }))
-                    if before.body(a) == after.body(b) && !after.has_written_chain(b, versions)? =>
+                    if before.body(a).is_some_and(|body| after.has_body(b, body))
+                        && !after.has_written_chain(b, versions)? =>
                 {
                     old.next();
                     new.next();
@@ -217,6 +244,7 @@ impl Side {
         self.pages.push(content.clone());
         self.numbers.push(number);
         let node = node(&content);
+        self.items.reserve(node.cell_count());
         for index in 0..=node.cell_count() {
             if node.is_interior() {
                 let child = node.child(index).ok_or(Error::Malformed)?;
@@ -247,6 +275,12 @@ impl Side {
         Ok(false)
     }
 
+    #[inline]
+    fn has_body(&self, item: Item, body: &[u8]) -> bool {
+        matches!(item, Item::Cell { page, index } if node(&self.pages[page]).has_body(index, body))
+    }
+
+    #[inline]
     fn body(&self, item: Item) -> Option<&[u8]> {
         let Item::Cell { page, index } = item else { return None };
         node(&self.pages[page]).body(index)

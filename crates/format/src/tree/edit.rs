@@ -49,8 +49,8 @@ impl<P: Pages, V: Iterator<Item = PageNo>> Draft<P, V> {
 
     fn edit(&mut self, change: &Change) -> Result<(), Error> {
         let Change { tree, action, rowid, record } = change;
-        let key: Vec<_> = match tree.sort() {
-            Tree::Table => vec![Value::Integer(*rowid)],
+        let key = match tree.sort() {
+            Tree::Table => smallvec::smallvec![Value::Integer(*rowid)],
             Tree::Index => tree.key_from(record::values(record), self)?,
         };
         if key.len() < tree.order.key_length() {

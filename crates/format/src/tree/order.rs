@@ -64,22 +64,41 @@ impl Order {
     }
 
     /// Compares two keys, as far as both go.
+    #[inline]
     pub fn compare<'a, 'b>(
         &self,
         a: impl IntoIterator<Item = Value<'a>>,
         b: impl IntoIterator<Item = Value<'b>>,
     ) -> Ordering {
-        let pairs = a.into_iter().zip(b).take(self.key_length()).enumerate();
-        let mut orders = pairs.map(|(index, (a, b))| self.column(index).compare(&a, &b));
-        orders.find(|order| order.is_ne()).unwrap_or(Ordering::Equal)
+        let (mut a, mut b) = (a.into_iter(), b.into_iter());
+        for index in 0..self.key_length() {
+            let Some(a) = a.next() else { break };
+            let Some(b) = b.next() else { break };
+            let order = self.compare_column(index, a, b);
+            if order.is_ne() {
+                return order;
+            }
+        }
+        Ordering::Equal
+    }
+
+    #[inline(always)]
+    fn compare_column(&self, index: usize, a: Value<'_>, b: Value<'_>) -> Ordering {
+        match (a, b, self.0.get(index)) {
+            (Value::Integer(a), Value::Integer(b), None | Some(0)) => a.cmp(&b),
+            _ => self.column(index).compare(&a, &b),
+        }
     }
 
     /// Which of two places comes first.
     pub fn compare_bounds(&self, a: &Bound, b: &Bound) -> Ordering {
+        if a.prefix == b.prefix {
+            return a.is_after.cmp(&b.is_after);
+        }
         let (mut a_values, mut b_values) = (a.values(), b.values());
         for index in 0..self.key_length() {
             let order = match (a_values.next(), b_values.next()) {
-                (Some(a), Some(b)) => self.column(index).compare(&a, &b),
+                (Some(a), Some(b)) => self.compare_column(index, a, b),
                 (None, Some(_)) => a.side(),
                 (Some(_), None) => b.side().reverse(),
                 (None, None) => break,
@@ -160,8 +179,12 @@ impl Bound {
 impl KeyRange {
     /// All keys that start with these values.
     pub fn prefix<'a>(values: impl IntoIterator<Item = Value<'a>>) -> Self {
-        let low = Bound::new(values, false);
-        Self { high: Bound { is_after: true, ..low.clone() }, low }
+        Self::around(Bound::new(values, false))
+    }
+
+    /// All keys that start with the values of a place.
+    pub fn around(place: Bound) -> Self {
+        Self { low: Bound { is_after: false, ..place.clone() }, high: Bound { is_after: true, ..place } }
     }
 
     /// One row of a table with rowids.

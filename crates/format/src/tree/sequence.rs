@@ -10,8 +10,10 @@ const MOST_TABLES: usize = 4096;
 /// One table's row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SequenceRow {
-    root: PageNo,
-    rowid: i64,
+    /// The root of `sqlite_sequence`.
+    pub root: PageNo,
+    /// Its key there.
+    pub rowid: i64,
     /// The highest id that the table has ever had.
     pub value: i64,
 }

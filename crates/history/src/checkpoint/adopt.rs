@@ -119,7 +119,7 @@ impl Archive {
         if epoch == Epoch(1) && manifest.layers.is_empty() {
             return Ok(None);
         }
-        let folder = Folder::list(self.pack_store(), id).await?;
+        let folder = Folder::list_own(self.pack_store(), id).await?;
         if folder.newest_sequence() > Some(manifest.sequence) {
             return Err(Error::Damaged(format!(
                 "the commit store has gone back to an older state of {} than the pack store has; run \
@@ -147,6 +147,8 @@ impl Archive {
         let (through, last) = (checkpoint.complete_through(), checkpoint.head());
         let Checkpoint { id: former, label, mut manifest, .. } = checkpoint;
         manifest.extras.gaps.retain(|gap| gap.resumes <= last.version);
+        // This may be another cluster, with other cells.
+        manifest.extras.cells = Default::default();
         // Each commit is at least a microsecond after the last, so no version is higher than its time. A version
         // that is the present time is therefore above all that were lost, however often this checkpoint is used.
         let taken =

@@ -83,6 +83,7 @@ impl Copies {
             let Some(&(id, is_damaged)) = self.0.get(&fingerprint) else {
                 let serial = layer.id.serial.wrapping_mul(FINGERPRINT_DIGITS);
                 layer.id.serial = serial.wrapping_add(fingerprint % FINGERPRINT_DIGITS);
+                layer.id.host = None;
                 continue;
             };
             layer.id = id;
@@ -159,7 +160,9 @@ impl Checkpoint {
     /// Whether this begins with the very layers of `other`, and so has its versions whatever else it says.
     pub fn begins_with(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.manifest, &other.manifest);
-        let outline = |it: &Layer| (it.fingerprint(), it.root, it.kind, it.last, it.last_time);
+        let outline = |it: &Layer| {
+            (it.fingerprint(), it.root, it.kind, it.last, it.last_time, it.cut.clone(), it.inline.clone())
+        };
         let shared = ours.layers.iter().take_while(|it| it.first <= theirs.folded.version);
         let gaps = ours.extras.gaps.iter().filter(|it| it.after < theirs.folded.version);
         ours.gc_horizon == theirs.gc_horizon
@@ -226,7 +229,8 @@ impl Checkpoint {
     fn put_on_top_of(&mut self, last: &Self) {
         let (gc_horizon, mut older) = (self.manifest.gc_horizon, last.manifest.clone());
         older.clip_layers(&gc_horizon);
-        if older.layers.len() > MOST_KEPT_LAYERS {
+        // Half a base can lie on nothing else.
+        if older.layers.len() > MOST_KEPT_LAYERS || self.manifest.unfinished() > 0 {
             return;
         }
         let end = older.folded.version;
@@ -248,8 +252,9 @@ impl Checkpoint {
             });
         } else if gap_to_gc_horizon.is_some_and(|(_, is_inside)| is_inside)
             || since_base(&older.layers, gc_horizon.version).iter().any(|layer| older.is_damaged(layer))
+            || self.manifest.layers.first().is_some_and(|base| base.last > gc_horizon.version)
         {
-            // The GC horizon cannot be had from the older layers, so they end just before its base.
+            // The base has what cannot be had from the older layers, so they end just before it.
             let version = gap_to_gc_horizon.map_or(Version(gc_horizon.version.0 - 1), |(after, _)| after);
             older.clip_layers(&Commit {
                 version,
@@ -258,9 +263,9 @@ impl Checkpoint {
             });
         } else {
             // The older layers lead up to the GC horizon, so its base is not needed.
-            self.manifest
-                .layers
-                .retain(|layer| layer.kind != Kind::Base || layer.first != gc_horizon.version);
+            self.manifest.layers.retain(|layer| {
+                !matches!(layer.kind, Kind::Base | Kind::Part) || layer.first != gc_horizon.version
+            });
         }
         let manifest = &mut self.manifest;
         manifest.extras.gaps.retain(|gap| gap.after >= gc_horizon.version);

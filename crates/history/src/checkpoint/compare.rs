@@ -9,15 +9,16 @@ use std::collections::{BTreeSet, HashMap};
 use std::slice;
 use std::sync::Arc;
 
-use pagefold_format::{PageNo, PageSet, Timestamp, Version};
+use pagefold_format::{PageNo, PageSet, Shape, Timestamp, Version, pages_above};
 use pagefold_store::PackStore;
 
-use super::salvage::unless_damaged;
 use super::transfer::are_copies;
-use crate::commits::{free_in_layers, visit_layer};
+use crate::commits::{block_with_last, free_in_layers, visit_layer};
+use crate::error::unless_damaged;
+use crate::images::Source;
 use crate::layer::{Checker, Entry, Kind, Layer, Packs, Scan, since_base};
 use crate::manifest::Manifest;
-use crate::read::VERIFY_CACHE_BYTES;
+use crate::read::{BATCH_BYTES, VERIFY_CACHE_BYTES};
 use crate::record::CommitMetadata;
 use crate::revision::{Chain, Revision};
 use crate::{Commit, Error, Gap};
@@ -44,7 +45,7 @@ pub(super) async fn agrees(
         return are_copies(&*store, &offered.layers, &stored.layers).await;
     }
     let packs = Packs::new(store, None, VERIFY_CACHE_BYTES);
-    for layers in stored.layers.chunk_by(|_, next| next.kind != Kind::Base) {
+    for layers in stored.layers.chunk_by(Layer::is_continued_by) {
         let run = Run::new(&packs, &offered, &stored, layers);
         if unless_damaged(run.agrees().await)? != Some(true) {
             return Ok(false);
@@ -61,7 +62,17 @@ fn up_to(manifest: &Manifest, last: &Commit) -> Manifest {
 
 /// All of a layer but its name.
 fn outline(layer: &Layer) -> impl PartialEq + use<> {
-    (layer.kind, layer.first, layer.first_time, layer.last, layer.last_time, layer.bytes, layer.root)
+    (
+        layer.kind,
+        layer.first,
+        layer.first_time,
+        layer.last,
+        layer.last_time,
+        layer.bytes,
+        layer.root,
+        layer.cut.clone(),
+        layer.inline.clone(),
+    )
 }
 
 /// Whether the commits that `offered` has copies of are true, and all that it has after `last` is later in time too.
@@ -102,7 +113,8 @@ struct Run<'a> {
 
 impl<'a> Run<'a> {
     fn new(packs: &'a Packs, offered: &Manifest, stored: &Manifest, layers: &[Layer]) -> Self {
-        let first = if layers[0].kind == Kind::Base { layers[0].first } else { Version(0) };
+        let first =
+            if matches!(layers[0].kind, Kind::Base | Kind::Part) { layers[0].first } else { Version(0) };
         let last = layers[layers.len() - 1].last;
         let mut offered = Manifest { layers: since_base(&offered.layers, first).to_vec(), ..offered.clone() };
         offered.clip_layers(&Commit { version: last, time: Timestamp(u64::MAX), ..Commit::default() });
@@ -112,13 +124,53 @@ impl<'a> Run<'a> {
     /// It fails if one of the offered layers is damaged.
     async fn agrees(&self) -> Result<bool, Error> {
         for layer in &self.offered.layers {
-            if layer.kind == Kind::Base && layer.first > self.first {
+            if matches!(layer.kind, Kind::Base | Kind::Part) && layer.first > self.stored.layers[0].first {
                 return Ok(false);
             }
             // Or a lookup might not find what a scan does.
             self.packs.check_indexes(layer).await?;
         }
-        Ok(self.has_same_commits().await? && self.has_same_revisions().await?)
+        Ok(self.has_same_commits().await?
+            && self.has_same_revisions().await?
+            && self.has_same_images().await?)
+    }
+
+    /// A scan leaves out fresh and carried images, so each is read at a version that goes by it.
+    async fn has_same_images(&self) -> Result<bool, Error> {
+        for layer in self.offered.layers.iter().filter(|it| it.kind != Kind::Staged) {
+            let pages = &self.packs.root(layer).await?.pages;
+            if !self.has_same_pages(pages, layer.last.max(self.first)).await? {
+                return Ok(false);
+            }
+            if layer.kind == Kind::Full && layer.first >= self.first {
+                let first = Checker::commit(&*self.packs.store, layer, layer.first).await?;
+                if !self.has_same_pages(&pages_above(0, first.shape.page_count), layer.first).await? {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    async fn has_same_pages(&self, pages: &PageSet, version: Version) -> Result<bool, Error> {
+        let Some((block, count @ 1..)) =
+            block_with_last(self.packs, &self.offered, &|it, _| it <= version).await?
+        else {
+            return Ok(false);
+        };
+        let Shape { page_count, page_size, .. } = block.commits[count - 1].commit.shape;
+        let pages: Vec<_> = pages.range(..=page_count).map(PageNo).collect();
+        let mut batches: Vec<_> = pages.chunks(BATCH_BYTES / page_size.bytes()).collect();
+        while let Some(batch) = batches.pop() {
+            let [offered, stored] =
+                [&self.offered, &self.stored].map(|it| Source::Layers(self.packs, &it.layers));
+            match unless_damaged(stored.read(batch, version).await)? {
+                Some(stored) if stored != offered.read(batch, version).await? => return Ok(false),
+                None if batch.len() > 1 => batches.extend(batch.chunks(batch.len().div_ceil(2))),
+                _ => {}
+            }
+        }
+        Ok(true)
     }
 
     /// Compares them a stretch at a time, in which neither side goes on to another block.
@@ -172,11 +224,16 @@ impl<'a> Run<'a> {
     async fn has_same_revisions(&self) -> Result<bool, Error> {
         let base = self.commits(&self.offered, self.first, self.first.next()).await?.pop();
         let mut offered = Flattened {
-            scan: Scan::new(self.packs, &self.offered.layers).await?,
+            scan: Scan::new(self.packs, &self.offered.layers),
             base: base.map(|it| it.commit).unwrap_or_default(),
             ahead: None,
         };
-        let mut stored = Scan::around_damage(self.packs, &self.stored.layers).await?;
+        // It has older revisions too while it is being collected.
+        let mut stored = Flattened {
+            scan: Scan::around_damage(self.packs, &self.stored.layers),
+            base: offered.base,
+            ahead: None,
+        };
         let (mut expected, mut lost) = (stored.next().await?, HashMap::<_, Option<PageSet>>::new());
         while let Some(entry) = offered.next().await? {
             if expected.as_ref() == Some(&entry) {
@@ -199,7 +256,9 @@ impl<'a> Run<'a> {
         lost: &mut HashMap<usize, Option<PageSet>>,
     ) -> Result<bool, Error> {
         let version = version.max(self.first);
-        let has_it = |(_, layer): &(usize, &Layer)| (layer.first..=layer.last).contains(&version);
+        let has_it = |(_, layer): &(usize, &Layer)| {
+            (layer.first..=layer.last).contains(&version) && layer.cut.pages.contains(&page.0)
+        };
         for (at, layer) in self.stored.layers.iter().enumerate().filter(has_it) {
             let pages = match lost.entry(at) {
                 Occupied(known) => known.into_mut(),
@@ -222,7 +281,7 @@ impl<'a> Run<'a> {
         let Some(root) = unless_damaged(self.packs.root(layer).await)? else { return Ok(None) };
         // What has been clipped is not lost.
         let (mut pages, whole) = (root.pages.clone(), [Layer { last: Version(u64::MAX), ..layer.clone() }]);
-        let mut scan = Scan::around_damage(self.packs, &whole).await?;
+        let mut scan = Scan::around_damage(self.packs, &whole);
         while let Some(((page, _), _)) = scan.next().await? {
             pages.remove(page.0);
         }
@@ -286,11 +345,11 @@ impl Flattened<'_> {
 mod tests {
     use std::ops::RangeInclusive;
 
-    use pagefold_format::{DatabaseId, Epoch, Shape};
+    use pagefold_format::{DatabaseId, Epoch};
     use pagefold_store::Objects;
 
     use super::*;
-    use crate::layer::{LayerId, LayerWriter};
+    use crate::layer::{Blocking, LayerId, LayerWriter};
 
     /// Versions 1 to 4, each of which writes page 2.
     struct Parts {
@@ -317,8 +376,8 @@ mod tests {
     }
 
     async fn layer(packs: &Arc<Packs>, parts: &Parts, versions: RangeInclusive<u64>) -> Layer {
-        let id = LayerId { home: DatabaseId(1), epoch: Epoch(1), serial: fastrand::u64(..) };
-        let mut writer = LayerWriter::apart(packs.clone(), id);
+        let id = LayerId { home: DatabaseId(1), epoch: Epoch(1), serial: fastrand::u64(..), host: None };
+        let mut writer = LayerWriter::apart(packs.clone(), id, Blocking::Current);
         for (key, revision) in parts.revisions.iter().filter(|(key, _)| versions.contains(&key.1.0)) {
             writer.push(*key, revision).await.unwrap();
         }

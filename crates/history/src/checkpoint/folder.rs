@@ -71,7 +71,16 @@ impl Folder {
 
     /// Lists one database's.
     pub async fn list(store: &dyn PackStore, id: DatabaseId) -> Result<Self, Error> {
-        Ok(Self::sort(store.list(&format!("{ROOT}/{id}")).await?).remove(&id).unwrap_or(Self::empty(id)))
+        Ok(Self::of(id, store.list(&format!("{ROOT}/{id}")).await?))
+    }
+
+    /// The same, for whoever goes on unless it is fenced. A bare mount point has no fence, and so gives an error.
+    pub async fn list_own(store: &dyn PackStore, id: DatabaseId) -> Result<Self, Error> {
+        Ok(Self::of(id, store.list_own(&format!("{ROOT}/{id}")).await?))
+    }
+
+    fn of(id: DatabaseId, objects: Vec<PackEntry>) -> Self {
+        Self::sort(objects).remove(&id).unwrap_or(Self::empty(id))
     }
 
     /// Lists and reads every database's.
@@ -195,6 +204,25 @@ impl Folder {
         let names: Vec<_> = new.iter().map(|entry| entry.name(self.id)).collect();
         try_join_all(names.iter().map(|name| store.put(name, bytes.clone()))).await?;
         Ok(())
+    }
+
+    /// Stores a checkpoint where there is no room for one more object. No pack can be deleted until that is done, so the
+    /// copy that is kept to fall back on gives way.
+    pub(crate) async fn store_in_place_of_spare(
+        &mut self,
+        store: &dyn PackStore,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), Error> {
+        let mut listed = Self::list(store, self.id).await?;
+        let newest = Self { entries: Vec::from_iter(listed.entries.last().cloned()), ..Self::empty(self.id) };
+        let is_sound = !newest.read_listed(store).await?.checkpoints.is_empty();
+        if !is_sound || listed.newest_sequence() > Some(checkpoint.sequence()) {
+            return Err(Error::Unavailable("the pack store has no room for a checkpoint".into()));
+        }
+        listed.keep_last(store, 1).await?;
+        self.entries = listed.entries;
+        self.store_copies(store, checkpoint, 1).await?;
+        self.keep_last(store, 1).await
     }
 
     /// Whether it has listed both copies of a checkpoint.

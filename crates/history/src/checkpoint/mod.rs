@@ -11,6 +11,7 @@
 
 mod adopt;
 mod backup;
+mod clocks;
 mod compare;
 mod folder;
 mod lineage;
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 pub use self::adopt::Presence;
 use self::backup::Protection;
 pub use self::backup::{Copies, Now, Retired};
+pub use self::clocks::Clocks;
 pub use self::folder::{Folder, Found};
 pub use self::lineage::Has;
 pub(crate) use self::owner::Checkpointer;
@@ -96,8 +98,9 @@ impl Checkpoint {
         let unreadable = || Error::Damaged("a checkpoint is unreadable, or from a later release".into());
         let encoded = bytes.strip_prefix(MAGIC).and_then(|rest| postcard::take_from_bytes(rest).ok());
         let (Encoded { id, label, through, manifest, protection }, rest) = encoded.ok_or_else(unreadable)?;
-        let manifest =
-            Some(Manifest::decode(&manifest)?).filter(Manifest::is_ordered).ok_or_else(unreadable)?;
+        let manifest = Some(Manifest::decode(&manifest)?.unreferenced())
+            .filter(Manifest::is_ordered)
+            .ok_or_else(unreadable)?;
         let retired = (!rest.is_empty()).then(|| keys::decode(rest)).transpose()?;
         Ok(Self { id, label, through, retired, manifest, protection })
     }
@@ -245,7 +248,7 @@ mod tests {
         crate::keys::check_samples::<Encoded>(3, "checkpoint");
         crate::keys::check_samples::<Vec<Watermark>>(3, "watermarks");
         let encode = |extras: &Extras| serde_json::to_vec(extras).unwrap();
-        for version in [3, 4] {
+        for version in [3, 4, 5] {
             pagefold_samples::check(version, "extras", encode, |bytes| serde_json::from_slice(bytes));
         }
         crate::keys::check_samples::<Retired>(4, "retired");

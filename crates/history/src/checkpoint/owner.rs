@@ -35,7 +35,9 @@ pub(crate) struct Checkpointer {
 /// Enough of a manifest to tell how another differs.
 #[derive(Clone, PartialEq, Eq)]
 struct Outline {
+    /// Those that have packs.
     layers: Vec<LayerId>,
+    head: Version,
     /// A hash of what is left without the layers, the commits, the clocks and the loans.
     rest: u64,
 }
@@ -47,7 +49,11 @@ impl Outline {
         let mut rest =
             Manifest { sequence, closed_time, believed, folded, layers, anchor, ..manifest.clone() };
         rest.extras.lent = Loans::default();
-        Self { layers: manifest.layers.iter().map(|layer| layer.id).collect(), rest: xxh3_64(&rest.encode()) }
+        Self {
+            layers: manifest.layers.iter().filter(|it| it.inline.is_none()).map(|it| it.id).collect(),
+            head: manifest.folded.version,
+            rest: xxh3_64(&rest.encode()),
+        }
     }
 
     /// Whether `earlier` is still whole and right, apart from lacking some commits.
@@ -75,6 +81,10 @@ impl Checkpointer {
         }
     }
 
+    pub fn lent_layers(&self) -> Vec<LayerId> {
+        self.loans.lock().iter().flat_map(|(manifest, _)| manifest.all_layers().map(|it| it.id)).collect()
+    }
+
     pub fn end_old_loans(&self) {
         self.loans.lock().retain(|(_, until)| Instant::now() < *until);
     }
@@ -84,6 +94,12 @@ impl History {
     /// Stores a checkpoint, unless the last one says all that the manifest does.
     pub async fn checkpoint(&self) -> Result<(), Error> {
         self.store_checkpoint(false).await
+    }
+
+    /// Leaves none of the earlier checkpoints, which may have layers in them.
+    pub(crate) async fn replace_checkpoints(&self) -> Result<(), Error> {
+        self.checkpointer.iter().for_each(|checkpointer| *checkpointer.stored.lock() = None);
+        self.checkpoint().await
     }
 
     /// Lets the pack store tell the commit store as it is now from any earlier copy of it. Call it after a change that
@@ -108,12 +124,17 @@ impl History {
             checkpoint.through = checkpoint.through.max(dropped.at);
         }
         let (outline, stored) = (Outline::of(&checkpoint.manifest), checkpointer.stored.lock().clone());
-        if stored.as_ref() == Some(&outline) && !even_if_same {
+        // Layers that it has itself need not be replaced by their packs.
+        if stored.as_ref().is_some_and(|it| outline.extends(it) && it.head == outline.head) && !even_if_same {
             return Ok(());
         }
         let copies = if stored.is_some_and(|stored| outline.extends(&stored)) { 1 } else { 2 };
         *checkpointer.stored.lock() = None;
-        folder.store_copies(store, &checkpoint, copies).await?;
+        if let Err(error) = folder.store_copies(store, &checkpoint, copies).await {
+            let space = store.space(self.archive.options.locator.group_of(self.id));
+            space.filter(|space| space.for_collection() == 0).ok_or(error)?;
+            folder.store_in_place_of_spare(store, &checkpoint).await?;
+        }
         *checkpointer.stored.lock() = Some(outline);
         *checkpointer.covered.lock() = (checkpoint.head().time, checkpoint.head().version);
         folder.trim(store).await
@@ -124,7 +145,7 @@ impl History {
         let Some(checkpointer) = &self.checkpointer else { return Ok(()) };
         let mut known = checkpointer.folder.lock().await;
         if known.is_none() {
-            let folder = Folder::list(&*self.archive.packs.store, self.id).await?;
+            let folder = Folder::list_own(&*self.archive.packs.store, self.id).await?;
             if folder.newest_sequence() > Some(self.manifest().sequence) {
                 // Unless that is a successor's, the commit store has gone back.
                 self.confirm_ownership().await?;
@@ -141,7 +162,7 @@ impl History {
     /// Looks whether a recovery has taken the database over, and fails if so.
     pub async fn check_fence(&self) -> Result<(), Error> {
         if let Some(checkpointer) = &self.checkpointer
-            && Folder::list(&*self.archive.packs.store, self.id).await?.is_fenced()
+            && Folder::list_own(&*self.archive.packs.store, self.id).await?.is_fenced()
         {
             checkpointer.supersede();
         }

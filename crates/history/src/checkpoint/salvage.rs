@@ -10,6 +10,7 @@ use pagefold_store::PackStore;
 
 use super::{Checkpoint, Damage};
 use crate::commits::free_in_layers;
+use crate::error::unless_damaged;
 use crate::layer::{CommitBlock, Layer, Packs};
 use crate::proof::Anchor;
 use crate::read::{BATCH_BYTES, VERIFY_CACHE_BYTES};
@@ -54,11 +55,13 @@ impl Checkpoint {
             let root = unless_damaged(packs.root(layer).await)?.unwrap_or_default();
             for (_, began, extent) in root.commits.iter().rev().filter(|(first, ..)| *first <= layer.last) {
                 let block =
-                    unless_damaged(packs.block::<CommitBlock>(layer.id, *extent).await)?.unwrap_or_default();
+                    unless_damaged(packs.block::<CommitBlock>(layer, *extent).await)?.unwrap_or_default();
                 // A page that is lost stays lost in the versions before, back to the commit that wrote it.
                 let (mut lost, mut is_still_lost) = (None, false);
                 for each in block.commits.iter().rev().filter(|each| each.commit.version <= layer.last) {
-                    if Some(each.commit.version) <= floor {
+                    if each.commit.version < self.manifest.gc_horizon.version {
+                        return Ok(None);
+                    } else if Some(each.commit.version) <= floor {
                         lost = None;
                     } else if !is_still_lost {
                         lost = self.lost_page(&packs, &each.commit, lost, later).await?;
@@ -121,12 +124,5 @@ impl Checkpoint {
         self.through = gap.map_or(Timestamp(next.0.saturating_sub(1)), |gap| gap.through);
         manifest.extras.gaps.retain(|gap| gap.resumes <= last.commit.version);
         self
-    }
-}
-
-pub(super) fn unless_damaged<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
-    match read {
-        Err(Error::Damaged(_)) => Ok(None),
-        read => read.map(Some),
     }
 }

@@ -33,9 +33,14 @@ impl LayerFolder {
         self.0.home
     }
 
+    /// The name of that database's folder, in the cell that has this.
+    pub fn parent(&self) -> String {
+        self.0.parent_folder()
+    }
+
     /// That of a pack in `home`'s folder.
     pub fn of_pack(home: DatabaseId, name: &str) -> Option<Self> {
-        LayerId::of_pack(home, name).map(Self)
+        LayerId::of_pack(home, None, name).map(Self)
     }
 
     /// A number that puts folders in an order which has nothing to do with their age or their database.
@@ -70,16 +75,16 @@ struct Sizes(BTreeMap<String, u64>);
 impl Sizes {
     async fn list<'a>(store: &dyn PackStore, layers: impl Iterator<Item = &'a Layer>) -> Result<Self, Error> {
         let mut sizes = BTreeMap::new();
-        for home in layers.map(|layer| layer.id.home).collect::<BTreeSet<_>>() {
-            let packs = store.list(&home.to_string()).await?;
+        for folder in layers.map(|layer| layer.id.parent_folder()).collect::<BTreeSet<_>>() {
+            let packs = store.list(&folder).await?;
             sizes.extend(packs.into_iter().map(|PackEntry { name, size, .. }| (name, size)));
         }
         Ok(Self(sizes))
     }
 
     fn is_whole(&self, layer: &Layer) -> bool {
-        let sizes = (0..layer.pack_count()).map(|pack| self.0.get(&layer.id.pack_name(pack)));
-        sizes.sum::<Option<u64>>() == Some(layer.bytes)
+        let sizes = layer.packs().map(|pack| self.0.get(&layer.id.pack_name(pack)));
+        layer.inline.is_some() || sizes.sum::<Option<u64>>() == Some(layer.bytes)
     }
 }
 
@@ -134,7 +139,7 @@ pub(super) async fn are_copies(
         let [copy, original] = [copy, original].map(|layer| Replica { store, layer, sizes });
         let mut checker = None;
         // The last has the root.
-        for pack in (0..original.layer.pack_count()).rev() {
+        for pack in original.layer.packs().rev() {
             let (theirs, made) = original.read(pack, checker.as_ref()).await?;
             let (ours, also_made) = copy.read(pack, checker.as_ref()).await?;
             checker = checker.or(made).or(also_made);
@@ -166,11 +171,12 @@ type Fault = Option<(String, bool)>;
 impl<'a> Mender<'a> {
     async fn mend(&self, filled: &mut Filled) -> Result<(), Error> {
         let Layer { first, last, .. } = self.copy.layer;
-        let with_root = self.copy.layer.pack_count() - 1;
+        let with_root = self.copy.layer.packs().end - 1;
         let (fault, checker) = self.mend_pack(with_root, None).await?;
         let mut faults = vec![fault];
         if let Some(checker) = &checker {
-            let others = stream::iter(0..with_root).map(|pack| self.mend_pack(pack, Some(checker)));
+            let others = stream::iter(self.copy.layer.packs().start..with_root)
+                .map(|pack| self.mend_pack(pack, Some(checker)));
             faults.extend(
                 others.buffered(PARALLEL_PACKS).map_ok(|(fault, _)| fault).try_collect::<Vec<_>>().await?,
             );
@@ -221,12 +227,16 @@ impl<'a> Mender<'a> {
 impl Checkpoint {
     /// The folders of its layers.
     pub fn layers(&self) -> impl Iterator<Item = LayerFolder> {
-        self.layer_ids().map(LayerFolder)
+        self.sized_layers().map(|(folder, _)| folder)
     }
 
     /// The same, each with the size of its packs.
     pub fn sized_layers(&self) -> impl DoubleEndedIterator<Item = (LayerFolder, u64)> {
-        self.manifest.layers.iter().map(|layer| (LayerFolder(layer.id), layer.bytes))
+        self.manifest
+            .layers
+            .iter()
+            .filter(|layer| layer.inline.is_none())
+            .map(|layer| (LayerFolder(layer.id), layer.bytes))
     }
 
     pub(crate) fn layer_ids(&self) -> impl Iterator<Item = LayerId> {
@@ -270,8 +280,11 @@ impl Checkpoint {
         let present = Sizes::list(store, self.manifest.layers.iter()).await?;
         let offered = supply.iter().flat_map(|it| it.checkpoints).flat_map(|it| &it.manifest.layers);
         let offered: BTreeMap<_, _> = offered.map(|layer| (layer.fingerprint(), layer)).collect();
-        let due =
-            self.manifest.layers.iter().filter(|it| !present.is_whole(it) || to_read(LayerFolder(it.id)));
+        let due = self
+            .manifest
+            .layers
+            .iter()
+            .filter(|it| !present.is_whole(it) || it.inline.is_none() && to_read(LayerFolder(it.id)));
         let due: Vec<_> = due.map(|layer| (layer, offered.get(&layer.fingerprint()).copied())).collect();
         let mut sizes = Sizes(BTreeMap::new());
         if let Some(supply) = supply {
@@ -301,7 +314,7 @@ impl Checkpoint {
             // No owner has this epoch, and a repeated copy picks the same names. A damaged copy has a name of its own,
             // so that it is never taken for a sound one.
             let serial = layer.fingerprint() ^ u64::from(self.manifest.is_damaged(layer));
-            layer.id = LayerId { home, epoch: Epoch(0), serial };
+            layer.id = LayerId { home, epoch: Epoch(0), serial, host: None };
         }
         moved
     }
@@ -321,14 +334,14 @@ impl Checkpoint {
         let layers: Vec<_> = layers.filter(|(_, layer)| layer.id.to_string() == folder).collect();
         let (checkpoint, layer) = *layers.first().ok_or_else(|| refuse("no database has it"))?;
         let pack = file.strip_suffix(".pack").and_then(|number| number.parse().ok());
-        let pack = pack.filter(|pack| *pack < layer.pack_count() && layer.id.pack_name(*pack) == name);
+        let pack = pack.filter(|pack| layer.packs().contains(pack) && layer.id.pack_name(*pack) == name);
         let pack = pack.ok_or_else(|| refuse("no database has it"))?;
         // Or whoever can have a checkpoint adopted could have another database's pack replaced.
         if layers.iter().any(|(_, other)| other.root != layer.root) {
             return Err(refuse("checkpoints disagree about it"));
         }
         let sizes = Sizes::list(store, [layer].into_iter()).await?;
-        let (stored, with_root) = (Replica { store, layer, sizes: &sizes }, layer.pack_count() - 1);
+        let (stored, with_root) = (Replica { store, layer, sizes: &sizes }, layer.packs().end - 1);
         let checker = match pack == with_root {
             true => Checker::new(layer, &content).ok(),
             false => stored.read(with_root, None).await?.1,

@@ -5,7 +5,7 @@ use pagefold_format::proof::Proof;
 use pagefold_format::{Author, Delta, PageNo, Version};
 use serde::Serialize;
 
-use super::{CommitBlock, Directory, Key, Root};
+use super::{CommitBlock, Directory, Extent, Key, Root};
 use crate::keys::EXTENDED_FORMAT;
 use crate::record::CommitMetadata;
 use crate::revision::{Chain, Revision};
@@ -14,25 +14,34 @@ use crate::revision::{Chain, Revision};
 pub(crate) type Entry = (Key, Revision);
 
 pub(crate) trait Block: Sized + Send + Sync + 'static {
+    /// Whether it leads to pages, and holds none.
+    const IS_INDEX: bool = true;
+
     fn decode(raw: Bytes) -> Option<Self>;
 
     /// Roughly the memory that it takes, if it was decoded from this many bytes.
+    fn weight(&self, raw_length: usize) -> usize;
+}
+
+impl Block for Root {
+    fn decode(raw: Bytes) -> Option<Self> {
+        postcard::from_bytes(&raw).ok()
+    }
+
     fn weight(&self, raw_length: usize) -> usize {
-        3 * raw_length
+        raw_length + size_of::<Self>() + size_of_val(&*self.directories) + size_of_val(&*self.commits)
     }
 }
 
-macro_rules! plain_block {
-    ($($block:ty),*) => {$(
-        impl Block for $block {
-            fn decode(raw: Bytes) -> Option<Self> {
-                postcard::from_bytes(&raw).ok()
-            }
-        }
-    )*};
-}
+impl Block for Directory {
+    fn decode(raw: Bytes) -> Option<Self> {
+        postcard::from_bytes(&raw).ok()
+    }
 
-plain_block!(Root, Directory);
+    fn weight(&self, _: usize) -> usize {
+        self.0.capacity() * size_of::<(Key, Extent)>()
+    }
+}
 
 /// What follows a block's commits if any has an author or a proof. Like is kept with like, for the compressor.
 type Attestations = (Vec<Author>, Vec<Option<Proof>>);
@@ -97,6 +106,8 @@ impl PageBlock {
 }
 
 impl Block for PageBlock {
+    const IS_INDEX: bool = false;
+
     fn decode(raw: Bytes) -> Option<Self> {
         let (headers, contents): (Vec<Header>, _) = postcard::take_from_bytes(&raw).ok()?;
         let mut contents = raw.slice_ref(contents);
@@ -123,6 +134,8 @@ pub(super) struct PageBlockBuilder {
     keys: Option<(Key, Key)>,
     headers: Vec<Header>,
     contents: Vec<u8>,
+    /// How many of those bytes are images.
+    pub image_bytes: usize,
 }
 
 impl PageBlockBuilder {
@@ -140,6 +153,9 @@ impl PageBlockBuilder {
             4 * revision.bytes().len() as u32 + kind_of(revision),
         ));
         self.contents.extend_from_slice(revision.bytes());
+        if let Revision::Image(page) = revision {
+            self.image_bytes += page.len();
+        }
         self.keys = Some((first, key));
     }
 
@@ -149,6 +165,7 @@ impl PageBlockBuilder {
         let mut raw = encode(&self.headers);
         raw.append(&mut self.contents);
         self.headers.clear();
+        self.image_bytes = 0;
         Some((first, raw))
     }
 }

@@ -55,9 +55,16 @@ impl<'a> Checker<'a> {
 }
 
 async fn read<B: Block>(store: &dyn PackStore, layer: &Layer, extent: &Extent) -> Result<B, Error> {
+    if let Some(pack) = &layer.inline {
+        return read_inline(layer, pack, extent);
+    }
     let (name, start) = (layer.id.pack_name(extent.pack), u64::from(extent.offset));
     let stored = store.get_range(&name, start..start + u64::from(extent.length)).await?;
     decode(&stored, extent).ok_or_else(|| damaged(layer, extent))
+}
+
+pub(super) fn read_inline<B: Block>(layer: &Layer, pack: &[u8], extent: &Extent) -> Result<B, Error> {
+    within(pack, extent).and_then(|stored| decode(stored, extent)).ok_or_else(|| damaged(layer, extent))
 }
 
 fn within<'a>(pack: &'a [u8], extent: &Extent) -> Option<&'a [u8]> {

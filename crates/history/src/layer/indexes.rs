@@ -16,8 +16,7 @@ impl Packs {
     pub async fn check_indexes(&self, layer: &Layer) -> Result<(), Error> {
         let root = self.root(layer).await?;
         if layer.kind == Kind::Base {
-            let is_whole = layer.first == layer.last && root.pages.is_subset(&root.touched);
-            require(is_whole, layer, "list of changed pages")?;
+            require(root.pages.is_subset(&root.touched), layer, "list of changed pages")?;
         }
         self.check_commits(layer, &root).await?;
         self.check_revisions(layer, &root).await
@@ -29,7 +28,7 @@ impl Packs {
         require(begins_right, layer, "first version or time")?;
         let (mut last, mut touched) = (None, PageSet::new());
         for (version, time, extent) in &root.commits {
-            let block = self.block::<CommitBlock>(layer.id, *extent).await?;
+            let block = self.block::<CommitBlock>(layer, *extent).await?;
             let keys = block.commits.iter().map(|each| (each.commit.version, each.commit.time));
             let is_sorted = last.into_iter().chain(keys.clone()).is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1);
             require(is_sorted && keys.clone().next() == Some((*version, *time)), layer, "index of commits")?;
@@ -43,18 +42,17 @@ impl Packs {
     async fn check_revisions(&self, layer: &Layer, root: &Root) -> Result<(), Error> {
         let versions = match layer.kind {
             Kind::Changes => layer.first..=Version(u64::MAX),
-            Kind::Base => Version(0)..=layer.first,
+            Kind::Base | Kind::Part | Kind::Full | Kind::Pinned => Version(1)..=Version(u64::MAX),
             Kind::Staged => Version(0)..=Version(0),
         };
         let (mut last, mut replaced) = (None::<Key>, PageSet::new());
         for (first, extent) in &root.directories {
-            let Directory(blocks) = self.fetch(layer.id, &[*extent]).await?.remove(0);
+            let Directory(blocks) = self.fetch(layer, &[*extent]).await?.remove(0);
             let (keys, extents): (Vec<_>, Vec<_>) = blocks.into_iter().unzip();
             require(keys.first() == Some(first) && are_in_order(&extents), layer, "index of pages")?;
             let mut keys = keys.into_iter();
             for span in spans(extents) {
-                for (PageBlock(entries), key) in self.fetch(layer.id, &span).await?.into_iter().zip(&mut keys)
-                {
+                for (PageBlock(entries), key) in self.fetch(layer, &span).await?.into_iter().zip(&mut keys) {
                     // A block sorts its own entries by the way in which it is encoded.
                     let follows = entries.first().is_some_and(|(first, revision)| {
                         let is_new_page = last.is_none_or(|(page, _)| page < first.0);
@@ -155,7 +153,7 @@ mod tests {
             ..Root::default()
         };
         let layer = Layer {
-            id: LayerId { home: DatabaseId(1), epoch: Epoch(1), serial: 1 },
+            id: LayerId { home: DatabaseId(1), epoch: Epoch(1), serial: 1, host: None },
             kind: Kind::Changes,
             first: Version(5),
             first_time: parts.first_time,
@@ -163,6 +161,9 @@ mod tests {
             last_time: Timestamp(60),
             bytes: 0,
             root: add(encode(&root)),
+            cut: Default::default(),
+            shares: Default::default(),
+            inline: None,
             reference: Default::default(),
         };
         let packs = Packs::new(Arc::new(Objects::memory()), None, 1 << 20);

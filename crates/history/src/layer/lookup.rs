@@ -1,7 +1,9 @@
 //! Finding pages' revisions in layers, with all the requests of one depth in flight together.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{PageNo, Version};
 
@@ -26,25 +28,41 @@ impl Packs {
         let mut open: Vec<PageNo> =
             chains.iter().filter(|(_, chain)| !chain.is_complete()).map(|(page, _)| *page).collect();
         // The roots say which layers a page needs, so the layers need not be read one after another.
-        let layers: Vec<_> =
-            since_base(layers, version).iter().rev().filter(|layer| layer.first <= version).collect();
+        let layers = since_base(layers, version).iter().rev().filter(|layer| layer.first <= version);
         let (mut lookups, mut unreadable) = (Vec::new(), None);
-        'waves: for wave in layers.chunks(PARALLEL_LAYERS) {
+        let (layers, mut roots): (Vec<_>, _) = (layers.collect(), VecDeque::new());
+        for (at, &layer) in layers.iter().enumerate() {
             if open.is_empty() {
                 break;
             }
-            let roots = futures::future::join_all(wave.iter().map(|layer| self.root(layer))).await;
-            for (layer, root) in wave.iter().zip(roots) {
-                let Ok(root) = root.map_err(|error| unreadable = Some(error)) else { break 'waves };
-                let version = version.min(layer.last);
-                let here: Vec<_> = open.iter().copied().filter(|page| root.pages.contains(page.0)).collect();
-                if root.newest <= version {
-                    open.retain(|page| !root.replaced.contains(page.0));
-                }
-                if !here.is_empty() {
-                    let lookup = self.look_up(layer, root.clone(), here, version);
-                    lookups.push(lookup.map(move |pieces| (*layer, root, pieces)).boxed());
-                }
+            let range = &layer.cut.pages;
+            let has_any = |it: &Layer| open.iter().any(|page| it.cut.pages.contains(&page.0));
+            if !has_any(layer) {
+                roots.pop_front();
+                continue;
+            }
+            if roots.is_empty() {
+                roots.extend(self.cached_root(layer).map(Ok));
+            }
+            if roots.is_empty() {
+                let wave = layers[at..].iter().take(PARALLEL_LAYERS).take_while(|it| has_any(it));
+                let wave = join_all(Vec::from_iter(wave.map(|it| self.root(it))));
+                roots.extend(wave.await);
+            }
+            let root = roots.pop_front().expect("this layer's is the first");
+            let Ok(root) = root.map_err(|error| unreadable = Some(error)) else { break };
+            let version = version.min(layer.last);
+            let here: Vec<_> = open
+                .iter()
+                .copied()
+                .filter(|page| range.contains(&page.0) && root.pages.contains(page.0))
+                .collect();
+            if root.newest <= version {
+                open.retain(|page| !range.contains(&page.0) || !root.replaced.contains(page.0));
+            }
+            if !here.is_empty() {
+                let lookup = self.look_up(layer, root.clone(), here, version);
+                lookups.push(lookup.map(move |pieces| (layer, root, pieces)).boxed());
             }
         }
         // More is read than may be needed, and damage to that must not count.
@@ -53,7 +71,8 @@ impl Packs {
             if let Err(Error::Damaged(_)) = pieces {
                 let needed =
                     chains.iter().filter(|(page, it)| !it.is_complete() && root.pages.contains(page.0));
-                let needed = needed.map(|(page, _)| *page).collect();
+                let needed =
+                    needed.map(|(page, _)| *page).filter(|page| layer.cut.pages.contains(&page.0)).collect();
                 pieces = self.look_up(layer, root, needed, version.min(layer.last)).boxed().await;
             }
             for (page, piece) in pieces? {
@@ -74,7 +93,7 @@ impl Packs {
     ) -> Result<Vec<(PageNo, Chain)>, Error> {
         let directories = route(&root.directories, &pages, version).into_iter().map(|(extent, pages)| {
             async move {
-                Ok::<_, Error>(route(&self.block::<Directory>(layer.id, extent).await?.0, pages, version))
+                Ok::<_, Error>(route(&self.block::<Directory>(layer, extent).await?.0, pages, version))
             }
             .boxed()
         });
@@ -87,7 +106,7 @@ impl Packs {
             let wanted = rest.split_off(..span.len()).unwrap_or_default();
             let read = async move {
                 let mut chains = Vec::new();
-                for (block, (_, pages)) in self.span::<PageBlock>(layer.id, &span).await?.iter().zip(wanted) {
+                for (block, (_, pages)) in self.span::<PageBlock>(layer, &span).await?.iter().zip(wanted) {
                     chains.extend(
                         pages
                             .iter()

@@ -1,26 +1,31 @@
 //! Writing a layer of any size in bounded memory.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use pagefold_format::{PageSet, Timestamp, Version};
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::block::{PageBlockBuilder, encode};
-use super::{CommitBlock, Directory, Extent, Key, Kind, Layer, LayerId, Packs, Root};
+use super::{CommitBlock, Cut, Directory, Entry, Extent, Key, Kind, Layer, LayerId, Packs, Root, Shares};
 use crate::layer_refs::{LayerRef, LayerRefs};
-use crate::offload::offload;
+use crate::offload::{Breaks, offload};
 use crate::record::CommitMetadata;
 use crate::revision::Revision;
 use crate::{Error, History};
 
 /// A pack's first bytes. The last is the format's version.
 pub(super) const MAGIC: &[u8; 8] = b"PGFPACK1";
-/// Sizes before compression. A cold read of one page fetches and decompresses one block.
-const BLOCK_BYTES: usize = 16 << 10;
-/// The versions of one page compress well together, so they may fill a larger one.
-const BUSY_BLOCK_BYTES: usize = 64 << 10;
-const PACK_BYTES: usize = 8 << 20;
+/// Sizes before compression. A cold read of one page fetches and decompresses one block, so that ends after an image.
+const BLOCK_IMAGE_BYTES: usize = 2 << 10;
+const BLOCK_BYTES: usize = 8 << 10;
+/// The older versions of one page compress well together, so they may fill a larger one.
+const PAST_BLOCK_BYTES: usize = 48 << 10;
+/// Opening an old version decodes one commit block.
+const COMMIT_BLOCK_BYTES: usize = 256 << 10;
+pub(crate) const PACK_BYTES: usize = 8 << 20;
 const COMMITS_PER_BLOCK: usize = 2048;
 /// A reader goes through a block's commits without a pause, and each can touch a billion pages.
 const TOUCHED_PER_BLOCK: u64 = 1 << 28;
@@ -28,10 +33,50 @@ const TOUCHED_PER_BLOCK: u64 = 1 << 28;
 const PARALLEL_PACKS: usize = 4;
 const ZSTD_LEVEL: i32 = 3;
 
+/// Where blocks end. Readers need not know, but a layer is rebuilt only by writing the very same bytes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Blocking {
+    Current,
+    /// That of formats 2 to 4.
+    Wide,
+}
+
+impl Blocking {
+    /// Whether a block ends before some revisions that need no others of its.
+    fn is_full(self, block: &PageBlockBuilder, is_new_page: bool, are_newest: bool) -> bool {
+        match self {
+            Self::Current if is_new_page || are_newest => {
+                block.len() >= BLOCK_BYTES || (is_new_page && block.image_bytes >= BLOCK_IMAGE_BYTES)
+            }
+            Self::Current => block.len() >= PAST_BLOCK_BYTES,
+            Self::Wide => block.len() >= if is_new_page { 16 << 10 } else { 64 << 10 },
+        }
+    }
+}
+
 /// What a block is found by.
 enum Label {
-    Pages(Key),
+    /// With the shares of its bytes before compression.
+    Pages(Key, Shares),
     Commits(Version, Timestamp),
+}
+
+/// The next pack's blocks, end to end.
+#[derive(Default)]
+struct Blocks {
+    raw: Vec<u8>,
+    places: Vec<(Label, Range<usize>)>,
+}
+
+impl Blocks {
+    fn push(&mut self, label: Label, raw: &[u8]) {
+        let end = self.raw.len() + raw.len();
+        if end > self.raw.capacity().max(PACK_BYTES / 16) {
+            self.raw.reserve_exact((PACK_BYTES + PACK_BYTES / 16).saturating_sub(self.raw.len()));
+        }
+        self.places.push((label, self.raw.len()..end));
+        self.raw.extend_from_slice(raw);
+    }
 }
 
 /// Takes revisions in key order and commits in version order. Dropping it leaves garbage for the sweep.
@@ -41,15 +86,25 @@ pub(crate) struct LayerWriter {
     id: LayerId,
     reference: LayerRef,
     root: Root,
+    blocking: Blocking,
     pages: PageBlockBuilder,
+    /// The last revisions, which must share a block, and whether they are the first of their page.
+    chain: Vec<Entry>,
+    chain_starts_page: bool,
+    breaks: Breaks,
+    /// Revisions up to this version count among the oldest images.
+    oldest: Option<Version>,
+    /// Those of the block that is being filled, and those of the packs that are stored.
+    block_shares: Shares,
+    shares: Shares,
+    raw_bytes: u64,
     commits: CommitBlock,
-    /// How many pages those have touched.
+    /// How many pages those have touched, and the memory that they take.
     commit_pages: u64,
+    commit_bytes: usize,
     /// The free pages after the last commit, once there is one.
     free: Option<PageSet>,
-    /// The next pack's blocks, and their size.
-    blocks: Vec<(Label, Vec<u8>)>,
-    block_bytes: usize,
+    blocks: Blocks,
     packs: u32,
     storing: JoinSet<Result<Pack, Error>>,
     stored_bytes: u64,
@@ -57,41 +112,59 @@ pub(crate) struct LayerWriter {
 
 impl LayerWriter {
     pub fn new(history: &History) -> Self {
-        let (id, reference) = history.layer_refs.create(history.id, history.epoch);
+        let (id, reference) = history.new_layer();
         Self {
             layer_refs: history.layer_refs.clone(),
             reference,
-            ..Self::apart(history.archive.packs.clone(), id)
+            ..Self::apart(history.archive.packs.clone(), id, Blocking::Current)
         }
     }
 
     /// Writes a layer that is no history's.
-    pub fn apart(store: Arc<Packs>, id: LayerId) -> Self {
+    pub fn apart(store: Arc<Packs>, id: LayerId, blocking: Blocking) -> Self {
         Self {
             store,
             layer_refs: Arc::default(),
             id,
             reference: LayerRef::default(),
             root: Root::default(),
+            blocking,
             pages: PageBlockBuilder::default(),
+            chain: Vec::new(),
+            chain_starts_page: true,
+            breaks: Breaks::default(),
+            oldest: None,
+            block_shares: Shares::default(),
+            shares: Shares::default(),
+            raw_bytes: 0,
             commits: CommitBlock::default(),
             commit_pages: 0,
+            commit_bytes: 0,
             free: None,
-            blocks: Vec::new(),
-            block_bytes: 0,
+            blocks: Blocks::default(),
             packs: 0,
             storing: JoinSet::new(),
             stored_bytes: 0,
         }
     }
 
+    pub fn count_as_oldest(&mut self, version: Version) {
+        self.oldest = Some(version);
+    }
+
+    /// The weight of the revisions so far.
+    pub fn raw_bytes(&self) -> u64 {
+        self.raw_bytes
+    }
+
     pub async fn push(&mut self, key: Key, revision: &Revision) -> Result<(), Error> {
         let (page, version) = (key.0.0, key.1);
         let new_page = self.root.pages.try_push(page).is_ok();
-        let full = if new_page { BLOCK_BYTES } else { BUSY_BLOCK_BYTES };
-        if self.pages.len() >= full && (new_page || revision.stands_alone()) {
-            self.end_page_block();
-            self.store_if_full().await?;
+        self.raw_bytes += revision.weight() as u64;
+        // A fresh image shares the block of its delta, or damage could leave it looking like a revision.
+        if new_page || revision.stands_alone() && !is_fresh(self.chain.last(), key) {
+            self.end_chain(new_page).await?;
+            self.chain_starts_page = new_page;
         }
         if revision.stands_alone() {
             self.root.replaced.insert(page);
@@ -100,13 +173,34 @@ impl LayerWriter {
             self.root.freed.insert(page);
         }
         self.root.newest = self.root.newest.max(version);
-        self.pages.push(key, revision);
+        self.chain.push((key, revision.clone()));
+        Ok(())
+    }
+
+    /// A page's newest revisions are kept apart from many older ones, so that the present is read without its past.
+    async fn end_chain(&mut self, is_newest: bool) -> Result<(), Error> {
+        if !self.chain.is_empty() && self.blocking.is_full(&self.pages, self.chain_starts_page, is_newest) {
+            self.breaks.before(self.pages.len()).await;
+            self.end_page_block();
+            self.store_if_full().await?;
+        }
+        for (at, (key, revision)) in self.chain.iter().enumerate() {
+            if is_fresh(self.chain[..at].last(), *key) {
+                self.block_shares.fresh += revision.weight() as u64;
+            } else if Some(key.1) <= self.oldest {
+                self.block_shares.oldest += revision.weight() as u64;
+            }
+            self.pages.push(*key, revision);
+        }
+        self.chain.clear();
         Ok(())
     }
 
     /// `free` is the set of free pages before the first of these commits.
     pub async fn push_commits(&mut self, free: &PageSet, commits: &[CommitMetadata]) -> Result<(), Error> {
+        self.end_chain(true).await?;
         for metadata in commits {
+            self.breaks.before(metadata.weight()).await;
             let free = self.free.get_or_insert_with(|| free.clone());
             if self.commits.commits.is_empty() {
                 self.commits.free = free.clone();
@@ -116,7 +210,15 @@ impl LayerWriter {
             metadata.touched.add_to(&mut self.root.touched);
             self.commits.commits.push(metadata.clone());
             self.commit_pages += u64::from(metadata.touched.page_count());
-            if self.commits.commits.len() == COMMITS_PER_BLOCK || self.commit_pages > TOUCHED_PER_BLOCK {
+            self.commit_bytes += metadata.weight();
+            // Each block repeats the free pages, which must stay a small part of it.
+            let is_heavy = self.blocking == Blocking::Current
+                && self.commit_bytes >= COMMIT_BLOCK_BYTES
+                && self.commit_bytes >= 4 * self.commits.free.serialized_size();
+            if is_heavy
+                || self.commits.commits.len() == COMMITS_PER_BLOCK
+                || self.commit_pages > TOUCHED_PER_BLOCK
+            {
                 self.end_commit_block();
                 self.store_if_full().await?;
             }
@@ -124,8 +226,22 @@ impl LayerWriter {
         Ok(())
     }
 
+    /// Gives a commit a block of its own.
+    pub async fn push_lone_commit(&mut self, free: &PageSet, commit: CommitMetadata) -> Result<(), Error> {
+        self.free = None;
+        self.push_commits(free, &[commit]).await?;
+        self.end_commit_block();
+        self.store_if_full().await
+    }
+
     /// Stores the rest. The caller dates the layer.
-    pub async fn finish(mut self, kind: Kind) -> Result<(Layer, Root), Error> {
+    pub async fn finish(self, kind: Kind) -> Result<(Layer, Root), Error> {
+        self.finish_or_inline(kind, false).await
+    }
+
+    /// The same, but a layer that `may_inline` keeps its pack with it, if it has only one.
+    pub async fn finish_or_inline(mut self, kind: Kind, may_inline: bool) -> Result<(Layer, Root), Error> {
+        self.end_chain(true).await?;
         self.end_page_block();
         self.end_commit_block();
         self.wait_until_storing(0).await?;
@@ -141,7 +257,12 @@ impl LayerWriter {
             pack.add(&mut compressor()?, &encode(&root)).map(|extent| (pack, extent, root))
         })
         .await??;
-        let bytes = self.stored_bytes + pack.store(&self.store, self.id).await?.length;
+        self.shares.add(pack.shares);
+        let bytes = self.stored_bytes + pack.length;
+        let inline = match may_inline && number == 0 {
+            true => Some(Bytes::copy_from_slice(&pack.bytes)),
+            false => pack.store(&self.store, self.id).await.map(|_| None)?,
+        };
         let (first, first_time, last, last_time) = Default::default();
         let layer = Layer {
             id: self.id,
@@ -152,6 +273,9 @@ impl LayerWriter {
             last_time,
             bytes,
             root: extent,
+            cut: Cut::default(),
+            shares: self.shares,
+            inline,
             reference: self.reference,
         };
         self.layer_refs.note_finished(&layer);
@@ -160,32 +284,28 @@ impl LayerWriter {
 
     fn end_page_block(&mut self) {
         if let Some((first, raw)) = self.pages.take() {
-            self.block_bytes += raw.len();
-            self.blocks.push((Label::Pages(first), raw));
+            self.blocks.push(Label::Pages(first, std::mem::take(&mut self.block_shares)), &raw);
         }
     }
 
     fn end_commit_block(&mut self) {
         let block = std::mem::take(&mut self.commits);
-        self.commit_pages = 0;
+        (self.commit_pages, self.commit_bytes) = (0, 0);
         if let Some(CommitMetadata { commit, .. }) = block.commits.first() {
             let raw = block.encode();
-            self.block_bytes += raw.len();
-            self.blocks.push((Label::Commits(commit.version, commit.time), raw));
+            self.blocks.push(Label::Commits(commit.version, commit.time), &raw);
         }
     }
 
     async fn store_if_full(&mut self) -> Result<(), Error> {
-        // Filling a block takes no I/O, and commits may be waiting for this thread.
-        tokio::task::yield_now().await;
-        if self.block_bytes >= PACK_BYTES {
+        if self.blocks.raw.len() >= PACK_BYTES {
             self.wait_until_storing(PARALLEL_PACKS - 1).await?;
             let (store, id, number, blocks) =
                 (self.store.clone(), self.id, self.packs, std::mem::take(&mut self.blocks));
             self.storing.spawn(async move {
                 offload(move || Pack::of(number, blocks)).await??.store(&store, id).await
             });
-            (self.packs, self.block_bytes) = (number + 1, 0);
+            self.packs += 1;
         }
         Ok(())
     }
@@ -196,9 +316,30 @@ impl LayerWriter {
         {
             let pack = stored??;
             self.stored_bytes += pack.length;
+            self.shares.add(pack.shares);
             pack.enter_in(&mut self.root);
         }
         Ok(())
+    }
+}
+
+/// Whether a revision only repeats what the one before it made of their page.
+fn is_fresh(before: Option<&Entry>, key: Key) -> bool {
+    matches!(before, Some((last, Revision::Delta(_))) if *last == key)
+}
+
+impl Shares {
+    fn add(&mut self, more: Self) {
+        self.oldest += more.oldest;
+        self.fresh += more.fresh;
+    }
+
+    /// What they come to once their block is stored, and listed in a directory.
+    fn stored_in(self, extent: &Extent) -> Self {
+        const LISTING_BYTES: u64 = 16;
+        let (raw, stored) = (u64::from(extent.raw_length), u64::from(extent.length) + LISTING_BYTES);
+        let [oldest, fresh] = [self.oldest, self.fresh].map(|bytes| bytes.min(raw) * stored / raw);
+        Self { oldest, fresh }
     }
 }
 
@@ -208,21 +349,31 @@ struct Pack {
     /// Empty once it is stored.
     bytes: Vec<u8>,
     length: u64,
+    shares: Shares,
     directory: Option<(Key, Extent)>,
     commits: Vec<(Version, Timestamp, Extent)>,
 }
 
 impl Pack {
-    fn of(number: u32, blocks: Vec<(Label, Vec<u8>)>) -> Result<Self, Error> {
-        let mut pack =
-            Self { number, bytes: MAGIC.to_vec(), length: 0, directory: None, commits: Vec::new() };
-        pack.bytes.reserve(blocks.iter().map(|(_, raw)| raw.len()).sum());
+    fn of(number: u32, blocks: Blocks) -> Result<Self, Error> {
+        let mut pack = Self {
+            number,
+            bytes: MAGIC.to_vec(),
+            length: 0,
+            shares: Shares::default(),
+            directory: None,
+            commits: Vec::new(),
+        };
+        pack.bytes.reserve(blocks.raw.len());
         let mut compressor = compressor()?;
         let mut directory = Directory(Vec::new());
-        for (label, raw) in blocks {
-            let extent = pack.add(&mut compressor, &raw)?;
+        for (label, place) in blocks.places {
+            let extent = pack.add(&mut compressor, &blocks.raw[place])?;
             match label {
-                Label::Pages(first) => directory.0.push((first, extent)),
+                Label::Pages(first, shares) => {
+                    directory.0.push((first, extent));
+                    pack.shares.add(shares.stored_in(&extent));
+                }
                 Label::Commits(version, time) => pack.commits.push((version, time, extent)),
             }
         }

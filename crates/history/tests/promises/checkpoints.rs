@@ -302,3 +302,67 @@ async fn a_clock_that_jumps_ahead_does_not_end_a_window_that_only_the_backup_kee
     let new = lent.for_backup(Some(&kept), Now { certain, earliest: jumped, latest: jumped });
     assert!(!new.lacks_older_history_of(&kept, certain.into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_light_database_makes_about_one_put_for_each_fold_and_a_recovery_still_loses_under_a_minute() {
+    let world = World::new();
+    let mut db = create(&world).await;
+    db.load(200).await;
+    db.history.collect_now().await.unwrap();
+    let paid = || world.stores.puts.load(SeqCst) + world.stores.lists.load(SeqCst);
+    let before = paid();
+    for _ in 0..1800 {
+        world.clock.pass(Duration::from_secs(2));
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let page = db.rng.u32(1..=200);
+        db.edit([page]).await;
+        let checkpoint = newest(&world.stores.packs, db.id).await;
+        assert!(db.head().version.0 - checkpoint.head().version.0 < 25);
+    }
+    let (packs, checkpoint) = (freeze(&world).await, newest(&world.stores.packs, db.id).await);
+    assert!(paid() - before <= 100, "{} puts and listings in an hour", paid() - before);
+
+    // Once it is idle, the commit store keeps none of its pages.
+    tokio::time::sleep(HOUR).await;
+    assert_eq!(world.pack_bytes().await, db.history.usage().pack_bytes);
+    check_recovery(&world, packs, &db, checkpoint, &[Version(1), Version(1775)]).await;
+}
+
+#[tokio::test]
+async fn a_collection_that_stops_anywhere_can_be_recovered_and_so_can_a_backup_that_keeps_more() {
+    for (step, is_from_backup) in (1..).flat_map(|step| [(step, false), (step, true)]) {
+        let mut world = World::new();
+        world.options.merge_bytes = 8 << 20;
+        let (mut db, backup) = (create(&world).await, Arc::new(Objects::memory()));
+        db.history.close();
+        db.load(150).await;
+        for _ in 0..6 {
+            db.edit(1..150).await;
+            world.clock.pass(HOUR);
+        }
+        let copy = async |checkpoint: &Checkpoint| {
+            let supply = Supply { store: &world.stores.packs, checkpoints: &[checkpoint], copied: &|_| () };
+            assert!(checkpoint.fill(&*backup, Some(supply), &|_| true).await.unwrap().damage.is_empty());
+        };
+        let earlier = db.history.lend().await.unwrap().for_backup([], world.clock.wall());
+        copy(&earlier).await;
+        db.history.renew_loan(earlier.sequence(), false);
+
+        db.history.set_retention(HOUR * 7 / 2).await.unwrap();
+        world.stores.changes_left.store(step, SeqCst);
+        let finished = db.history.purge().await.is_ok();
+        let source = newest(&world.stores.packs, db.id).await;
+        if !is_from_backup {
+            check_recovery(&world, freeze(&world).await, &db, source, &[Version(4), Version(7)]).await;
+            continue;
+        }
+        copy(&source).await;
+        let both = source.for_backup([&earlier], world.clock.wall());
+        let covers = both.covers(&earlier, world.clock.wall().into());
+        check_recovery(&world, backup.clone(), &db, both, &[Version(if covers { 1 } else { 4 })]).await;
+        if finished {
+            assert!(covers && step > 12);
+            break;
+        }
+    }
+}

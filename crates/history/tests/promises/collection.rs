@@ -16,7 +16,7 @@ async fn space_levels_off_and_ends_near_that_of_a_fresh_load() {
     db.load(1000).await;
     let fresh = world.pack_bytes().await;
     let mut space = Vec::new();
-    for day in 0..40 {
+    for day in 0..60 {
         for commit in 0..20 {
             db.edit((1..=50).map(|n| (day * 7 + commit * 50 + n) % 1000 + 1)).await;
             world.clock.pass(DAY / 20);
@@ -24,7 +24,9 @@ async fn space_levels_off_and_ends_near_that_of_a_fresh_load() {
         db.history.collect_now().await.unwrap();
         space.push(world.pack_bytes().await);
     }
-    assert!(space[20..].iter().max().unwrap() * 10 <= space[..10].iter().max().unwrap() * 11, "{space:?}");
+    // Every three weeks all pages are stored whole again on one day, and each half has such a day.
+    let [early, late] = [&space[..30], &space[30..]].map(|days| *days.iter().max().unwrap());
+    assert!(late * 10 <= early * 11 && late <= 3 * fresh, "{space:?}");
     db.check_window().await;
 
     world.clock.pass(6 * DAY);

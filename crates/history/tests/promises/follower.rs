@@ -64,10 +64,14 @@ async fn a_follower_reads_every_version_exactly_across_folds_and_its_own_takeove
     let mut follower = Follower::new(&server, db.id);
     warm(&mut follower).await;
     let versions = follower.versions().unwrap().clone();
+    // A follower may refuse a read if the owner deletes a layer between its step and that read.
+    db.history.close();
     for _ in 0..100 {
         db.churn().await;
-        if rng.u32(..5) == 0 {
-            db.history.fold().await.unwrap();
+        match rng.u32(..5) {
+            0 => db.history.fold().await.unwrap(),
+            1 => db.history.collect_now().await.unwrap(),
+            _ => {}
         }
         let head = db.head().version;
         assert!(matches!(versions.read(PageNo::FIRST, head).await, Err(Error::OutOfRange(_))));

@@ -1,5 +1,6 @@
 //! What a history promises, checked against an independent record of every version.
 
+mod cells;
 mod checkpoints;
 mod collection;
 mod faults;
@@ -9,5 +10,6 @@ mod log;
 mod mend;
 mod model;
 mod proof;
+mod scale;
 mod time;
 mod world;

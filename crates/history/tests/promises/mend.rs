@@ -69,6 +69,49 @@ async fn a_folded_or_dropped_log_stays_gone() {
     assert_eq!(copy(&world).await, before);
 }
 
+/// Makes two histories with so many commits after version 2, each under the second epoch. Returns a copy of the first.
+async fn give_up(world: &World, given_up: usize, new: usize) -> (Database, Copy) {
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    edit(&mut db, 1).await;
+    let (common, mut other) = (copy(world).await, db.clone());
+    other.move_to(world.server()).await;
+    edit(&mut other, given_up).await;
+    let old = copy(world).await;
+    write(world, vec![Op::Delete("db/".into().."db0".into())]).await;
+    write(world, common.into_iter().map(|(key, value)| Op::Put(key, value)).collect()).await;
+
+    db.rng.seed(2);
+    db.move_to(world.server()).await;
+    edit(&mut db, new).await;
+    (db, old)
+}
+
+#[tokio::test]
+async fn a_history_that_was_given_up_fills_no_gap_though_it_contradicts_no_record_and_has_the_same_epoch() {
+    // The gap is at the end, before a record of the same owner, and before one of the next.
+    for (new, has_moved) in [(1, false), (2, false), (1, true)] {
+        let world = World::new();
+        let (mut db, old) = give_up(&world, 1, new).await;
+        if has_moved {
+            db.move_to(world.server()).await;
+            edit(&mut db, 1).await;
+        }
+        lose(&world, &db, 3).await;
+        assert_eq!(mend(&world, &old).await, 0, "{new} {has_moved}");
+    }
+}
+
+#[tokio::test]
+async fn a_history_that_was_given_up_still_gives_the_records_from_before_it_parted() {
+    let world = World::new();
+    let (mut db, old) = give_up(&world, 2, 2).await;
+    lose(&world, &db, 2).await;
+    assert_eq!(mend(&world, &old).await, 1);
+    db.move_to(world.server()).await;
+    db.check_window().await;
+}
+
 #[tokio::test]
 async fn no_record_comes_from_a_history_that_was_given_up() {
     // How many commits each history has after version 1, and which version the new one then loses.

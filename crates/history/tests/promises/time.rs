@@ -595,3 +595,69 @@ async fn all_the_times_at_which_the_date_was_ahead_are_refused_though_some_of_th
         assert_eq!(db.history.version_at(time).await.unwrap(), commit);
     }
 }
+
+#[tokio::test]
+async fn they_are_refused_too_if_the_date_leapt_while_no_server_ran() {
+    #[derive(Debug)]
+    enum Then {
+        Commits,
+        StaysIdle,
+        Reopens,
+        Restarts,
+    }
+    for then in [Then::Commits, Then::StaysIdle, Then::Reopens, Then::Restarts] {
+        let world = World::new();
+        let mut db = world.create(1).await;
+        db.load(10).await;
+        let sound = db.head();
+        world.clock.pass(2 * HOUR);
+        db.history.fold().await.unwrap();
+
+        world.clock.jump(HOUR_IN_MICROS);
+        let (mut server, mut doubtful) = (world.server(), Vec::new());
+        for _ in 0..4 {
+            server = world.server();
+            db.move_to(server.clone()).await;
+            world.clock.pass(HOUR);
+            db.edit([1]).await;
+            db.history.fold().await.unwrap();
+            doubtful.push(Timestamp(world.clock.wall().0 - HOUR_IN_MICROS as u64 / 2));
+        }
+        if let Then::StaysIdle | Then::Reopens = then {
+            world.clock.pass(3 * HOUR);
+        }
+        world.clock.jump(-HOUR_IN_MICROS);
+        match then {
+            Then::Commits => _ = db.edit([1]).await,
+            Then::StaysIdle => {}
+            Then::Reopens => db.move_to(server).await,
+            Then::Restarts => db.move_to(world.server()).await,
+        }
+        for time in doubtful {
+            assert!(is_unknown(db.history.version_at(time).await), "{then:?}");
+        }
+
+        world.clock.pass(2 * HOUR);
+        let later = db.edit([1]).await;
+        world.clock.pass(2 * HOUR);
+        for commit in [sound, later] {
+            let time = Timestamp(commit.time.0 + HOUR_IN_MICROS as u64);
+            assert_eq!(db.history.version_at(time).await.unwrap(), commit, "{then:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_downtime_puts_no_time_in_doubt_and_neither_does_a_later_jump_that_dates_nothing() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.load(10).await;
+    world.clock.pass(DAY);
+    db.move_to(world.server()).await;
+    let commit = db.edit([1]).await;
+    for hours in [0, 2, -2] {
+        world.clock.pass(HOUR);
+        world.clock.jump(hours * HOUR_IN_MICROS);
+        assert_eq!(db.history.version_at(Timestamp(commit.time.0 + 1)).await.unwrap(), commit);
+    }
+}

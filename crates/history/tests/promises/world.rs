@@ -60,6 +60,11 @@ pub struct Stores {
     pub gets: AtomicU64,
     pub lists: AtomicU64,
     pub bytes_put: AtomicU64,
+    pub puts: AtomicU64,
+    pub bytes_got: AtomicU64,
+    /// The size of each cell, if it has one, and what each object takes.
+    pub disks: Mutex<[Option<u64>; 3]>,
+    sizes: Mutex<BTreeMap<String, u64>>,
     /// If set, it chooses how long each request and each answer is on its way.
     pub delays: Mutex<Option<Rng>>,
     /// The next read of a pack takes this, and waits for it.
@@ -139,6 +144,14 @@ impl PackStore for Stores {
             self.hung_puts.fetch_add(1, SeqCst);
             return std::future::pending().await;
         }
+        if self.space(cell_of(name)).is_some_and(|space| {
+            (if content.len() > 16 << 10 { space.for_collection() } else { space.free })
+                < content.len() as u64
+        }) {
+            return Err(PackError::Unavailable("the disk is full".into()));
+        }
+        self.sizes.lock().insert(name.into(), content.len() as u64);
+        self.puts.fetch_add(1, SeqCst);
         self.bytes_put.fetch_add(content.len() as u64, SeqCst);
         self.change_packs(self.reach_packs()?.put(name, content)).await
     }
@@ -150,6 +163,7 @@ impl PackStore for Stores {
 
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
         self.gets.fetch_add(1, SeqCst);
+        self.bytes_got.fetch_add(range.end - range.start, SeqCst);
         let held = self.next_read.lock().take();
         OptionFuture::from(held).await;
         self.delayed(self.reach_packs()?.get_range(name, range)).await
@@ -161,7 +175,23 @@ impl PackStore for Stores {
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
+        self.sizes.lock().remove(name);
         self.change_packs(self.reach_packs()?.delete(name)).await
+    }
+
+    fn space(&self, group: u16) -> Option<space::Space> {
+        let size = self.disks.lock()[self.cell_of_group(group)]?;
+        Some(space::Space {
+            size,
+            free: size.saturating_sub(
+                self.sizes
+                    .lock()
+                    .iter()
+                    .filter(|(name, _)| cell_of(name) == group)
+                    .map(|(_, size)| size)
+                    .sum(),
+            ),
+        })
     }
 
     fn cell_count(&self) -> usize {
@@ -171,6 +201,10 @@ impl PackStore for Stores {
     fn cell_of_group(&self, group: u16) -> usize {
         if group < 3 { group.into() } else { 0 }
     }
+}
+
+fn cell_of(name: &str) -> u16 {
+    name.strip_prefix("guests/").map_or(0, |rest| rest[..4].parse().unwrap())
 }
 
 pub struct World {
@@ -192,6 +226,10 @@ impl World {
             gets: 0.into(),
             lists: 0.into(),
             bytes_put: 0.into(),
+            bytes_got: 0.into(),
+            puts: 0.into(),
+            disks: Mutex::default(),
+            sizes: Mutex::default(),
             delays: None.into(),
             next_read: None.into(),
         });
@@ -227,7 +265,7 @@ impl World {
     }
 
     pub async fn packs(&self) -> Vec<PackEntry> {
-        let mut packs = Vec::new();
+        let mut packs = self.stores.packs.list("guests").await.unwrap();
         for id in 0..16 {
             packs.extend(self.stores.packs.list(&DatabaseId(id).to_string()).await.unwrap());
         }

@@ -35,14 +35,24 @@ const SEARCHES_PER_PAGE: u64 = 256;
 /// The pages under which something may differ.
 pub enum Dirty {
     Pages(PageSet),
+    /// Those, and for each table's root the subtrees that have all of its changes, in order.
+    Subtrees(PageSet, HashMap<PageNo, Vec<PageNo>>),
     Everything,
 }
 
 impl Dirty {
     pub fn contains(&self, page: PageNo) -> bool {
         match self {
-            Self::Pages(pages) => pages.contains(page.0),
+            Self::Pages(pages) | Self::Subtrees(pages, _) => pages.contains(page.0),
             Self::Everything => true,
+        }
+    }
+
+    /// Where to compare a table.
+    pub fn tops(&self, root: PageNo) -> Vec<PageNo> {
+        match self {
+            Self::Subtrees(_, tops) => tops.get(&root).cloned().unwrap_or_default(),
+            Self::Pages(_) | Self::Everything => vec![root],
         }
     }
 
@@ -116,7 +126,8 @@ struct Finder<'a> {
 
 impl<'a> Finder<'a> {
     fn new(side: &'a mut Side) -> Result<Self, Error> {
-        let Side { snapshot, reader, schema, tables, .. } = side;
+        let Side { snapshot, reader, layout, .. } = side;
+        let (schema, tables) = (&layout.schema, &layout.tables);
         let mut used =
             pages_above(0, snapshot.shape.page_count) - reader.inspector.free_pages(snapshot.version)?;
         used.remove(snapshot.shape.page_size.lock_page().0);
@@ -177,11 +188,7 @@ impl<'a> Finder<'a> {
     /// Goes down each table of a kind, learning the pages on the way, until one links to `wanted`.
     fn search_tables(&mut self, tree: Tree, key: &[Datum], wanted: PageNo) -> Result<(), Error> {
         for table in self.tables_in(tree) {
-            let order = match tree {
-                Tree::Index => table.key.iter().map(|column| column.sort.unwrap_or_default()).collect(),
-                Tree::Table => vec![Column::default()],
-            };
-            self.search(table.root, key, order, wanted)?;
+            self.search(table.root, key, table.order(), wanted)?;
         }
         Ok(())
     }

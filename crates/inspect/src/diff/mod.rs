@@ -4,31 +4,38 @@
 //! compares the two versions of a tree, leaving out every subtree that has no such path in it.
 
 mod dirty;
+mod layout;
 mod quoting;
 mod renaming;
 mod rows;
 mod script;
+mod steps;
+mod subtrees;
+mod unmatched;
 
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use pagefold_client::{At, Inspector, Snapshot};
 use pagefold_format::search::Datum;
+use pagefold_format::{PageNo, PageSet};
 
 use self::dirty::Dirty;
+use self::layout::Layout;
+pub use self::layout::Selection;
 use self::renaming::Renaming;
 use self::rows::Matching;
+pub use self::steps::{Step, Steps, Unpacker};
 use crate::object::Object;
 use crate::reader::Reader;
 use crate::schema::Schema;
-use crate::table::Column;
+use crate::table::{Column, KeyColumn};
 use crate::{Error, Row, Table};
 
 /// Two versions of a database, ready to be compared. The first may be the later one.
 pub struct Diff {
     sides: [Side; 2],
-    /// If this is set, all that does not belong to the table of this name is ignored.
-    only: Option<String>,
     dirty: Dirty,
     /// By the names that their tables have in the second version.
     renamings: HashMap<String, Vec<Renaming>>,
@@ -37,10 +44,9 @@ pub struct Diff {
 struct Side {
     snapshot: Snapshot,
     reader: Reader,
-    schema: Schema,
-    tables: Vec<Table>,
-    /// Their indexes, by their names in lower case.
-    places: HashMap<String, usize>,
+    layout: Arc<Layout>,
+    /// The pages that the layout was read from.
+    schema_pages: PageSet,
 }
 
 /// An object of the schema that was made, dropped or altered.
@@ -80,30 +86,39 @@ impl Diff {
     /// Finds where two versions differ, in all tables or in one.
     pub fn open(inspector: Inspector, from: At, to: At, only: Option<&str>) -> Result<Self, Error> {
         let mut diff = Self::of_pages(inspector, from, to, only)?;
-        let [before, after] = &diff.sides;
-        for new in &after.tables {
-            if let Some(old) = before.table(&new.name).filter(|old| old.sql != new.sql) {
+        diff.find_renamings();
+        Ok(diff)
+    }
+
+    fn find_renamings(&mut self) {
+        let [before, after] = &self.sides;
+        for new in &after.layout.tables {
+            if let Some(old) = before.layout.table(&new.name).filter(|old| old.sql != new.sql) {
                 let ends = [(before.snapshot.version, old), (after.snapshot.version, new)];
-                diff.renamings.insert(new.name.clone(), renaming::find(&after.reader.inspector, ends));
+                self.renamings.insert(new.name.clone(), renaming::find(&after.reader.inspector, ends));
             }
         }
-        Ok(diff)
     }
 
     /// The same, but with no column counted as renamed.
     fn of_pages(mut inspector: Inspector, from: At, to: At, only: Option<&str>) -> Result<Self, Error> {
         let mut other = inspector.duplicate();
         let (first, second) = (inspector.locate(from)?, other.locate(to)?);
-        let mut sides = [Side::open(inspector, first, only)?, Side::open(other, second, only)?];
-        if let Some(name) = only.filter(|_| sides.iter().all(|side| side.tables.is_empty())) {
-            let unknown =
-                || format!("there is no table named {name} at either time; {}", sides[1].schema.suggestion());
-            let explanation = sides.iter().rev().find_map(|side| side.schema.explain(name));
+        let selection = only.map_or(Selection::All, |name| Selection::Named(vec![name.into()]));
+        let mut sides = [Side::open(inspector, first, &selection)?, Side::open(other, second, &selection)?];
+        if let Some(name) = only.filter(|_| sides.iter().all(|side| side.layout.tables.is_empty())) {
+            let unknown = || {
+                format!(
+                    "there is no table named {name} at either time; {}",
+                    sides[1].layout.schema.suggestion()
+                )
+            };
+            let explanation = sides.iter().rev().find_map(|side| side.layout.schema.explain(name));
             return Err(Error::Unanswerable(explanation.unwrap_or_else(unknown)));
         }
         let dirty = Dirty::find(&mut sides)?;
         sides.iter_mut().for_each(|side| side.reader.begin_pass(0));
-        Ok(Self { sides, only: only.map(String::from), dirty, renamings: HashMap::new() })
+        Ok(Self { sides, dirty, renamings: HashMap::new() })
     }
 
     /// The two versions.
@@ -114,10 +129,15 @@ impl Diff {
     /// What differs in the schema.
     pub fn schema_changes(&self) -> Vec<SchemaChange> {
         let mut seen = HashSet::new();
-        let objects = self.objects(1).chain(self.objects(0));
+        let [before, after] = self.sides.each_ref().map(|side| &side.layout);
+        if Arc::ptr_eq(before, after) {
+            return Vec::new();
+        }
+        let objects = after.objects().chain(before.objects());
         let objects = objects.filter(|object| seen.insert((&object.kind, object.name.to_ascii_lowercase())));
         let change = |Object { kind, name, .. }: &Object| {
-            let [before, after] = self.sides.each_ref().map(|side| side.schema.find(kind, name)?.sql.clone());
+            let [before, after] =
+                self.sides.each_ref().map(|side| side.layout.schema.find(kind, name)?.sql.clone());
             (before != after).then(|| SchemaChange { kind: kind.clone(), name: name.clone(), before, after })
         };
         objects.filter_map(change).collect()
@@ -125,9 +145,12 @@ impl Diff {
 
     /// The tables that may have rows that differ.
     pub fn tables(&self) -> Vec<TableDiff> {
-        let [before, after] = &self.sides;
-        let kept = after.tables.iter().map(|table| (before.table(&table.name), Some(table)));
-        let dropped = before.tables.iter().filter(|table| after.table(&table.name).is_none());
+        let [before, after] = self.sides.each_ref().map(|side| &side.layout);
+        let is_settled = |table: &Table| Arc::ptr_eq(before, after) && !self.dirty.contains(table.root);
+        let [old, new] =
+            [before, after].map(|layout| layout.tables.iter().filter(|table| !is_settled(table)));
+        let kept = new.map(|table| (before.table(&table.name), Some(table)));
+        let dropped = old.filter(|table| after.table(&table.name).is_none());
         let pairs = kept.chain(dropped.map(|table| (Some(table), None)));
         let may_differ = |(before, after): &(Option<&Table>, _)| {
             before != after || before.is_some_and(|table| self.dirty.contains(table.root))
@@ -151,42 +174,26 @@ impl Diff {
     /// What to tell the user of a table that holds a virtual table's data.
     pub fn remark(&self, table: &TableDiff) -> Option<String> {
         let (owner, _) = table.name().rsplit_once('_')?;
-        let is_virtual = |side: &Side| side.schema.find("table", owner).is_some_and(Object::is_virtual_table);
+        let is_virtual =
+            |side: &Side| side.layout.schema.find("table", owner).is_some_and(Object::is_virtual_table);
         self.sides
             .iter()
             .any(is_virtual)
             .then(|| format!("this is how the virtual table {owner} stores its data"))
     }
-
-    fn objects(&self, side: usize) -> impl Iterator<Item = &Object> {
-        self.sides[side]
-            .schema
-            .objects
-            .iter()
-            .filter(|object| self.only.as_ref().is_none_or(|only| object.belongs_to(only)))
-    }
 }
 
 impl Side {
-    fn open(inspector: Inspector, snapshot: Snapshot, only: Option<&str>) -> Result<Self, Error> {
+    fn open(inspector: Inspector, snapshot: Snapshot, selection: &Selection) -> Result<Self, Error> {
         let mut reader = Reader::open(inspector, snapshot.version)?;
-        let schema = Schema::read(&mut reader)?;
-        let wanted = schema.tables().filter(|object| only.is_none_or(|only| object.belongs_to(only)));
-        let (mut tables, mut places) = (Vec::new(), HashMap::new());
-        for name in wanted.map(|object| object.name.to_ascii_lowercase()) {
-            // Of several with one name, SQLite takes the first.
-            if !places.contains_key(&name)
-                && let Some(table) = schema.table(&name)?
-            {
-                places.insert(name, tables.len());
-                tables.push(table);
-            }
-        }
-        Ok(Self { snapshot, reader, schema, tables, places })
+        let (layout, schema_pages) = Self::read_layout(&mut reader, selection)?;
+        Ok(Self { snapshot, reader, layout, schema_pages })
     }
 
-    fn table(&self, name: &str) -> Option<&Table> {
-        self.places.get(&name.to_ascii_lowercase()).map(|at| &self.tables[*at])
+    fn read_layout(reader: &mut Reader, selection: &Selection) -> Result<(Arc<Layout>, PageSet), Error> {
+        reader.begin_pass(0);
+        let layout = Layout::of(Schema::read(reader)?, selection)?;
+        Ok((layout, reader.end_pass() | PageSet::from([PageNo::FIRST.0])))
     }
 }
 
@@ -238,6 +245,26 @@ impl TableDiff {
             .or(self.before.as_ref().zip(change.before.as_ref()));
         let (table, row) = sides.expect("the row is in one version at least");
         (table.key_names(), table.key_of(row))
+    }
+
+    /// Each column of the second version, with the one of the first whose values it has, or else with its default.
+    pub fn column_origins(&self) -> impl Iterator<Item = (&str, Result<&str, &Datum>)> {
+        self.columns.iter().filter_map(|places| {
+            let new = self.column(1, places)?;
+            Some((new.name.as_str(), self.column(0, places).map(|old| old.name.as_str()).ok_or(&new.default)))
+        })
+    }
+
+    /// Itself, unless its primary key has other columns or another order than it had. Then it is one table that goes, and one that comes.
+    pub fn by_key(self) -> Vec<Self> {
+        let (Some(before), Some(after)) = (&self.before, &self.after) else { return vec![self] };
+        let is_kept = |(old, new): (&KeyColumn, &KeyColumn)| {
+            old.sort == new.sort && self.columns.contains(&[Some(old.column), Some(new.column)])
+        };
+        if before.key.len() == after.key.len() && before.key.iter().zip(&after.key).all(is_kept) {
+            return vec![self];
+        }
+        vec![Self::new(self.before, None, &[]), Self::new(None, self.after, &[])]
     }
 
     fn column(&self, side: usize, places: &[Option<usize>; 2]) -> Option<&Column> {

@@ -1,6 +1,5 @@
 //! Comparing the two versions of one table.
 
-use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use pagefold_format::btree::{Malformed, Node};
@@ -10,6 +9,7 @@ use pagefold_format::tree::Pages;
 use pagefold_format::{PageNo, PageSet};
 
 use super::dirty::Dirty;
+use super::unmatched::Unmatched;
 use super::{RowChange, Side, TableDiff};
 use crate::reader::{Cells, Reader};
 use crate::table::{Affinity, Storage};
@@ -36,16 +36,31 @@ pub(super) fn compare(
     let [first, second] = sides.each_mut().map(|side| &mut side.reader);
     let tables = [table.before.as_ref(), table.after.as_ref()];
     let is_alike = table.has_one_layout() && first.encoding() == second.encoding();
-    let shared = match (tables, dirty) {
-        ([Some(before), Some(after)], Dirty::Pages(_)) if is_alike => {
-            clean_subtrees(before.root, dirty, first)? & clean_subtrees(after.root, dirty, second)?
-        }
-        _ => PageSet::new(),
+    let tops = tables.map(|table| table.map(|table| dirty.tops(table.root)).unwrap_or_default());
+    let clean = |tops: &[PageNo], reader: &mut Reader| {
+        tops.iter()
+            .try_fold(PageSet::new(), |all, top| Ok::<_, Error>(all | clean_subtrees(*top, dirty, reader)?))
     };
-    let cursors = tables.map(|table| Cells::new(table.map(|table| table.root), shared.clone()));
+    let shared = match is_alike && !matches!(dirty, Dirty::Everything) {
+        true => clean(&tops[0], first)? & clean(&tops[1], second)?,
+        false => PageSet::new(),
+    };
+    let cursors = tops.map(|tops| Cells::new(tops, shared.clone()));
     let (readers, next, unmatched) = ([first, second], Default::default(), Default::default());
-    Comparison { table, dirty, matching, is_alike, readers, cursors, next, unmatched, seen: 0, pages_left }
-        .run(visit)
+    Comparison {
+        table,
+        dirty,
+        matching,
+        is_alike,
+        readers,
+        cursors,
+        next,
+        unmatched,
+        taken: [0; 2],
+        behind: [0; 2],
+        pages_left,
+    }
+    .run(visit)
 }
 
 /// The roots of a tree's largest subtrees in which nothing has changed.
@@ -77,10 +92,12 @@ struct Comparison<'a> {
     readers: [&'a mut Reader; 2],
     cursors: [Cells; 2],
     next: [Option<Cell>; 2],
-    /// By their keys, the cells whose other version may be still to come, and the order in which they came.
     /// Matching by key needs no collation, and rows that did not move find each other at once.
-    unmatched: [HashMap<Vec<u8>, (u64, Cell)>; 2],
-    seen: u64,
+    unmatched: [Unmatched; 2],
+    /// How many cells each side has given.
+    taken: [u64; 2],
+    /// Without rowids, how many more one side must give to be level with the other, as the last match has shown.
+    behind: [u64; 2],
     /// How many more overflow pages each version can have. Rows that shared theirs could stand for any number of bytes.
     pages_left: [u32; 2],
 }
@@ -103,10 +120,8 @@ impl Comparison<'_> {
             }
         }
         for side in [0, 1] {
-            let mut rest: Vec<_> = self.unmatched[side].drain().map(|(_, entry)| entry).collect();
-            rest.sort_unstable_by_key(|(order, _)| *order);
-            for (_, cell) in rest {
-                if let Some(change) = self.change(pair(side, cell, None))?
+            for cell in std::mem::take(&mut self.unmatched[side]).into_cells() {
+                if let Some(change) = self.change(pair(side, cell?, None))?
                     && visit(change)?.is_break()
                 {
                     return Ok(());
@@ -121,6 +136,7 @@ impl Comparison<'_> {
         let [first, second] = self.next.each_ref().map(|cell| cell.as_ref().map(|cell| cell.rowid));
         let goes = match (first, second) {
             (Some(Some(first)), Some(Some(second))) => [first <= second, second <= first],
+            (Some(_), Some(_)) => [self.behind[1] == 0, self.behind[0] == 0],
             _ => [first.is_some(), second.is_some()],
         };
         let [first, second] = [0, 1].map(|side| if goes[side] { self.take(side) } else { Ok(None) });
@@ -136,12 +152,15 @@ impl Comparison<'_> {
         for (side, cell) in [0, 1].into_iter().zip(cells) {
             let Some(cell) = cell else { continue };
             let key = self.key(side, &cell)?;
-            match self.unmatched[1 - side].remove(&key) {
-                Some((_, other)) => pairs.push(pair(side, cell, Some(other))),
+            match self.unmatched[1 - side].remove(&key)? {
+                Some((order, other)) => {
+                    (self.behind[side], self.behind[1 - side]) = (self.taken[1 - side] - order, 0);
+                    pairs.push(pair(side, cell, Some(other)));
+                }
                 None if is_to_come[side] => {
-                    self.seen += 1;
                     // Only a corrupt table has a key twice.
-                    let twin = self.unmatched[side].insert(key, (self.seen, cell));
+                    let twin = self.unmatched[side].remove(&key)?;
+                    self.unmatched[side].insert(key, self.taken[side], cell)?;
                     pairs.extend(twin.map(|(_, twin)| pair(side, twin, None)));
                 }
                 None => pairs.push(pair(side, cell, None)),
@@ -156,6 +175,8 @@ impl Comparison<'_> {
             self.pages_left[side] =
                 self.pages_left[side].checked_sub(chain.length).ok_or(Malformed(chain.first))?;
         }
+        self.taken[side] += 1;
+        self.behind[side] = self.behind[side].saturating_sub(1);
         Ok(std::mem::replace(&mut self.next[side], following))
     }
 

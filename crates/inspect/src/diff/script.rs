@@ -31,21 +31,21 @@ const MOST_COMMAS: usize = 256;
 impl Diff {
     /// Writes that SQL, as one transaction. Rowids are kept too.
     pub fn write_script(&mut self, out: &mut dyn Write) -> Result<(), Error> {
-        let mut objects = self.sides.iter().flat_map(|side| side.schema.objects.iter());
+        let mut objects = self.sides.iter().flat_map(|side| side.layout.schema.objects.iter());
         if let Some(Object { kind, name, .. }) = objects.find(|object| !is_as_sqlite_writes(object)) {
             return Err(Error::Unanswerable(format!(
                 "the schema's row for the {kind} {name:?} has been edited by hand, so no script would be safe to \
                  run; use --json instead"
             )));
         }
-        if self.sides.iter().any(|side| side.schema.objects.has_twins()) {
+        if self.sides.iter().any(|side| side.layout.schema.objects.has_twins()) {
             return Err(Error::Unanswerable(
                 "the schema has been edited by hand to have a name twice, so no script would be safe to run; use \
                  --json instead"
                     .into(),
             ));
         }
-        let [before, after] = [0, 1].map(|side| self.objects(side).cloned().collect());
+        let [before, after] = [0, 1].map(|side| self.sides[side].layout.objects().cloned().collect());
         let encoding = self.sides[1].reader.encoding();
         let mut script = Script {
             out,
@@ -73,7 +73,8 @@ impl Diff {
             self.write_rows(table, &mut script)?;
         }
         script.make_the_rest()?;
-        for table in self.sides[1].tables.clone().into_iter().filter(|table| is_internal(&table.name)) {
+        for table in self.sides[1].layout.tables.clone().into_iter().filter(|table| is_internal(&table.name))
+        {
             if script.may_have_changed(&table.name) || tables.iter().any(|other| other.name() == table.name) {
                 script.say(&format!("DELETE FROM {}", table.name))?;
                 self.write_rows(&TableDiff::new(None, Some(table), &[]), &mut script)?;

@@ -253,6 +253,10 @@ async fn survey_and_recover(
     if !options.dry_run {
         recovery.restore_names(&named).await;
     }
+    // First, since an old fork learns from the log where its own history begins.
+    if let Some(from) = from.filter(|_| !options.dry_run && options.only.is_empty()) {
+        recovery.attempt("some of the cluster's log", copy_shared(&**from, cluster)).await;
+    }
     recovery.bring_back(&databases).await?;
     if !options.dry_run {
         recovery.forget_the_gone(&databases, &named).await;
@@ -266,9 +270,6 @@ async fn survey_and_recover(
         // A fork that was made meanwhile may have packs that its parent let go of before they were checked.
         let late = recovery.attempt("databases that were made meanwhile", recovery.latecomers(&named)).await;
         recovery.repair_undescribed(late.iter().flatten().filter(is_undescribed)).await;
-    }
-    if let Some(from) = from.filter(|_| !options.dry_run && options.only.is_empty()) {
-        recovery.attempt("some of the cluster's log", copy_shared(&**from, cluster)).await;
     }
     if options.release
         && !options.dry_run

@@ -35,6 +35,8 @@ impl Scheduler {
     pub fn classify(&mut self, id: WriterId, class: Class, now: Instant) {
         let present = self.writers.get(&id).and_then(|writer| writer.membership);
         match (present.map(|it| it.class), class) {
+            // It would keep its permit for too long.
+            _ if self.is_protected(id) => return,
             (None, _) => {}
             // Fewer writers of rows would not spare it a conflict on a page.
             (Some(Class::Rows(_)), Class::Pages(_)) => self.leave_class(id, Outcome::Ended, now),

@@ -12,6 +12,7 @@ use pagefold_protocol::transaction::WriterHints;
 
 use super::lock_table::{Lock, Mode, Resource};
 use super::tuning::exclusive::{DRAIN, FIRST_MOMENT, LONGEST_DRAIN, UPGRADE_HEAD_START};
+use super::tuning::protection::LOSSES_OF_THE_STARVED;
 use super::writer::Wait;
 use super::{Scheduler, WriterId};
 
@@ -85,13 +86,23 @@ impl Scheduler {
     pub fn enter(&mut self, id: WriterId, now: Instant) -> bool {
         let Some(entry) = self.writers.get(&id).and_then(|writer| writer.entry) else { return true };
         let is_alone = entry == Entry::Lock || entry != Entry::Shared && self.exclusive_budget.permits(now);
+        let minds_protected = match entry {
+            Entry::Alone => is_alone && self.writers[&id].losses < LOSSES_OF_THE_STARVED,
+            Entry::Lock => true,
+            Entry::Shared | Entry::Upgrade => false,
+        };
+        if minds_protected && !self.is_queued(id) && !self.has_outwaited_protected(id, now) {
+            return false;
+        }
         let locks = if is_alone { &ALONE } else { &BESIDE_OTHERS };
         let rank =
             self.rank(id, if entry == Entry::Upgrade { UPGRADE_HEAD_START } else { Duration::ZERO }, now);
         let is_patient = self.is_patient(id, now);
-        let obstacles = self
-            .locks
-            .obstacles(id, locks, rank.strict(), |other| is_patient || self.cannot_be_passed(other, now));
+        let obstacles = self.locks.obstacles(id, locks, rank.strict(), |other| {
+            is_patient && self.is_worth_draining(id, other, now)
+                || self.cannot_be_passed(other, now)
+                || minds_protected && self.could_undo(id, other)
+        });
         let was_queued = self.is_queued(id);
         let is_inside = self.grant_or_queue(id, locks, rank, obstacles, now).is_none();
         if is_inside {
@@ -137,8 +148,10 @@ impl Scheduler {
     /// Has one who has waited long enough for those inside ask again.
     pub(super) fn end_long_drains(&mut self, now: Instant) {
         let has_waited_enough = |id: &WriterId| {
-            self.awaited_by(*id).is_some_and(|(other, _)| !self.cannot_be_passed(other, now))
-                && !self.is_patient(*id, now)
+            self.awaited_by(*id).is_some_and(|(other, _)| {
+                let is_worth_it = self.is_patient(*id, now) && self.is_worth_draining(*id, other, now);
+                !is_worth_it && !self.cannot_be_passed(other, now)
+            })
         };
         let overdue: Vec<_> = self.locks.waiters(Resource::Database).filter(has_waited_enough).collect();
         overdue.into_iter().for_each(|id| self.wake(id, now));
@@ -160,9 +173,32 @@ impl Scheduler {
         if self.sole.is_some() || self.lease.is_zero() {
             return self.protect(id, losses, now);
         }
+        self.queue_to_be_alone(id, losses, now);
+    }
+
+    /// The same, for one that will have its trees in any case. It may be told to stop waiting.
+    pub fn begin_drain(&mut self, id: WriterId, now: Instant) {
+        self.enrol(id, 0, now);
+        if self.sole.is_none() && !self.lease.is_zero() {
+            self.writer(id, 0, now).drains_since = Some(now);
+            self.queue_to_be_alone(id, 0, now);
+        }
+    }
+
+    pub(super) fn queue_to_be_alone(&mut self, id: WriterId, losses: u8, now: Instant) {
         self.locks.release(id, Resource::Database);
         self.wake_followers(id, |wait| wait == Wait::Database, now);
         self.join_entry_queue(id, Entry::Upgrade, losses, now);
+    }
+
+    /// Lets others in again beside a writer that is alone without the exclusive lock.
+    pub fn stop_being_alone(&mut self, id: WriterId, now: Instant) {
+        if self.is_sole(id) && !self.is_sole_for_lock {
+            self.leave_database(id, now);
+            self.locks.release(id, Resource::Database);
+            self.locks.grant(id, &BESIDE_OTHERS);
+            self.wake_followers(id, |wait| wait == Wait::Database, now);
+        }
     }
 
     /// The same for one to whom the exclusive lock has just been left. It is alone, on the usual lease and budget, until it
@@ -180,7 +216,11 @@ impl Scheduler {
     /// A writer wants to commit.
     pub fn ask_to_commit(&mut self, id: WriterId, now: Instant) {
         let rank = self.locks.next_rank(Duration::ZERO, now);
-        self.writer(id, 0, now).commit_rank.get_or_insert(rank);
+        let writer = self.writer(id, 0, now);
+        if !writer.is_committing() {
+            // Others may have come in since it drained the database as it began.
+            (writer.commit_rank, writer.drains_since) = (Some(rank), None);
+        }
         self.wake_followers(id, |wait| matches!(wait, Wait::LockOrder(_)), now);
         self.wake(id, now);
     }

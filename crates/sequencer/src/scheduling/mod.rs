@@ -15,6 +15,7 @@ mod frequency;
 mod lock_table;
 mod page_locks;
 mod piggybacks;
+mod protection;
 mod random;
 mod reserved;
 mod rowid_allocations;
@@ -43,6 +44,7 @@ use self::exclusive_budget::ExclusiveBudget;
 pub use self::lock_table::Lock;
 use self::lock_table::{LockTable, Resource};
 use self::piggybacks::Piggybacks;
+use self::protection::Protected;
 pub use self::random::Interference;
 use self::random::RandomAdvice;
 pub use self::reserved::Prospect;
@@ -96,6 +98,7 @@ pub struct Scheduler {
     slow_writers: SlowWriters,
     /// Who has trees to itself, each with the last commit before it got them.
     tree_lockers: Vec<(WriterId, Version)>,
+    protected: Protected,
     /// The last commit.
     head: Version,
     /// How many writers wait for a page.
@@ -159,6 +162,25 @@ impl Scheduler {
 
     pub fn is_writing(&self, id: WriterId) -> bool {
         self.writers.contains_key(&id)
+    }
+
+    pub fn is_only_writer(&self, id: WriterId) -> bool {
+        self.writers.keys().all(|other| *other == id)
+    }
+
+    /// Notes that pages are set aside for a writer, for as long as it is counted in.
+    pub fn note_set_aside(&mut self, id: WriterId, now: Instant) {
+        self.writer(id, 0, now).has_pages_set_aside = true;
+        self.renew(id, now);
+    }
+
+    pub fn has_pages_set_aside(&self, id: WriterId) -> bool {
+        self.writers.get(&id).is_some_and(|writer| writer.has_pages_set_aside) && !self.has_committed(id)
+    }
+
+    /// How many pages a commit usually allocates.
+    pub fn growth(&self) -> f32 {
+        self.growth
     }
 
     pub fn is_sole(&self, id: WriterId) -> bool {
@@ -256,6 +278,7 @@ impl Scheduler {
         self.end_reservation(id, now);
         self.allocations.release(id, None, now);
         self.leave_database(id, now);
+        self.end_protection(id, now);
         self.wake_followers(id, |_| true, now);
         self.writers.remove(&id);
     }
@@ -267,12 +290,15 @@ impl Scheduler {
         {
             self.end(sole, now);
         }
-        for id in self.find(|id, writer| writer.has_lapsed(self.lease, self.is_sole(id), now)) {
+        for id in self
+            .find(|id, writer| writer.has_lapsed(self.lease, self.is_sole(id) || self.is_protected(id), now))
+        {
             // One whose answer is due is not the one that is silent.
             if !self.ready.contains(&id) {
                 self.end_unless_slow(id, now);
             }
         }
+        self.watch_protected(now);
         self.end_long_drains(now);
         self.pass_stalls_at_trees(now);
         self.end_delays(now);
@@ -322,7 +348,7 @@ impl Scheduler {
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
         let items = self.writers.capacity() + self.concurrency_limits.len() + self.allocations.table_count();
-        items * ITEM_BYTES + self.trees.bytes() + self.locks.bytes()
+        items * ITEM_BYTES + self.trees.bytes() + self.locks.bytes() + self.protected.bytes()
     }
 
     /// Gives back most of that memory, unless somebody is writing.
@@ -405,9 +431,10 @@ impl Scheduler {
                 Place::Behind(_, Wait::PageLock { tree, .. }) => {
                     self.trees.waited(tree, now - since, writer.is_at_end)
                 }
-                Place::Behind(_, Wait::Tree(tree) | Wait::Lock(tree) | Wait::LockOrder(tree)) => {
-                    self.trees.waited(tree, now - since, false)
-                }
+                Place::Behind(
+                    _,
+                    Wait::Tree(tree) | Wait::Lock(tree) | Wait::LockOrder(tree) | Wait::Protected(tree),
+                ) => self.trees.waited(tree, now - since, false),
                 Place::Behind(_, Wait::RowidAllocation(table)) => self.trees.waited(table, now - since, true),
                 _ => {}
             }

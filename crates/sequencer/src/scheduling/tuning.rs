@@ -106,6 +106,16 @@ pub mod exclusive {
     pub const LARGEST_BUDGET: Duration = Duration::from_secs(3600);
 }
 
+/// Large transactions and changes of the schema, beside the writers of other trees.
+pub mod protection {
+    /// One who wants to be alone after this many losses is a small transaction, which does not wait for the large ones.
+    pub const LOSSES_OF_THE_STARVED: u8 = 4;
+    /// While pages are set aside, other commits are left the lowest vacant ones, so that they need not leave a gap. About one
+    /// of them is made in the time that this many pages take to be staged.
+    pub const PAGES_FOR_EACH_COMMIT: f32 = 4.0;
+    pub const MOST_LEFT_BYTES: usize = 16 << 20;
+}
+
 /// Locks on whole trees, for a class of pages.
 pub mod tree_locks {
     use super::Threshold;

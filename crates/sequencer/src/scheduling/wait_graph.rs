@@ -80,7 +80,7 @@ impl Scheduler {
         if self.is_sole(id) || !self.writers.contains_key(&other) || self.random.ignores_obstacle() {
             return false;
         }
-        if self.is_impatient(id, wait) && self.is_blocked(other) {
+        if self.is_impatient(id, wait) && self.is_blocked(other) || self.is_covered_by_protection(id, wait) {
             return false;
         }
         if self.waits_for(other, id) {
@@ -145,7 +145,7 @@ impl Scheduler {
     }
 
     /// A writer, the one that it waits for, and so on.
-    fn chain_from(&self, first: WriterId) -> impl Iterator<Item = WriterId> {
+    pub(super) fn chain_from(&self, first: WriterId) -> impl Iterator<Item = WriterId> {
         std::iter::successors(Some(first), |id| Some(self.awaited_by(*id)?.0)).take(self.writers.len())
     }
 

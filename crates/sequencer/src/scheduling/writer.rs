@@ -18,6 +18,9 @@ pub struct Writer {
     pub losses: u8,
     /// Whether the page that it wanted last is one that appends go through. It is only for the report.
     pub is_at_end: bool,
+    /// When it came.
+    pub arrived: Instant,
+    /// The same, but later by all that it has waited.
     pub since: Instant,
     pub state: State,
     pub last_heartbeat: Instant,
@@ -40,6 +43,11 @@ pub struct Writer {
     pub commit_rank: Option<Rank>,
     /// Whether it has a reservation. Validation decides when that lapses.
     pub is_reserved: bool,
+    /// When it began to wait for those inside, for the sake of its change of the schema.
+    pub drains_since: Option<Instant>,
+    pub has_pages_set_aside: bool,
+    /// The roots of the only trees that it will write under its reservation. It is empty if they are not known.
+    pub foretold: Vec<PageNo>,
 }
 
 /// A writer's place in the queues of the lock table.
@@ -103,6 +111,8 @@ pub enum Wait {
     Rewrite,
     /// A reservation, or a commit that waits for one to end.
     Reservation,
+    /// The protection of the tree that has this root.
+    Protected(PageNo),
 }
 
 impl Wait {
@@ -127,7 +137,7 @@ impl Wait {
 
     /// Whether the writer is going to read what the other writes. Nobody reads a commit that is not durable.
     pub fn lasts_until_durable(self) -> bool {
-        matches!(self, Self::Database | Self::Lock(_) | Self::PageLock { .. })
+        matches!(self, Self::Database | Self::Lock(_) | Self::PageLock { .. } | Self::Protected(_))
     }
 }
 
@@ -136,6 +146,7 @@ impl Writer {
         Self {
             losses,
             is_at_end: false,
+            arrived: now,
             since: now,
             state: State::Running { heard: now },
             last_heartbeat: now,
@@ -149,6 +160,9 @@ impl Writer {
             followers: Vec::new(),
             commit_rank: None,
             is_reserved: false,
+            drains_since: None,
+            has_pages_set_aside: false,
+            foretold: Vec::new(),
         }
     }
 
@@ -173,12 +187,12 @@ impl Writer {
         lease * (1 << self.losses.min(MOST_DOUBLINGS))
     }
 
-    pub fn has_lapsed(&self, lease: Duration, is_sole: bool, now: Instant) -> bool {
+    pub fn has_lapsed(&self, lease: Duration, has_much_to_lose: bool, now: Instant) -> bool {
         let State::Running { heard } = self.state else { return false };
         let lease = self.lease(lease);
         if self.is_reserved {
             false
-        } else if is_sole {
+        } else if has_much_to_lose {
             now > heard + lease.max(WHEN_EXCLUSIVE).max(heard - self.since)
         } else {
             now > heard + lease || now > self.since + lease * MOST_LEASES

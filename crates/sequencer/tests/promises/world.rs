@@ -51,6 +51,8 @@ impl Versions {
             ..Footprint::default()
         };
         Proposal {
+            sequences: None,
+            discarded: Default::default(),
             precheck: Default::default(),
             rows: Default::default(),
             footprint,

@@ -126,7 +126,8 @@ impl Batches {
         Ok(batches.iter().map(|(digest, _)| *digest).filter(|digest| !named.contains(digest)).collect())
     }
 
-    async fn objects(
+    /// All of the objects after a name.
+    pub async fn objects(
         &self,
         after: &str,
     ) -> Result<impl Stream<Item = Result<(String, LogPart), Refusal>> + Send + use<'_>, Refusal> {

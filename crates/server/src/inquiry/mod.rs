@@ -1,5 +1,6 @@
 //! An auditor's questions about one database's history.
 
+pub mod feed;
 mod trace;
 
 use std::time::Duration;

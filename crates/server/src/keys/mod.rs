@@ -5,7 +5,9 @@
 //! | `name/<name>` | the first group | a database's listing |
 //! | `tally/<scope>` | the first group | how many databases a token's scope has |
 //! | `sign/<name>` | the group, after the first, that the name picks | the database's id, again |
-//! | `member/<hash>` | the server's home group | a server's address and load |
+//! | `echo/<name>` | the first group | the name and id of a database in another group, again; see `echoes` |
+//! | `reached/<subject>` | every group | the URLs at which servers have reached it; see `whereabouts` |
+//! | `member/<hash>` | the server's home group | a server's address, its headroom and its databases' demand |
 //! | `run/<hash>` | every group | the last starts of the server with an address; see `identity` |
 //! | `group/<number>` | the first group | where a group is |
 //! | `clock` | the first group | a time that has certainly come |
@@ -31,7 +33,8 @@
 //! | `complaint/<database>` | the database's group | the last such complaint of a read token that was passed on |
 //! | `marked` | every group | a time that no watermark goes beyond |
 //! | `standby/<database>` | the database's group | who follows it, to take it over warm |
-//! | `invite/<hash>/<database>` | the standby's home group | the database's id, until that server has seen it |
+//! | `invite/<hash>/<database>` | a server's home group | a letter to it, until it has read that; see `ownership::inbox` |
+//! | `placed/<database>` | the database's group | where an operator has put it, and why it last moved |
 
 mod encoding;
 mod stage;
@@ -166,7 +169,7 @@ impl Records {
     }
 
     /// In one write, makes every swap if all find their old values, and says whether they did.
-    async fn swap_all(&self, swaps: &[Swap]) -> Result<bool, Refusal> {
+    pub async fn swap_all(&self, swaps: &[Swap]) -> Result<bool, Refusal> {
         let format = self.format();
         let guard = |Swap { key, old, .. }: &Swap| Guard {
             key: key.clone(),
@@ -327,7 +330,7 @@ fn successor(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()
 }
 
-async fn bounded<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, Refusal> {
+pub async fn bounded<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, Refusal> {
     let result = tokio::time::timeout(TIMEOUT, call).await;
     let result = result.unwrap_or_else(|_| Err(StoreError::Unknown(format!("it took over {TIMEOUT:?}"))));
     result.map_err(|error| match error {

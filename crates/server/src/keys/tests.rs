@@ -43,6 +43,8 @@ fn records_keep_their_bytes() {
     check_tagged::<(String, Timestamp)>(V3, "backup");
     check_tagged::<Tally>(V3, "tally");
     check_tagged::<pagefold_protocol::audit::Action>(V3, "action");
+    check_tagged::<crate::ownership::Letter>(ProtocolVersion::V5, "letter");
+    check_tagged::<crate::ownership::Placed>(ProtocolVersion::V5, "placed");
     check_tagged::<Member>(V4, "member");
     check_tagged::<Member>(ProtocolVersion::V5, "member");
     check_tagged::<crate::recovery::Suspension>(ProtocolVersion::V5, "suspension");
@@ -54,6 +56,10 @@ fn records_keep_their_bytes() {
     check_tagged::<String>(ProtocolVersion::V5, "folder");
     check_tagged::<crate::catalog::Freed>(ProtocolVersion::V5, "unnamed");
     check_tagged::<u64>(ProtocolVersion::V5, "count");
+    check_tagged::<crate::fullness::Samples>(ProtocolVersion::V5, "space");
+    check_tagged::<crate::echoes::Echo>(ProtocolVersion::V5, "echo");
+    check_tagged::<crate::seeding::Witnessed>(ProtocolVersion::V5, "witnessed");
+    check_tagged::<Vec<String>>(ProtocolVersion::V5, "reached");
     pagefold_samples::check(4, "release", |marker: &Marker| MARKER_FORMAT.encode(marker), decode);
 }
 

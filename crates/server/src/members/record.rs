@@ -2,12 +2,15 @@
 //!
 //! A record that is read and written again keeps its bytes, since that is how it is compared.
 
+use std::sync::Arc;
+
 use pagefold_format::Timestamp;
 use pagefold_protocol::ProtocolVersion;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::Member;
+use crate::placement::Report;
 
 /// The load by which version 4 knows a starved server.
 const STARVED_LOAD: u64 = u64::MAX;
@@ -29,6 +32,7 @@ pub struct StoredMember {
 struct Load {
     load: u64,
     is_starved: bool,
+    report: Report,
 }
 
 /// A field that an earlier version's record ends before.
@@ -61,14 +65,18 @@ impl<'de, T: DeserializeOwned> Deserialize<'de> for Trailing<T> {
 }
 
 impl From<Member> for StoredMember {
-    fn from(Member { address, load, is_starved, databases, reported, version }: Member) -> Self {
+    fn from(Member { address, load, is_starved, databases, reported, version, report }: Member) -> Self {
+        let report = Arc::unwrap_or_clone(report);
         Self {
             address,
             load: if is_starved { STARVED_LOAD } else { load },
             databases,
             reported,
             version: Trailing::when(version >= ProtocolVersion::V3, version),
-            since_version_5: Trailing::when(version >= ProtocolVersion::V5, Load { load, is_starved }),
+            since_version_5: Trailing::when(
+                version >= ProtocolVersion::V5,
+                Load { load, is_starved, report },
+            ),
         }
     }
 }
@@ -78,9 +86,10 @@ impl From<StoredMember> for Member {
         StoredMember { address, load, databases, reported, version, since_version_5 }: StoredMember,
     ) -> Self {
         let is_starved = load == STARVED_LOAD;
-        let Load { load, is_starved } =
-            since_version_5.or(Load { load: if is_starved { 0 } else { load }, is_starved });
-        Self { address, load, is_starved, databases, reported, version: version.or(ProtocolVersion::V2) }
+        let older = Load { load: if is_starved { 0 } else { load }, is_starved, report: Report::default() };
+        let (Load { load, is_starved, report }, version) =
+            (since_version_5.or(older), version.or(ProtocolVersion::V2));
+        Self { address, load, is_starved, databases, reported, version, report: report.into() }
     }
 }
 

@@ -5,12 +5,13 @@ use std::sync::{Arc, Weak};
 
 use pagefold_format::{DatabaseId, Version};
 use pagefold_history::{Error, History};
-use pagefold_protocol::Refusal;
 use pagefold_protocol::identity::Comparison;
-use pagefold_protocol::transaction::Snapshot;
+use pagefold_protocol::transaction::{Request, Snapshot};
+use pagefold_protocol::{Refusal, version_4};
 use parking_lot::Mutex;
 
 use crate::owner::Owner;
+use crate::reader::behind;
 use crate::refusal;
 
 /// A process names one commit, and one more for each inherited connection that is just starting to use it.
@@ -45,22 +46,38 @@ impl Compared {
     }
 }
 
-/// What can be done for a client of version 4, which compares nothing. If it comes to an owner with a version that this
-/// owner has made, it has either reconnected or seen another history. So its cache is emptied.
+/// What can be done for a client of version 4, which compares nothing. Whatever it has seen before it comes to an owner may be
+/// of another history.
 #[derive(Default)]
-pub struct Uncompared(BTreeMap<DatabaseId, (Weak<Owner>, Option<Version>)>);
+pub struct Uncompared(BTreeMap<DatabaseId, Meeting>);
+
+/// How one connection first found an owner.
+struct Meeting {
+    owner: Weak<Owner>,
+    /// The owner's head, if the client had a cache.
+    head: Option<Version>,
+    /// The client had seen more. So the owner is deposed or has another history, whatever it commits later.
+    was_ahead: bool,
+}
 
 impl Uncompared {
-    /// Whether a cache that is at `seen` may be of another history. It is sound once it has passed the head that it first met.
-    pub fn doubts(&mut self, database: DatabaseId, owner: &Arc<Owner>, seen: Option<Version>) -> bool {
-        let history = owner.history();
-        let first =
-            || (Arc::downgrade(owner), (seen > Some(history.inherited())).then(|| history.head().version));
-        let known = self.0.entry(database).or_insert_with(first);
-        if known.0.as_ptr() != Arc::as_ptr(owner) {
-            *known = first();
+    /// Whether the answer to a step must empty the client's cache. That is sound once it has passed the head that it first met.
+    pub fn doubts(
+        &mut self,
+        database: DatabaseId,
+        owner: &Arc<Owner>,
+        step: &Request,
+    ) -> Result<bool, Refusal> {
+        let seen = version_4::seen_by(step);
+        if self.0.get(&database).is_none_or(|it| it.owner.as_ptr() != Arc::as_ptr(owner)) {
+            let Some(seen) = seen else { return Ok(false) };
+            let head = seen.map(|_| owner.history().head().version);
+            self.0.insert(database, Meeting { owner: Arc::downgrade(owner), head, was_ahead: seen > head });
         }
-        seen.is_some() && seen <= known.1
+        match self.0[&database] {
+            Meeting { was_ahead: true, .. } => Err(behind()),
+            Meeting { head, .. } => Ok(seen.flatten().is_some_and(|seen| Some(seen) <= head)),
+        }
     }
 }
 

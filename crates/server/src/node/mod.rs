@@ -17,13 +17,14 @@ use pagefold_format::DatabaseId;
 use pagefold_history::{Archive, Clock, Options};
 use pagefold_protocol::{ProtocolVersion, Refusal};
 use pagefold_store::PackStore;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tracing::{Instrument, debug_span};
 
 use self::gaps::Gaps;
 pub use self::session::ClientSession;
 use crate::actions::Actions;
 use crate::catalog::Catalog;
+use crate::examiner::Examiner;
 use crate::groups::{Group, Groups};
 use crate::heartbeat::Heartbeat;
 use crate::identity::Run;
@@ -34,8 +35,8 @@ use crate::names::Recent;
 use crate::owner::{Owner, TurnSettings};
 use crate::owner_table::OwnerTable;
 use crate::ownership::{
-    Acquired, Balancer, Handovers, Planner, Quarantine, Standbys, keep_answering_release_requests,
-    keep_standbys, retire_for_shutdown,
+    Acquired, Handovers, Planner, Quarantine, Standbys, keep_answering_release_requests,
+    keep_reading_arrivals, keep_reading_letters, keep_standbys, retire_for_shutdown,
 };
 use crate::recovery::{Backups, Borrowers, Calls, Watermarks, fold_for, keep_listening};
 use crate::seeding::Seeder;
@@ -60,7 +61,7 @@ pub struct Node {
     pub clock: Arc<dyn Clock>,
     pub members: Arc<Members>,
     pub owners: Arc<OwnerTable>,
-    pub heartbeat: Heartbeat,
+    pub heartbeat: Arc<Heartbeat>,
     pub clocks: Clocks,
     pub planner: Arc<Planner>,
     pub handovers: Handovers,
@@ -77,6 +78,7 @@ pub struct Node {
     pub standbys: Arc<Standbys>,
     /// Its pack store, if that is checked for being the cluster's.
     pub marked: Arc<OnceLock<Arc<Marked>>>,
+    pub examiner: OnceLock<Examiner>,
     gaps: Gaps,
     oldest_running: OldestRunning,
     client_sessions: AtomicU64,
@@ -102,19 +104,36 @@ impl Node {
                 all.every_store().await.map_err(|why| pagefold_history::Error::Unavailable(why.to_string()))
             }
         };
-        let options = Options { every_store: Some(Arc::new(move || Box::pin(every_store()))), ..options };
+        let logged_fork =
+            Actions::new(groups.clone(), packs.clone(), options.clock.clone()).into_logged_fork();
+        let (upgrade, known, may_reshape) = (groups.upgrade(), groups.clone(), options.may_reshape.clone());
+        let options = Options {
+            every_store: Some(Arc::new(move || Box::pin(every_store()))),
+            is_out_of_reach: Arc::new(move |group| {
+                known.numbered(group).is_none() && known.numbers().contains(&group)
+            }),
+            may_reshape: Arc::new(move || upgrade.is_complete(ProtocolVersion::V5) && may_reshape()),
+            logged_fork,
+            ..options
+        };
         let (clock, archive) =
             (options.clock.clone(), Archive::new(Arc::new(placement), packs.clone(), options));
         let members = Arc::new(Members::new(home, clock.clone(), archive.clone()));
         let owners = Arc::new(OwnerTable::new(address.clone()));
         let planner =
             Arc::new(Planner { address: address.clone(), groups: groups.clone(), members: members.clone() });
+        let heartbeat = Arc::new(Heartbeat::new(
+            address.clone(),
+            groups.clone(),
+            members.clone(),
+            owners.clone(),
+            archive.cache_bytes(),
+        ));
         let catalog = Arc::new(Catalog::new(groups.clone()));
         let marked = Arc::<OnceLock<_>>::default();
         Arc::new(Self {
             borrowers: Borrowers::new(groups.clone(), archive.clone()),
             seeder: Seeder::new(groups.clone(), catalog.clone(), archive.clone(), marked.clone()),
-            heartbeat: Heartbeat::new(address.clone(), members.clone(), owners.clone()),
             clocks: Clocks {
                 address: address.clone(),
                 groups: groups.clone(),
@@ -122,7 +141,7 @@ impl Node {
                 archive: archive.clone(),
                 clock: clock.clone(),
             },
-            handovers: Handovers::new(planner.clone(), owners.clone(), archive.clone()),
+            handovers: Handovers::new(planner.clone(), owners.clone(), heartbeat.clone()),
             standbys: Standbys::new(planner.clone(), owners.clone(), archive.clone()).into(),
             backups: Backups::new(groups.clone(), clock.clone()),
             run: Run::new(address.clone(), groups.clone(), members.home.clone()),
@@ -133,6 +152,7 @@ impl Node {
             groups,
             members,
             owners,
+            heartbeat,
             planner,
             clock,
             recent: Recent::default(),
@@ -144,6 +164,7 @@ impl Node {
             calls: Calls::default(),
             acquired: Acquired::default(),
             marked,
+            examiner: OnceLock::new(),
             gaps: Gaps::default(),
             oldest_running: OldestRunning::default(),
             client_sessions: AtomicU64::new(0),
@@ -170,8 +191,9 @@ impl Node {
             .iter()
             .filter_map(|group| group.leases.own())
             .try_for_each(|lease| lease.health())?;
-        let databases = self.owners.serving().len();
-        Ok(format!("databases: {databases}, requests a second: {}", self.heartbeat.load()))
+        let warning =
+            self.examiner.get().and_then(|it| it.warning.as_ref()).map(|it| format!("; warning: {it}"));
+        Ok(self.placement_in_words() + &warning.unwrap_or_default())
     }
 
     /// Tells the cluster of this server, and learns of other groups. The last server to be upgraded says so.
@@ -184,7 +206,7 @@ impl Node {
         }
         self.groups.refresh().await?;
         self.upgrader().reach_oldest().await?;
-        self.heartbeat.report().await?;
+        self.heartbeat.report(self.standbys.follows()).await?;
         if !self.upgrade.is_complete(ProtocolVersion::CURRENT) {
             match self.upgrader().try_to_complete().await {
                 Ok(()) => {}
@@ -226,17 +248,27 @@ impl Node {
             ("tick", self.keep_ticking().boxed()),
             ("recent_changes", recent_changes::keep_bounding(owners).boxed()),
             ("heartbeat", self.keep_reporting().boxed()),
-            ("new_databases", self.heartbeat.keep_count().boxed()),
+            ("news", self.heartbeat.keep_telling_news(|| self.standbys.follows()).boxed()),
+            ("headroom", self.heartbeat.keep_measuring().boxed()),
+            ("planner", self.planner.keep_planning(archive.pack_store()).boxed()),
+            ("arrivals", keep_reading_arrivals(groups, owners).boxed()),
             ("orphans", self.keep_patrolling().boxed()),
             ("logs", self.keep_logs_moving().boxed()),
             ("witness", self.seeder.keep_watching(self.members.home.number == 0).boxed()),
+            (
+                "echoes",
+                crate::echoes::keep_complete(&self.groups, &self.catalog, self.members.home.number == 0)
+                    .boxed(),
+            ),
             ("appointments", keep_standbys(&self.handovers).boxed()),
-            ("invitations", self.standbys.keep_standing_by().boxed()),
+            ("letters", keep_reading_letters(&self).boxed()),
             ("release_requests", keep_answering_release_requests(&self).boxed()),
             ("watermarks", watermarks.keep_raising().boxed()),
             ("recoveries", keep_listening(groups, archive, owners).boxed()),
             ("contact", self.keep_contact().boxed()),
             ("suspensions", self.keep_to_suspensions().boxed()),
+            ("space", self.keep_sampling_space().boxed()),
+            ("disk_cache", archive.keep_disk_tidy().boxed()),
             ("clocks", self.clocks.keep_comparing().boxed()),
         ];
         // A log at the debug level says which chore each line comes from.
@@ -253,16 +285,17 @@ impl Node {
     }
 
     async fn keep_reporting(&self) {
-        let (mut since, mut balancer) = (Instant::now(), Balancer::default());
         loop {
-            // The jitter keeps servers that started together from reporting, and rebalancing, in step.
+            // The jitter keeps servers that started together from reporting in step.
             sleep(HEARTBEAT.mul_f64(0.75 + fastrand::f64() / 2.0)).await;
-            let period = std::mem::replace(&mut since, Instant::now()).elapsed();
-            let (pressure, loads) = self.heartbeat.take_stock(period, &self.groups.conditions().lag);
-            match self.heartbeat.report().await.and(self.members.refresh(&self.members.home).await) {
+            match self
+                .heartbeat
+                .report(self.standbys.follows())
+                .await
+                .and(self.members.refresh(&self.members.home).await)
+            {
                 Ok(()) => {
                     self.members.reports().into_iter().for_each(|(_, reports)| self.clocks.check(&reports));
-                    balancer.balance(&self.handovers, pressure, loads).await;
                 }
                 Err(refusal) => tracing::debug!(%refusal, "could not report to the cluster"),
             }

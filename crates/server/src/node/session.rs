@@ -10,7 +10,7 @@ use pagefold_format::{DatabaseId, Version};
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::frame::Frame;
 use pagefold_protocol::identity::ProcessId;
-use pagefold_protocol::{Answer, Change, Handle, ProtocolVersion, Refusal, Request, transaction, version_4};
+use pagefold_protocol::{Answer, Change, Handle, ProtocolVersion, Refusal, Request, transaction};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -25,7 +25,7 @@ use crate::owner::{Owner, Parting};
 use crate::owner_table::OwnerEntry;
 use crate::refusal;
 use crate::reply::{Peer, Reply};
-use crate::request::{CommitStep, Notice, Owed, Profile, Sought, Step, Turn, WAITING_BYTES, Wait};
+use crate::request::{CommitStep, Notice, Owed, Profile, Read, Sought, Step, Turn, WAITING_BYTES, Wait};
 use crate::sight::Sight;
 use crate::throttle::{give_way, measure};
 
@@ -164,20 +164,25 @@ impl ClientSession {
             let refusal = self.not_owned(database, &mut reply);
             return reply.refuse(refusal);
         };
-        if reply.version < ProtocolVersion::V5
-            && let Some(seen) = version_4::seen_by(&request)
-        {
-            reply.empties_cache = self.uncompared.doubts(database, &entry.owner, seen);
+        if reply.version < ProtocolVersion::V5 {
+            match self.uncompared.doubts(database, &entry.owner, &request) {
+                Ok(doubts) => reply.empties_cache = doubts,
+                Err(refusal) => return reply.refuse(refusal),
+            }
         }
         let (caller, (step, profile)) = (Caller { peer: self.id, handle }, Step::of(request, &entry.owner));
         if let Err(refusal) = self.admit(Some(&entry.owner), Some(caller), profile, length, &mut reply) {
-            if refusal == Refusal::NoRoom && matches!(step, Step::Commit(CommitStep::Stage(_))) {
+            if refusal == Refusal::NoRoom && matches!(step, Step::Commit(CommitStep::Stage { .. })) {
                 // Or uploads that are each half done could hold all of the room, and wait for each other.
                 entry.owner.abandon_upload(caller);
             }
             return reply.refuse(refusal);
         }
         entry.count_request();
+        reply.traffic.insert(entry.owner.traffic.clone()).request_bytes.fetch_add(length as u64, Relaxed);
+        if let Step::Read(Read::Begin { .. }) = step {
+            entry.owner.traffic.reads.fetch_add(1, Relaxed);
+        }
         reply.process = self.process;
         if let Step::Commit(_) = step {
             reply.author.subject = self.authorization.subject.clone();
@@ -280,6 +285,9 @@ impl ClientSession {
         if let Err(refusal) = self.admit(owner.as_deref(), None, profile, length, &mut reply) {
             return reply.refuse(refusal);
         }
+        // Looking at a database's load must not add to it.
+        reply.traffic =
+            owner.as_ref().filter(|_| matches!(request, Manage::Feed(_))).map(|it| it.traffic.clone());
         let line = (Kind::Other, self.group_of(database));
         match owner {
             Some(owner) => self.start_chore(line, reply, async move |node, requester| {
@@ -302,6 +310,7 @@ impl ClientSession {
             Some(Sought::Name(name)) => (Kind::Finding, Some(self.node.likely_group(name))),
             Some(Sought::Id(database)) => (Kind::Finding, self.group_of(database)),
             Some(Sought::Held(database)) => (Kind::FindingForHolder, self.group_of(database)),
+            Some(Sought::News) => (Kind::Watching, None),
             None => (Kind::Other, None),
         };
         self.start_chore(line, reply, async move |node, requester| {

@@ -1,5 +1,7 @@
 //! A server without its sockets, on one thread. Nothing else runs until a test waits, so requests pile up at will.
 
+mod placement;
+
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -13,7 +15,7 @@ use pagefold_protocol::{Answer, At, Change, Handle, Request, Response};
 use pagefold_store::{CommitStore, Memory, Objects, Op, PackEntry, PackError, StoreError, Write};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::*;
 use crate::authorization::Security;
@@ -394,7 +396,7 @@ async fn a_starved_server_is_known_to_be_up_and_is_handed_nothing_when_it_gains_
     keep_house_late(&second, 200);
     assert!(stays_for(&owner, 60).await);
     let is_up = first.planner.find_successor("second").await.unwrap().is_some();
-    second.owners.gained.notify_one();
+    second.owners.news.notify_one();
     assert_eq!((is_up, stays_for(&owner, 20).await), (true, true));
 }
 
@@ -418,7 +420,7 @@ async fn a_server_that_is_handed_a_database_before_it_knows_that_it_is_starved_d
     let database = owner.ownership().listing.id;
     keep_house_late(&first, 0);
     keep_house_late(&second, 200);
-    assert!(stays_for(&owner, 5).await && !second.heartbeat.is_starved());
+    assert!(stays_for(&owner, 5).await && !second.heartbeat.server().is_starved);
     let vacant = OwnershipState::Vacant { successor: Some("second".into()) };
     assert!(first.handovers.release(&owner, vacant).await.unwrap());
     second.route(database, Vec::new(), true, Access::Admin).await.unwrap();
@@ -867,6 +869,64 @@ async fn no_name_is_created_beside_an_old_copy_of_the_catalog_until_the_pack_sto
         stores.packs.is_hung.store(false, Relaxed);
         reserve().await.unwrap();
         assert_eq!(node.catalog.listed(&name).await.unwrap(), Some(late));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_that_is_swapped_for_a_fresh_copy_or_one_that_has_run_on_hides_no_name() {
+    for runs_on in [false, true] {
+        let (stores, elsewhere, all) = (Stores::new(), Stores::new(), Bytes::from("a")..Bytes::from("z"));
+        let copy = async |from: &Stores, to: &Stores| {
+            let entries = from.commits.scan(all.clone(), usize::MAX).await.unwrap();
+            let puts = entries.into_iter().map(|(key, value)| Op::Put(key, value)).collect();
+            for ops in [vec![Op::Delete(all.clone())], puts] {
+                to.commits.write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
+            }
+        };
+        let node = start_on(&stores, "here").await;
+        let mut client = Client::connect(&node, Arc::default());
+        client.create("shop").await;
+        copy(&stores, &elsewhere).await;
+        if runs_on {
+            let other = start_on(&elsewhere, "there").await;
+            _ = timeout(Duration::from_secs(60), other.seeder.keep_watching(true)).await;
+        }
+        let late = client.create("late").await;
+        node.owner(late).unwrap().history().checkpoint().await.unwrap();
+        copy(&elsewhere, &stores).await;
+
+        let (first, name) = (node.groups.first(), "late".parse().unwrap());
+        node.reserve(&name, &first, first.database_id(1)).await.unwrap();
+        assert_eq!(node.catalog.listed(&name).await.unwrap(), Some(late), "{runs_on}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_has_vanished_is_put_back_though_its_database_is_in_another_group() {
+    for is_of_earlier_release in [false, true] {
+        let (stores, groups) = (Stores::new(), memory_groups(2));
+        let erase = async |group: usize, kind: &str| {
+            let ops = vec![Op::Delete(format!("{kind}/").into()..format!("{kind}0").into())];
+            groups[group].write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
+        };
+        let node = unannounced(&stores, "here", groups.clone());
+        node.announce().await.unwrap();
+        let mut names = (0..).map(|number| format!("shop{number}").parse().unwrap());
+        let name = names.find(|name| node.catalog.group_for(name).number == 1).unwrap();
+        let id = Client::connect(&node, Arc::default()).create(name.as_str()).await;
+        if is_of_earlier_release {
+            erase(0, "echo").await;
+            _ = timeout(
+                Duration::from_secs(120),
+                crate::echoes::keep_complete(&node.groups, &node.catalog, true),
+            )
+            .await;
+        }
+        erase(0, "name").await;
+        // So it is once the name picks a group that has been added.
+        erase(1, "sign").await;
+        assert!(node.is_used(&name).await.unwrap());
+        assert_eq!(node.look_up(&name).await.unwrap(), Some(id));
     }
 }
 

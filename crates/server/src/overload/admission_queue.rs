@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::absence::Absence;
 use super::lines::Lines;
 use super::{Arrival, refuse};
 use crate::caller::Caller;
@@ -30,6 +31,7 @@ pub struct AdmissionQueue {
     lines: Mutex<Lines<Arrival>>,
     begun_this_round: AtomicUsize,
     knock: Notify,
+    absence: Mutex<Absence>,
 }
 
 impl AdmissionQueue {
@@ -51,7 +53,14 @@ impl AdmissionQueue {
     /// Refuses callers that have run out of time, or have gone.
     pub fn withdraw(&self, is_meant: impl Fn(Caller) -> bool) {
         let withdrawn = self.lines.lock().remove(|arrival| is_meant(arrival.caller));
-        refuse(withdrawn);
+        self.refuse(withdrawn);
+    }
+
+    fn refuse(&self, arrivals: Vec<Arrival>) {
+        if !arrivals.is_empty() {
+            let absence = self.absence.lock().after_refusing(arrivals.len(), Instant::now());
+            refuse(arrivals, absence);
+        }
     }
 
     /// The reactor calls this before it looks at its sockets.
@@ -72,7 +81,7 @@ impl AdmissionQueue {
             let (is_shut, overdue) = (admitted.is_empty(), self.lines.lock().expire(now, LONGEST_WAIT));
             self.begun_this_round.store(admitted.len(), Relaxed);
             admitted.into_iter().for_each(let_in);
-            refuse(overdue);
+            self.refuse(overdue);
             if is_shut {
                 sleep(LOOK_AGAIN).await;
             }

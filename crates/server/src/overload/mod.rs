@@ -6,13 +6,15 @@
 //!
 //! Nothing here measures speed, so a slow machine with few clients refuses nobody.
 
+mod absence;
 mod admission_queue;
 mod lines;
 mod quota;
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use pagefold_protocol::Refusal;
+use pagefold_protocol::{Crowding, Refusal};
 
 pub use self::admission_queue::AdmissionQueue;
 pub use self::quota::{Backlog, DatabaseQuota, Size, Work, WorkPermit};
@@ -40,9 +42,13 @@ pub struct Arrival {
     pub reply: Reply,
 }
 
-fn refuse(arrivals: Vec<Arrival>) {
+/// Their processes are told to stay away for `absence`.
+fn refuse(arrivals: Vec<Arrival>, absence: Duration) {
     if !arrivals.is_empty() {
         REFUSED.inc_by(arrivals.len() as u64);
-        Reply::refuse_all(arrivals.into_iter().map(|arrival| arrival.reply).collect(), Refusal::Overloaded);
+        Reply::refuse_all(
+            arrivals.into_iter().map(|arrival| arrival.reply).collect(),
+            Refusal::Crowded(Crowding::Requests, absence),
+        );
     }
 }

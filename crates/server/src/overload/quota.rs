@@ -176,7 +176,7 @@ impl Arrival {
             return match permit.work {
                 // A transaction can do without these pages, and a read must not fail.
                 Work::Reads => self.reply.answer(Answer::Pages(Vec::new())),
-                Work::Commits => refuse(vec![self]),
+                Work::Commits => refuse(vec![self], LONGEST_TURN * REST),
             };
         }
         let (on_answer, answered) = oneshot::channel();

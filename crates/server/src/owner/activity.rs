@@ -1,11 +1,13 @@
 //! What an owner tells an operator about its database.
 
 use std::cmp::Reverse;
+use std::sync::atomic::Ordering::Relaxed;
 
 use pagefold_format::{PageNo, schema};
-use pagefold_protocol::admin::Activity;
+use pagefold_protocol::admin::{Activity, Usage};
 use pagefold_protocol::fallbacks::{StatementCounts, ValidationReport};
 use pagefold_protocol::rows::{MaxRowid, Rows};
+use pagefold_protocol::usage::Load;
 
 use super::Owner;
 
@@ -83,6 +85,24 @@ impl Owner {
             conflicts: trees.iter().map(|tree| tree.conflicts).sum(),
             trees: Vec::new(),
         }
+    }
+
+    pub fn total_load(&self) -> Load {
+        let counts = [&self.traffic.reads, &self.traffic.answer_bytes, &self.traffic.request_bytes];
+        let [reads, bytes_read, bytes_written] = counts.map(|count| count.load(Relaxed));
+        let writes = self.history.head().version.0.saturating_sub(self.history.inherited().0);
+        Load {
+            since: self.traffic.since,
+            reads,
+            writes,
+            bytes_read,
+            bytes_written,
+            work: self.work_time.total(),
+        }
+    }
+
+    pub async fn usage(&self) -> Usage {
+        Usage { activity: self.activity().await, load: Some(self.total_load()) }
     }
 
     /// The counts, and the trees that account for most of them.

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use pagefold_history::{History, Pressure};
-use pagefold_protocol::Refusal;
+use pagefold_protocol::{Crowding, Refusal};
 
 use crate::limits::Limits;
+
+/// A fold takes about this long, once the pack store works.
+const LOG_MAY_HAVE_ROOM_IN: Duration = Duration::from_millis(250);
 
 /// Fails if the server's own disk holds the stores, and has only its reserve left.
 pub fn check_disk(history: &History) -> Result<(), Refusal> {
@@ -25,8 +28,6 @@ pub fn admit_commit(history: &History, limits: Limits) -> Result<Option<Duration
     match history.pressure() {
         Pressure::None => Ok(None),
         Pressure::Slow(pause) => Ok(Some(pause)),
-        Pressure::Refuse => Err(Refusal::Unavailable(
-            "commits are refused until the pack store takes the log; see `pagefold status`".into(),
-        )),
+        Pressure::Refuse => Err(Refusal::Crowded(Crowding::Log, LOG_MAY_HAVE_ROOM_IN)),
     }
 }

@@ -49,7 +49,8 @@ pub struct PendingCommits {
 struct Receipt {
     id: CommitId,
     snapshot: Snapshot,
-    altered: PageSet,
+    /// `None` has the client keep none of its pages, and still lets the holder of the exclusive lock go on.
+    altered: Option<PageSet>,
     read_no_stale_page: bool,
     /// Whom to tell, and how far their caches are right. The first sent the commit.
     askers: Vec<(Reply, Option<Version>)>,
@@ -114,11 +115,11 @@ impl State {
         &mut self,
         history: &History,
         effects: Effects,
-        Cargo { id, staged, form }: Cargo,
+        Cargo { id, staged, form, is_zeroed }: Cargo,
         mut waiter: Waiter,
     ) {
         waiter.reply.timer.enter(Stage::Batch);
-        let Effects { version, shape, checksum, writes, freed, repairs } = effects;
+        let Effects { version, shape, checksum, writes, freed, discarded, repairs } = effects;
         counters::count(&repairs);
         form.count_in(&mut self.validation);
         let (mut changes, mut images) = (Vec::with_capacity(writes.len()), Vec::with_capacity(writes.len()));
@@ -127,6 +128,7 @@ impl State {
                 .push((number, if before.is_some() { Change::Delta(delta) } else { Change::Image(delta) }));
             images.push((number, after));
         }
+        changes.extend(discarded.iter().map(|page| (PageNo(page), Change::Free)));
         match &staged {
             Some(staged) => self.unsaved_uploads.note_saved(staged, shape.page_size),
             None => changes.extend(freed.range(..=shape.page_count).map(|page| (PageNo(page), Change::Free))),
@@ -137,7 +139,7 @@ impl State {
             id,
             snapshot: snapshot_of(&commit),
             read_no_stale_page: repairs.passed == 0,
-            altered: repairs.altered,
+            altered: (!is_zeroed).then_some(repairs.altered),
             askers: vec![(waiter.reply, waiter.seen)],
         };
         self.unsaved.records.push_back((Record { commit, changes, staged, author }, images));
@@ -248,12 +250,7 @@ impl Acknowledgement {
         let Self(owner, Receipt { snapshot, altered, read_no_stale_page, askers, .. }) = self;
         for (reply, seen) in askers {
             let changes = owner.reader.changes(seen, snapshot.version);
-            reply.answer(Answer::Saved {
-                snapshot,
-                changes,
-                altered: Some(altered.clone()),
-                read_no_stale_page,
-            });
+            reply.answer(Answer::Saved { snapshot, changes, altered: altered.clone(), read_no_stale_page });
         }
     }
 }

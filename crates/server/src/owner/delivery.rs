@@ -3,6 +3,9 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
+use pagefold_format::btree::{Kind, Node};
+use pagefold_format::row::Chain;
+use pagefold_format::tree::LONGEST_ROW;
 use pagefold_format::{PageNo, Version};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::rows;
@@ -16,7 +19,7 @@ use super::waiter::{Cargo, Waiter, WaitingStatement};
 use crate::reader::GrantedTurn;
 use crate::throttle::give_way;
 
-/// A request that needs more pages than this from packs loses. They will be in memory for its next attempt.
+/// A request that needs more pages than this from packs, apart from the rest of a long row, loses. They will be in memory for its next attempt.
 pub const MOST_LOADS: u16 = 512;
 
 thread_local! {
@@ -134,13 +137,26 @@ async fn load_and_submit(
     request: Request<Cargo>,
     waiter: Waiter,
 ) {
-    match owner.history.versions().read(page, version).await {
-        Ok(_) if waiter.loads < MOST_LOADS => {
+    match load(&owner, page, version).await {
+        Ok(()) if waiter.loads < MOST_LOADS => {
             let _turn = owner.resubmitting.lock().await;
             owner.submit(request, Waiter { loads: waiter.loads + 1, ..waiter });
             tokio::task::yield_now().await;
         }
-        Ok(_) => waiter.reply.answer(Answer::Lost(AbortReason::Unchecked(page))),
+        Ok(()) => waiter.reply.answer(Answer::Lost(AbortReason::Unchecked(page))),
         Err(error) => waiter.reply.refuse(owner.failed(error)),
     }
+}
+
+/// Reads a page, and if it is part of a long row the rest of that too.
+async fn load(owner: &Owner, mut page: PageNo, version: Version) -> Result<(), pagefold_history::Error> {
+    let shape = owner.history.head().shape;
+    for _ in 0..=LONGEST_ROW / shape.page_size.bytes() as u64 {
+        let stored = owner.history.versions().read(page, version).await?;
+        let overflow =
+            stored.filter(|it| Node::new(page, &it.page, PageNo(shape.page_count)).kind() == Kind::Overflow);
+        let Some(next) = overflow.and_then(|it| Chain::next(&it.page)) else { break };
+        page = next;
+    }
+    Ok(())
 }

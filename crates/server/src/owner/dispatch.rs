@@ -17,12 +17,12 @@ use crate::stages::Path;
 impl Owner {
     /// Carries out a step, or starts to. It does not wait.
     pub fn handle(self: &Arc<Self>, caller: Caller, limits: Limits, step: Step, reply: Reply) {
-        match step {
+        self.work_time.count(|| match step {
             Step::Read(read) => self.handle_read(caller, read, reply),
             Step::Turn(turn) => self.handle_turn(caller, limits, turn, reply),
             Step::Commit(step) => self.handle_commit(caller, limits, step, reply),
             Step::Notice(notice) => self.handle_notice(caller, notice),
-        }
+        });
     }
 
     fn handle_read(self: &Arc<Self>, caller: Caller, read: Read, mut reply: Reply) {
@@ -66,9 +66,23 @@ impl Owner {
             Turn::Acquire(acquire) => self.acquire(caller, acquire, reply),
             Turn::PredicateLock(wanted) => self.predicate_lock(caller, limits, wanted, reply),
             Turn::Lock { seen, position, is_reclaimable } => {
-                self.lock(position, Waiter { limits, is_reclaimable, ..Waiter::new(caller, reply, seen) })
+                let waiter = Waiter { limits, is_reclaimable, ..Waiter::new(caller, reply, seen) };
+                self.lock(pagefold_sequencer::Request::Lock(position), waiter)
+            }
+            Turn::LockFor { seen, roots } => {
+                let waiter = Waiter { limits, is_reclaimable: true, ..Waiter::new(caller, reply, seen) };
+                self.lock(pagefold_sequencer::Request::LockFor(roots), waiter)
             }
             Turn::ConvertLock { seen } => self.convert_lock(caller, limits, seen, reply),
+            Turn::Protect(wanted) => {
+                let (known, waiter) =
+                    (wanted.seen.max(Some(wanted.snapshot)), Waiter::new(caller, reply, wanted.seen));
+                self.submit_unless_behind(
+                    pagefold_sequencer::Request::Protect(wanted),
+                    known.unwrap_or_default(),
+                    waiter,
+                );
+            }
             Turn::Confirm => reply.send(self.confirm_reservation(caller)),
             Turn::Reclaim(claim) => {
                 let answer = self.reclaim_lock(caller, claim, Holder::asking(&reply));
@@ -79,13 +93,19 @@ impl Owner {
 
     fn handle_commit(self: &Arc<Self>, caller: Caller, limits: Limits, step: CommitStep, mut reply: Reply) {
         match step {
-            CommitStep::Stage(batch) => {
-                let charge = reply.charge.take().expect("a batch is always charged");
-                self.later(reply, async move |owner| owner.stage(caller, limits, batch, charge).await)
+            CommitStep::SetAside(wanted) => {
+                self.later(reply, async move |owner| owner.set_aside(caller, limits, wanted).await)
             }
-            CommitStep::Save { commit, rows, is_exclusive } => {
+            CommitStep::Changed(from, to) => {
+                self.later(reply, async move |owner| owner.changed(from, to).await)
+            }
+            CommitStep::Stage { batch, is_new } => {
+                let charge = reply.charge.take().expect("a batch is always charged");
+                self.later(reply, async move |owner| owner.stage(caller, limits, batch, is_new, charge).await)
+            }
+            CommitStep::Save { commit, conditions } => {
                 reply.timer.set_out(Path::Commit);
-                self.commit(caller, limits, commit, rows, is_exclusive, reply)
+                self.commit(caller, limits, commit, conditions, reply)
             }
             CommitStep::Resolve { id, snapshot, epoch } => self.resolve(id, snapshot, epoch, reply),
         }
@@ -99,6 +119,7 @@ impl Owner {
                 self.state.lock().sequencer.renew(caller.into(), now());
             }
             Notice::Heartbeat => self.state.lock().sequencer.note_heartbeat(caller.into(), now()),
+            Notice::Costs(costs) => self.traffic.statements.lock().add(&costs),
             Notice::Report(counts) => self.add_report(&counts),
             Notice::GiveUp => {
                 let mut state = self.state_after_request_of(caller);

@@ -455,7 +455,7 @@ impl Restoration<'_> {
 }
 
 pub fn in_grace() -> Refusal {
-    Refusal::Later("a writer may have the lock from the last owner".into())
+    Refusal::AwaitingHolder
 }
 
 #[cfg(test)]

@@ -25,6 +25,7 @@ mod tenure;
 mod tests;
 mod turns;
 mod waiter;
+mod zeroing;
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -63,6 +64,8 @@ use crate::reader::{Reader, snapshot_of};
 use crate::reply::Reply;
 use crate::sizes::Sizes;
 use crate::throttle::{Throttle, measure_task};
+use crate::traffic::Traffic;
+use crate::work_time::WorkTime;
 
 /// How long an owner that is leaving waits for the writers under way.
 const LAST_CALL: Duration = Duration::from_millis(500);
@@ -96,6 +99,8 @@ pub struct Owner {
     storing_generation: tokio::sync::Mutex<()>,
     /// Held while an admin's change is made, so that changes take effect in the order of their counts.
     pub changing: tokio::sync::Mutex<()>,
+    pub work_time: WorkTime,
+    pub traffic: Arc<Traffic>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -222,6 +227,8 @@ impl Owner {
             resubmitting: Default::default(),
             storing_generation: Default::default(),
             changing: Default::default(),
+            work_time: WorkTime::default(),
+            traffic: Arc::default(),
         })
     }
 
@@ -254,6 +261,9 @@ impl Owner {
     pub async fn set(self: &Arc<Self>, setting: Setting) -> Result<(), Refusal> {
         if setting == Setting::Ids(Ids::Loose) {
             self.store_setting(LOOSE_IN_EVERY_TABLE).await?;
+        }
+        if setting == Setting::SecureDelete(true) {
+            self.check_zeroing().await?;
         }
         self.store_setting(setting.words()).await
     }
@@ -436,7 +446,7 @@ impl Owner {
     ) {
         let throttle = reply.throttle.clone();
         let answer = async { reply.send(work.await.inspect_err(|refusal| self.heed(refusal))) };
-        measure_task(throttle.as_deref(), answer).await;
+        measure_task(throttle.as_deref(), self.work_time.count_task(std::pin::pin!(answer))).await;
     }
 }
 

@@ -1,7 +1,8 @@
 //! What has changed since a snapshot that is older than both the validator's memory and the memtable.
 //!
-//! A transaction that began under the last owner has such a snapshot, if that owner folded its log as it left. Validation
-//! does no I/O, so the pages are looked up in the layers first. If that fails, all that it has read counts as changed.
+//! A transaction that began under the last owner has such a snapshot, if that owner folded its log as it left. So has a
+//! long one beside busy writers. Validation does no I/O, so the pages are looked up in the layers first. If that fails, all
+//! that it has read counts as changed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -91,13 +92,15 @@ impl Owner {
     /// Looks up what validation needs to know of a snapshot, if anything, and if it can.
     pub(super) async fn load_older_changes(&self, snapshot: Version) {
         let Some(horizon) = self.unknown_since(snapshot) else { return };
+        // The horizon moves on with each commit, perhaps through versions that the memtable no longer has either.
+        let until = horizon.max(self.history.head().version);
         let look_up = async {
             // A version that was lost in a recovery is not what the later ones were made from.
             self.history.versions().commit(snapshot).await?;
-            self.history.versions().changed(snapshot, horizon).await
+            self.history.versions().changed(snapshot, until).await
         };
         if let Ok(Ok(Some(pages))) = tokio::time::timeout(LOOK_UP_TIMEOUT, Box::pin(look_up)).await {
-            self.older_changes.add(snapshot, horizon, pages);
+            self.older_changes.add(snapshot, until, pages);
         }
     }
 }

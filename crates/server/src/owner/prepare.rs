@@ -3,8 +3,9 @@
 
 use std::sync::Arc;
 
-use pagefold_format::{Checksum, PageNo, PageSet, Shape};
+use pagefold_format::{PageNo, PageSet, Shape};
 use pagefold_history::{Staged, Stored, offload};
+use pagefold_protocol::protection::{MOST_BYTES_BESIDE_DISCARDED, MOST_DISCARDED};
 use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, MaxRowid, RowidAllocation, Rows};
 use pagefold_protocol::transaction::{AbortReason, Answer, BATCH_BYTES, BATCH_PAGES, Commit};
 use pagefold_protocol::{Ids, Refusal};
@@ -20,6 +21,7 @@ use crate::caller::Caller;
 use crate::limits::Limits;
 use crate::reader::behind;
 use crate::reply::Reply;
+use crate::request::Conditions;
 
 /// A commit with more stale pages than this isn't worth the reading. It will lose.
 const MOST_TO_RECONCILE: usize = 64;
@@ -34,8 +36,7 @@ struct Context {
     /// The snapshot's version of each of [`replaced`].
     bases: Vec<Option<Stored>>,
     staged: Option<Staged>,
-    rows: Rows,
-    is_exclusive: bool,
+    conditions: Conditions,
     /// What it will take of the log.
     room: u64,
 }
@@ -46,8 +47,7 @@ impl Owner {
         caller: Caller,
         limits: Limits,
         commit: Commit,
-        rows: Rows,
-        is_exclusive: bool,
+        conditions: Conditions,
         reply: Reply,
     ) {
         let (epoch, snapshot) = (self.history.epoch(), commit.footprint.snapshot);
@@ -57,12 +57,13 @@ impl Owner {
         if commit.epoch < epoch {
             return reply.answer(Answer::NotSaved(epoch));
         }
-        if let Err(complaint) = check_size(&commit, &rows).and(check_page_size(self.history.head(), &commit))
+        if let Err(complaint) =
+            check_size(&commit, &conditions).and(check_page_size(self.history.head(), &commit))
         {
             return reply.refuse(Refusal::Invalid(complaint.into()));
         }
         // A reservation outlasts a change of the settings, since its holder could not report a loss.
-        if let Some(root) = self.first_lapsed(&rows)
+        if let Some(root) = self.first_lapsed(&conditions.rows)
             && !self.has_reservation(caller)
         {
             // It may be about to reclaim one.
@@ -75,14 +76,17 @@ impl Owner {
             Ok(pause) => pause,
             Err(refusal) => return reply.refuse(refusal),
         };
-        let bytes = self.sizes().unpacked_size(&commit) + self.sizes().edited_size(&rows);
-        let growth = self.sizes().growth(&commit.footprint).saturating_add(self.sizes().edited_pages(&rows));
+        let bytes = self.sizes().unpacked_size(&commit) + self.sizes().edited_size(&conditions.rows);
+        let growth = self
+            .sizes()
+            .growth(&commit.footprint)
+            .saturating_add(self.sizes().edited_pages(&conditions.rows));
         // The room is taken when the commit is ordered. This only spares the work for one that would find none.
         let Some(room) = self.history.reserve(bytes as u64, growth, commit.batches > 0).map(|it| it.bytes())
         else {
             return reply.refuse(log_is_full());
         };
-        let context = Context { rows, is_exclusive, room, ..Context::default() };
+        let context = Context { conditions, room, ..Context::default() };
         let is_large = bytes > LARGE_BYTES;
         if (commit.batches, pause, is_large) == (0, None, false)
             && self.forgotten_since(snapshot).is_none()
@@ -139,7 +143,11 @@ impl Owner {
         mut context: Context,
     ) -> Result<Option<Context>, Refusal> {
         if commit.batches > 0 {
-            let Some(staged) = self.finish_upload(caller, commit).await? else { return Ok(None) };
+            let Some(staged) =
+                self.finish_upload(caller, commit, context.conditions.discarded.as_deref()).await?
+            else {
+                return Ok(None);
+            };
             context.staged = Some(staged);
         }
         let (snapshot, reads) = (commit.footprint.snapshot, &commit.footprint.reads);
@@ -167,16 +175,19 @@ impl Owner {
         reply: Reply,
     ) {
         let (id, seen) = (commit.id, commit.seen);
-        let Context { bases, staged, rows, is_exclusive, room } = context;
-        let form = Form::of(&rows);
-        match proposal(commit, bases, staged.as_ref(), rows, limits.database_size) {
+        let Context { bases, staged, conditions, room } = context;
+        let form = Form::of(&conditions.rows);
+        match proposal(commit, bases, staged.as_ref(), conditions, limits.database_size) {
             Ok(mut proposal) => {
-                proposal.is_exclusive = is_exclusive;
+                let is_zeroed = match self.zero_commit(&mut proposal, staged.as_ref()) {
+                    Ok(is_zeroed) => is_zeroed,
+                    Err(refusal) => return reply.refuse(refusal),
+                };
                 let head = self.history.head();
                 proposal.precheck =
                     Precheck::new(&proposal.rows, head.version, head.shape.page_size, &InMemory(self));
                 let waiter = Waiter { room, ..Waiter::new(caller, reply, seen) };
-                self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form }), waiter);
+                self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form, is_zeroed }), waiter);
             }
             Err(complaint) => reply.refuse(Refusal::Invalid(format!("the commit is malformed: {complaint}"))),
         }
@@ -202,7 +213,10 @@ fn check_page_size(
     Ok(())
 }
 
-fn check_size(Commit { footprint, writes, batches, .. }: &Commit, rows: &Rows) -> Result<(), &'static str> {
+fn check_size(
+    Commit { footprint, writes, batches, .. }: &Commit,
+    Conditions { rows, discarded, .. }: &Conditions,
+) -> Result<(), &'static str> {
     let pages = writes.len() as u64 + if *batches == 0 { footprint.freed.len() } else { 0 };
     let bytes: usize = writes.iter().map(|(_, delta)| delta.as_bytes().len()).sum();
     let items = rows.ranges.len().max(rows.changes.len()).max(rows.max_rowids.len());
@@ -212,6 +226,10 @@ fn check_size(Commit { footprint, writes, batches, .. }: &Commit, rows: &Rows) -
         || rows.changed_bytes() > MOST_CHANGED_BYTES
     {
         Err("the commit is too large to be sent whole")
+    } else if discarded.as_ref().is_some_and(|it| {
+        it.len() > MOST_DISCARDED * u64::from(*batches > 0) || bytes > MOST_BYTES_BESIDE_DISCARDED
+    }) {
+        Err("the commit discards too many pages")
     } else if *batches > 0 && !rows.changes.is_empty() {
         // The log takes the pages that such a commit frees from its batches, and would miss those that its changes do.
         Err("the commit has both staged pages and changes to rows")
@@ -230,7 +248,7 @@ fn proposal(
     commit: Commit,
     bases: Vec<Option<Stored>>,
     staged: Option<&Staged>,
-    rows: Rows,
+    conditions: Conditions,
     size_limit: u64,
 ) -> Result<Proposal, &'static str> {
     let Commit { footprint, writes: deltas, .. } = commit;
@@ -250,35 +268,39 @@ fn proposal(
             Rewrite { number, before, after, delta }
         });
     }
-    let Some(staged) = staged else {
-        let mut checksum_change = Checksum::default();
-        for page in &footprint.freed {
-            checksum_change.toggle(PageNo(page), &next_base()?);
+    let Conditions { rows, sequences, discarded, is_exclusive } = conditions;
+    let mut checksum_change = staged.map(Staged::checksum_change).unwrap_or_default();
+    let mut staged = match staged {
+        None => {
+            for page in &footprint.freed {
+                checksum_change.toggle(PageNo(page), &next_base()?);
+            }
+            PageSet::new()
         }
-        return Ok(Proposal {
-            footprint,
-            writes,
-            staged: PageSet::new(),
-            checksum_change,
-            rows,
-            precheck: Precheck::default(),
-            size_limit,
-            is_exclusive: false,
-        });
+        // Pages that are cut off the end are not staged as freed. The new length says so.
+        Some(staged) if !staged.freed().iter().eq(footprint.freed.range(..=footprint.page_count)) => {
+            return Err("it frees other pages than it has staged");
+        }
+        Some(staged) => staged.pages() - staged.freed(),
     };
-    // Pages that are cut off the end are not staged as freed. The new length says so.
-    if !staged.freed().iter().eq(footprint.freed.range(..=footprint.page_count)) {
-        return Err("it frees other pages than it has staged");
+    if let Some(discarded) = discarded.as_deref() {
+        staged -= discarded;
+        // Its staging has taken nothing out of the checksum.
+        if footprint.reshapes || !footprint.freed.is_empty() || !staged.is_subset(&footprint.allocated) {
+            return Err("it replaces pages with those that it has staged as new");
+        }
     }
-    let (checksum_change, staged) = (staged.checksum_change(), staged.pages() - staged.freed());
+    let (discarded, precheck) = (discarded.map(|it| *it).unwrap_or_default(), Precheck::default());
     Ok(Proposal {
         footprint,
         writes,
         staged,
+        discarded,
         checksum_change,
         rows,
-        precheck: Precheck::default(),
+        sequences,
+        precheck,
         size_limit,
-        is_exclusive: false,
+        is_exclusive,
     })
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use pagefold_format::Version;
 use pagefold_protocol::Refusal;
 use pagefold_protocol::rows::{PredicateLock, ValidationMode};
-use pagefold_protocol::transaction::{AbortReason, Answer, Position, RESERVED_MARGIN_BYTES};
+use pagefold_protocol::transaction::{AbortReason, Answer, RESERVED_MARGIN_BYTES};
 use pagefold_sequencer::Request;
 
 use super::Owner;
@@ -16,7 +16,7 @@ use super::admission::admit_commit;
 use super::holders::Holder;
 use super::lock_recovery::{Restoration, in_grace};
 use super::turns::now;
-use super::waiter::Waiter;
+use super::waiter::{Cargo, Waiter};
 use crate::caller::{Caller, PeerId};
 use crate::counters;
 use crate::limits::Limits;
@@ -69,12 +69,12 @@ impl Owner {
     }
 
     /// Has a writer wait for the exclusive lock, unless its commit is already sure to be refused.
-    pub(super) fn lock(self: &Arc<Self>, position: Option<Position>, waiter: Waiter) {
+    pub(super) fn lock(self: &Arc<Self>, request: Request<Cargo>, waiter: Waiter) {
         if let Err(refusal) = admit_commit(&self.history, waiter.limits) {
             return waiter.reply.refuse(refusal);
         }
-        let known = waiter.seen.max(position.as_ref().map(|position| position.snapshot)).unwrap_or_default();
-        self.submit_unless_behind(Request::Lock(position), known, waiter);
+        let known = waiter.seen.max(request.running_snapshot()).unwrap_or_default();
+        self.submit_unless_behind(request, known, waiter);
     }
 
     /// The same for a statement that wants a predicate lock.

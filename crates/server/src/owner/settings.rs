@@ -21,6 +21,7 @@ struct Stored {
     settings: DatabaseSettings,
     /// Whether it has `ids loose` as version 3 meant that.
     is_loose_only_with_sequences: bool,
+    zeroes: bool,
 }
 
 impl SettingsCache {
@@ -30,6 +31,10 @@ impl SettingsCache {
 
     pub fn get(&self) -> DatabaseSettings {
         self.current.load().settings
+    }
+
+    pub fn zeroes(&self) -> bool {
+        self.current.load().zeroes
     }
 
     pub fn is_loose_only_with_sequences(&self) -> bool {
@@ -59,8 +64,9 @@ impl SettingsCache {
 fn stored_in(history: &History) -> Stored {
     let words = history.settings();
     let settings = words.iter().filter_map(|(name, value)| Setting::parse(name, value).ok());
+    let zeroes = settings.clone().any(|it| it == Setting::SecureDelete(true));
     let settings = settings.fold(DatabaseSettings::default(), DatabaseSettings::with);
     let is_loose_only_with_sequences =
         settings.ids == Ids::Loose && !words.contains_key(LOOSE_IN_EVERY_TABLE.0);
-    Stored { settings, is_loose_only_with_sequences }
+    Stored { settings, is_loose_only_with_sequences, zeroes }
 }

@@ -1,9 +1,12 @@
 //! Commits that are too large for one record of the log. Their pages go to the pack store first.
 
-use pagefold_format::{CommitId, PageSize, Version};
+use pagefold_format::{CommitId, PageSet, PageSize, Version};
 use pagefold_history::{Staged, Staging};
 use pagefold_protocol::Refusal;
-use pagefold_protocol::transaction::{Answer, BATCH_BYTES, Batch, Commit, Footprint, RESERVED_MARGIN_BYTES};
+use pagefold_protocol::protection::{MOST_DISCARDABLE, PagesWanted};
+use pagefold_protocol::transaction::{
+    AbortReason, Answer, BATCH_BYTES, Batch, Commit, Footprint, RESERVED_MARGIN_BYTES,
+};
 
 use super::Owner;
 use super::admission::{check_disk, check_history};
@@ -47,7 +50,8 @@ struct Progress {
     /// A batch that was slow can come back after its caller has given up and begun another transaction.
     attempt: CommitId,
     batches: u32,
-    snapshot: Version,
+    /// `None` if its pages are all new, and so rest on none.
+    snapshot: Option<Version>,
     page_size: PageSize,
 }
 
@@ -79,14 +83,45 @@ impl UnsavedUploads {
 }
 
 impl Owner {
+    /// Gives a commit the numbers for its new pages, which can't be changed once they are staged.
+    pub(super) async fn set_aside(
+        &self,
+        caller: Caller,
+        limits: Limits,
+        wanted: PagesWanted,
+    ) -> Result<Answer, Refusal> {
+        let (head, versions) = (self.history.head(), self.history.versions());
+        if wanted.snapshot > head.version {
+            return Err(behind());
+        }
+        let shape = versions.commit(wanted.snapshot).await.map_err(|error| self.failed(error))?.shape;
+        let free = versions.free_pages(wanted.snapshot).await.map_err(|error| self.failed(error))?;
+        // Others' new pages may come after these, and must not be past the limit for that.
+        let last = u32::try_from(limits.database_size / shape.page_size.bytes() as u64).unwrap_or(u32::MAX);
+        let last = last.max(head.shape.page_count);
+        let pages = self.serving()?.sequencer.set_aside(caller.into(), &wanted, (shape, &free), last, now());
+        Ok(Answer::FreePages(pages))
+    }
+
+    /// Tells a writer that builds an index which pages others have changed meanwhile.
+    pub(super) async fn changed(&self, from: Version, to: Version) -> Result<Answer, Refusal> {
+        if to > self.history.head().version {
+            return Err(behind());
+        }
+        let pages =
+            self.history.versions().changed(from.min(to), to).await.map_err(|error| self.failed(error))?;
+        Ok(pages.map_or(Answer::Lost(AbortReason::SnapshotTooOld), Answer::FreePages))
+    }
+
     pub(super) async fn stage(
         &self,
         caller: Caller,
         limits: Limits,
         batch: Batch,
+        is_new: bool,
         charge: Charge,
     ) -> Result<Answer, Refusal> {
-        let Batch { attempt, number, snapshot, page_size, pages } = batch;
+        let Batch { attempt, number, snapshot, page_size, mut pages } = batch;
         if snapshot > self.history.head().version {
             return Err(behind());
         }
@@ -104,7 +139,8 @@ impl Owner {
         }
         self.serving()?.sequencer.renew(caller.into(), now());
         self.reader.pin_snapshot(caller, snapshot, charge.budget())?;
-        let progress = Progress { attempt, batches: number, snapshot, page_size };
+        let progress =
+            Progress { attempt, batches: number, snapshot: (!is_new).then_some(snapshot), page_size };
         let is_holder = self.has_reservation(caller);
         let mut upload = match self.take_upload(caller, &progress) {
             Some(upload) => upload,
@@ -117,6 +153,7 @@ impl Owner {
                 let place = charge.budget().uploads(is_holder).admit(group, now()).ok_or(Refusal::NoRoom)?;
                 let staging =
                     self.history.stage(snapshot, page_size).await.map_err(|error| self.failed(error))?;
+                let staging = if is_new { staging.of_new_pages(MOST_DISCARDABLE) } else { staging };
                 Upload { staging, progress, bytes: 0, charges: Vec::new(), place }
             }
         };
@@ -136,6 +173,7 @@ impl Owner {
             .lock()
             .unsaved_uploads
             .add(bytes, limits.history_size.saturating_add(most).saturating_add(UNSAVED_SLACK_BYTES))?;
+        self.zero_batch(&mut pages, &mut upload.staging);
         upload.staging.push(pages).await.map_err(|error| self.failed(error))?;
         upload.progress.batches += 1;
         if is_growing {
@@ -150,13 +188,17 @@ impl Owner {
         &self,
         caller: Caller,
         commit: &Commit,
+        discarded: Option<&PageSet>,
     ) -> Result<Option<Staged>, Refusal> {
         let Commit { id, footprint, batches, .. } = commit;
-        let (snapshot, page_size) = (footprint.snapshot, footprint.page_size);
+        let (snapshot, page_size) = (discarded.is_none().then_some(footprint.snapshot), footprint.page_size);
         let progress = Progress { attempt: *id, batches: *batches, snapshot, page_size };
-        let Some(upload) = self.take_upload(caller, &progress) else {
+        let Some(mut upload) = self.take_upload(caller, &progress) else {
             return Ok(None);
         };
+        discarded
+            .map_or(Ok(()), |pages| upload.staging.discard(pages))
+            .map_err(|error| self.failed(error))?;
         self.check_against_snapshot(footprint).await?;
         // The staging has a pin of its own, and a short transaction would never say that it has ended.
         self.reader.unpin(caller);

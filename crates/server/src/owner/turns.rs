@@ -255,7 +255,10 @@ impl Owner {
             return waiter.reply.refuse(Refusal::NotOwner);
         }
         if state.is_closing
-            && matches!(request, Request::Begin(_) | Request::Lock(_) | Request::PredicateLock(_))
+            && matches!(
+                request,
+                Request::Begin(_) | Request::Lock(_) | Request::LockFor(_) | Request::PredicateLock(_)
+            )
         {
             return waiter.reply.refuse(moving());
         }

@@ -70,6 +70,8 @@ impl Waiter {
 
 /// What the log needs of a commit and the sequencer does not.
 pub struct Cargo {
+    /// Whether unused bytes of its pages have been cleared.
+    pub is_zeroed: bool,
     pub id: CommitId,
     pub staged: Option<Staged>,
     pub form: Form,

@@ -1,84 +1,148 @@
-//! Seeing to it that each of a server's busiest databases has a standby that answers.
+//! Seeing to it that each of a server's databases that is in use has a standby.
+//!
+//! A standby says in its reports what it follows, so one that is well costs its owner no traffic.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagefold_format::DatabaseId;
-use pagefold_protocol::Refusal;
-use tokio::time::sleep;
+use pagefold_protocol::{ProtocolVersion, Refusal};
+use tokio::time::{Instant, sleep};
 
 use super::Handovers;
-use super::standby::{Beats, Standby, appoint};
-use crate::owner::Owner;
-use crate::placement::{self, Situation};
+use super::inbox::{self, Subject};
+use super::planner::Successor;
+use super::standby::{Duty, Standby};
+use crate::heartbeat::MOST_REPORTED;
+use crate::members::{LONGEST_BEAT, STALE};
+use crate::owner_table::OwnerEntry;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
+/// How many of a server's databases, the busiest, are followed closely.
+const MOST_FOLLOWED_CLOSELY: usize = 3;
+/// The load of a quiet database jumps by up to so many requests a second.
+const NOISE: u64 = 20;
+/// When many databases come into use at once, so many of the quiet ones get a standby at each review.
+const NEW_AT_ONCE: usize = 2;
+
+/// What an owner remembers of its standby.
+#[derive(Clone)]
+pub struct Appointment {
+    pub server: Successor,
+    duty: Duty,
+    made: Instant,
+}
 
 /// Does so until it is cancelled.
 pub async fn keep_standbys(handovers: &Handovers) {
-    let Handovers { planner, owners, .. } = handovers;
-    let mut kept = BTreeMap::<DatabaseId, Beats>::new();
     loop {
         sleep(REVIEW_EVERY).await;
-        if !planner.has_fast_failover() || owners.accepting().is_err() {
-            continue;
+        if handovers.planner.has_fast_failover() && handovers.owners.accepting().is_ok() {
+            let (mut duties, mut new) = (duties(handovers), 0..NEW_AT_ONCE);
+            duties.retain(|(entry, duty)| {
+                *duty != Some(Duty::Light) || entry.tracker.lock().standby.is_some() || new.next().is_some()
+            });
+            join_all(duties.iter().map(|(entry, duty)| review(handovers, entry, *duty))).await;
         }
-        let (loads, id_of) = (owners.loads(), |owner: &Owner| owner.ownership().listing.id);
-        let databases =
-            loads.iter().map(|(owner, load)| (id_of(owner), *load, kept.contains_key(&id_of(owner))));
-        let wanted = placement::worth_a_standby(databases, planner.groups.host().standby_load);
-
-        let mut reviews = Vec::new();
-        for (owner, _) in loads {
-            let database = id_of(&owner);
-            let (is_wanted, beats) = (wanted.contains(&database), kept.remove(&database));
-            if is_wanted || beats.is_some() {
-                reviews.push(async move {
-                    let mut beats = beats.unwrap_or_else(Beats::new);
-                    let outcome = review(handovers, &owner, is_wanted, &mut beats).await;
-                    (is_wanted || outcome.is_err()).then_some((database, beats))
-                });
-            }
-        }
-        kept = join_all(reviews).await.into_iter().flatten().collect();
     }
 }
 
-/// Appoints, replaces or dismisses a database's standby.
-async fn review(
-    handovers: &Handovers,
-    owner: &Owner,
-    is_wanted: bool,
-    beats: &mut Beats,
-) -> Result<(), Refusal> {
-    let (planner, database) = (&handovers.planner, owner.ownership().listing.id);
-    let group = planner.groups.of(database).await?;
-    let key = Standby::key(&group, database);
-    let record = key.get().await?;
-    let current = record.as_ref().filter(|it| Some(it.nonce) == owner.ownership().nonce());
-    let is_alive = current.is_some_and(|current| beats.go_on(current));
-    owner.history().set_followed(is_alive && current.is_some_and(|current| current.is_warm));
-    let current = current.map(|Standby { server, .. }| placement::Standby {
-        address: server.clone(),
-        is_alive,
-        is_starved: planner.members.is_starved(server),
-    });
-    let successor = match is_wanted {
-        true => planner.choose(database, Situation::WantsStandby { current }).await,
-        false => None,
+/// Each database that has a standby or should have one, and what that should do.
+fn duties(Handovers { planner, owners, .. }: &Handovers) -> Vec<(Arc<OwnerEntry>, Option<Duty>)> {
+    let busy_load = planner.groups.host().standby_load;
+    // A standby of version 4 knows only one way to follow.
+    let may_be_light = planner.groups.upgrade().is_complete(ProtocolVersion::V5);
+    let weigh = |entry: Arc<OwnerEntry>| {
+        let tracker = entry.tracker.lock();
+        let (duty, is_in_use) = (tracker.standby.as_ref().map(|it| it.duty), tracker.is_in_use());
+        // What it has already counts double, or two with the same load would take turns.
+        let load = tracker.load() << u32::from(duty > Some(Duty::Light));
+        let rank = if duty.is_some() { 2 * tracker.load() + NOISE } else { load };
+        (is_in_use || duty.is_some() || load >= busy_load).then(|| (entry.clone(), rank, load, is_in_use))
     };
-    let is_kept = is_wanted && is_alive && successor.is_none();
-    if is_kept || handovers.is_moving(database) {
-        return Ok(());
-    }
-    owner.history().set_followed(false);
-    match successor {
-        Some(successor) => {
-            *beats = Beats::new();
-            appoint(&group, owner, record.as_ref(), &successor).await
+    let mut all = Vec::from_iter(owners.serving_entries().into_iter().filter_map(weigh));
+    all.sort_by_key(|(_, rank, ..)| std::cmp::Reverse(*rank));
+    let decide = |(place, (entry, _, load, is_in_use))| match place {
+        ..MOST_FOLLOWED_CLOSELY if load >= busy_load => (entry, Some(Duty::Close)),
+        ..MOST_REPORTED if is_in_use && may_be_light => (entry, Some(Duty::Light)),
+        _ => (entry, None),
+    };
+    all.into_iter().enumerate().map(decide).collect()
+}
+
+/// Appoints, replaces or dismisses a database's standby. What fails is tried again at the next review.
+async fn review(handovers: &Handovers, entry: &OwnerEntry, duty: Option<Duty>) -> Result<(), Refusal> {
+    let Ok(_appointing) = entry.appointing.try_lock() else { return Ok(()) };
+    let (planner, current) = (&handovers.planner, entry.tracker.lock().standby.clone());
+    let Some(duty) = duty else { return handovers.dismiss(entry).await };
+    if let Some(Appointment { server, duty: given, made }) = &current {
+        let pool = planner.members.servers(&server.home, LONGEST_BEAT).await;
+        let report = pool.iter().find(|it| it.address == server.address).map(|it| &it.report);
+        let follows = report.and_then(|it| it.follows.iter().find(|(id, _)| *id == entry.id()));
+        let mut is_warm = follows.map(|(_, is_warm)| *is_warm);
+        if report.is_some_and(|it| it.cache_bytes == 0) {
+            // Version 4 says so only in the record.
+            let record = Standby::key(&*planner.groups.of(entry.id()).await?, entry.id()).get().await?;
+            is_warm = record.map(|it| it.is_warm);
         }
-        None if record.is_some() => key.swap(record.as_ref(), None).await.map(drop),
+        entry.owner.history().set_followed(is_warm == Some(true));
+        // After an outage of the commit store nobody has reported lately, and that says nothing of the standby.
+        let is_excused = made.elapsed() < STALE && report.is_some() || !planner.members.is_in_touch();
+        if is_warm.is_some() || is_excused {
+            return if *given == duty { Ok(()) } else { handovers.invite(entry, server, duty).await };
+        }
+    }
+    match handovers.choose_standby(entry, current.as_ref().map(|it| &*it.server.address)).await {
+        Some(successor) => handovers.appoint(entry, &successor, duty).await,
+        None if current.is_some() => handovers.dismiss(entry).await,
         None => Ok(()),
+    }
+}
+
+/// Whoever calls these holds [`OwnerEntry::appointing`].
+impl Handovers {
+    pub(super) async fn choose_standby(&self, entry: &OwnerEntry, avoid: Option<&str>) -> Option<Successor> {
+        let demand = entry.tracker.lock().demand(&entry.owner, self.planner.groups.number_of(entry.id()));
+        self.planner.choose_standby(&demand, &self.heartbeat.server(), avoid).await
+    }
+
+    /// Gives the duty of a database's standby, if it has one, to another server.
+    pub(super) async fn replace_standby(
+        &self,
+        entry: &OwnerEntry,
+        server: &Successor,
+    ) -> Result<(), Refusal> {
+        let duty = entry.tracker.lock().standby.as_ref().map(|it| it.duty);
+        let Some(duty) = duty else { return Ok(()) };
+        self.appoint(entry, server, duty).await
+    }
+
+    /// Names a server in the standby record, and invites it.
+    pub(super) async fn appoint(
+        &self,
+        entry: &OwnerEntry,
+        server: &Successor,
+        duty: Duty,
+    ) -> Result<(), Refusal> {
+        let group = self.planner.groups.of(entry.id()).await?;
+        let nonce = entry.owner.ownership().nonce().ok_or(Refusal::NotOwner)?;
+        let record = Standby { server: server.address.clone(), nonce, beats: 0, is_warm: false };
+        entry.owner.history().set_followed(false);
+        Standby::replace(&group, entry.owner.ownership(), Some(&record)).await?;
+        self.invite(entry, server, duty).await
+    }
+
+    async fn invite(&self, entry: &OwnerEntry, server: &Successor, duty: Duty) -> Result<(), Refusal> {
+        inbox::send(server, entry.id(), Subject::Invitation(duty)).await?;
+        entry.tracker.lock().standby =
+            Some(Appointment { server: server.clone(), duty, made: Instant::now() });
+        Ok(())
+    }
+
+    async fn dismiss(&self, entry: &OwnerEntry) -> Result<(), Refusal> {
+        entry.owner.history().set_followed(false);
+        Standby::replace(&*self.planner.groups.of(entry.id()).await?, entry.owner.ownership(), None).await?;
+        entry.tracker.lock().standby = None;
+        Ok(())
     }
 }

@@ -88,6 +88,9 @@ impl LeaseDurations {
     pub fn renew_every(self) -> Duration {
         self.term() / RENEWALS_IN_A_TERM
     }
+
+    /// How much later a renewal may be sent, in order to share a write. That leaves it half of the term to arrive.
+    pub const LONGEST_WAIT: Duration = SHORTEST_TERM.checked_div(RENEWALS_IN_A_TERM).unwrap();
 }
 
 /// How long the last few renewals took, each from when it was due.

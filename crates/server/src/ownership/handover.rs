@@ -1,28 +1,34 @@
 //! Giving up a database that this server owns, to a successor that is warm if there is time for that.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use pagefold_format::DatabaseId;
-use pagefold_history::Archive;
 use pagefold_protocol::Refusal;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::failures::Failures;
 use super::planner::Successor;
-use super::standby::{Beats, SILENCE_LIMIT, Standby, appoint};
-use super::{OwnershipRecord, OwnershipState, Planner};
+use super::standby::{Beats, Duty, Standby};
+use super::{OwnershipRecord, OwnershipState, Placed, Planner};
+use crate::heartbeat::Heartbeat;
 use crate::owner::{Owner, Suspension};
-use crate::owner_table::OwnerTable;
-use crate::placement::Situation;
+use crate::owner_table::{OwnerEntry, OwnerTable};
+use crate::placement::{Reason, ServerKey, Task};
 use crate::single_flight::SingleFlight;
 
 /// How long an owner that is leaving waits for its commits to become durable.
 const DRAIN_LIMIT: Duration = Duration::from_secs(3);
 /// How long it waits before that for the writers that have reservations.
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a move that the planner has ordered. If that fails, the planner leaves the database alone for a while.
+const PLANNED_HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(10);
+/// How long such a move lets the new owner warm up. An urgent one then goes ahead, and any other is left for later.
+const URGENT_TIMEOUT: Duration = Duration::from_secs(3);
+const LEISURELY_TIMEOUT: Duration = Duration::from_secs(8);
 const MOVE_POLL: Duration = Duration::from_millis(50);
 /// How long `pagefold move` lets the new owner warm up.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -36,97 +42,163 @@ const LEAVING_LOAD: u64 = 10;
 pub struct Handovers {
     pub(super) planner: Arc<Planner>,
     pub(super) owners: Arc<OwnerTable>,
-    pub(super) archive: Arc<Archive>,
+    pub(super) heartbeat: Arc<Heartbeat>,
+    pub(super) failures: Failures,
     /// The takeovers and releases under way. A database has one at a time, and it says whether it is now this server's.
     pub(super) takeovers: SingleFlight<DatabaseId, Result<bool, Refusal>>,
-    moving: Mutex<BTreeSet<DatabaseId>>,
 }
 
 /// Marks a database as moving, until it is dropped.
-struct Moving<'a>(&'a Handovers, DatabaseId);
+struct Moving<'a>(&'a OwnerEntry);
+
+impl<'a> Moving<'a> {
+    fn start(entry: &'a OwnerEntry, to: ServerKey) -> Result<Self, Refusal> {
+        let moving_to = &mut entry.tracker.lock().moving_to;
+        if moving_to.is_some() {
+            return Err(Refusal::Later(format!(
+                "{} is being moved already",
+                entry.owner.ownership().listing.name
+            )));
+        }
+        *moving_to = Some(to);
+        Ok(Self(entry))
+    }
+}
 
 impl Drop for Moving<'_> {
     fn drop(&mut self) {
-        self.0.moving.lock().remove(&self.1);
+        self.0.tracker.lock().moving_to = None;
     }
 }
 
 impl Handovers {
-    pub fn new(planner: Arc<Planner>, owners: Arc<OwnerTable>, archive: Arc<Archive>) -> Self {
-        Self { planner, owners, archive, takeovers: SingleFlight::default(), moving: Mutex::default() }
-    }
-
-    /// Whether a database's successor is warming up.
-    pub(super) fn is_moving(&self, database: DatabaseId) -> bool {
-        self.moving.lock().contains(&database)
-    }
-
-    fn start_moving(&self, database: DatabaseId) -> Option<Moving<'_>> {
-        self.moving.lock().insert(database).then(|| Moving(self, database))
+    pub fn new(planner: Arc<Planner>, owners: Arc<OwnerTable>, heartbeat: Arc<Heartbeat>) -> Self {
+        Self { planner, owners, heartbeat, failures: Failures::default(), takeovers: SingleFlight::default() }
     }
 
     /// Carries out `pagefold move`.
-    pub async fn move_to(&self, owner: &Arc<Owner>, server: &str) -> Result<(), Refusal> {
+    pub async fn move_to(&self, owner: &Owner, server: &str) -> Result<(), Refusal> {
+        let entry = self.owners.entry(owner.ownership().listing.id).ok_or(Refusal::NotOwner)?;
         if server == self.planner.address {
-            return Ok(());
+            return self.assign(owner, Some(ServerKey::new(self.planner.members.home.number, server))).await;
         }
         let unknown =
             || Refusal::Invalid(format!("no server is up at {server}; `pagefold status` lists them"));
-        self.hand_over(owner, &self.planner.find_successor(server).await?.ok_or_else(unknown)?, MOVE_TIMEOUT)
-            .await
+        let successor = self.planner.find_successor(server).await?.ok_or_else(unknown)?;
+        self.hand_over(&entry, &successor, Reason::Operator).await
     }
 
-    /// Gives a database to another server once that is warm, or has had `time_limit` to become so. The database is
+    /// Notes where an operator wants a database, or with `None` leaves that to the planner.
+    pub async fn assign(&self, owner: &Owner, server: Option<ServerKey>) -> Result<(), Refusal> {
+        let entry = self.owners.entry(owner.ownership().listing.id).ok_or(Refusal::NotOwner)?;
+        // A move that is under way comes first.
+        let _appointing = entry.appointing.lock().await;
+        entry.is_serving().then_some(()).ok_or(Refusal::NotOwner)?;
+        entry.tracker.lock().settle_after(Duration::ZERO);
+        Placed::change(&self.planner.groups, &entry, |placed| placed.assigned = server).await.map(drop)
+    }
+
+    /// Carries out an order of the planner, unless the database has come or been assigned since the report that it rests on.
+    pub(super) async fn obey(&self, database: DatabaseId, task: Task, other: Successor) {
+        let Some(entry) = self.owners.entry(database).filter(|it| it.tracker.lock().is_settled()) else {
+            return;
+        };
+        let outcome = match task {
+            Task::Move(reason) => self.hand_over(&entry, &other, reason).await,
+            Task::AppointStandby => {
+                let Ok(_appointing) = timeout(URGENT_TIMEOUT, entry.appointing.lock()).await else { return };
+                self.replace_standby(&entry, &other).await
+            }
+        };
+        if let Err(refusal) = outcome {
+            let database = &entry.owner.ownership().listing.name;
+            tracing::info!(%database, ?task, to = other.address, %refusal, "could not follow the plan");
+        }
+    }
+
+    /// Gives a database to another server once that is warm, or has had its time to become so. The database is
     /// served meanwhile, and stays here if that server does not answer.
     async fn hand_over(
         &self,
-        owner: &Arc<Owner>,
+        entry: &OwnerEntry,
         successor: &Successor,
-        time_limit: Duration,
+        reason: Reason,
     ) -> Result<(), Refusal> {
-        let listing = &owner.ownership().listing;
-        let under_way = || Refusal::Later(format!("{} is being moved already", listing.name));
-        let _moving = self.start_moving(listing.id).ok_or_else(under_way)?;
-        self.warm_up(owner, successor, time_limit).await?;
-        if !self.release(owner, OwnershipState::Vacant { successor: Some(successor.address.clone()) }).await?
-        {
-            return Err(Refusal::NotOwner);
+        let (_moving, owner) = (Moving::start(entry, successor.key())?, &entry.owner);
+        let _appointing = entry.appointing.lock().await;
+        let _suspension = match reason {
+            Reason::Operator => self.warm_up(entry, successor, MOVE_TIMEOUT).await.map(|_| None)?,
+            Reason::Shutdown => self.warm_up(entry, successor, LEAVING_TIMEOUT / 2).await.map(|_| None)?,
+            _ => Some(self.prepare_planned(entry, successor, reason).await?),
+        };
+        let note = |placed: &mut Placed| {
+            placed.last_move = Some((owner.history().epoch(), self.planner.address.clone(), reason));
+            placed.assigned = match reason {
+                Reason::Operator => Some(successor.key()),
+                Reason::Shutdown => placed.assigned,
+                // It has had to leave the operator's choice, which would only bring it back.
+                _ => placed.assigned.filter(|it| *it != self.heartbeat.server().key),
+            };
+        };
+        let before = Placed::change(&self.planner.groups, entry, note).await?;
+        let released =
+            self.release(owner, OwnershipState::Vacant { successor: Some(successor.address.clone()) }).await;
+        if entry.is_serving() {
+            _ = Placed::change(&self.planner.groups, entry, |placed| *placed = before).await;
         }
-        tracing::info!(database = %listing.name, to = successor.address, "handed over");
+        released?.then_some(()).ok_or(Refusal::NotOwner)?;
+        tracing::info!(database = %owner.ownership().listing.name, to = successor.address, ?reason, "handed over");
         Ok(())
     }
 
+    /// Nobody has asked for a planned move, so it is given up rather than make matters worse.
+    async fn prepare_planned<'a>(
+        &self,
+        entry: &'a OwnerEntry,
+        successor: &Successor,
+        reason: Reason,
+    ) -> Result<Suspension<'a>, Refusal> {
+        let give_up = |why: &str, rest| {
+            entry.tracker.lock().settle_after(rest);
+            Err(Refusal::Unavailable(why.into()))
+        };
+        let time_limit = if reason.is_urgent() { URGENT_TIMEOUT } else { LEISURELY_TIMEOUT };
+        if !self.warm_up(entry, successor, time_limit).await? && !reason.is_urgent() {
+            return give_up("the other server is still warming up", Duration::ZERO);
+        }
+        let suspension = Suspension::of(&entry.owner);
+        if !suspension.outlasts_holders(PLANNED_HOLDERS_TIMEOUT).await {
+            return give_up("a transaction keeps its lock", REST_AFTER_FAILURE);
+        }
+        Ok(suspension)
+    }
+
+    /// Says whether the successor has become warm in time.
     async fn warm_up(
         &self,
-        owner: &Owner,
+        entry: &OwnerEntry,
         successor: &Successor,
         time_limit: Duration,
-    ) -> Result<(), Refusal> {
-        let (database, Successor { address, home }) = (owner.ownership().listing.id, successor);
-        let group = self.planner.groups.of(database).await?;
-        let (started, mut beats, mut is_appointed) = (Instant::now(), Beats::new(), false);
-        let silent = || Refusal::Unavailable(format!("{address} does not answer, so nothing was moved"));
-        while owner.is_serving() {
-            let record = Standby::key(&group, database).get().await?;
-            match record
-                .as_ref()
-                .filter(|it| it.server == *address && Some(it.nonce) == owner.ownership().nonce())
-            {
-                Some(record) if is_appointed => {
-                    if record.is_warm || record.beats > 0 && started.elapsed() > time_limit {
-                        return Ok(());
-                    }
-                    beats.go_on(record).then_some(()).ok_or_else(silent)?;
+    ) -> Result<bool, Refusal> {
+        let (group, Successor { address, home }) = (self.planner.groups.of(entry.id()).await?, successor);
+        // One that stands by already is asked afresh, since it may have died a moment ago.
+        self.appoint(entry, successor, Duty::Succeed).await?;
+        let (started, mut beats) = (Instant::now(), Beats::new());
+        while entry.owner.is_serving() {
+            let record = Standby::key(&group, entry.id()).get().await?.filter(|it| it.server == *address);
+            match &record {
+                Some(record) if record.is_warm || record.beats > 0 && started.elapsed() > time_limit => {
+                    return Ok(record.is_warm);
                 }
-                _ if beats.changed.elapsed() > SILENCE_LIMIT => return Err(silent()),
-                // One that stands by already is asked afresh, since it may have died a moment ago.
-                _ => {
-                    appoint(&group, owner, record.as_ref(), successor).await?;
-                    is_appointed = true;
-                }
+                Some(_) => {}
+                None => self.appoint(entry, successor, Duty::Succeed).await?,
             }
             // When a whole cluster is stopped, its servers must not wait for each other.
-            self.planner.members.is_reporting(home, address).await?.then_some(()).ok_or_else(silent)?;
+            if !beats.go_on(record.map_or(0, |it| it.beats))
+                || !self.planner.members.is_reporting(home, address).await?
+            {
+                return Err(Refusal::Unavailable(format!("{address} does not answer, so nothing was moved")));
+            }
             sleep(MOVE_POLL).await;
         }
         Err(Refusal::NotOwner)
@@ -134,25 +206,22 @@ impl Handovers {
 
     /// For a server that is leaving: hands over warm the databases that are in use.
     pub async fn hand_over_active(&self) {
-        let hand_over = async |owner: Arc<Owner>| {
-            let (database, nonce) = (owner.ownership().listing.id, owner.ownership().nonce()?);
-            let group = self.planner.groups.of(database).await.ok()?;
-            let standby = Standby::of(&group, database, nonce).await.ok()?;
-            let successor = match standby.filter(|standby| !self.planner.members.is_starved(standby)) {
-                Some(standby) => self.planner.find_successor(&standby).await.ok().flatten(),
-                None => None,
-            };
-            let successor = match successor {
-                Some(standby) => standby,
-                None => self.planner.choose(database, Situation::WantsStandby { current: None }).await?,
-            };
-            self.hand_over(&owner, &successor, LEAVING_TIMEOUT / 2).await.ok()
+        let hand_over = async |entry: &OwnerEntry| {
+            let standby = entry.tracker.lock().standby.clone().map(|it| it.server);
+            if let Some(standby) = standby.as_ref().filter(|it| !self.planner.members.is_starved(&it.address))
+                && self.planner.members.is_reporting(&standby.home, &standby.address).await == Ok(true)
+            {
+                return self.hand_over(entry, standby, Reason::Shutdown).await.ok();
+            }
+            self.hand_over(entry, &self.choose_standby(entry, None).await?, Reason::Shutdown).await.ok()
         };
         if self.planner.has_fast_failover() {
-            let active =
-                self.owners.loads().into_iter().take(MOST_LEAVING).filter(|(_, load)| *load >= LEAVING_LOAD);
+            let mut active = self.owners.serving_entries();
+            active.retain(|entry| entry.load() >= LEAVING_LOAD);
+            active.sort_by_cached_key(|entry| Reverse(entry.load()));
             // Those that are left go the way of the idle ones.
-            _ = timeout(LEAVING_TIMEOUT, join_all(active.map(|(owner, _)| hand_over(owner)))).await;
+            _ = timeout(LEAVING_TIMEOUT, join_all(active.iter().take(MOST_LEAVING).map(|it| hand_over(it))))
+                .await;
         }
     }
 

@@ -23,6 +23,7 @@ pub struct Lag {
 #[derive(Default)]
 struct State {
     worst: Duration,
+    expected: Duration,
     /// When the sample under way should end.
     due: Option<Duration>,
     samples: u32,
@@ -35,8 +36,13 @@ impl Lag {
 
     /// The worst recent delay, or the one that is going on now.
     pub fn worst(&self) -> Duration {
-        let State { worst, due, .. } = *self.state.lock();
-        worst.max(due.map_or(Duration::ZERO, |due| (self.uptime)().saturating_sub(due)))
+        let State { worst, expected, due, .. } = *self.state.lock();
+        worst.max(expected).max(due.map_or(Duration::ZERO, |due| (self.uptime)().saturating_sub(due)))
+    }
+
+    /// Says whether the server lacks the time to keep up. Its first long delay would then come before it could warn of any.
+    pub fn expect_delays(&self, is_crowded_out: bool) {
+        self.state.lock().expected = if is_crowded_out { LONGEST_REMEMBERED } else { Duration::ZERO };
     }
 
     /// How much of the time since the last call was not spent in delays.

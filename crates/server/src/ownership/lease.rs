@@ -23,11 +23,13 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::durations::{Delays, LeaseDurations, Renewal};
 use super::lag::Lag;
-use crate::keys::{Key, Records};
+use super::piggyback;
+use super::silence::Silence;
+use crate::keys::{Key, Records, Swap};
 use crate::single_flight::SingleFlight;
 
 /// A holder that has failed to renew for this long is reported as unwell. Its clients are sent to look for another
@@ -39,18 +41,18 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A lease that is not used for this long is left to lapse, so that an idle server costs nothing.
 /// It is still the holder's, and can be renewed again, until somebody revokes it.
 const IDLE_AFTER: Duration = Duration::from_secs(10);
-/// After this long without a request the counter is odd.
-const UNUSED_AFTER: Duration = Duration::from_millis(100);
-/// Nor is it odd for this long after a late renewal. Clients were sent to other servers then, and may not be back.
+/// The counter is not odd for this long after a late renewal or takeover. Clients were turned away then, and may not be back.
 const EXCUSED_FOR: Duration = Duration::from_secs(1);
 /// A watcher pauses for this part of the holder's grace period between two looks.
-const LOOKS: u32 = 40;
+const LOOKS: u32 = 20;
 /// However long a look takes, it uses up no more than this part of that grace period.
 const FEWEST_LOOKS: u32 = 8;
 /// How often a standby reads its owner's lease.
 const READS_IN_A_TERM: u32 = 6;
 /// A watcher gives up after this many looks in a row have failed.
 const MOST_FAILED_LOOKS: u32 = 3;
+/// For this long after a lease has been found to be over, those who ask about it are told so from memory.
+const END_REMEMBERED_FOR: Duration = Duration::from_secs(2);
 /// The counter that asks a holder to resign. It can no longer renew, and spares others the wait if it can.
 const RESIGN: u64 = u64::MAX;
 const NEVER: u64 = u64::MAX;
@@ -84,6 +86,8 @@ pub struct Lease {
     term: AtomicU64,
     /// When the renewal now being tried was first tried.
     trying_since: AtomicU64,
+    /// Until when it counts as used, though no request may come.
+    excused_until: AtomicU64,
     lost: AtomicBool,
     used: AtomicBool,
     /// Whether another server has begun to watch it, and would revoke it if it were left to lapse.
@@ -134,6 +138,15 @@ impl Lease {
         }
     }
 
+    /// Has it count as used until the clients that were turned away have had time to come back.
+    pub fn excuse(&self) {
+        self.excused_until.store(self.now() + micros(EXCUSED_FOR), Relaxed);
+    }
+
+    pub fn is_excused(&self) -> bool {
+        self.now() < self.excused_until.load(Relaxed)
+    }
+
     /// Keeps the lease from lapsing, without counting as a request.
     pub fn note_watcher(&self) {
         self.watched.store(true, Relaxed);
@@ -153,25 +166,28 @@ impl Lease {
         micros((self.uptime)())
     }
 
-    /// Tries once to replace `last` with a higher count, and says whether it did.
+    /// Tries once to replace `last` with a higher count, and if it did, says how long it waited to share a write.
     async fn renew(
         &self,
         records: &Records,
         last: &mut Renewal,
         durations: LeaseDurations,
         was_used: bool,
-    ) -> Result<bool, Refusal> {
+        may_wait: Duration,
+    ) -> Result<Option<Duration>, Refusal> {
         let (key, started, term) = (key(records, self.id), self.now(), micros(durations.term()));
-        self.trying_since.fetch_min(started, Relaxed);
+        self.trying_since.fetch_min(started + micros(may_wait), Relaxed);
         // Others go by a shorter term from the moment that it is stored, whether or not we hear of that.
         self.valid_until.fetch_min(started + term, SeqCst);
         let next = Renewal { count: (last.own_count() | 1) + 1 + u64::from(!was_used), durations };
-        if key.swap(Some(last), Some(&next)).await? {
+        let (is_renewed, sent) = piggyback::waiting_up_to(may_wait, key.swap(Some(last), Some(&next))).await;
+        if is_renewed? {
+            let sent = sent.map_or(started, micros);
             *last = next;
-            self.valid_until.store(started + term, SeqCst);
+            self.valid_until.store(sent + term, SeqCst);
             self.term.store(term, Relaxed);
             self.trying_since.store(NEVER, Relaxed);
-            return Ok(true);
+            return Ok(Some(Duration::from_micros(sent - started)));
         }
         match key.get().await? {
             Some(Renewal { count: RESIGN, .. }) => {
@@ -189,7 +205,7 @@ impl Lease {
                 self.lost.store(true, Relaxed);
             }
         }
-        Ok(false)
+        Ok(None)
     }
 }
 
@@ -265,20 +281,20 @@ struct Renewer {
 
 impl Renewer {
     async fn run(mut self) {
-        let (mut delays, mut used_at) = (Delays::default(), Instant::now());
-        let (mut due, mut excused_until) = (used_at + self.last.durations.renew_every(), used_at);
-        let mut watched_at = used_at;
+        let (mut delays, mut silence) = (Delays::default(), Silence::new(Instant::now()));
+        let (mut due, mut watched_at) = (silence.began + self.last.durations.renew_every(), silence.began);
+        let mut is_on_schedule = true;
         loop {
             sleep_until(due).await;
             let Some(lease) = self.lease.upgrade().filter(|lease| !lease.is_lost()) else { return };
             let started = Instant::now();
-            if lease.used.swap(false, Relaxed) {
-                used_at = started;
-            }
+            silence.look(started, lease.used.swap(false, Relaxed));
             if lease.watched.swap(false, Relaxed) {
                 watched_at = started;
             }
-            if started - used_at.max(watched_at) > IDLE_AFTER && lease.trying_since.load(Relaxed) == NEVER {
+            if started - silence.began.max(watched_at) > IDLE_AFTER
+                && lease.trying_since.load(Relaxed) == NEVER
+            {
                 drop(lease);
                 // The timeout only lets this task see that the lease is gone.
                 let _ = timeout(Duration::from_secs(600), self.wake.notified()).await;
@@ -286,30 +302,40 @@ impl Renewer {
                 continue;
             }
             let durations = self.conditions.durations(&delays);
-            let was_used = started < excused_until.max(used_at + UNUSED_AFTER);
-            let is_late_from = due + durations.term() / 2;
+            let was_used = lease.is_excused() || !silence.is_unusual(self.conditions.lag.worst());
+            let mut is_late_from = due + durations.term() / 2;
+            // A server that has just fallen silent may be cut off, and its clients are then waiting for its renewals.
+            let may_be_cut_off = !was_used && started - silence.began < EXCUSED_FOR;
+            let may_wait = match std::mem::take(&mut is_on_schedule) && lease.is_in_term() && !may_be_cut_off
+            {
+                true => (due + LeaseDurations::LONGEST_WAIT).saturating_duration_since(started),
+                false => Duration::ZERO,
+            };
             due = if self.pulse.has_stopped() {
                 // Its clients are told that it is ailing, and another server can take its databases.
                 lease.trying_since.fetch_min(lease.now(), Relaxed);
                 started + RETRY_PAUSE
             } else {
-                match lease.renew(&self.records, &mut self.last, durations, was_used).await {
-                    Ok(true) => {
-                        delays.note(due.elapsed());
-                        Instant::now().max(started + durations.renew_every())
+                match lease.renew(&self.records, &mut self.last, durations, was_used, may_wait).await {
+                    Ok(Some(waited)) => {
+                        delays.note(due.elapsed().saturating_sub(waited));
+                        is_late_from += waited;
+                        let next = started + waited.min(may_wait) + durations.renew_every();
+                        is_on_schedule = Instant::now() <= next;
+                        Instant::now().max(next)
                     }
-                    Ok(false) if self.last == self.last.with_requests() => {
+                    Ok(None) if self.last == self.last.with_requests() => {
                         self.conditions.requested.notify_one();
                         Instant::now()
                     }
                     _ => {
-                        excused_until = Instant::now() + EXCUSED_FOR;
+                        lease.excuse();
                         Instant::now() + RETRY_PAUSE
                     }
                 }
             };
             if Instant::now() > is_late_from {
-                excused_until = Instant::now() + EXCUSED_FOR;
+                lease.excuse();
             }
         }
     }
@@ -345,6 +371,9 @@ pub struct Leases {
     taking: SingleFlight<(), Result<Arc<Lease>, Refusal>>,
     watching: SingleFlight<(LeaseId, IfUnused), Result<Verdict, Refusal>>,
     reading: SingleFlight<LeaseId, Result<(), Refusal>>,
+    /// The leases of others that have just been found to be over, and when.
+    ended: Mutex<Vec<(LeaseId, Instant)>>,
+    has_ended: Notify,
 }
 
 impl Leases {
@@ -365,6 +394,8 @@ impl Leases {
             taking: SingleFlight::default(),
             watching: SingleFlight::default(),
             reading: SingleFlight::default(),
+            ended: Mutex::default(),
+            has_ended: Notify::new(),
         }
     }
 
@@ -386,6 +417,7 @@ impl Leases {
                 valid_until: AtomicU64::new(micros((self.uptime)() + first.durations.term())),
                 term: AtomicU64::new(micros(first.durations.term())),
                 trying_since: AtomicU64::new(NEVER),
+                excused_until: AtomicU64::new(0),
                 lost: AtomicBool::new(false),
                 used: AtomicBool::new(false),
                 watched: AtomicBool::new(false),
@@ -455,7 +487,36 @@ impl Leases {
         id: LeaseId,
         seems_dead: impl Future<Output = bool>,
     ) -> Result<Verdict, Refusal> {
-        self.watching.share((id, IfUnused::Report), self.watch(id, seems_dead, IfUnused::Report)).await
+        let watch = self.watching.share((id, IfUnused::Report), self.watch(id, seems_dead, IfUnused::Report));
+        tokio::select! {
+            biased;
+            () = self.until_known_to_be_over(id) => Ok(Verdict::Over),
+            verdict = watch => verdict.inspect(|verdict| if *verdict == Verdict::Over { self.note_end(id) }),
+        }
+    }
+
+    /// Returns once this server has found that a lease is over, without reading anything itself.
+    pub async fn until_known_to_be_over(&self, id: LeaseId) {
+        let is_meant = |(ended, at): &(LeaseId, Instant)| *ended == id && at.elapsed() < END_REMEMBERED_FOR;
+        loop {
+            let news = self.has_ended.notified();
+            if self.ended.lock().iter().any(is_meant) {
+                return;
+            }
+            news.await;
+        }
+    }
+
+    fn note_end(&self, id: LeaseId) {
+        let mut ended = self.ended.lock();
+        ended.retain(|(other, at)| *other != id && at.elapsed() < END_REMEMBERED_FOR);
+        ended.push((id, Instant::now()));
+        self.has_ended.notify_waiters();
+    }
+
+    /// Makes a write depend on a lease being over, so that nothing rests on a memory of that.
+    pub fn if_over(&self, id: LeaseId) -> Swap {
+        key(&self.records, id).change(None, None)
     }
 
     /// Has the holder of a lease look for requests to release a database, unless the lease is in use after all.
@@ -482,8 +543,7 @@ impl Leases {
             let Some(mut watch) = key.get().await?.map(Watch::of) else { return Ok(()) };
             loop {
                 let (began, term) = (Instant::now(), watch.seen.durations.term());
-                let next = began + term / READS_IN_A_TERM;
-                sleep_until(if began < watch.term_ends { next.min(watch.term_ends) } else { next }).await;
+                sleep_until(watch.next_look(began + term / READS_IN_A_TERM)).await;
                 let Some(now) = key.get().await? else { return Ok(()) };
                 watch.note(now, began.elapsed());
                 if watch.has_run_out(true)
@@ -495,7 +555,7 @@ impl Leases {
                 }
             }
         };
-        self.reading.share(id, work).await
+        self.reading.share(id, work).await.inspect(|()| self.note_end(id))
     }
 
     async fn watch(
@@ -517,7 +577,7 @@ impl Leases {
                 return Ok(Verdict::Unused);
             }
             let began = Instant::now();
-            sleep(watch.seen.durations.grace_period() / LOOKS).await;
+            sleep_until(watch.next_look(began + watch.seen.durations.grace_period() / LOOKS)).await;
             // A look is a write, so that it is held up by whatever holds up the holder's renewal.
             let look = async |new: Renewal| match key.swap(Some(&watch.seen), Some(&new)).await? {
                 true => Ok(Some(new)),
@@ -554,6 +614,11 @@ impl Watch {
     fn of(seen: Renewal) -> Self {
         let (term_ends, zero) = (Instant::now() + seen.durations.wait_out(), Duration::ZERO);
         Self { seen, term_ends, silent_for: zero, unused_for: zero, has_renewed: false }
+    }
+
+    /// The time that is `planned`, unless the term ends before.
+    fn next_look(&self, planned: Instant) -> Instant {
+        if Instant::now() < self.term_ends { planned.min(self.term_ends) } else { planned }
     }
 
     /// Whether `now` shows a holder that is alive, and that has had a request lately.

@@ -24,6 +24,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::lease::Verdict;
+use super::orphan_scan::give_way_to_successor;
 use super::{OwnershipRecord, OwnershipState};
 use crate::groups::Group;
 use crate::members::{self, Member};
@@ -242,7 +243,9 @@ impl Node {
                     return Ok(());
                 }
             }
-            OwnershipState::Held { .. } | OwnershipState::Vacant { .. } => {}
+            OwnershipState::Held { .. } | OwnershipState::Vacant { .. } => {
+                give_way_to_successor(&ownership.state).await
+            }
             OwnershipState::Discarding(_) => return self.settle_drop(&group, ownership).await.map(drop),
             _ => return Ok(()),
         }

@@ -2,29 +2,34 @@
 //!
 //! Two separate things keep one owner from another. The *epoch* fences writes, and needs no clock. The
 //! *lease* keeps reads fresh: a database's ownership record names a lease, and passes to another server only when its
-//! holder gives it up or that lease has been waited out and revoked. A busy database has a *standby*, to which it
+//! holder gives it up or that lease has been waited out and revoked. A database in use has a *standby*, to which it
 //! then passes.
 //!
 //! Which server is chosen is up to `placement`. The `planner` gathers its facts, and the modules here act on its plans.
 
+mod account;
 mod appointments;
-mod balance;
+mod arrivals;
 mod durations;
+mod failures;
 mod handover;
+mod inbox;
 mod lag;
 mod lease;
 mod log_scan;
 mod orphan_scan;
+pub mod piggyback;
 mod planner;
 mod quarantine;
 mod record;
 mod release_requests;
+mod silence;
 mod standby;
 
-pub use appointments::keep_standbys;
-pub use balance::Balancer;
+pub use appointments::{Appointment, keep_standbys};
+pub use arrivals::{Arrival, Placed, keep_reading as keep_reading_arrivals};
 pub use handover::{Handovers, retire_for_shutdown};
-pub use lag::Lag;
+pub use inbox::keep_reading as keep_reading_letters;
 pub use lease::{Conditions, Lease, LeaseId, Leases, on_lease_thread};
 pub use log_scan::Acquired;
 pub use planner::Planner;
@@ -33,4 +38,4 @@ pub use record::{OwnershipRecord, OwnershipState, label};
 pub use release_requests::keep_answering as keep_answering_release_requests;
 pub use standby::Standbys;
 #[cfg(test)]
-pub use {durations::Renewal, release_requests::ReleaseRequest, standby::Standby};
+pub use {durations::Renewal, inbox::Letter, release_requests::ReleaseRequest, standby::Standby};

@@ -6,7 +6,6 @@
 //!
 //! Commits that are not folded cannot wait for that, since a recovery would lose them: see `log_scan`.
 
-use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +13,8 @@ use pagefold_access::Access;
 use pagefold_format::Timestamp;
 use pagefold_protocol::Refusal;
 
-use super::{OwnershipRecord, OwnershipState};
+use super::standby::BEAT_EVERY;
+use super::{OwnershipRecord, OwnershipState, Placed};
 use crate::groups::Group;
 use crate::node::Node;
 use crate::refusal;
@@ -78,6 +78,7 @@ impl Node {
             }
             _ => Vec::new(),
         };
+        give_way_to_successor(state).await;
         for ownership in ownership_records.iter().filter(|ownership| are_alike(&ownership.state, state)) {
             self.route(ownership.listing.id, suspects.clone(), true, Access::Admin).await?;
         }
@@ -104,6 +105,7 @@ impl Node {
             }
             OwnershipState::Dropped(time) if has_settled(time) => {
                 self.archive.destroy(listing.id, Some(ownership.label())).await.map_err(refusal::of)?;
+                Placed::key(group, listing.id).set(None).await?;
                 key.set(None).await?;
             }
             _ => self.tidy_dropped(group, ownership, now).await?,
@@ -115,6 +117,13 @@ impl Node {
 fn are_alike(one: &OwnershipState, other: &OwnershipState) -> bool {
     match (one, other) {
         (OwnershipState::Held { lease, .. }, OwnershipState::Held { lease: other, .. }) => lease == other,
-        _ => discriminant(one) == discriminant(other),
+        _ => one == other,
+    }
+}
+
+/// A database that is being handed over has no owner for a moment, and is no orphan.
+pub(super) async fn give_way_to_successor(state: &OwnershipState) {
+    if let OwnershipState::Vacant { successor: Some(_) } = state {
+        tokio::time::sleep(2 * BEAT_EVERY).await;
     }
 }

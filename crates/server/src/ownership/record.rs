@@ -3,33 +3,38 @@
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use pagefold_access::Access;
 use pagefold_format::{DatabaseId, PageSet, Timestamp};
-use pagefold_history::{DatabaseLabel, Dropped, Error, Follower, History};
+use pagefold_history::{DatabaseLabel, Dropped, Error, Folder, Follower, History};
 use pagefold_protocol::admin::{Destination, Listing, Manage};
 use pagefold_protocol::recovery::State;
 use pagefold_protocol::{Answer, Refusal};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::lease::Verdict;
 use super::standby::Standby;
-use super::{LeaseId, release_requests};
+use super::{Arrival, LeaseId, release_requests};
 use crate::authorization::{Requester, allow};
 use crate::chores::AwaitingTakeover;
+use crate::demand::Tracker;
 use crate::groups::{Group, Groups};
 use crate::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::placement::Situation;
 use crate::recovery::go_on_after_watermarks;
 use crate::refusal;
 use crate::request::Profile;
 
 /// How often to look at an ownership record again after losing a race for it.
 const RACES: usize = 3;
+/// Clients stop waiting for a takeover that is as slow as this, and come back in their own time.
+const SLOW_TAKEOVER: Duration = Duration::from_secs(1);
+const TO_ASK_ABOUT_OWNER: Duration = Duration::from_secs(1);
+const TO_ASK_PACK_STORE: Duration = Duration::from_millis(500);
 
 /// The record of who owns a database. It exists for as long as the database does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +138,11 @@ impl Node {
         // A server that is leaving still shows the way to the databases that it has handed over.
         let is_leaving = self.owners.accepting().is_err();
         suspects.extend(is_leaving.then(|| self.address.clone()));
+        if self.handovers.takeovers.is_under_way(database) {
+            // All of a database's clients come at once, and what they would read must not delay its takeover.
+            let _waiting = AwaitingTakeover::in_group(group.number)?;
+            self.handovers.takeovers.share(database, async { Ok(false) }).await?;
+        }
         for _ in 0..RACES {
             if self.owner(database).is_some_and(|owner| owner.lease().check().is_ok())
                 || self.quarantine.get(database).is_some()
@@ -160,16 +170,22 @@ impl Node {
                     Some(self.address.clone())
                 }
                 OwnershipState::Held { server, home, lease, nonce } => {
+                    if suspects.contains(server) && self.is_coming_back(*home, server, database).await {
+                        return Err(Refusal::Later(format!(
+                            "the database's owner, {server}, is starting again"
+                        )));
+                    }
                     match self.judge(&group, *lease, server, &suspects).await? {
                         Verdict::Over => {}
                         Verdict::Unused
-                            if release_requests::admit(
-                                &group,
-                                &ownership,
-                                access,
-                                self.archive.trusted_clock().date(),
-                            )
-                            .await?
+                            if self.could_another_open(&group, database, *nonce).await?
+                                && release_requests::admit(
+                                    &group,
+                                    &ownership,
+                                    access,
+                                    self.archive.trusted_clock().date(),
+                                )
+                                .await?
                                 && release_requests::ask(&group, &ownership).await? =>
                         {
                             continue;
@@ -177,32 +193,64 @@ impl Node {
                         Verdict::Unused | Verdict::InUse => return Ok(Destination::Owner(server.clone())),
                     }
                     let standby = if chosen { None } else { Standby::of(&group, database, *nonce).await? };
-                    // A server that was only restarted still has the packs on its disk.
-                    let is_back = !suspects.contains(server)
-                        && (*server == self.address
-                            || *home == group.number && self.members.is_reporting(&group, server).await?);
+                    let is_back = self.is_back(*home, server, database, suspects.contains(server)).await;
                     suspects.push(server.clone());
-                    standby.filter(|standby| !suspects.contains(standby)).or(is_back.then(|| server.clone()))
+                    // After a restart of both, the standby has followed nothing.
+                    let is_fit = |it: &String| {
+                        !suspects.contains(it) && (!is_back || self.members.may_follow(it, database))
+                    };
+                    standby.filter(is_fit).or(is_back.then(|| server.clone()))
                 }
             };
             let candidate = match successor {
                 _ if chosen => None,
-                None => {
-                    let unowned = Situation::Unowned { avoid: suspects.clone() };
-                    self.planner.choose(database, unowned).await.map(|it| it.address)
-                }
+                None => self.planner.choose_owner(database, &suspects).await,
                 successor => successor,
             };
             if let Some(other) = candidate.filter(|candidate| *candidate != self.address) {
                 return Ok(Destination::Candidate(other));
             }
             let waiting = AwaitingTakeover::in_group(group.number)?;
-            let takeover = waiting.lead(Box::pin(self.acquire_ownership(&group, ownership)));
+            let takeover = waiting.lead(Box::pin(self.take_over(&group, ownership)));
             if self.handovers.takeovers.share(database, takeover).await? {
                 return Ok(Destination::Owner(self.address.clone()));
             }
         }
         Err(Refusal::Later("servers are racing for the database".into()))
+    }
+
+    /// Whether a database's owner went down along with this server, which has only just started again. The first to start
+    /// after a power cut must not take everything.
+    async fn is_coming_back(&self, home: u16, owner: &str, database: DatabaseId) -> bool {
+        match self.groups.numbered(home).filter(|_| owner != self.address) {
+            Some(home) => {
+                timeout(TO_ASK_ABOUT_OWNER, self.members.went_down_together(&home, owner, database)).await
+                    == Ok(true)
+            }
+            None => false,
+        }
+    }
+
+    /// Whether a database's last owner is running again. It still has the packs on its disk, and the plan had put it there.
+    async fn is_back(&self, home: u16, owner: &str, database: DatabaseId, is_suspected: bool) -> bool {
+        // After a power cut, clients still suspect the servers that have started a moment ago.
+        let is_in_doubt =
+            is_suspected && (self.members.recent_outage().is_none() || self.owners.accepting().is_err());
+        let Some(home) = self.groups.numbered(home).filter(|_| !is_in_doubt) else { return false };
+        let report = self.members.reports_without(&home, owner, database);
+        // Another group that is down must not hold the database up.
+        owner == self.address || timeout(TO_ASK_ABOUT_OWNER, report).await == Ok(Ok(true))
+    }
+
+    /// An owner that has no requests may only be waiting for the pack store. If that is down for all, it keeps its database.
+    async fn could_another_open(
+        &self,
+        group: &Group,
+        database: DatabaseId,
+        nonce: u64,
+    ) -> Result<bool, Refusal> {
+        let list = timeout(TO_ASK_PACK_STORE, Folder::list(self.archive.pack_store(), database));
+        Ok(Standby::of(group, database, nonce).await?.is_some() || matches!(list.await, Ok(Ok(_))))
     }
 
     /// How `holder`'s lease stands. If there is reason to doubt it, this watches it until that is clear.
@@ -232,6 +280,19 @@ impl Node {
     }
 
     /// Takes an ownership record that is vacant, or whose lease is over or is ours. Says whether it won.
+    async fn take_over(&self, group: &Group, old: OwnershipRecord) -> Result<bool, Refusal> {
+        let (listing, began) = (old.listing.clone(), Instant::now());
+        let outcome = self.acquire_ownership(group, old).await;
+        match &outcome {
+            Err(refusal) => self.handovers.failures.note(&listing, refusal, began.elapsed()),
+            Ok(true) if self.handovers.failures.forget(listing.id) || began.elapsed() > SLOW_TAKEOVER => {
+                group.leases.own().inspect(|lease| lease.excuse());
+            }
+            Ok(_) => {}
+        }
+        outcome
+    }
+
     async fn acquire_ownership(&self, group: &Group, old: OwnershipRecord) -> Result<bool, Refusal> {
         let database = old.listing.id;
         if self.owner(database).is_some_and(|owner| owner.ownership() == &old && !owner.lease().is_lost()) {
@@ -244,13 +305,17 @@ impl Node {
         let ownership =
             old.with(OwnershipState::Held { server, home, lease: lease.id, nonce: fastrand::u64(..) });
         self.acquired.add(database);
-        if !key.swap(Some(&old), Some(&ownership)).await? {
+        let mut swaps = vec![key.change(Some(&old), Some(&ownership))];
+        if let OwnershipState::Held { lease: last, .. } = old.state {
+            swaps.extend((last != lease.id).then(|| group.leases.if_over(last)));
+        }
+        if !group.records.swap_all(&swaps).await? {
             return Ok(false);
         }
         // Not before the swap: `old` may have been read just before another takeover of ours succeeded.
         let remembered = self.owners.evict(database);
         let began = Instant::now();
-        let (history, free) = match self.open_history(&ownership).await? {
+        let (history, free) = match self.open_history(&ownership, &old.state).await? {
             Ok(opened) => opened,
             Err(refusal) => {
                 self.quarantine.add(ownership, lease, refusal, began);
@@ -288,11 +353,15 @@ impl Node {
                 // The drop has been undone.
                 owner.history().set_dropped(None).await.map_err(refusal::of)?;
             }
-            Ok(self.owners.install(was_handed_over && !self.heartbeat.was_late(), owner.clone()))
+            let arrival = Arrival::after(&old.state, &self.address, epoch, self.clock.wall());
+            let tracker = Tracker::new(&owner, arrival, was_handed_over && self.heartbeat.is_at_ease());
+            Ok(self.owners.install(owner.clone(), tracker))
         };
         let result = confirm.await;
         match result {
-            Ok(true) => tracing::info!(database = %ownership.listing.name, %epoch, %head, "took over"),
+            Ok(true) => {
+                tracing::info!(database = %ownership.listing.name, %epoch, %head, took = ?began.elapsed(), "took over")
+            }
             _ => owner.stop(),
         }
         result
@@ -302,11 +371,16 @@ impl Node {
     async fn open_history(
         &self,
         ownership: &OwnershipRecord,
+        old: &OwnershipState,
     ) -> Result<Result<(Arc<History>, Arc<PageSet>), Refusal>, Refusal> {
         let open = async {
             let database = ownership.listing.id;
-            let follower = self.standbys.promote(database).await;
-            let follower = follower.unwrap_or_else(|| Follower::new(&self.archive, database));
+            let follower = match (self.standbys.promote(database).await, old) {
+                (Some(follower), _) if follower.versions().is_some() => follower,
+                (_, OwnershipState::Held { server, home, .. }) => Follower::new(&self.archive, database)
+                    .served_lately(self.members.has_seen_serving(*home, server, database).await),
+                _ => Follower::new(&self.archive, database),
+            };
             let history = self.archive.take_over_from(follower, Some(ownership.label())).await?;
             let free = history
                 .versions()

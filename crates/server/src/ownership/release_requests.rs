@@ -108,7 +108,10 @@ pub async fn keep_answering(node: &Arc<Node>) {
         node.groups.conditions().requested.notified().await;
         while releases.try_join_next().is_some() {}
         for group in node.groups.all() {
-            let Some(lease) = group.leases.own().filter(|lease| lease.take_requests()) else { continue };
+            let Some(lease) = group.leases.own().filter(|lease| lease.take_requests() && !lease.is_excused())
+            else {
+                continue;
+            };
             let all = key(&group, lease.id, None);
             // Whoever still waits marks the lease again, so a failure needs no retry here.
             for request in all.following_within(&all, REQUESTS_AT_ONCE).await.unwrap_or_default() {

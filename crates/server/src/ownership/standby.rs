@@ -1,8 +1,8 @@
 //! Standbys: servers that follow a database, so that it can fail over or be moved without a cold start.
 //!
-//! An owner appoints one by writing the database's standby record, and leaves an invitation in that server's home
-//! group, where it looks twice a second. The standby raises a counter in the record for as long as it follows.
-//! All of this is advice. A standby becomes the owner in the same way as any other server, by writing the ownership record.
+//! An owner appoints one by writing the database's standby record, and sends it an invitation. The standby answers by raising
+//! a counter in the record. All of this is advice. A standby becomes the owner in the same way as any other server, by writing
+//! the ownership record.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,34 +10,45 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use pagefold_format::DatabaseId;
-use pagefold_history::{Archive, Follower};
-use pagefold_protocol::Refusal;
+use pagefold_history::{Archive, Follower, Pace};
+use pagefold_protocol::{ProtocolVersion, Refusal};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
-use tokio::task::JoinSet;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::planner::Successor;
 use super::{OwnershipRecord, OwnershipState, Planner};
 use crate::groups::Group;
+use crate::heartbeat::Follows;
 use crate::keys::Key;
-use crate::members::position;
-use crate::owner::Owner;
 use crate::owner_table::OwnerTable;
 
-const INVITATIONS_EVERY: Duration = Duration::from_millis(500);
-const INVITATIONS_AT_ONCE: usize = 64;
 const FOLLOW_EVERY: Duration = Duration::from_millis(200);
-/// A standby that has just become warm may be about to take over, so for a while it follows more closely.
+/// A light standby reads the log this seldom. In between it only looks whether its owner is waiting to publish a layer.
+const FOLLOW_LIGHTLY_EVERY: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A successor that has just become warm is about to take over, so for a while it follows more closely.
 const FOLLOW_CLOSELY_EVERY: Duration = Duration::from_millis(15);
 const FOLLOW_CLOSELY_FOR: Duration = Duration::from_millis(700);
-const BEAT_EVERY: Duration = Duration::from_secs(1);
-/// A standby whose counter stands still for this long is given up.
+/// How often a successor raises its counter, and how often any other standby looks whether it is still wanted.
+pub(super) const BEAT_EVERY: Duration = Duration::from_secs(1);
+const CHECK_EVERY: Duration = Duration::from_secs(10);
+/// A successor whose counter stands still for this long is given up.
 pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(4);
 /// A standby whose owner has let go waits this long for a client to bring the database to it.
 const LINGER: Duration = Duration::from_secs(5);
 const SAME_OWNER_FOR: Duration = Duration::from_secs(30);
+
+/// How a standby is to follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Duty {
+    /// At two reads a second, and with its first copy of the packs made slowly.
+    Light,
+    /// So that little is left to replay. It also watches the owner's lease.
+    Close,
+    /// The owner is waiting to hand the database over.
+    Succeed,
+}
 
 /// The record of a database's standby.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,12 +71,25 @@ impl Standby {
         let record = Self::key(group, database).get().await?;
         Ok(record.filter(|record| record.nonce == nonce && record.beats > 0).map(|record| record.server))
     }
-}
 
-/// A server's invitation for a database, or the prefix of all its invitations.
-fn invitation<'a>(home: &'a Group, server: &str, database: Option<DatabaseId>) -> Key<'a, DatabaseId> {
-    let database = database.map(|database| database.to_string()).unwrap_or_default();
-    Key::new(&home.records, format!("invite/{:016x}/{database}", position(server)))
+    /// Sets or removes the record, unless the ownership has ended. Its next owner would not notice.
+    pub(super) async fn replace(
+        group: &Group,
+        ownership: &OwnershipRecord,
+        new: Option<&Self>,
+    ) -> Result<(), Refusal> {
+        let (key, owned) =
+            (Self::key(group, ownership.listing.id), OwnershipRecord::key(group, ownership.listing.id));
+        loop {
+            let swaps =
+                [key.change(key.get().await?.as_ref(), new), owned.change(Some(ownership), Some(ownership))];
+            if group.records.swap_all(&swaps).await? {
+                return Ok(());
+            } else if owned.get().await?.as_ref() != Some(ownership) {
+                return Err(Refusal::NotOwner);
+            }
+        }
+    }
 }
 
 /// The databases that this server follows.
@@ -73,14 +97,17 @@ pub struct Standbys {
     planner: Arc<Planner>,
     owners: Arc<OwnerTable>,
     archive: Arc<Archive>,
+    pace: Pace,
     followed: Mutex<BTreeMap<DatabaseId, Arc<Followed>>>,
     promotions: AtomicU64,
 }
 
-#[derive(Default)]
 struct Followed {
     /// Locked while it is following.
     follower: tokio::sync::Mutex<Option<Follower>>,
+    pace: Arc<Pace>,
+    /// Set by each invitation.
+    duty: watch::Sender<Duty>,
     /// Whether it has caught up since its last invitation.
     is_warm: AtomicBool,
     promoted: Notify,
@@ -88,27 +115,19 @@ struct Followed {
     news: Notify,
 }
 
-impl Followed {
-    async fn keep_following(&self, database: DatabaseId) {
-        let (mut follower, mut closely_until) = (self.follower.lock().await, Instant::now());
-        while let Some(follower) = follower.as_mut() {
-            match follower.step().await {
-                Ok(true) if !self.is_warm.swap(true, Relaxed) => {
-                    closely_until = Instant::now() + FOLLOW_CLOSELY_FOR;
-                    self.news.notify_one();
-                }
-                Ok(_) => {}
-                Err(error) => tracing::debug!(%database, %error, "a standby will try again to catch up"),
-            }
-            sleep(if Instant::now() < closely_until { FOLLOW_CLOSELY_EVERY } else { FOLLOW_EVERY }).await;
-        }
-    }
+/// What a standby finds when it looks at the records.
+#[derive(PartialEq)]
+enum Outlook {
+    Wanted,
+    Dismissed,
+    /// The owner has left the database to this server.
+    Due,
 }
 
-/// An owner's watch on its standby's counter.
+/// An owner's watch on its successor's counter.
 pub(super) struct Beats {
     count: u64,
-    pub changed: Instant,
+    changed: Instant,
 }
 
 impl Beats {
@@ -116,33 +135,18 @@ impl Beats {
         Self { count: 0, changed: Instant::now() }
     }
 
-    pub fn go_on(&mut self, record: &Standby) -> bool {
-        if record.beats != self.count {
-            *self = Self { count: record.beats, changed: Instant::now() };
+    pub fn go_on(&mut self, count: u64) -> bool {
+        if count != self.count {
+            *self = Self { count, changed: Instant::now() };
         }
         self.changed.elapsed() < SILENCE_LIMIT
     }
 }
 
-/// Replaces the record, unless it is no longer `old`, and invites the server that it now names.
-pub(super) async fn appoint(
-    group: &Group,
-    owner: &Owner,
-    old: Option<&Standby>,
-    Successor { address, home }: &Successor,
-) -> Result<(), Refusal> {
-    let (database, nonce) =
-        (owner.ownership().listing.id, owner.ownership().nonce().ok_or(Refusal::NotOwner)?);
-    let new = Standby { server: address.clone(), nonce, beats: 0, is_warm: false };
-    if Standby::key(group, database).swap(old, Some(&new)).await? {
-        invitation(home, address, Some(database)).set(Some(&database)).await?;
-    }
-    Ok(())
-}
-
 impl Standbys {
     pub fn new(planner: Arc<Planner>, owners: Arc<OwnerTable>, archive: Arc<Archive>) -> Self {
-        Self { planner, owners, archive, followed: Mutex::default(), promotions: AtomicU64::new(0) }
+        let (pace, followed, promotions) = Default::default();
+        Self { planner, owners, archive, pace, followed, promotions }
     }
 
     /// Stops following a database, and returns what has been read of it.
@@ -153,9 +157,14 @@ impl Standbys {
         followed.follower.lock().await.take()
     }
 
-    /// How many databases this server follows.
-    pub fn count(&self) -> usize {
-        self.followed.lock().len()
+    /// Lets go of a database that [`Self::stand_by`] has kept for a takeover.
+    pub fn forget(&self, database: DatabaseId) {
+        self.followed.lock().retain(|id, it| *id != database || it.duty.receiver_count() > 0);
+    }
+
+    /// The databases that this server follows, and whether it is warm for each.
+    pub fn follows(&self) -> Follows {
+        self.followed.lock().iter().map(|(id, it)| (*id, it.is_warm.load(Relaxed))).collect()
     }
 
     /// How many it has taken over after following them.
@@ -163,105 +172,161 @@ impl Standbys {
         self.promotions.load(Relaxed)
     }
 
-    /// Follows the databases that this server is invited to, until it is cancelled.
-    pub async fn keep_standing_by(self: &Arc<Self>) {
-        let mut tasks = JoinSet::new();
-        loop {
-            sleep(INVITATIONS_EVERY).await;
-            while tasks.try_join_next().is_some() {}
-            if self.planner.has_fast_failover()
-                && self.owners.accepting().is_ok()
-                && let Err(refusal) = self.accept_invitations(&mut tasks).await
-            {
-                tracing::debug!(%refusal, "could not look for databases to stand by for");
-            }
-        }
-    }
-
-    async fn accept_invitations(self: &Arc<Self>, tasks: &mut JoinSet<()>) -> Result<(), Refusal> {
-        let key = |database| invitation(&self.planner.members.home, &self.planner.address, database);
-        for database in key(None).following_within(&key(None), INVITATIONS_AT_ONCE).await? {
-            let group = self.planner.groups.of(database).await?;
-            key(Some(database)).set(None).await?;
-            let mut all = self.followed.lock();
-            let followed = all.entry(database).or_insert_with(|| {
-                let follower = Some(Follower::new(&self.archive, database)).into();
-                let followed = Arc::new(Followed { follower, ..Followed::default() });
-                tasks.spawn(self.clone().stand_by(group, database, followed.clone()));
-                followed
-            });
-            followed.is_warm.store(false, Relaxed);
-            followed.news.notify_one();
-        }
-        Ok(())
-    }
-
-    /// Follows a database until this server is promoted or dismissed.
-    async fn stand_by(self: Arc<Self>, group: Arc<Group>, database: DatabaseId, followed: Arc<Followed>) {
-        let mut last_record = None;
-        let beat = async {
-            let mut needed_at = Instant::now();
-            while needed_at.elapsed() < LINGER && self.owners.accepting().is_ok() {
-                _ = timeout(BEAT_EVERY, followed.news.notified()).await;
-                let is_warm = followed.is_warm.load(Relaxed);
-                // While the store is away, a takeover is as likely as it will ever be.
-                if self.beat(&group, database, is_warm, &mut last_record).await != Ok(false) {
-                    needed_at = Instant::now();
-                }
-            }
-        };
-        tokio::select! {
+    /// Follows a database until this server is promoted or dismissed, or only changes its duty if it does so already.
+    /// If it is now to take the database over, it names the owner that has failed, if one has.
+    pub async fn stand_by(&self, database: DatabaseId, duty: Duty) -> Option<Vec<String>> {
+        let group = self.planner.groups.of(database).await.ok()?;
+        let ((followed, _at_work), mut last_record) = (self.accept(database, duty)?, None);
+        let due = tokio::select! {
             biased;
-            () = followed.promoted.notified() => {}
-            () = beat => {}
-            () = followed.keep_following(database) => {}
-            () = self.keep_reading_lease(&group, database) => {}
+            () = followed.promoted.notified() => None,
+            is_due = self.keep_answering(&group, database, &followed, &mut last_record) => is_due.then(Vec::new),
+            () = self.keep_following(database, &followed) => None,
+            owner = self.outlive_owner(&group, database, &followed) => Some(vec![owner]),
+        };
+        if due.is_none() {
+            self.followed.lock().retain(|_, other| !Arc::ptr_eq(other, &followed));
+            if last_record.is_some() {
+                // If it is left, the next owner to want a standby replaces it.
+                _ = Standby::key(&group, database).swap(last_record.as_ref(), None).await;
+            }
         }
-        self.followed.lock().retain(|_, other| !Arc::ptr_eq(other, &followed));
-        if last_record.is_some() {
-            // If it is left, the next owner to want a standby replaces it.
-            _ = Standby::key(&group, database).swap(last_record.as_ref(), None).await;
+        due
+    }
+
+    /// Notes an invitation. If it is the first, the caller is to follow, and to keep the receiver for as long as it does.
+    fn accept(&self, database: DatabaseId, duty: Duty) -> Option<(Arc<Followed>, watch::Receiver<Duty>)> {
+        let mut all = self.followed.lock();
+        let followed = all.entry(database).or_insert_with(|| {
+            let (pace, (is_warm, promoted, news)) = (Arc::new(self.pace.sibling()), Default::default());
+            let follower = Some(Follower::new(&self.archive, database).at_pace(pace.clone())).into();
+            Arc::new(Followed { follower, pace, duty: watch::Sender::new(duty), is_warm, promoted, news })
+        });
+        followed.is_warm.fetch_and(duty != Duty::Succeed, Relaxed);
+        followed.duty.send_replace(duty);
+        followed.news.notify_one();
+        (followed.duty.receiver_count() == 0).then(|| (followed.clone(), followed.duty.subscribe()))
+    }
+
+    async fn keep_following(&self, database: DatabaseId, followed: &Followed) {
+        let (mut follower, mut duties) = (followed.follower.lock().await, followed.duty.subscribe());
+        let mut closely_until = Instant::now();
+        while let Some(follower) = follower.as_mut() {
+            let duty = *duties.borrow_and_update();
+            followed.pace.share_among((duty == Duty::Light).then(|| self.followed.lock().len()));
+            match follower.step().await {
+                Ok(true) if !followed.is_warm.swap(true, Relaxed) => {
+                    closely_until = Instant::now() + FOLLOW_CLOSELY_FOR;
+                    followed.news.notify_one();
+                    self.owners.news.notify_one();
+                }
+                Ok(_) => {}
+                Err(error) => tracing::debug!(%database, %error, "a standby will try again to catch up"),
+            }
+            let pause = match duty {
+                Duty::Light => FOLLOW_LIGHTLY_EVERY,
+                Duty::Succeed if Instant::now() < closely_until => FOLLOW_CLOSELY_EVERY,
+                Duty::Close | Duty::Succeed => FOLLOW_EVERY,
+            };
+            let called = async {
+                while timeout(LOOK_EVERY, duties.changed()).await.is_err()
+                    && !matches!(follower.is_awaited().await, Ok(true))
+                {}
+            };
+            _ = timeout(pause, called).await;
         }
     }
 
-    /// Revokes the lease of a database's owner as soon as that is safe, if it dies.
-    async fn keep_reading_lease(&self, group: &Group, database: DatabaseId) {
+    /// Returns the address of a database's owner once its lease is over. The standby of a busy database revokes that as soon as
+    /// is safe, if the owner dies. Any other waits to hear of it from this server's other work.
+    async fn outlive_owner(&self, group: &Group, database: DatabaseId, followed: &Followed) -> String {
+        let mut duties = followed.duty.subscribe();
         loop {
             if let Ok(Some(OwnershipRecord { state: OwnershipState::Held { server, lease, .. }, .. })) =
                 OwnershipRecord::key(group, database).get().await
             {
-                let read = group
-                    .leases
-                    .revoke_when_dead(lease, || (self.planner.groups.host().is_refusing)(server.clone()));
-                // The ownership record may pass to another owner while that lease goes on.
-                if timeout(SAME_OWNER_FOR, read).await.is_err() {
-                    continue;
+                let read = async {
+                    _ = duties.wait_for(|duty| *duty > Duty::Light).await;
+                    let is_refusing = || (self.planner.groups.host().is_refusing)(server.clone());
+                    group.leases.revoke_when_dead(lease, is_refusing).await
+                };
+                tokio::select! {
+                    biased;
+                    () = group.leases.until_known_to_be_over(lease) => return server,
+                    outcome = read => if outcome.is_ok() { return server },
+                    // The ownership record may pass to another owner while that lease goes on.
+                    () = sleep(SAME_OWNER_FOR) => continue,
                 }
             }
             sleep(FOLLOW_EVERY).await;
         }
     }
 
-    /// Raises the record's counter, and says whether its owner still wants this server to follow.
-    async fn beat(
+    /// Keeps the record current for as long as this server is wanted. True if it is then to take over.
+    async fn keep_answering(
+        &self,
+        group: &Group,
+        database: DatabaseId,
+        followed: &Followed,
+        last_record: &mut Option<Standby>,
+    ) -> bool {
+        // An owner of version 4 watches the counter at all times.
+        let is_watched = || {
+            *followed.duty.borrow() == Duty::Succeed
+                || !self.planner.groups.upgrade().is_complete(ProtocolVersion::V5)
+        };
+        let mut dismissed_at = None::<Instant>;
+        while dismissed_at.is_none_or(|at| at.elapsed() < LINGER) && self.owners.accepting().is_ok() {
+            let is_settled =
+                last_record.as_ref().is_some_and(|it| it.is_warm == followed.is_warm.load(Relaxed));
+            let is_quiet = is_settled && !is_watched() && dismissed_at.is_none();
+            if timeout(if is_quiet { CHECK_EVERY } else { BEAT_EVERY }, followed.news.notified())
+                .await
+                .is_ok()
+            {
+                *last_record = None;
+            }
+            match self
+                .answer(group, database, followed.is_warm.load(Relaxed), is_watched(), last_record)
+                .await
+            {
+                Ok(Outlook::Due) => return true,
+                Ok(Outlook::Dismissed) => _ = dismissed_at.get_or_insert_with(Instant::now),
+                // While the store is away, a takeover is as likely as it will ever be.
+                Ok(Outlook::Wanted) | Err(_) => dismissed_at = None,
+            }
+        }
+        false
+    }
+
+    /// Raises the record's counter if that `is_watched`, or there is news.
+    async fn answer(
         &self,
         group: &Group,
         database: DatabaseId,
         is_warm: bool,
+        is_watched: bool,
         last_record: &mut Option<Standby>,
-    ) -> Result<bool, Refusal> {
-        let key = Standby::key(group, database);
-        let Some(old) = key.get().await?.filter(|record| record.server == self.planner.address) else {
-            return Ok(false);
+    ) -> Result<Outlook, Refusal> {
+        let (key, address) = (Standby::key(group, database), &self.planner.address);
+        let Some(old) = key.get().await?.filter(|record| record.server == *address) else {
+            return Ok(Outlook::Dismissed);
         };
         let new = Standby { beats: old.beats + 1, is_warm, ..old.clone() };
-        if key.swap(Some(&old), Some(&new)).await? {
+        if !is_watched && old.beats > 0 && old.is_warm == is_warm {
+            *last_record = Some(old.clone());
+        } else if key.swap(Some(&old), Some(&new)).await? {
             *last_record = Some(new);
         }
         // So that a takeover finds these ready.
         group.leases.take().await?;
         group.log();
-        Ok(OwnershipRecord::key(group, database).get().await?.and_then(|ownership| ownership.nonce())
-            == Some(old.nonce))
+        Ok(match OwnershipRecord::key(group, database).get().await?.map(|it| it.state) {
+            Some(OwnershipState::Held { nonce, .. }) if nonce == old.nonce => Outlook::Wanted,
+            Some(OwnershipState::Vacant { successor: Some(successor) }) if successor == *address => {
+                Outlook::Due
+            }
+            _ => Outlook::Dismissed,
+        })
     }
 }

@@ -1,154 +1,280 @@
-//! Plans for made-up clusters. The server that plans is `here:1`, at home in group 0.
+//! Plans for made-up pools. Each database's id is its demand in hundredths of a core.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagefold_format::DatabaseId;
 
 use super::*;
 
-fn server(address: &str, load: u64) -> Server {
-    Server { address: address.into(), load, databases: 0, is_starved: false }
-}
+const GB: u64 = 1 << 30;
 
-fn starved(address: &str) -> Server {
-    Server { is_starved: true, ..server(address, 0) }
-}
-
-/// Each pool is that of the next group. The last is the one that was drawn at random.
-fn servers<const N: usize>(pressure: Pressure, pools: [&[Server]; N]) -> Servers {
-    let pools = (0..).zip(pools.map(<[_]>::to_vec)).collect();
-    Servers { own_address: "here:1".into(), home: 0, pressure, any_group: N as u16 - 1, pools, seed: 0 }
-}
-
-fn database(id: u64, situation: Situation) -> Database {
-    Database { id: DatabaseId(id), group: 0, situation }
-}
-
-fn unowned(id: u64, avoid: &[&str]) -> Database {
-    database(id, Situation::Unowned { avoid: avoid.iter().map(|it| it.to_string()).collect() })
-}
-
-/// Each has its load for its id.
-fn owned<const N: usize>(loads: [u64; N]) -> [Database; N] {
-    loads.map(|load| database(load, Situation::Owned { load, received: None }))
-}
-
-fn steps(servers: &Servers, databases: &[Database]) -> Vec<(u64, String)> {
-    plan(servers, databases).unwrap().steps.into_iter().map(|step| (step.database.0, step.server)).collect()
-}
-
-/// The databases that a busy server gives to the one other, which has this load.
-fn moves<const N: usize>(loads: [u64; N], other: u64) -> Vec<u64> {
-    let servers =
-        servers(Pressure::Busy, [&[server("here:1", loads.iter().sum()), server("there:1", other)]]);
-    steps(&servers, &owned(loads)).into_iter().map(|(id, _)| id).collect()
-}
-
-/// Every standby that a database may be given, whatever the seed.
-fn standbys(mut servers: Servers, current: Option<(&str, bool, bool)>) -> Vec<String> {
-    let current = current.map(|(address, is_alive, is_starved)| Standby {
-        address: address.into(),
-        is_alive,
-        is_starved,
-    });
-    let (databases, mut all) = ([database(1, Situation::WantsStandby { current })], BTreeSet::new());
-    for seed in 0..50 {
-        servers.seed = seed;
-        all.extend(steps(&servers, &databases).into_iter().map(|(_, server)| server));
+pub fn demand(cores: f32) -> Demand {
+    Demand {
+        id: DatabaseId((cores * 100.0).round() as u64),
+        group: 0,
+        cores,
+        bytes: 0,
+        commits: 0.0,
+        is_in_use: true,
+        is_current: true,
+        stay: 100,
+        brought_strain: false,
+        standby: None,
+        moving_to: None,
+        assigned: None,
     }
-    all.into_iter().collect()
 }
 
-#[test]
-fn a_dead_servers_databases_are_spread_over_the_others_that_are_not_much_busier() {
-    let pool =
-        [server("dead:1", 0), server("a:1", 0), server("b:1", 900), server("c:1", 5000), starved("d:1")];
-    let databases = Vec::from_iter((0..300).map(|id| unowned(id, &["dead:1"])));
-    let steps = steps(&servers(Pressure::Calm, [&pool]), &databases);
-    let [a, b] = ["a:1", "b:1"].map(|address| steps.iter().filter(|(_, server)| server == address).count());
-    assert!(a + b == 300 && a.min(b) > 100, "{a} and {b}");
-}
-
-#[test]
-fn a_starved_server_is_better_than_no_owner() {
-    let servers = servers(Pressure::Calm, [&[server("dead:1", 0), starved("a:1")]]);
-    assert_eq!(
-        steps(&servers, &[unowned(1, &["dead:1"]), unowned(2, &["dead:1", "a:1"])]),
-        [(1, "a:1".into())]
-    );
-}
-
-#[test]
-fn another_server_pool_is_asked_for_only_if_the_databases_own_has_nobody() {
-    let mut servers = servers(Pressure::Calm, [&[server("ours:1", 0)], &[server("theirs:1", 0)]]);
-    let [any, avoiding] = [&[][..], &["theirs:1"]].map(|avoid| [Database { group: 1, ..unowned(1, avoid) }]);
-    assert_eq!(steps(&servers, &avoiding), [(1, "ours:1".into())]);
-    servers.pools.remove(&0);
-    assert_eq!(steps(&servers, &any), [(1, "theirs:1".into())]);
-    assert_eq!(plan(&servers, &avoiding), Err(Unsampled(0)));
-}
-
-#[test]
-fn a_hot_database_stays_and_its_neighbours_leave() {
-    assert_eq!(moves([0, 3000, 90_000, 900], 1000), [3000, 900]);
-}
-
-#[test]
-fn two_hot_databases_part() {
-    assert_eq!(moves([21_000, 20_000, 500], 3000), [20_000]);
-}
-
-#[test]
-fn nothing_moves_if_it_would_only_move_back() {
-    assert!(moves([5000, 5000], 5000).is_empty());
-    assert!(moves([900, 500, 100], 0).is_empty());
-    assert!(moves([90_000], 0).is_empty());
-}
-
-#[test]
-fn a_server_gives_nothing_away_unless_it_is_busy_and_most_of_a_server_pool_is_not() {
-    let (databases, quiet) = (owned([20_000, 10_000]), [server("quiet:1", 0)]);
-    assert_eq!(plan(&servers(Pressure::Calm, [&quiet]), &databases), Ok(Plan::default()));
-    let ours = [server("a:1", 0), server("b:1", 30_000), starved("c:1")];
-    assert_eq!(plan(&servers(Pressure::Busy, [&ours]), &databases), Ok(Plan::default()));
-    let step = Step { database: DatabaseId(10_000), server: "quiet:1".into(), home: 1 };
-    assert_eq!(
-        plan(&servers(Pressure::Busy, [&ours, &quiet]), &databases),
-        Ok(Plan { steps: vec![step], is_uneven: true })
-    );
-}
-
-#[test]
-fn a_starved_server_gives_away_its_busiest_but_not_what_it_was_just_handed() {
-    let mut databases = Vec::from(owned([1, 2, 3, 4, 5, 6, 7, 8, 9]));
-    databases.push(database(50, Situation::Owned { load: 50, received: Some(SHORTEST_STAY / 2) }));
-    let steps_with = |other| steps(&servers(Pressure::Starved, [&[starved("here:1"), other]]), &databases);
-    assert_eq!(steps_with(server("a:1", 0)), [9, 8, 7, 6, 5, 4, 3, 2].map(|id| (id, "a:1".into())));
-    assert_eq!(steps_with(starved("a:1")), []);
-}
-
-#[test]
-fn a_standby_is_on_another_machine_if_any_is_fit_and_is_never_the_busiest() {
-    let near = [server("here:1", 0), server("here:2", 0), starved("slow:1")];
-    let far = [server("a:1", 1), server("b:1", 2), server("c:1", 3)];
-    assert_eq!(standbys(servers(Pressure::Calm, [&near, &far]), None), ["a:1", "b:1"]);
-    assert_eq!(standbys(servers(Pressure::Calm, [&near]), None), ["here:2"]);
-    assert_eq!(standbys(servers(Pressure::Calm, [&near]), Some(("here:2", false, false))), ["slow:1"]);
-}
-
-#[test]
-fn a_live_standby_is_replaced_only_if_it_is_starved_and_another_is_not() {
-    let with = |other| servers(Pressure::Calm, [&[starved("a:1"), other]]);
-    assert!(standbys(with(server("b:1", 0)), Some(("c:1", true, false))).is_empty());
-    assert_eq!(standbys(with(server("b:1", 0)), Some(("a:1", true, true))), ["b:1"]);
-    assert!(standbys(with(starved("b:1")), Some(("a:1", true, true))).is_empty());
-}
-
-#[test]
-fn the_busiest_databases_have_standbys_and_do_not_lose_them_to_a_slightly_busier_one() {
-    let wanted = |loads: &[(u64, bool)]| {
-        let ids =
-            worth_a_standby(loads.iter().map(|&(load, has_one)| (DatabaseId(load), load, has_one)), 200);
-        Vec::from_iter(ids.into_iter().map(|id| id.0))
+/// A server of pool 0. It is overloaded if its databases nearly fill it.
+pub fn server(address: &str, capacity: f32, databases: &[f32]) -> Server {
+    let load = databases.iter().sum();
+    let strain = if load >= 0.85 * capacity && load > 0.0 { Strain::Overloaded } else { Strain::Calm };
+    let report = Report {
+        headroom: Some(Headroom { cores: capacity.ceil().max(1.0), supply: capacity, capacity, strain }),
+        load,
+        cache_bytes: 10 * GB,
+        databases: databases.iter().copied().map(demand).collect(),
+        ..Report::default()
     };
-    assert_eq!(wanted(&[(900, false), (500, false), (400, false), (300, true)]), [900, 300, 500]);
-    assert_eq!(wanted(&[(199, false), (150, true)]), [150]);
+    let (key, count) = (ServerKey::new(0, address), databases.len() as u64);
+    Server { key, address: address.into(), count, is_starved: false, report: report.into() }
+}
+
+impl Server {
+    fn with(mut self, change: impl FnOnce(&mut Report)) -> Self {
+        change(Arc::make_mut(&mut self.report));
+        self
+    }
+
+    fn with_each(self, change: impl Fn(&mut Demand)) -> Self {
+        self.with(|report| report.databases.iter_mut().for_each(change))
+    }
+
+    fn under(self, strain: Strain) -> Self {
+        Self { is_starved: strain == Strain::Starved, ..self }
+            .with(|it| it.headroom.as_mut().unwrap().strain = strain)
+    }
+
+    fn in_pool(self, home: u16) -> Self {
+        Self { key: ServerKey::new(home, &self.address), ..self }
+    }
+
+    fn in_rack(self, rack: &str) -> Self {
+        self.with(|it| it.rack = Some(rack.into()))
+    }
+}
+
+fn in_words(steps: Vec<Step<'_>>) -> Vec<String> {
+    let words = |Step { database, other, task, .. }| match task {
+        Task::Move(reason) => format!("{} to {}: {reason:?}", database.0, other.address),
+        Task::AppointStandby => format!("{} followed by {}", database.0, other.address),
+    };
+    steps.into_iter().map(words).collect()
+}
+
+fn steps(servers: &[Server]) -> Vec<String> {
+    in_words(Plan::default().next_steps(Duration::ZERO, 0, servers))
+}
+
+const NONE: [&str; 0] = [];
+
+#[test]
+fn nothing_moves_from_a_server_that_copes_or_to_one_that_has_no_room() {
+    assert_eq!(steps(&[server("a", 1.0, &[0.4, 0.2, 0.1]), server("idle", 4.0, &[])]), NONE);
+    assert_eq!(steps(&[server("a", 1.0, &[0.5, 0.3, 0.15]), server("small", 0.16, &[])]), NONE);
+    assert_eq!(steps(&[server("a", 1.0, &[0.5, 0.4]), server("b", 1.0, &[0.45])]), NONE);
+}
+
+#[test]
+fn the_smallest_database_leaves_that_ends_the_overload() {
+    assert_eq!(steps(&[server("a", 1.0, &[0.45, 0.35, 0.1]), server("b", 1.0, &[])]), ["35 to b: Overload"]);
+}
+
+#[test]
+fn the_busiest_database_goes_to_a_larger_machine_and_smaller_ones_make_room() {
+    let servers = [
+        server("a", 1.0, &[0.95]).under(Strain::Saturated),
+        server("large", 3.0, &[0.4, 0.3]),
+        server("b", 1.0, &[]),
+    ];
+    assert_eq!(steps(&servers), ["95 to large: Outgrown", "40 to b: MakingRoom"]);
+}
+
+#[test]
+fn a_database_that_would_fill_any_machine_stays_and_its_neighbours_leave() {
+    let servers = [server("a", 1.0, &[0.9, 0.08]).under(Strain::Saturated), server("b", 1.2, &[])];
+    assert_eq!(steps(&servers), ["8 to b: Overload"]);
+}
+
+#[test]
+fn a_database_that_has_brought_its_strain_along_moves_on_only_to_more_cores() {
+    let full = server("a", 0.3, &[0.3]).with_each(|it| it.brought_strain = true);
+    assert_eq!(steps(&[full.clone(), server("b", 1.0, &[])]), NONE);
+    assert_eq!(steps(&[full, server("b", 2.0, &[])]), ["30 to b: Outgrown"]);
+}
+
+#[test]
+fn moves_under_way_are_not_ordered_twice_and_keep_their_room_under_a_new_planner_too() {
+    let [a, b, spare] =
+        [server("a", 1.0, &[0.5, 0.45]), server("b", 1.0, &[0.48, 0.44]), server("spare", 1.0, &[])];
+    let (mut plan, servers) = (Plan::default(), [a.clone(), b.clone(), spare.clone()]);
+    assert_eq!(in_words(plan.next_steps(Duration::ZERO, 0, &servers)), ["45 to spare: Overload"]);
+    assert_eq!(in_words(plan.next_steps(Duration::from_secs(5), 0, &servers)), NONE);
+    assert_eq!(plan.next_steps(Duration::from_secs(20), 0, &servers).len(), 1, "a lost order is given again");
+    assert_eq!(steps(&[a.with(|it| it.databases[1].moving_to = Some(spare.key)), b, spare]), NONE);
+}
+
+#[test]
+fn a_pool_moves_only_so_many_at_once() {
+    let full = |number: u64| {
+        let server = server(&format!("s{number}"), 1.0, &[0.03; 32]);
+        server.with(|it| (0..).zip(&mut it.databases).for_each(|(at, it)| it.id.0 = number * 100 + at))
+    };
+    assert_eq!(steps(&[full(0), server("vast", 100.0, &[])]).len(), 8);
+    assert_eq!(steps(&Vec::from_iter((0..9).map(full).chain([server("vast", 100.0, &[])]))).len(), 24);
+}
+
+#[test]
+fn what_an_operator_has_placed_leaves_last_and_only_a_server_that_has_nothing_left() {
+    let assign = |it: &mut Demand| it.assigned = Some(ServerKey::new(0, "a"));
+    let with = |a: Server| steps(&[a, server("b", 1.0, &[]).with(|it| it.leads.push(0))]);
+    assert_eq!(with(server("a", 1.0, &[0.2]).with_each(assign).with_each(|it| it.commits = 900.0)), NONE);
+    assert_eq!(with(server("a", 1.0, &[0.5, 0.4]).with_each(assign)), NONE);
+    assert_eq!(
+        with(server("a", 1.0, &[0.55, 0.44]).with(|it| assign(&mut it.databases[1]))),
+        ["55 to b: Overload"]
+    );
+    assert_eq!(with(server("a", 1.0, &[0.55, 0.44]).with_each(assign)), ["44 to b: Overload"]);
+    let large = server("large", 4.0, &[]);
+    assert_eq!(steps(&[server("a", 1.0, &[0.9]).with_each(assign), large.clone()]), NONE);
+    assert_eq!(steps(&[server("a", 1.0, &[0.99]).with_each(assign), large]), ["99 to large: Outgrown"]);
+    assert_eq!(
+        steps(&[server("a", 1.0, &[]), server("b", 1.0, &[0.2]).with_each(assign)]),
+        ["20 to a: BackToAssigned"]
+    );
+}
+
+#[test]
+fn a_cell_borrows_a_large_machine_and_gives_it_back() {
+    let (mut plan, own) = (Plan::default(), [server("a", 1.0, &[0.95]), server("b", 1.0, &[])]);
+    assert!(plan.next_steps(Duration::ZERO, 0, &own).is_empty() && plan.needs_loan());
+    let all = [&own[..], &[server("theirs", 4.0, &[]).in_pool(1)]].concat();
+    assert_eq!(in_words(plan.next_steps(Duration::ZERO, 0, &all)), ["95 to theirs: Outgrown"]);
+
+    let host = server("a", 4.0, &[0.1]).with_each(|it| it.group = 1);
+    assert_eq!(Plan::pools_of_guests(std::slice::from_ref(&host)), [1].into());
+    assert_eq!(steps(&[host, server("home", 1.0, &[]).in_pool(1)]), ["10 to home: BackToCell"]);
+}
+
+#[test]
+fn a_starved_server_loses_even_its_idle_databases_unless_all_are_starved() {
+    let starved = server("a", 0.0, &[0.01, 0.0]).with_each(|it| it.is_in_use = false).under(Strain::Starved);
+    assert_eq!(
+        steps(&[starved.clone(), server("b", 1.0, &[])]),
+        ["1 to b: Starvation", "0 to b: Starvation"]
+    );
+    assert_eq!(steps(&[starved, server("b", 0.0, &[])]), NONE);
+}
+
+#[test]
+fn a_database_that_commits_often_goes_beside_etcds_leader_if_that_has_ample_room() {
+    let with = |commits, room| {
+        steps(&[
+            server("a", 1.0, &[0.4]).with_each(|it| it.commits = commits),
+            server("b", room, &[]).with(|it| it.leads.push(0)),
+        ])
+    };
+    assert_eq!([with(500.0, 3.0), with(500.0, 0.7), with(20.0, 3.0)].concat(), ["40 to b: BesideLeader"]);
+}
+
+#[test]
+fn a_group_that_takes_many_writes_gets_fewer_owners() {
+    let pool = |count| {
+        let owner = |n: u8| {
+            server(&format!("s{n}"), 1.0, &[f32::from(n) / 100.0])
+                .with_each(|it| it.commits = f32::from(60 + n))
+        };
+        steps(&Vec::from_iter((1..=count).map(owner)))
+    };
+    assert_eq!([pool(4), pool(12)].concat(), ["12 to s11: FewerWrites"]);
+}
+
+#[test]
+fn databases_that_overfill_a_cache_go_where_there_is_room_for_them() {
+    let sized = |server: Server, each| {
+        server.with_each(|it| it.bytes = each).with(|it| it.bytes = each * it.databases.len() as u64)
+    };
+    let with = |each| {
+        steps(&[
+            sized(server("a", 1.0, &[0.03, 0.02, 0.01]), each),
+            sized(server("b", 4.0, &[0.04]), 3 * GB),
+            server("c", 1.0, &[]),
+        ])
+    };
+    assert_eq!([with(3 * GB), with(4 * GB), with(20 * GB)].concat(), ["3 to c: FullCache"]);
+}
+
+#[test]
+fn a_dead_servers_databases_are_spread_over_the_others_that_have_room() {
+    let pool = [
+        server("a", 1.0, &[]),
+        server("b", 1.0, &[0.2]),
+        server("c", 1.0, &[0.7]),
+        server("d", 1.0, &[]).under(Strain::Starved),
+    ];
+    let owners =
+        Vec::from_iter((0..300).map(|id| choice::owner_for(DatabaseId(id), 0.0, pool.iter()).unwrap()));
+    let [a, b] = ["a", "b"].map(|address| owners.iter().filter(|it| it.address == address).count());
+    assert!(a + b == 300 && a.min(b) > 100, "{a} and {b}");
+    assert_eq!(choice::owner_for(DatabaseId(1), 0.0, pool[3..].iter()).unwrap().address, "d");
+}
+
+#[test]
+fn a_standby_is_in_another_rack_or_else_on_another_machine_and_starved_only_if_all_are() {
+    let all = [
+        server("own:1", 1.0, &[]).in_rack("r1"),
+        server("starved:1", 1.0, &[]).in_rack("r3").under(Strain::Starved),
+        server("own:2", 9.0, &[]).in_rack("r1"),
+        server("near:1", 4.0, &[]).in_rack("r1"),
+        server("far:1", 1.0, &[0.5]).in_rack("r2"),
+    ];
+    for count in 2..=all.len() {
+        assert_eq!(
+            choice::standby_for(&demand(0.1), &all[0], &all[..count]).unwrap().key,
+            all[count - 1].key
+        );
+    }
+}
+
+#[test]
+fn a_standby_is_replaced_if_it_could_not_carry_all_that_a_lost_rack_would_bring_it() {
+    let owner = |name, cores, rack| {
+        server(name, 1.0, &[cores]).with_each(|it| it.standby = Some(ServerKey::new(0, "x"))).in_rack(rack)
+    };
+    let with = |rack| {
+        steps(&[owner("a", 0.65, "r1"), owner("b", 0.6, rack), server("x", 1.0, &[]), server("y", 1.0, &[])])
+    };
+    assert_eq!([with("r2"), with("r1")].concat(), ["65 followed by y"]);
+}
+
+/// The headroom after so many seconds of a one-core server's use of the core, wait for it, and idle time.
+fn assess(seconds: &[(usize, [f32; 3])]) -> Headroom {
+    let mut assessor = Assessor::default();
+    let all = seconds.iter().flat_map(|(count, second)| std::iter::repeat_n(*second, *count));
+    let assess = |[used, waiting, idle]: [f32; 3]| {
+        assessor.assess(Usage { cores: 1.0, used, idle, running: used, waiting }, used, false)
+    };
+    Vec::from_iter(all.map(assess)).pop().unwrap()
+}
+
+#[test]
+fn a_server_is_strained_by_lasting_want_of_time_and_not_by_a_burst_or_a_busy_neighbour() {
+    let (easy, full, throttled) = ([0.3, 0.0, 0.6], [0.6, 0.2, 0.05], [0.08, 0.9, 0.9]);
+    assert_eq!(assess(&[(20, easy), (4, full)]).strain, Strain::Calm);
+    assert_eq!(assess(&[(20, easy), (8, full)]).strain, Strain::Overloaded);
+    let Headroom { strain, supply, .. } = assess(&[(20, easy), (6, throttled)]);
+    assert!(strain == Strain::Saturated && supply < 0.15);
+    let Headroom { strain, capacity, .. } = assess(&[(20, [0.01, 0.05, 0.0])]);
+    assert!(strain == Strain::Calm && capacity < 0.02);
 }

@@ -80,7 +80,7 @@ impl Reader {
         snapshot: Version,
         budget: &Arc<Budget>,
     ) -> Result<(), Refusal> {
-        let pin = self.versions.pin(snapshot).map_err(refusal::of)?;
+        let pin = self.versions.pin_alone(snapshot).map_err(refusal::of)?;
         self.pins_while_serving()?.pin_snapshot(caller, pin, budget)
     }
 

@@ -5,8 +5,9 @@
 //! answers is enough: see `suspensions`. The contact has its cluster's secret, so a call proves that the caller can
 //! read the pack store.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -15,17 +16,17 @@ use pagefold_format::DatabaseId;
 use pagefold_protocol::Refusal;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::packs::later;
 use crate::contact::host_name;
 use crate::contact::{
     ASKING, AT_ONCE, Contact, DONE, FAILED, FOLDER, IDS_IN_A_CALL, ORIGINAL, Outcome, Question, STRANGER,
-    Secret, read_contacts,
+    Secret, read_contacts, secret_key,
 };
-use crate::keys::Key;
+use crate::groups::Group;
 use crate::node::Node;
-use crate::sole_use;
+use crate::{members, sole_use};
 
 const TO_ANSWER: Duration = Duration::from_secs(12);
 const TO_LEAVE: Duration = Duration::from_secs(1);
@@ -33,8 +34,9 @@ const TO_LEAVE: Duration = Duration::from_secs(1);
 const RENEW_EVERY: Duration = Duration::from_secs(60);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
 const TO_READ_A_POOL: Duration = Duration::from_secs(3);
-/// A server that has not reported here for this long may be running on the original of this commit store.
-const LATEST_REPORT: Duration = Duration::from_secs(60);
+/// A server that does not report here within this long may be running on the original of this commit store.
+const TO_REPORT: Duration = Duration::from_secs(8);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// This server's end of the calls.
 #[derive(Default)]
@@ -69,10 +71,25 @@ async fn call_cluster<'a>(contacts: &[&'a Contact], groups: &[Vec<DatabaseId>]) 
         match outcome {
             Outcome::Done => return Vec::new(),
             Outcome::Gone => {}
-            Outcome::Unknown | Outcome::Original => unknown.push(contact),
+            Outcome::Unknown | Outcome::Silent | Outcome::Original => unknown.push(contact),
         }
     }
     unknown
+}
+
+/// Those of some servers that report to a group from now on, since a copy has the reports that came before it. A group that
+/// is down can't say, and so has them all.
+async fn those_reporting(group: &Group, addresses: BTreeSet<String>) -> BTreeSet<String> {
+    let (mut silent, mut first, began) = (addresses.clone(), None, Instant::now());
+    while !silent.is_empty() && began.elapsed() < TO_REPORT {
+        let Ok(Ok(pool)) = timeout(TO_READ_A_POOL, members::all(group)).await else { return addresses };
+        let reports: BTreeSet<_> = pool.into_iter().map(|it| (it.address, it.reported)).collect();
+        for (address, _) in reports.difference(first.get_or_insert_with(|| reports.clone())) {
+            silent.remove(address);
+        }
+        sleep(LOOK_EVERY).await;
+    }
+    &addresses - &silent
 }
 
 impl Node {
@@ -111,7 +128,7 @@ impl Node {
     /// The cluster's secret. If the first group has lost it, the servers that still run put it back.
     async fn secret(&self) -> Result<Secret, Refusal> {
         let first = self.groups.first();
-        let key = Key::<Secret>::new(&first.records, "secret".into());
+        let key = secret_key(&first);
         loop {
             let stored = match key.get().await {
                 Err(Refusal::Damaged(_)) => key.set(None).await.map(|()| None),
@@ -148,23 +165,23 @@ impl Node {
     }
 
     /// The contacts of all servers but this cluster's. A copy of a commit store has the original's secret, so a server
-    /// with the same secret is this cluster's only if it reports here, or if its group is down and can't say.
+    /// with the same secret is this cluster's only if it goes on reporting here.
     async fn other_contacts(&self) -> Result<Vec<(String, Contact)>, Refusal> {
-        let (own, host, groups) = (self.secret().await?, host_name(), self.groups.all());
-        let read = |group| timeout(TO_READ_A_POOL, self.members.heard_within(group, LATEST_REPORT));
-        let pools = join_all(groups.iter().map(|group| read(&**group))).await;
-        let is_member = |name: &str, contact: &Contact| {
-            // Lone servers on two machines may have the same address.
-            if contact.address == self.address {
-                return contact.host == host;
-            }
-            groups.iter().zip(&pools).any(|(group, pool)| match pool {
-                Ok(Ok(pool)) => pool.iter().any(|member| member.address == contact.address),
-                _ => name.starts_with(&Contact::folder(group.number)),
-            })
-        };
+        let (own, host) = (self.secret().await?, host_name());
         let mut contacts = read_contacts(self.archive.pack_store(), FOLDER).await.map_err(later)?;
-        contacts.retain(|(name, contact)| contact.secret != own || !is_member(name, contact));
+        let find_peers = async |group: Arc<Group>| {
+            let folder = Contact::folder(group.number);
+            let in_pool = contacts.iter().filter(|(name, it)| it.secret == own && name.starts_with(&folder));
+            let addresses = in_pool.map(|(_, it)| it.address.clone()).filter(|it| *it != self.address);
+            those_reporting(&group, addresses.collect()).await
+        };
+        let peers = join_all(self.groups.all().into_iter().map(|it| find_peers(it).boxed())).await;
+        // Lone servers on two machines may have the same address.
+        let is_member = |contact: &Contact| match contact.address == self.address {
+            true => contact.host == host,
+            false => peers.iter().any(|pool| pool.contains(&contact.address)),
+        };
+        contacts.retain(|(_, contact)| contact.secret != own || !is_member(contact));
         Ok(contacts)
     }
 

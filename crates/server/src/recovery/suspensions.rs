@@ -14,7 +14,7 @@ use pagefold_format::DatabaseId;
 use pagefold_history::Folder;
 use pagefold_protocol::Refusal;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::groups::Group;
 use crate::keys::Key;
@@ -123,16 +123,10 @@ impl Node {
 
     /// Whether each is fenced, for those of which the cluster's own pack store says so in time.
     async fn look_for_fences(&self, ids: &BTreeSet<DatabaseId>) -> BTreeMap<DatabaseId, bool> {
-        let look = async |id| Some((id, Folder::list(self.archive.pack_store(), id).await.ok()?.is_fenced()));
+        let look =
+            async |id| Some((id, Folder::list_own(self.archive.pack_store(), id).await.ok()?.is_fenced()));
         let looks: Vec<_> = ids.iter().map(|id| look(*id).boxed()).collect();
         let answers = stream::iter(looks).buffer_unordered(AT_ONCE).take_until(sleep(TO_ASK_PACK_STORE));
-        let fences: BTreeMap<_, _> = answers.collect::<Vec<_>>().await.into_iter().flatten().collect();
-        // A bare mount point has no fences.
-        match self.marked.get().filter(|_| !fences.is_empty()) {
-            Some(marked) if timeout(TO_ASK_PACK_STORE, marked.check_every_cell()).await != Ok(Ok(())) => {
-                BTreeMap::new()
-            }
-            _ => fences,
-        }
+        answers.collect::<Vec<_>>().await.into_iter().flatten().collect()
     }
 }

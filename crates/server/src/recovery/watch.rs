@@ -125,6 +125,9 @@ pub async fn keep_listening(groups: &Groups, archive: &Archive, owners: &OwnerTa
     let mut heard = Vec::new();
     loop {
         sleep(LISTEN_EVERY).await;
+        if owners.count() == 0 {
+            continue;
+        }
         let Ok(announcements) = archive.pack_store().list(ANNOUNCEMENTS).await else { continue };
         if announcements != heard {
             let check = |owner: Arc<Owner>| async move { owner.history().check_fence().await }.boxed();

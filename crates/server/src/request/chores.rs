@@ -4,7 +4,7 @@ use pagefold_access::Access;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::audit::Inquiry;
-use pagefold_protocol::{At, Name, recovery};
+use pagefold_protocol::{At, Name, recovery, storage};
 
 use super::cost::{BROWSING_BYTES, VERIFY_BYTES, WAITING_BYTES};
 use super::{Profile, Wait};
@@ -16,6 +16,8 @@ pub enum Sought<'a> {
     Id(DatabaseId),
     /// One in which the client has a reservation.
     Held(DatabaseId),
+    /// Whichever has the next commit.
+    News,
 }
 
 /// It can wait for its turn long after its connection has closed.
@@ -44,9 +46,16 @@ impl Profile {
             Inquire(Inquiry::Changed { from, to }) => INQUIRE.at(*from.min(to)),
             Inquire(Inquiry::Writers(_, version)) => INQUIRE.at(*version),
             Inquire(Inquiry::Trace(trace)) => INQUIRE.at(trace.oldest),
+            Usage => BROWSE,
+            // It starts no earlier than the token's sight does.
+            Feed(_) => Self { bytes: inquiry::feed::BYTES, needs_the_present: true, ..CHORE },
+            Storage(storage::Request::Describe) => BROWSE,
+            Storage(storage::Request::Purge(_) | storage::Request::MoveToCell(_)) => ADMINISTER,
             Fork { at, .. } => Self { reads: *at, ..ADMINISTER },
             Differences { from, to } => ADMINISTER.at(*from.min(to)),
-            Drop | Discard | Hold(Some(_)) | Retain(_) | Collect(_) | Set(_) | Move(_) => ADMINISTER,
+            Drop | Discard | Hold(Some(_)) | Retain(_) | Collect(_) | Set(_) | Move(_) | Unassign => {
+                ADMINISTER
+            }
             // A loan has the whole history, and so needs a token for all databases too.
             Lend | RenewLoan { .. } => ADMINISTER,
         }
@@ -66,13 +75,18 @@ impl Profile {
                     Sought::Held(*database)
                 }),
             ),
+            Examine { .. } => (CHORE, None),
             Actions { .. } | ActionLog { .. } | DigestActionLog => {
                 (Self { bytes: actions::READING_BYTES, ..CHORE }, None)
             }
             Recovery(recovery::Request::ReadPack { .. }) => {
                 (Self { bytes: recovery::READ_BYTES as usize, ..CHORE }, None)
             }
-            List { .. } | Status | Describe | Activity | Dropped(_) | Recovery(_) => (CHORE, None),
+            Usage(_) => (BROWSE, None),
+            Watch(_) => (BROWSE, Some(Sought::News)),
+            List { .. } | Status | Describe | Activity | Placement | Forget(_) | Dropped(_) | Recovery(_) => {
+                (CHORE, None)
+            }
         }
     }
 }

@@ -2,8 +2,9 @@
 
 use pagefold_access::Access;
 use pagefold_format::row::Chain;
-use pagefold_format::{CommitId, Epoch, PageNo, Version};
+use pagefold_format::{CommitId, Epoch, PageNo, PageSet, Version};
 use pagefold_protocol::fallbacks::StatementCounts;
+use pagefold_protocol::protection::{PagesWanted, Protection, SequenceUse};
 use pagefold_protocol::rows::{Acquire, Needs, PredicateLock, Rows};
 use pagefold_protocol::transaction::{
     AdvisoryLock, Batch, Commit, Footprint, HeldLock, Lookup, PREFETCH_BYTES, Position, Request, WriterHints,
@@ -44,24 +45,31 @@ pub enum Turn {
     PredicateLock(Box<PredicateLock>),
     Lock { seen: Option<Version>, position: Option<Position>, is_reclaimable: bool },
     ConvertLock { seen: Option<Version> },
+    LockFor { seen: Option<Version>, roots: PageSet },
+    Protect(Box<Protection>),
     Confirm,
     Reclaim(HeldLock),
 }
 
+/// What a commit counts on, and changes, apart from its pages.
+#[derive(Default)]
+pub struct Conditions {
+    pub rows: Rows,
+    pub sequences: Option<Box<SequenceUse>>,
+    /// Present if its staged pages are all new: those that it has no use for.
+    pub discarded: Option<Box<PageSet>>,
+    /// Whether it must fail if the writer has lost the exclusive lock and another has committed.
+    pub is_exclusive: bool,
+}
+
 /// It prepares a commit, makes it, or asks what became of it.
+#[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 pub enum CommitStep {
-    Stage(Batch),
-    /// With `is_exclusive`, it must fail if the writer has lost the exclusive lock and another has committed.
-    Save {
-        commit: Commit,
-        rows: Rows,
-        is_exclusive: bool,
-    },
-    Resolve {
-        id: CommitId,
-        snapshot: Version,
-        epoch: Epoch,
-    },
+    SetAside(PagesWanted),
+    Changed(Version, Version),
+    Stage { batch: Batch, is_new: bool },
+    Save { commit: Commit, conditions: Conditions },
+    Resolve { id: CommitId, snapshot: Version, epoch: Epoch },
 }
 
 /// It tells the owner something, and gets no answer.
@@ -72,6 +80,7 @@ pub enum Notice {
     PassLock(Handle),
     End { blamed: Option<PageNo> },
     Report(StatementCounts),
+    Costs(pagefold_protocol::usage::Costs),
 }
 
 const READ: Profile =
@@ -176,9 +185,20 @@ impl Step {
                 let profile = Profile { reserves: true, answer_bytes: opening(seen), ..profile };
                 (Self::Turn(Turn::Lock { seen, position, is_reclaimable }), profile)
             }
+            Request::LockFor { seen, roots } => {
+                let (bytes, answer_bytes) = (size_of_set(&roots), opening(seen));
+                let profile = Profile { begins: true, reserves: true, bytes, answer_bytes, ..TURN };
+                (Self::Turn(Turn::LockFor { seen, roots }), profile)
+            }
             Request::ConvertLock { seen } => {
                 let profile = Profile { owed: Owed::ToPredicateHolder, answer_bytes: opening(seen), ..TURN };
                 (Self::Turn(Turn::ConvertLock { seen }), profile)
+            }
+            Request::Protect(wanted) => {
+                let sets = [&wanted.reads, &wanted.anchors, &wanted.trees.used, &wanted.trees.written];
+                let profile =
+                    Profile { bytes: sets.map(size_of_set).iter().sum(), ..TURN.at(wanted.snapshot) };
+                (Self::Turn(Turn::Protect(wanted)), profile)
             }
             Request::ConfirmReservation => {
                 (Self::Turn(Turn::Confirm), Profile { owed: Owed::ToAnyHolder, ..ABOUT_A_TURN })
@@ -188,19 +208,40 @@ impl Step {
             }
             Request::ReclaimLock(name) => Self::of(Request::Reclaim(version_4::read_held_lock(name)), owner),
 
-            Request::Stage(batch) => {
+            Request::SetAside(wanted) => {
                 let profile = Profile {
                     needs_the_present: true,
                     owed: Owed::ToAnyHolder,
-                    bytes: size_of_batch(&batch),
-                    is_timed: false,
-                    ..ABOUT_A_COMMIT.at(batch.snapshot)
+                    bytes: size_of_set(&wanted.own),
+                    answer_bytes: BROWSING_BYTES,
+                    ..ABOUT_A_COMMIT.at(wanted.snapshot)
                 };
-                (Self::Commit(CommitStep::Stage(batch)), profile)
+                (Self::Commit(CommitStep::SetAside(wanted)), profile)
             }
-            Request::Commit(commit) => Self::save(commit, Rows::default(), false, prices),
-            Request::CommitRows(commit, rows) => Self::save(commit, rows, false, prices),
-            Request::CommitLocked(commit, rows) => Self::save(commit, rows, true, prices),
+            Request::Stage(batch) => Self::stage(batch, false),
+            Request::StageNew(batch) => Self::stage(batch, true),
+            Request::Commit(commit) => Self::save(commit, Conditions::default(), prices),
+            Request::CommitRows(commit, rows) => {
+                Self::save(commit, Conditions { rows, ..Conditions::default() }, prices)
+            }
+            Request::CommitLocked(commit, rows) => {
+                Self::save(commit, Conditions { rows, is_exclusive: true, ..Conditions::default() }, prices)
+            }
+            Request::CommitSequences(commit, rows, used) => Self::save(
+                commit,
+                Conditions { rows, sequences: Some(used), ..Conditions::default() },
+                prices,
+            ),
+            Request::CommitDiscarding(commit, pages) => Self::save(
+                commit,
+                Conditions { discarded: Some(pages.into()), ..Conditions::default() },
+                prices,
+            ),
+            Request::Changed(from, to) => {
+                let profile =
+                    Profile { answer_bytes: BROWSING_BYTES, is_timed: false, ..ABOUT_A_COMMIT.at(from) };
+                (Self::Commit(CommitStep::Changed(from, to)), profile)
+            }
             Request::Resolve { id, snapshot, epoch } => {
                 let profile = Profile { answer_bytes: BROWSING_BYTES, ..ABOUT_A_COMMIT.at(snapshot) };
                 (Self::Commit(CommitStep::Resolve { id, snapshot, epoch }), profile)
@@ -216,20 +257,35 @@ impl Step {
                 let access = if blamed.is_some() { Access::Write } else { Access::Read };
                 (Self::Notice(Notice::End { blamed }), Profile { access, owed: Owed::ToAnyHolder, ..NOTICE })
             }
+            Request::ReportCosts(costs) => (Self::Notice(Notice::Costs(costs)), Profile::AT_ONCE),
             Request::Report(counts) => (Self::Notice(Notice::Report(counts)), NOTICE),
         }
     }
 
-    fn save(commit: Commit, rows: Rows, is_exclusive: bool, prices: Prices) -> (Self, Profile) {
+    fn stage(batch: Batch, is_new: bool) -> (Self, Profile) {
+        let profile = Profile {
+            needs_the_present: true,
+            owed: Owed::ToAnyHolder,
+            bytes: size_of_batch(&batch),
+            is_timed: false,
+            ..ABOUT_A_COMMIT.at(batch.snapshot)
+        };
+        (Self::Commit(CommitStep::Stage { batch, is_new }), profile)
+    }
+
+    fn save(commit: Commit, conditions: Conditions, prices: Prices) -> (Self, Profile) {
+        let Conditions { rows, sequences, discarded, is_exclusive } = &conditions;
         let profile = Profile {
             // The application of one that insists on the exclusive lock hears if it fails.
-            owed: if is_exclusive { Owed::ToPredicateHolder } else { Owed::ToAnyHolder },
+            owed: if *is_exclusive { Owed::ToPredicateHolder } else { Owed::ToAnyHolder },
             may_grow_file: true,
-            work: Some((Work::Commits, size_in_log(&commit, &rows))),
-            bytes: prices.commit(&commit, &rows),
+            work: Some((Work::Commits, size_in_log(&commit, rows))),
+            bytes: prices.commit(&commit, rows)
+                + discarded.as_deref().map_or(0, size_of_set)
+                + sequences.as_deref().map_or(0, |it| size_of_set(&it.pages) + it.row_bytes()),
             ..TURN.at(commit.footprint.snapshot)
         };
-        (Self::Commit(CommitStep::Save { commit, rows, is_exclusive }), profile)
+        (Self::Commit(CommitStep::Save { commit, conditions }), profile)
     }
 
     /// That of the commit which it makes, if it makes one.

@@ -266,9 +266,9 @@ impl Client {
     async fn ask(&mut self, request: Request) -> Response {
         loop {
             match self.send(request.clone()).await {
-                Some(Err(Refusal::Later(_) | Refusal::NoRoom | Refusal::Abandoned)) => {
-                    sleep(millis(0..50)).await
-                }
+                Some(Err(
+                    Refusal::Later(_) | Refusal::AwaitingHolder | Refusal::NoRoom | Refusal::Abandoned,
+                )) => sleep(millis(0..50)).await,
                 Some(Err(Refusal::NotOwner)) => self.find_owner().await,
                 None | Some(Err(Refusal::Ailing(_))) => {
                     self.suspect();

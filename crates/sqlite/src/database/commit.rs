@@ -1,10 +1,9 @@
 //! A commit, from the lock that SQLite asks for first to its second phase, alone or beside other files.
 
-use std::process;
 use std::time::{Duration, Instant};
 
 use pagefold_callbacks::{FORKED, Failure, HostView, StatementView, must_forget_savepoints, sql};
-use pagefold_client::Error;
+use pagefold_client::{Error, process_id};
 use pagefold_format::header::Header;
 
 use super::{Database, TWO_DATABASES};
@@ -225,7 +224,7 @@ impl Database {
 
     fn commit(&mut self, header: Header) -> Result<(), Failure> {
         self.refuse_exclusive_mode(ffi::IOERR_WRITE)?;
-        if self.writer != process::id() {
+        if self.writer != process_id() {
             return Err(Failure::new(ffi::ERROR, FORKED));
         }
         let is_for_another = self.host.is_some_and(|host| self.machine.commits_for_another(&host));

@@ -1,11 +1,10 @@
 //! `xLock` and `xUnlock`: taking a snapshot, beginning a write, and ending either.
 
 use std::ffi::c_int;
-use std::process;
 use std::time::Instant;
 
 use pagefold_callbacks::{EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView};
-use pagefold_client::{Error, Purpose, Writers};
+use pagefold_client::{Error, Purpose, Statements, Writers, process_id};
 use pagefold_format::header;
 
 use super::{Database, MEASURES, TWO_DATABASES};
@@ -74,7 +73,11 @@ impl Database {
                 purpose = self.purpose(&host);
             }
         }
-        self.reads = (purpose != Purpose::Bulk).then_some(0);
+        // `VACUUM` begins a transaction of its own, and has no list of trees.
+        let is_migration = purpose == Purpose::Bulk
+            && self.host.is_some_and(|host| !host.autocommit() && host.trees().is_some());
+        self.connection.expect_migration(is_migration);
+        self.reads = (purpose != Purpose::Bulk || is_migration).then_some(0);
         if purpose != Purpose::Read && self.may_measure_unseen() {
             self.connection.want_exact_view();
         }
@@ -105,6 +108,7 @@ impl Database {
         // Not before there is a snapshot. A pragma starts the busy handler's count afresh, so SQLite would ask for ever.
         self.needs_every_read |= self.is_unguarded || self.connection.tracks_rows() && !self.hears_every_read;
         self.is_shared = false;
+        self.vouch_for_sequences(purpose);
         Ok(())
     }
 
@@ -152,9 +156,17 @@ impl Database {
 
     /// Whether SQLite could take a padded file's length or free list for the true ones, where that can't be refused. A
     /// file is shown a pragma only as it is prepared, and is told nothing of a limit that is reached.
-    fn may_measure_unseen(&self) -> bool {
-        let is_ready = |it: Statement<'_>| MEASURES.iter().any(|name| it.is_pragma(name)) && !it.is_expired();
-        self.is_near_page_limit() || self.host.is_some_and(|host| host.prepared().any(is_ready))
+    fn may_measure_unseen(&mut self) -> bool {
+        // An attached file is not shown a pragma that names no database.
+        let host = self.host.filter(|host| self.may_have_measure || host.other_main_file().is_some());
+        let Some(host) = host else { return self.is_near_page_limit() };
+        let mut measures =
+            host.prepared().filter(|it| MEASURES.iter().any(|name| it.is_pragma(name))).peekable();
+        // One that is still being prepared has no text yet. Only a module runs statements meanwhile.
+        let is_applications =
+            || host.only_running().is_some_and(|it| it.writes() && !it.looks_like_a_modules());
+        self.may_have_measure &= measures.peek().is_some() || !is_applications();
+        measures.any(|it| !it.is_expired()) || self.is_near_page_limit()
     }
 
     /// Whether the padding could be what takes the file past `max_page_count`. Many programs set that to its maximum.
@@ -285,7 +297,7 @@ impl Database {
             let statement = host.running().find(|it| it.answers_before_it_ends() && it.sql().is_some())?;
             Some((statement.id(), statement.steps()))
         });
-        (self.writer, self.unanswered) = (process::id(), reserver);
+        (self.writer, self.unanswered) = (process_id(), reserver);
         self.look_for_bulk();
         Ok(())
     }
@@ -320,6 +332,9 @@ impl Database {
         host.filter(|host| self.machine.leaves_savepoint(host, host.others().next().is_some()))
             .inspect(|host| host.execute(c"BEGIN"));
         let is_mixed = self.connection.has_outlived_journal() || self.connection.has_committed_rows();
+        if level == ffi::LOCK_NONE && !self.connection.is_cache_worth_keeping() {
+            host.filter(|host| host.others().next().is_none()).inspect(Host::release_memory);
+        }
         match level {
             ffi::LOCK_NONE => self.connection.end(),
             _ => self.connection.rollback(),

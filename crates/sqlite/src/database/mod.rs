@@ -15,6 +15,7 @@ use pagefold_client::Connection;
 use crate::attached::Mailbox;
 use crate::backoff::Backoff;
 use crate::busy_handler::Waiter;
+use crate::costs::StatementCosts;
 use crate::guards::Guards;
 use crate::hearing::Hearing;
 use crate::host::Host;
@@ -41,6 +42,7 @@ pub struct Database {
     pub machine: Machine<Host>,
     pub dry_runs: DryRuns,
     pub last_error: String,
+    costs: StatementCosts,
     /// Whether it is attached where nothing can refuse `locking_mode=EXCLUSIVE`.
     is_unguarded: bool,
     /// Whether SQLite has yet to be told to call for each page, as it must then.
@@ -52,6 +54,8 @@ pub struct Database {
     pub writer_rule: WriterRule,
     /// What `max_page_count` has been set to.
     pub page_limit: Option<u64>,
+    /// Whether one of the [`MEASURES`] has been prepared, and may not have been finalized.
+    pub may_have_measure: bool,
     hearing: Hearing,
     mailbox: Mailbox,
     /// The `COMMIT` that has begun with this database still empty, beside another of Pagefold's.
@@ -86,6 +90,10 @@ pub struct Database {
     interrupted: Option<usize>,
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
+    /// Whether the connection may have a temporary view or trigger that uses `sqlite_sequence`.
+    may_reach_sequences: bool,
+    /// Whether a savepoint has been opened since the connection was last outside a transaction.
+    has_savepoint: bool,
     rerun: Rerun,
     /// What the open transaction has asked for.
     pub named: Named,
@@ -105,12 +113,14 @@ impl Database {
             machine: Machine::default(),
             dry_runs: DryRuns::default(),
             last_error: String::new(),
+            costs: StatementCosts::default(),
             is_unguarded: false,
             needs_every_read: false,
             hears_every_read: false,
             guards: Guards::default(),
             leftover: Leftover::default(),
             page_limit: None,
+            may_have_measure: false,
             hearing: Hearing::default(),
             mailbox: Mailbox::default(),
             blank_at: None,
@@ -129,6 +139,8 @@ impl Database {
             image: None,
             interrupted: None,
             reads: None,
+            may_reach_sequences: false,
+            has_savepoint: false,
             rerun: Rerun::default(),
             backoff: Backoff::default(),
             unanswered: None,
@@ -147,5 +159,11 @@ impl Database {
         if let Some(account) = account {
             self.accounts().account(account);
         }
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        self.costs.close(&mut self.connection);
     }
 }

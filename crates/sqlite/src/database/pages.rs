@@ -1,11 +1,10 @@
 //! Reading and writing pages, and refusing those that SQLite must not use.
 
 use std::ffi::c_int;
-use std::process;
 use std::time::{Duration, Instant};
 
 use pagefold_callbacks::{ALLOW_WRITES, CHECK_EVERY_READ, Failure, HostView, RefusedRead, StatementView};
-use pagefold_client::{Connection, Error};
+use pagefold_client::{Connection, Error, process_id};
 use pagefold_format::header::{self, Header};
 
 use super::{Database, RESERVED};
@@ -184,7 +183,7 @@ impl Database {
         change: impl FnOnce(&mut Connection) -> Result<(), Error>,
     ) -> Result<(), Failure> {
         self.image = None;
-        if !self.machine.note_change(header, self.writer != process::id())? {
+        if !self.machine.note_change(header, self.writer != process_id())? {
             return Ok(());
         }
         self.look_for_first_row();

@@ -1,7 +1,7 @@
 //! What the trace callback tells of each statement, and what is done when it tells nothing.
 
-use pagefold_callbacks::{During, Event, FORBID_WRITES, Failure, HostView, Recovery, StatementView, sql};
-use pagefold_client::{Error, Obstacle};
+use pagefold_callbacks::{During, Event, FORBID_WRITES, Failure, HostView, Recovery, StatementView};
+use pagefold_client::{Error, Obstacle, Purpose, may_show_sequences};
 
 use super::Database;
 use crate::attached::PADDED;
@@ -29,6 +29,8 @@ impl Database {
     /// nothing would show that SQLite has kept its snapshot. The end of a write always comes to the file.
     fn note_unheard_spell(&mut self) {
         self.host.inspect(|host| self.machine.note_unheard_spell(host));
+        self.may_reach_sequences = true;
+        self.connection.set_hides_sequences(false);
         if self.may_be_held_exclusively() && !self.machine.is_writing() {
             self.machine.doubt_snapshot(UNHEARD_SPELL);
         }
@@ -60,9 +62,43 @@ impl Database {
     /// The application may have used the connection unheard. A statement that is open goes by pages, and is not run again.
     pub fn note_unwatched_use(&mut self) {
         self.rerun.forbid();
+        self.connection.set_hides_sequences(false);
         if let Some(host) = self.host.filter(|_| self.machine.tracker.has_run()) {
             let account = self.machine.tracker.note_overlap(&host, self.connection.is_predicate_locked());
             self.account(account);
+        }
+    }
+
+    /// Says of a writer's new transaction whether only SQLite itself can be looking at `sqlite_sequence`.
+    pub(super) fn vouch_for_sequences(&mut self, purpose: Purpose) {
+        let hides_them = |host: Host| {
+            host.other_main_file().is_none()
+                && !host.has_own_trace()
+                && host.can_listen_again()
+                && !host.running().any(|it| it.sql().is_none_or(may_show_sequences))
+        };
+        if purpose != Purpose::Read && !self.may_reach_sequences && self.host.is_some_and(hides_them) {
+            self.connection.set_hides_sequences(true);
+            if self.has_savepoint {
+                self.connection.note_savepoint();
+            }
+        }
+    }
+
+    /// Takes that back for a statement that is starting, if need be.
+    fn watch_for_sequences(&mut self, event: Event, statement: Statement<'_>) {
+        let is_new = event == Event::Start
+            || event == Event::NestedStart && self.machine.stepping() != Some(statement.id());
+        if is_new && !statement.writes() && statement.has_verb(&["savepoint"]) {
+            self.has_savepoint = true;
+            self.connection.note_savepoint();
+        }
+        // Those with no text load the schema, or open a blob, which an integer is not. `sqlite3_serialize` asks for the length.
+        if is_new
+            && statement.sql().is_some_and(|text| may_show_sequences(text) || text.ends_with(b".page_count"))
+        {
+            self.may_reach_sequences |= statement.has_verb(&["create"]);
+            self.connection.set_hides_sequences(false);
         }
     }
 
@@ -71,8 +107,11 @@ impl Database {
         let host = self.host?;
         if event == Event::Start && host.autocommit() {
             self.named = Named::by(statement);
+            self.has_savepoint = false;
         }
         self.backoff.hear(event, statement);
+        self.costs.hear(event, statement, &mut self.connection);
+        self.watch_for_sequences(event, statement);
         match event {
             Event::End => {
                 self.image = None;
@@ -124,7 +163,7 @@ impl Database {
     /// SQLite would tell this file of the commit only once the others are saved, and might ignore the answer.
     fn check_lock_before(&mut self, statement: Statement<'_>, host: &Host) {
         let is_due = self.machine.is_above(ffi::LOCK_RESERVED)
-            && statement.verb().is_some_and(|verb| sql::is_any(verb, &["commit", "end"]))
+            && statement.has_verb(&["commit", "end"])
             && host.has_other_writer()
             && (self.had_journal || host.schema().is_some_and(|it| !it.has_journal()))
             && self.machine.check().is_ok();

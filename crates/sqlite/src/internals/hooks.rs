@@ -1,4 +1,4 @@
-//! Whether a connection has an update hook or a progress handler.
+//! Whether a connection has an update hook, a progress handler or a profile callback.
 //!
 //! SQLite has setters for them, and no getters. So each is set in a scratch connection, and then searched for.
 
@@ -8,34 +8,42 @@ use std::ptr::{null, null_mut};
 use crate::ffi;
 use crate::query::Scratch;
 
-/// The words at which a connection has its callbacks. A build may leave out the progress handler.
+/// The words at which a connection has its callbacks. A build may leave out all but the first.
 #[derive(Clone, Copy)]
 pub struct Places {
     pub update: usize,
     pub wal: Option<usize>,
     progress: Option<usize>,
+    profile: Option<usize>,
 }
 
 impl Places {
     pub fn find(scratch: &Scratch) -> Option<Self> {
-        static MARKS: [u8; 3] = [0; 3];
+        static MARKS: [u8; 4] = [0; 4];
         let (api, db) = (scratch.api(), scratch.raw());
-        let marks = [0, 1, 2].map(|at| (&raw const MARKS[at]).cast::<c_void>());
+        let marks = [0, 1, 2, 3].map(|at| (&raw const MARKS[at]).cast::<c_void>());
         // SAFETY: the hooks are removed before anything could call them. Nothing outside the connection's own allocation
         // is read, and SQLite has zeroed all of that.
-        let [update, wal, progress] = unsafe {
-            let set = |[update, wal, progress]: [*const c_void; 3]| {
+        let [update, wal, progress, profile] = unsafe {
+            let set = |[update, wal, progress, profile]: [*const c_void; 4]| {
                 api.update_hook(db, update, null_mut());
                 api.wal_hook(db, wal, null_mut());
                 api.progress_handler(db, progress);
+                api.set_profile_callback(db, profile);
             };
             set(marks);
             let words = api.msize(db) as usize / size_of::<usize>();
             let places = marks.map(|mark| (0..words).find(|at| word(db, *at) == mark.addr()));
-            set([null(); 3]);
+            set([null(); 4]);
             places
         };
-        Some(Self { update: update?, wal, progress })
+        Some(Self { update: update?, wal, progress, profile })
+    }
+
+    /// The contract is that of [`Places::has_hook`].
+    pub unsafe fn has_profile_callback(self, db: *mut ffi::Db) -> bool {
+        // SAFETY: all connections of one SQLite have one layout.
+        self.profile.is_some_and(|at| unsafe { word(db, at) != 0 })
     }
 
     /// The connection must be of the SQLite in which this was found, and the caller must hold its mutex.

@@ -8,6 +8,7 @@
 //! - A setter for a connection's `changes` and `total_changes` (`counters`). A statement that is run again must count once.
 //! - A file's `journal_mode` and the lock that SQLite takes it to have, from inside a call to that file (`pager`).
 //! - Whether a connection has an update hook or a progress handler (`hooks`), or a pre-update hook (`preupdate`).
+//! - How many of its statements are running (`activity`), without a look at each that is prepared.
 //! - A getter for a connection's trace callback (`trace_hook`).
 //! - A way to interrupt one statement and not the cursors beside it (`interruption`).
 //!
@@ -15,6 +16,7 @@
 //! in a scratch connection of the same SQLite. If that fails, or [`SWITCH`] says so, whatever needs it is done without.
 //! journal/own-instructions.md has the reasons, and the alternatives.
 
+mod activity;
 mod counters;
 mod hooks;
 mod interruption;
@@ -63,6 +65,7 @@ enum Setting {
 pub struct Internals {
     /// The address of its table of functions.
     sqlite: usize,
+    activity: Option<activity::Place>,
     counters: Option<counters::Place>,
     layout: Option<Layout>,
     hooks: Option<hooks::Places>,
@@ -74,18 +77,55 @@ pub struct Internals {
     next: OnceLock<Box<Self>>,
 }
 
+static FIRST: OnceLock<Box<Internals>> = OnceLock::new();
+
 impl Internals {
+    /// As [`Internals::of`], but it proves nothing. Any connection may ask this, even that of the proof.
+    #[inline]
+    pub fn if_proved(api: Api) -> Option<&'static Self> {
+        let mut all = std::iter::successors(FIRST.get(), |it| it.next.get());
+        all.find(|it| it.sqlite == api.as_ptr().addr()).map(Box::as_ref)
+    }
+
+    #[inline]
     pub fn of(api: Api) -> &'static Self {
-        static FIRST: OnceLock<Box<Internals>> = OnceLock::new();
         let mut link = &FIRST;
         loop {
             match link.get() {
                 Some(known) if known.sqlite == api.as_ptr().addr() => return known,
                 Some(other) => link = &other.next,
                 // If another thread has been quicker, the next round finds that.
-                None => drop(link.set(Self::prove(api).into())),
+                None => Self::add(link, api),
             }
         }
+    }
+
+    #[cold]
+    fn add(link: &OnceLock<Box<Self>>, api: Api) {
+        _ = link.set(Self::prove(api).into());
+    }
+
+    /// How many statements are running, if that can be told. The connection must be of this SQLite, and the caller must
+    /// hold its mutex.
+    pub unsafe fn running_count(&self, db: *mut ffi::Db) -> Option<usize> {
+        // SAFETY: the caller's promise.
+        self.activity.map(|place| unsafe { place.count(db) })
+    }
+
+    /// Whether a callback of `sqlite3_profile` may be set. The caller must keep the same contract.
+    pub unsafe fn may_have_profile_callback(&self, db: *mut ffi::Db) -> bool {
+        // SAFETY: the caller's promise.
+        self.hooks.is_none_or(|it| unsafe { it.has_profile_callback(db) })
+    }
+
+    /// Whether a connection is known to have opened no database but the main one. The caller must keep the same contract.
+    pub unsafe fn has_only_main(&self, db: *mut ffi::Db) -> bool {
+        let connection = db.cast::<structs::Connection>();
+        // SAFETY: a layout proves these fields, and the second database is always `temp`.
+        self.layout.is_some()
+            && unsafe {
+                (*connection).database_count == 2 && (*(*connection).databases.add(1)).btree.is_null()
+            }
     }
 
     pub fn has_counters(&self) -> bool {
@@ -150,6 +190,7 @@ impl Internals {
         let layout = scratch.as_ref().filter(|_| is_certified).and_then(proof::prove);
         Self {
             sqlite: api.as_ptr().addr(),
+            activity: scratch.as_ref().and_then(activity::Place::find),
             counters,
             hooks,
             preupdate_hook: preupdate::Place::among(hooks),

@@ -7,8 +7,11 @@ use std::ffi::{CStr, c_int, c_void};
 use std::slice;
 
 use pagefold_bytecode::{
-    Function, LONGEST_VALUE, Listed, Origin, P4, SortColumn, StrictColumn, Unsupported, Value,
+    Function, LONGEST_VALUE, Listed, Origin, P4, ROOT_IN_REGISTER, SortColumn, StrictColumn, Unsupported,
+    Value,
 };
+use pagefold_client::TreeSet;
+use pagefold_format::PageNo;
 use pagefold_format::tree::Collation;
 
 use super::structs::*;
@@ -47,26 +50,41 @@ pub enum P4Type {
 }
 
 /// A copy of a statement's program. It is the same before, during and after a run.
-#[derive(Debug, PartialEq)]
+#[derive(Debug)]
 pub struct Listing {
     /// The statement's own, and then those of its triggers, in the order in which they are first called.
     pub routines: Vec<Vec<Listed>>,
     /// The memory that it takes, roughly.
     pub bytes: usize,
+    /// The instructions of all routines as they were read, which is a fifth of the memory to go through.
+    heads: Vec<Head>,
 }
 
-impl Listing {
-    /// Whether a later listing is of the same program. That one may lack the tables, if the schema has been
-    /// dropped meanwhile. They are the same all the same, since `Transaction` names the schema that they are from.
-    pub fn is_same_program(&self, later: &Self) -> bool {
-        let is_same = |(own, later): (&Listed, &Listed)| match (&own.p4, &later.p4) {
-            (P4::Table(_) | P4::TableWithOtherKey, P4::Other) => {
-                (own.opcode, own.operands, own.p5) == (later.opcode, later.operands, later.p5)
-            }
-            _ => own == later,
-        };
-        self.routines.iter().map(Vec::len).eq(later.routines.iter().map(Vec::len))
-            && self.routines.iter().flatten().zip(later.routines.iter().flatten()).all(is_same)
+/// The heads are left out. They hold the counters that SQLite keeps in `Init` and `Once`, which each run changes.
+impl PartialEq for Listing {
+    fn eq(&self, other: &Self) -> bool {
+        self.routines == other.routines && self.bytes == other.bytes
+    }
+}
+
+/// All of an instruction but its `p4`.
+#[derive(Debug, PartialEq)]
+struct Head(u8, i8, u16, [c_int; 3]);
+
+impl From<VdbeOp> for Head {
+    fn from(raw: VdbeOp) -> Self {
+        Self(raw.opcode, raw.p4_type, raw.p5, raw.operands)
+    }
+}
+
+/// Whether a later reading is of the same instruction. That one may lack its table, if the schema has been dropped
+/// meanwhile. The table is the same all the same, since `Transaction` names the schema that it is from.
+fn is_same_instruction(own: &Listed, later: &Listed) -> bool {
+    match (&own.p4, &later.p4) {
+        (P4::Table(_) | P4::TableWithOtherKey, P4::Other) => {
+            (own.opcode, own.operands, own.p5) == (later.opcode, later.operands, later.p5)
+        }
+        _ => own == later,
     }
 }
 
@@ -110,11 +128,40 @@ impl Layout {
             }
             let statement = statement.cast::<Vdbe>();
             let mut reader = Reader { api, layout: self, statement, called: Vec::new(), bytes: 0 };
-            let mut routines = vec![reader.routine((*statement).instructions, (*statement).count)?];
+            let mut heads = Vec::new();
+            let mut routines =
+                vec![reader.routine((*statement).instructions, (*statement).count, &mut heads)?];
             while let Some(&next) = reader.called.get(routines.len() - 1) {
-                routines.push(reader.routine((*next).instructions, (*next).count)?);
+                routines.push(reader.routine((*next).instructions, (*next).count, &mut heads)?);
             }
-            Ok(Listing { routines, bytes: reader.bytes })
+            Ok(Listing { routines, bytes: reader.bytes, heads })
+        }
+    }
+
+    /// Whether a statement has the program that this layout has once listed. Otherwise it is like [`Layout::listing`].
+    pub unsafe fn has_program(&self, api: Api, statement: *mut ffi::Stmt, listing: &Listing) -> bool {
+        // SAFETY: the caller's promise. A statement owns its routines.
+        unsafe {
+            if self.is_in_routine(statement) {
+                return false;
+            }
+            let (statement, mut heads) = (statement.cast::<Vdbe>(), listing.heads.iter());
+            let mut reader = Reader { api, layout: self, statement, called: Vec::new(), bytes: 0 };
+            let mut next = Some(((*statement).instructions, (*statement).count));
+            for (index, routine) in listing.routines.iter().enumerate() {
+                let Some((first, _)) = next.filter(|(_, count)| *count as usize == routine.len()) else {
+                    return false;
+                };
+                for ((address, own), head) in routine.iter().enumerate().zip(&mut heads) {
+                    let raw = self.instruction(first, address).read();
+                    let is_plainly_same = raw.p4_type == 0 && *head == raw.into();
+                    if !is_plainly_same && !is_same_instruction(own, &reader.instruction(raw)) {
+                        return false;
+                    }
+                }
+                next = reader.called.get(index).map(|&called| ((*called).instructions, (*called).count));
+            }
+            next.is_none()
         }
     }
 
@@ -122,30 +169,62 @@ impl Layout {
     pub unsafe fn foreign_code(&self, statement: *mut ffi::Stmt) -> Option<ForeignCode> {
         // SAFETY: the caller's promise. A statement owns its routines, and SQLite says of what type each `p4` is.
         unsafe {
-            let own = (!self.is_in_routine(statement)).then(|| statement.cast::<Vdbe>())?;
-            let (mut routines, mut done) = (vec![((*own).instructions, (*own).count)], 0);
+            if self.is_in_routine(statement) {
+                return None;
+            }
             let mut found = ForeignCode::default();
+            self.each_instruction(statement.cast(), |raw| {
+                found.has_virtual_table |= matches!(self.name(raw.opcode), "VOpen" | "VUpdate");
+                match self.p4_type(raw) {
+                    Some(P4Type::FuncDef) => found.note_function((*raw.p4.pointer.cast::<FuncDef>()).flags),
+                    Some(P4Type::FuncCtx) => {
+                        found.note_function((*(*raw.p4.pointer.cast::<Context>()).function).flags);
+                    }
+                    _ => {}
+                }
+            });
+            Some(found)
+        }
+    }
+
+    /// Adds the trees that a statement names in the database with this index, or those of the trigger that it is in. False if it
+    /// rewrites a whole file. The contract is that of [`Layout::listing`].
+    pub unsafe fn add_trees(&self, statement: *mut ffi::Stmt, index: usize, trees: &mut TreeSet) -> bool {
+        let mut is_vacuum = false;
+        let visit = |VdbeOp { opcode, operands: [p1, p2, p3], p5, .. }| {
+            let (root, database, is_written) = match self.name(opcode) {
+                "OpenRead" | "ReopenIdx" => (p2, p3, false),
+                "OpenWrite" if p5 & ROOT_IN_REGISTER == 0 => (p2, p3, true),
+                "Clear" => (p1, p2, true),
+                "Destroy" => (p1, p3, true),
+                "SetCookie" => (1, p1, true),
+                name => return is_vacuum |= name == "Vacuum",
+            };
+            if database as usize == index {
+                trees.add(PageNo(root as u32), is_written);
+            }
+        };
+        // SAFETY: the caller's promise.
+        unsafe { self.each_instruction(statement.cast(), visit) };
+        !is_vacuum
+    }
+
+    /// Shows `visit` the instructions that a statement is running, and those of all routines that they can call.
+    unsafe fn each_instruction(&self, statement: *mut Vdbe, mut visit: impl FnMut(VdbeOp)) {
+        // SAFETY: the caller's promise. A statement owns its routines, and SQLite says of what type each `p4` is.
+        unsafe {
+            let (mut routines, mut done) = (vec![((*statement).instructions, (*statement).count)], 0);
             while let Some(&(first, count)) = routines.get(done) {
                 for raw in (0..count as usize).map(|address| self.instruction(first, address).read()) {
-                    found.has_virtual_table |= matches!(self.name(raw.opcode), "VOpen" | "VUpdate");
-                    match self.p4_type(raw) {
-                        Some(P4Type::FuncDef) => {
-                            found.note_function((*raw.p4.pointer.cast::<FuncDef>()).flags)
-                        }
-                        Some(P4Type::FuncCtx) => {
-                            found.note_function((*(*raw.p4.pointer.cast::<Context>()).function).flags);
-                        }
-                        Some(P4Type::SubProgram) => {
-                            let called = raw.p4.pointer.cast::<SubProgram>();
-                            let called = ((*called).instructions, (*called).count);
-                            routines.extend((!routines.contains(&called)).then_some(called));
-                        }
-                        _ => {}
+                    if self.p4_type(raw) == Some(P4Type::SubProgram) {
+                        let called = raw.p4.pointer.cast::<SubProgram>();
+                        let called = ((*called).instructions, (*called).count);
+                        routines.extend((!routines.contains(&called)).then_some(called));
                     }
+                    visit(raw);
                 }
                 done += 1;
             }
-            Some(found)
         }
     }
 
@@ -239,13 +318,22 @@ impl Layout {
 }
 
 impl Reader<'_> {
-    unsafe fn routine(&mut self, first: *mut VdbeOp, count: c_int) -> Result<Vec<Listed>, Unsupported> {
+    unsafe fn routine(
+        &mut self,
+        first: *mut VdbeOp,
+        count: c_int,
+        heads: &mut Vec<Head>,
+    ) -> Result<Vec<Listed>, Unsupported> {
         let count = usize::try_from(count).map_err(|_| Unsupported::Malformed)?;
         self.bytes += count.saturating_mul(size_of::<Listed>());
         let mut routine = Vec::with_capacity(count.min(LARGEST_LISTING / size_of::<Listed>()));
         for address in 0..count {
             // SAFETY: the routine has that many.
-            routine.push(unsafe { self.instruction(self.layout.instruction(first, address).read()) });
+            unsafe {
+                let raw = self.layout.instruction(first, address).read();
+                heads.push(raw.into());
+                routine.push(self.instruction(raw));
+            }
             if self.bytes > LARGEST_LISTING {
                 return Err(Unsupported::TooLong);
             }

@@ -101,7 +101,9 @@ fn measure(scratch: &Scratch) -> Option<Layout> {
             && (*statement).count as usize == rows.len()
             && (*connection).newest_statement.addr() == api.next_stmt(db, std::ptr::null_mut()).addr()
             && (*connection).database_count == 2
-            && (*(*connection).databases).name == api.db_name(db, 0);
+            && (*(*connection).databases).name == api.db_name(db, 0)
+            && !(*(*connection).databases).btree.is_null()
+            && (*(*connection).databases.add(1)).name == api.db_name(db, 1);
         is_as_declared.then_some(())?;
         let fits = |size: &usize| {
             rows.iter()

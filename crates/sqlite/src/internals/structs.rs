@@ -24,7 +24,8 @@ pub struct Connection {
 #[repr(C)]
 pub struct Db {
     pub name: *const c_char,
-    _btree: Pointer,
+    /// Null until the database is opened.
+    pub btree: Pointer,
     _safety: [u8; 2],
     pub schema: *const Schema,
 }

@@ -5,25 +5,27 @@
 
 use std::fmt::Display;
 use std::io;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use h2::client::SendRequest;
 use http::HeaderMap;
 use prost::Message;
+use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use url::Url;
 
 use super::tls::Credentials;
 use super::wire::Request;
-use crate::StoreError;
+use crate::{StoreError, names};
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+const METRICS_LIMIT: Duration = Duration::from_secs(5);
+const USUAL_MEMBERS: usize = 3;
 const WINDOW_BYTES: u32 = 16 << 20;
 /// A flag for compression, then the message's length.
 const PREFIX_BYTES: usize = 5;
@@ -54,10 +56,35 @@ impl From<Failure> for StoreError {
 /// A connection that is made when first needed, and again after it breaks.
 pub struct Channel {
     /// `HOST:PORT`.
-    address: String,
-    tls: Option<(TlsConnector, ServerName<'static>)>,
+    pub address: String,
+    /// Which of the host's addresses it tries first.
+    place: usize,
+    tls: Option<Tls>,
     connection: Mutex<Option<SendRequest<Bytes>>>,
 }
+
+struct Tls {
+    name: ServerName<'static>,
+    /// They are read for each connection, so a renewal needs no restart.
+    credentials: Credentials,
+    /// For while they make no sense, as between the renewal of a certificate and that of its key.
+    last: Mutex<ClientConfig>,
+}
+
+impl Tls {
+    fn connector(&self, protocol: &str) -> TlsConnector {
+        let read = self.credentials.read();
+        let mut last = self.last.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Ok(config) = read {
+            *last = config;
+        }
+        last.alpn_protocols = vec![protocol.into()];
+        Arc::new(last.clone()).into()
+    }
+}
+
+trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 impl Channel {
     pub fn new(url: &str, credentials: &Credentials) -> Result<Self, StoreError> {
@@ -69,11 +96,35 @@ impl Channel {
             "http" => None,
             "https" => {
                 let name = ServerName::try_from(host.trim_matches(['[', ']'])).map_err(|_| malformed())?;
-                Some((credentials.connector()?, name.to_owned()))
+                let last = credentials.read()?.into();
+                Some(Tls { name: name.to_owned(), credentials: credentials.clone(), last })
             }
             _ => return Err(malformed()),
         };
-        Ok(Self { address: format!("{host}:{port}"), tls, connection: Mutex::default() })
+        Ok(Self { address: format!("{host}:{port}"), place: 0, tls, connection: Mutex::default() })
+    }
+
+    /// One for each member. A lone name stands for a whole group, with a member at each of its addresses.
+    pub fn for_group(urls: &str, credentials: &Credentials) -> Result<Vec<Arc<Self>>, StoreError> {
+        let is_lone_name = !urls.contains(',') && Url::parse(urls).is_ok_and(|url| url.domain().is_some());
+        let places = 0..if is_lone_name { USUAL_MEMBERS } else { 1 };
+        let members = urls.split(',').flat_map(|url| places.clone().map(move |place| (url.trim(), place)));
+        members.map(|(url, place)| Ok(Arc::new(Self { place, ..Self::new(url, credentials)? }))).collect()
+    }
+
+    /// The answer to a request for `/metrics`, which etcd serves on the same port, but only over HTTP/1.
+    pub async fn metrics(&self) -> Result<String, Failure> {
+        let mut answer = Vec::new();
+        let ask = async {
+            let mut socket = self.open("http/1.1").await?;
+            socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+            socket.flush().await?;
+            // A port that is for gRPC alone just hangs up.
+            _ = socket.take(WINDOW_BYTES.into()).read_to_end(&mut answer).await;
+            io::Result::Ok(())
+        };
+        timeout(METRICS_LIMIT, ask).await.map_err(|e| self.in_doubt(e))?.map_err(|e| self.in_doubt(e))?;
+        Ok(String::from_utf8_lossy(&answer).into())
     }
 
     pub async fn call<R: Request>(&self, request: &R) -> Result<R::Response, Failure> {
@@ -123,18 +174,18 @@ impl Channel {
         {
             return Ok(sender);
         }
-        let sender = timeout(CONNECT_LIMIT, self.connect()).await??;
+        let sender = timeout(CONNECT_LIMIT, async { handshake(self.open("h2").await?).await }).await??;
         *self.connection() = Some(sender.clone());
         Ok(sender.ready().await?)
     }
 
-    async fn connect(&self) -> io::Result<SendRequest<Bytes>> {
-        let socket = TcpStream::connect(&self.address).await?;
+    async fn open(&self, protocol: &str) -> io::Result<Box<dyn Socket>> {
+        let socket = names::connect_from(&self.address, self.place).await?;
         socket.set_nodelay(true)?;
-        match &self.tls {
-            Some((connector, name)) => handshake(connector.connect(name.clone(), socket).await?).await,
-            None => handshake(socket).await,
-        }
+        Ok(match &self.tls {
+            Some(tls) => Box::new(tls.connector(protocol).connect(tls.name.clone(), socket).await?),
+            None => Box::new(socket),
+        })
     }
 
     fn check_status(&self, trailers: &HeaderMap) -> Result<(), Failure> {
@@ -147,6 +198,9 @@ impl Channel {
             Some("3" | "7" | "16") => Err(Failure::Rejected(
                 self.explain(format!("{message} (docs/deploy.md lists the settings that etcd needs)")),
             )),
+            Some("8") if message.contains("received message larger than max") => {
+                Err(Failure::Rejected(self.explain(format!("{message}; raise its --max-request-bytes"))))
+            }
             _ => Err(self.in_doubt(message)),
         }
     }
@@ -164,9 +218,7 @@ impl Channel {
     }
 }
 
-async fn handshake(
-    socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-) -> io::Result<SendRequest<Bytes>> {
+async fn handshake(socket: Box<dyn Socket>) -> io::Result<SendRequest<Bytes>> {
     let mut settings = h2::client::Builder::new();
     settings.initial_window_size(WINDOW_BYTES).initial_connection_window_size(WINDOW_BYTES);
     let (sender, connection) = settings.handshake(socket).await.map_err(io::Error::other)?;

@@ -71,8 +71,7 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(urls: &str, credentials: &Credentials) -> Result<Arc<Self>, StoreError> {
-        let connect = |url: &str| Channel::new(url.trim(), credentials).map(Arc::new);
-        let members = urls.split(',').map(connect).collect::<Result<_, _>>()?;
+        let members = Channel::for_group(urls, credentials)?;
         Ok(Arc::new(Self { members, survey: Mutex::default(), route: Mutex::default() }))
     }
 
@@ -86,9 +85,19 @@ impl Leader {
         }
     }
 
+    /// Where the leader was last found.
+    pub fn address(&self) -> Option<&str> {
+        self.route().filter(|route| route.direct).map(|route| &*self.members[route.member].address)
+    }
+
     /// A connection to each member, whether it leads or not.
     pub fn members(&self) -> &[Arc<Channel>] {
         &self.members
+    }
+
+    /// The member that the last call went to, unless that failed.
+    pub fn current(&self) -> Option<Arc<Channel>> {
+        self.route().map(|route| self.members[route.member].clone())
     }
 
     /// Notices from an answer that there has been an election, which may have made our member a follower.

@@ -1,18 +1,23 @@
-//! What a supervisor asks of one particular member: its state, and changes to the group.
+//! What is asked of one particular member: its state, and changes to the group.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
 
-use super::channel::Channel;
+use super::channel::{Channel, Failure};
+use super::room::QUOTA_BYTES;
 use super::tls::Credentials;
 use super::wire::{
-    Entry, HashRequest, KeyValue, Member, MemberAddRequest, MemberListRequest, MemberPromoteRequest,
-    MemberRemoveRequest, MemberUpdateRequest, MoveLeaderRequest, RangeRequest, Request, StatusRequest,
-    StoreHash, TxnRequest,
+    AlarmRequest, Compare, DefragmentRequest, Entry, HashRequest, KeyValue, Member, MemberAddRequest,
+    MemberListRequest, MemberPromoteRequest, MemberRemoveRequest, MemberUpdateRequest, MoveLeaderRequest,
+    RangeRequest, Request, StatusRequest, StatusResponse, StoreHash, TxnRequest,
 };
-use crate::{StoreError, checksummed};
+use crate::{MAX_WRITE_BYTES, MAX_WRITE_OPS, StoreError, checksummed};
+
+/// The largest write, with room for its encoding.
+pub const MAX_REQUEST_BYTES: usize = MAX_WRITE_BYTES + (1 << 20);
 
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 /// Long enough to read the largest store that we allow.
@@ -23,13 +28,107 @@ const UNBOUNDED: Bytes = Bytes::from_static(&[0]);
 
 /// A connection to one member.
 pub struct MemberClient {
-    channel: Channel,
+    pub(super) channel: Arc<Channel>,
+}
+
+/// How large a member's store is.
+pub struct Size {
+    /// The bytes of its file, which the quota applies to.
+    pub file: u64,
+    /// Those of them that are not free.
+    pub in_use: u64,
+    /// Whether its group refuses puts, since a member has reached its quota.
+    pub has_alarm: bool,
+    pub(super) term: u64,
+}
+
+impl From<StatusResponse> for Size {
+    fn from(status: StatusResponse) -> Self {
+        let has_alarm = status.errors.iter().any(|error| error.contains("NOSPACE"));
+        Self { file: status.db_size, in_use: status.db_size_in_use, has_alarm, term: status.raft_term }
+    }
+}
+
+/// What a member tells Prometheus.
+pub struct Metrics(String);
+
+impl Metrics {
+    /// The value of a series that has no labels.
+    pub fn get(&self, name: &str) -> Option<f64> {
+        self.0.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+    }
 }
 
 impl MemberClient {
     /// Takes the member's client URL. Connects when first used.
     pub fn new(url: &str, credentials: &Credentials) -> Result<Self, StoreError> {
-        Ok(Self { channel: Channel::new(url, credentials)? })
+        Ok(Self { channel: Channel::new(url, credentials)?.into() })
+    }
+
+    /// Its `HOST:PORT`.
+    pub fn address(&self) -> &str {
+        &self.channel.address
+    }
+
+    /// Asks for its release, such as `3.5.16`.
+    pub async fn release(&self) -> Result<String, StoreError> {
+        Ok(self.call(StatusRequest {}).await?.version)
+    }
+
+    /// What must be changed before the member can take every write, if anything. This writes nothing.
+    pub async fn misfit(&self) -> Result<Option<String>, StoreError> {
+        if let Some(why) = too_old(&self.release().await?) {
+            return Ok(Some(why));
+        }
+        let comparing = |count, bytes| {
+            let value = Some(Bytes::from(vec![0; bytes]));
+            let compare =
+                |_| Compare { target: Compare::VALUE, key: UNBOUNDED, version: None, value: value.clone() };
+            TxnRequest { compare: (0..count).map(compare).collect(), success: Vec::new() }
+        };
+        let mut flags = String::new();
+        for (flag, least, request) in [
+            ("max-request-bytes", MAX_REQUEST_BYTES, comparing(1, MAX_REQUEST_BYTES)),
+            ("max-txn-ops", MAX_WRITE_OPS, comparing(MAX_WRITE_OPS, 0)),
+        ] {
+            match self.channel.call_within(CALL_LIMIT, &request).await {
+                Err(Failure::Rejected(_)) => flags += &format!(" --{flag}={least}"),
+                answer => drop(answer?),
+            }
+        }
+        Ok((!flags.is_empty()).then(|| format!("it would refuse large writes; start it with{flags}")))
+    }
+
+    /// Asks how large its store is.
+    pub async fn size(&self) -> Result<Size, StoreError> {
+        Ok(self.call(StatusRequest {}).await?.into())
+    }
+
+    /// Asks for its metrics. There are none if it serves them on another port.
+    pub async fn metrics(&self) -> Result<Metrics, StoreError> {
+        Ok(Metrics(self.channel.metrics().await?))
+    }
+
+    /// Asks how large its store may become.
+    pub async fn quota(&self) -> Result<u64, StoreError> {
+        let quota = self.metrics().await?.get("etcd_server_quota_backend_bytes");
+        Ok(quota.filter(|bytes| *bytes > 0.0).map_or(QUOTA_BYTES, |bytes| bytes as u64))
+    }
+
+    /// Has it write its store again without the free pages. It answers no read meanwhile.
+    pub(super) async fn defragment(&self) -> Result<(), StoreError> {
+        Ok(self.channel.call_within(HASH_LIMIT, &DefragmentRequest {}).await?)
+    }
+
+    /// Lets its group take puts again. A member that is still too large raises its alarm anew.
+    pub(super) async fn clear_space_alarms(&self) -> Result<(), StoreError> {
+        let (action, alarm) = (AlarmRequest::DEACTIVATE, AlarmRequest::NOSPACE);
+        for raised in self.call(AlarmRequest::default()).await?.alarms {
+            if raised.alarm == alarm {
+                self.call(AlarmRequest { action, member_id: raised.member_id, alarm }).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Asks what the member itself finds wrong, such as having no leader or no space.
@@ -147,6 +246,11 @@ impl MemberClient {
     async fn call<R: Request>(&self, request: R) -> Result<R::Response, StoreError> {
         Ok(self.channel.call_within(CALL_LIMIT, &request).await?)
     }
+}
+
+pub(super) fn too_old(release: &str) -> Option<String> {
+    let is_old = ["3.0.", "3.1.", "3.2.", "3.3."].iter().any(|old| release.starts_with(old));
+    is_old.then(|| format!("it is etcd {release}; install 3.4 or newer"))
 }
 
 /// The first key that can follow an entry's.

@@ -4,6 +4,7 @@ mod channel;
 mod leader;
 mod member;
 mod queue;
+mod room;
 mod tls;
 mod wire;
 
@@ -14,15 +15,18 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::stream::{BoxStream, FuturesUnordered};
 
 use self::channel::Failure;
 use self::leader::Leader;
-pub use self::member::{MemberClient, entry_deletes};
+pub use self::member::{MAX_REQUEST_BYTES, MemberClient, Metrics, Size, entry_deletes};
 use self::queue::ReadQueue;
+pub use self::room::{QUOTA_BYTES, Room};
 pub use self::tls::Credentials;
 use self::wire::{
-    Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, ResponseHeader, TxnRequest,
+    Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, ResponseHeader,
+    StatusRequest, TxnRequest, TxnResponse,
 };
 pub use self::wire::{Member, StoreHash};
 use crate::commit::{CommitStore, Entries, Guard, Op, StoreError, Write, check_writes};
@@ -40,6 +44,7 @@ pub struct Etcd {
     /// The highest revision that any answer has had, by cluster id. A group that is founded anew starts from nothing.
     revisions: Mutex<BTreeMap<u64, i64>>,
     reads: ReadQueue<(Bytes, Bytes, i64), Vec<KeyValue>>,
+    room: Option<Arc<Room>>,
 }
 
 impl Etcd {
@@ -55,7 +60,59 @@ impl Etcd {
             leader: Leader::new(urls, credentials)?,
             revisions: Mutex::default(),
             reads: ReadQueue::new(),
+            room: None,
         })
+    }
+
+    /// Has its writes counted against the group's room.
+    pub fn within(self, room: Arc<Room>) -> Self {
+        Self { room: Some(room), ..self }
+    }
+
+    /// Each member by itself.
+    pub fn members(&self) -> Vec<MemberClient> {
+        self.leader.members().iter().map(|channel| MemberClient { channel: channel.clone() }).collect()
+    }
+
+    /// What must be changed before each member that answers can take every write. Fails if one is too old to be trusted.
+    pub async fn misfit(&self) -> Result<Option<String>, StoreError> {
+        let members = self.members();
+        let (releases, misfits) = tokio::join!(
+            join_all(members.iter().map(MemberClient::release)),
+            join_all(members.iter().map(MemberClient::misfit))
+        );
+        if let Some(why) = releases.iter().flatten().find_map(|release| member::too_old(release)) {
+            return Err(StoreError::Refused(why));
+        }
+        let mut misfits = members.iter().zip(misfits);
+        Ok(misfits.find_map(|(member, why)| Some(format!("etcd at {}: {}", member.address(), why.ok()??))))
+    }
+
+    /// For an etcd with lower limits than ours. The writes are independent, so they need not go together.
+    async fn write_in_halves(&self, mut writes: Vec<RequestOp>) -> Result<TxnResponse, Failure> {
+        let rest = writes.split_off(writes.len() / 2);
+        let mut response = Box::pin(self.send(writes)).await?;
+        let second = Box::pin(self.send(rest)).await.map_err(|why| Failure::InDoubt(why.to_string()))?;
+        response.responses.extend(second.responses);
+        Ok(TxnResponse { header: second.header, ..response })
+    }
+
+    async fn send(&self, writes: Vec<RequestOp>) -> Result<TxnResponse, Failure> {
+        let request = TxnRequest { compare: Vec::new(), success: writes };
+        match self.leader.call(&request).await {
+            Err(Failure::Rejected(_)) if request.success.len() > 1 => {
+                self.write_in_halves(request.success).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn leaders_size(&self) -> Result<(MemberClient, Size), StoreError> {
+        let status = self.leader.call(&StatusRequest {}).await?;
+        self.leader.observe(status.header.as_ref());
+        let channel =
+            self.leader.current().ok_or_else(|| StoreError::Unknown("the leader changed".into()))?;
+        Ok((MemberClient { channel }, status.into()))
     }
 
     async fn read(&self, request: RangeRequest) -> Result<Vec<KeyValue>, StoreError> {
@@ -100,6 +157,10 @@ impl Etcd {
 
 #[async_trait]
 impl CommitStore for Etcd {
+    fn leader(&self) -> Option<&str> {
+        self.leader.address()
+    }
+
     async fn get(&self, key: Bytes) -> Result<Option<Bytes>, StoreError> {
         Ok(self.read(RangeRequest { key, ..Default::default() }).await?.pop().map(|found| found.value))
     }
@@ -130,13 +191,22 @@ impl CommitStore for Etcd {
         Box::pin(answers.collect::<FuturesUnordered<_>>())
     }
 
+    fn check_room(&self) -> Result<(), StoreError> {
+        self.room.as_ref().map_or(Ok(()), |room| room.check())
+    }
+
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
         check_writes(&writes)?;
         let count = writes.len();
+        self.room.iter().for_each(|room| room.note_write(writes.iter().map(Write::bytes).sum()));
         // Even a single write is nested: etcd answers a flat transaction that has only guards from
         // one member's memory, which may be stale.
-        let request = TxnRequest { compare: Vec::new(), success: writes.into_iter().map(nested).collect() };
-        let response = self.leader.call(&request).await?;
+        let response = self.send(writes.into_iter().map(nested).collect()).await.inspect_err(|failure| {
+            if let Some(room) = self.room.as_ref().filter(|_| failure.to_string().contains("space exceeded"))
+            {
+                room.note_alarm();
+            }
+        })?;
         self.observe(response.header.as_ref());
         let held: Vec<bool> =
             response.responses.into_iter().filter_map(|op| Some(op.txn?.succeeded)).collect();

@@ -2,12 +2,11 @@
 
 use std::error::Error;
 use std::path::PathBuf;
-use std::sync::Arc;
 
+use pagefold_access::Authorities;
+use rustls::ClientConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, RootCertStore};
-use tokio_rustls::TlsConnector;
 
 use crate::StoreError;
 
@@ -42,27 +41,18 @@ impl Credentials {
         paths.into_iter().filter_map(|(name, path)| Some((name, path?)))
     }
 
-    pub(super) fn connector(&self) -> Result<TlsConnector, StoreError> {
-        let mut config = self.config().map_err(|why| {
+    /// What the files say now.
+    pub(super) fn read(&self) -> Result<ClientConfig, StoreError> {
+        self.config().map_err(|why| {
             StoreError::Refused(format!(
                 "cannot use TLS to etcd: {why}; check {AUTHORITY}, {CERTIFICATE} and {KEY}"
             ))
-        })?;
-        config.alpn_protocols = vec![b"h2".into()];
-        Ok(Arc::new(config).into())
+        })
     }
 
     fn config(&self) -> Result<ClientConfig, Box<dyn Error>> {
         let read = |path| CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>();
-        let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(match &self.authority {
-            Some(path) => read(path)?,
-            None => rustls_native_certs::load_native_certs().certs,
-        });
-        let config =
-            ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-                .with_safe_default_protocol_versions()?
-                .with_root_certificates(roots);
+        let config = Authorities::new(self.authority.as_deref())?.client(rustls::DEFAULT_VERSIONS);
         Ok(match (&self.certificate, &self.key) {
             (Some(ours), Some(key)) => {
                 config.with_client_auth_cert(read(ours)?, PrivateKeyDer::from_pem_file(key)?)?

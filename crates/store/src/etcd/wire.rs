@@ -25,6 +25,8 @@ methods! {
     "KV/Range": RangeRequest => RangeResponse,
     "KV/Txn": TxnRequest => TxnResponse,
     "Maintenance/Status": StatusRequest => StatusResponse,
+    "Maintenance/Alarm": AlarmRequest => AlarmResponse,
+    "Maintenance/Defragment": DefragmentRequest => (),
     "Maintenance/HashKV": HashRequest => StoreHash,
     "Maintenance/MoveLeader": MoveLeaderRequest => (),
     "Cluster/MemberList": MemberListRequest => MemberListResponse,
@@ -154,14 +156,53 @@ pub struct StatusRequest {}
 pub struct StatusResponse {
     #[prost(message, optional, tag = 1)]
     pub header: Option<ResponseHeader>,
+    #[prost(string, tag = 2)]
+    pub version: String,
+    #[prost(uint64, tag = 3)]
+    pub db_size: u64,
     #[prost(uint64, tag = 4)]
     pub leader: u64,
     #[prost(uint64, tag = 6)]
     pub raft_term: u64,
     #[prost(string, repeated, tag = 8)]
     pub errors: Vec<String>,
+    #[prost(uint64, tag = 9)]
+    pub db_size_in_use: u64,
     #[prost(bool, tag = 10)]
     pub is_learner: bool,
+}
+
+#[derive(Message)]
+pub struct DefragmentRequest {}
+
+/// Lists the alarms, which is the default.
+#[derive(Message)]
+pub struct AlarmRequest {
+    #[prost(int32, tag = 1)]
+    pub action: i32,
+    #[prost(uint64, tag = 2)]
+    pub member_id: u64,
+    #[prost(int32, tag = 3)]
+    pub alarm: i32,
+}
+
+impl AlarmRequest {
+    pub const DEACTIVATE: i32 = 2;
+    pub const NOSPACE: i32 = 1;
+}
+
+#[derive(Message)]
+pub struct AlarmResponse {
+    #[prost(message, repeated, tag = 2)]
+    pub alarms: Vec<AlarmMember>,
+}
+
+#[derive(Message)]
+pub struct AlarmMember {
+    #[prost(uint64, tag = 1)]
+    pub member_id: u64,
+    #[prost(int32, tag = 2)]
+    pub alarm: i32,
 }
 
 #[derive(Message)]

@@ -79,7 +79,11 @@ fn plan_pages(
         footprint,
         written: numbers,
         free_list: None,
+        is_placed: false,
+        edited: Default::default(),
         relocation: None,
+        unclean_ends: Default::default(),
+        sequences: None,
         rows: Rows { max_rowids: rows.max_rowids.clone(), ..Rows::default() },
     })
 }

@@ -1,15 +1,19 @@
 //! What a commit tells the owner, and what is left of the transaction once it is saved.
 
+mod chain_ends;
 mod conversion;
+mod index_build;
 mod plan;
 mod relocate;
 
 use pagefold_format::btree::Node;
 use pagefold_format::{Delta, Page, PageNo, PageSet, PageSize};
+use pagefold_protocol::protection::SequenceUse;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{BATCH_BYTES, BATCH_PAGES, Footprint, MOST_CELLS, Snapshot};
 
 pub use self::conversion::Conversion;
+pub use self::index_build::{EntryMaker, IndexBuild, IndexRecipe};
 pub use self::plan::Plan;
 use crate::post_commit::PostCommitCursor;
 use crate::status::Mode;
@@ -21,6 +25,7 @@ use crate::{Context, Error, FileState, Transaction};
 const MERGEABLE: usize = 8;
 
 /// A commit's pages, sorted by how they travel.
+#[derive(Default)]
 pub struct Parcel {
     /// Those that go with the commit itself.
     pub inline: Vec<(PageNo, Delta)>,
@@ -47,6 +52,23 @@ impl Plan {
     /// What it has read and changed as rows.
     pub fn rows(&self) -> &Rows {
         &self.rows
+    }
+
+    /// What it depends on of `sqlite_sequence`, if that is less than the pages that it has read.
+    pub fn sequences(&self) -> Option<&SequenceUse> {
+        self.sequences.as_ref()
+    }
+
+    /// Whether it counts on pages that were set aside for it. It is then to be made anew if they may no longer be.
+    pub fn is_placed(&self) -> bool {
+        self.is_placed
+    }
+
+    fn find_sequences(&mut self, file: &FileState, context: &mut dyn Context) -> Result<(), Error> {
+        let table = file.sequence_table().filter(|_| !self.is_of_changes && !self.footprint.reshapes);
+        self.sequences =
+            table.map(|it| it.used_by(file, &self.footprint.reads, context)).transpose()?.flatten();
+        Ok(())
     }
 
     /// The page size that it leaves.
@@ -77,6 +99,11 @@ impl Plan {
     }
 
     fn parcel(&mut self, transaction: &mut Transaction, context: &mut dyn Context) -> Result<Parcel, Error> {
+        let changes_schema = self.changes_first_page(&transaction.file, context)?;
+        // Nothing else makes a root.
+        if changes_schema {
+            self.relocate(transaction, context)?;
+        }
         let Plan { footprint, written, .. } = &*self;
         let drops_pages = footprint.reshapes && transaction.file.snapshot.shape.page_count > 0;
         if !drops_pages && written.len() + footprint.freed.len() <= BATCH_PAGES {
@@ -84,10 +111,7 @@ impl Plan {
             if inline.iter().map(|(_, delta)| delta.as_bytes().len()).sum::<usize>() <= BATCH_BYTES
                 && !self.is_too_hard_to_renumber(&transaction.file, &inline)?
             {
-                // Only a change of the schema, which changes page 1, makes a root.
-                if inline.first().is_some_and(|(number, _)| *number == PageNo::FIRST) {
-                    self.check_roots(transaction, context)?;
-                }
+                self.find_sequences(&transaction.file, context)?;
                 return Ok(Parcel { inline, staged: PageSet::new() });
             }
         }
@@ -95,6 +119,8 @@ impl Plan {
         transaction.between_pages(|file| context.before_staging(file));
         transaction.file.status.check()?;
         self.relocate(transaction, context)?;
+        self.find_unclean_ends(transaction, context)?;
+        self.find_sequences(&transaction.file, context)?;
         let Plan { footprint, written, .. } = &*self;
         let is_mergeable = |page: &u32| {
             let read = transaction
@@ -104,9 +130,14 @@ impl Plan {
                 .filter(|_| !drops_pages && !footprint.allocated.contains(*page));
             read.is_some_and(|content| Node::guess(PageNo(*page), content).is_interior())
         };
-        let mergeable: PageSet = written.iter().filter(is_mergeable).take(MERGEABLE).collect();
+        let mut mergeable: PageSet = written.iter().filter(is_mergeable).take(MERGEABLE).collect();
+        mergeable.extend(self.sequences.iter().flat_map(|used| &used.pages & written));
         let mut staged = (written - &mergeable) | &footprint.freed;
         staged.remove_range(footprint.page_count.saturating_add(1)..);
+        // SQLite always writes page 1, and every other writer would take that for a change of the schema.
+        if !footprint.reshapes && !changes_schema {
+            staged.remove(PageNo::FIRST.0);
+        }
         Ok(Parcel { inline: self.encode(transaction, &mergeable, context)?, staged })
     }
 
@@ -178,7 +209,7 @@ impl Plan {
 
     /// Leaves things right for a cursor that stays open, and so keeps SQLite's cache. Returns the writes.
     fn carry_on(self, Transaction { file, phase }: &mut Transaction) -> WriteSet {
-        (*phase, file.can_move) = (Phase::Pages, false);
+        (*phase, file.can_move, file.catalog) = (Phase::Pages, false, None);
         file.status.degrade(Mode::Pages);
         file.view.keep(&self.header, self.first_page, self.free_list);
         file.read_set.keep(self.footprint.reads | self.written);

@@ -1,7 +1,11 @@
 //! Working out, from the file as SQLite leaves it, what a transaction wrote, allocated and freed.
 
+use std::collections::BTreeMap;
+
 use pagefold_format::header::{self, Header};
+use pagefold_format::zeroing::zero_after;
 use pagefold_format::{Page, PageNo, PageSet};
+use pagefold_protocol::protection::SequenceUse;
 use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::Footprint;
 
@@ -20,8 +24,16 @@ pub struct Plan {
     pub(super) written: PageSet,
     /// The free list that it leaves, unless it never looked at one.
     pub(super) free_list: Option<FreeList>,
-    /// Where its new pages have moved, if it is to be staged. The sets above have their new numbers.
+    /// Whether it has asked where to put its new pages.
+    pub(super) is_placed: bool,
+    /// Pages that are saved in place of SQLite's, by its numbers.
+    pub(super) edited: BTreeMap<PageNo, Page>,
+    /// Where its new pages have moved. The sets above have their new numbers.
     pub(super) relocation: Option<Relocation>,
+    /// The last pages of overflow chains that are stored only up to some byte.
+    pub(super) unclean_ends: BTreeMap<PageNo, usize>,
+    /// What it depends on of `sqlite_sequence`, if that is known.
+    pub(super) sequences: Option<SequenceUse>,
     /// What it read as rows, and what it changes as rows if it writes no pages.
     pub(super) rows: Rows,
     /// Whether it is changes to rows, be there none. The pages that SQLite has written are then never saved.
@@ -37,6 +49,7 @@ impl Plan {
         }
         let mut start = [0; header::LENGTH];
         transaction.read(&mut start, 0, context)?;
+        transaction.file.is_settled = true;
         let header = Header::parse(&start).ok_or_else(|| damaged("page 1 has no SQLite header"))?;
         // SQLite shrinks the file only after the commit, so the header knows the size better than we do.
         let (page_size, page_count) = (header.page_size, header.page_count);
@@ -115,7 +128,7 @@ impl Plan {
             page_count,
             exact: file.view.is_exact(),
             reshapes,
-            opaque: header.reserved_bytes != 0 || header.auto_vacuum,
+            opaque: header.is_opaque(),
         };
         Ok(Plan {
             header,
@@ -123,7 +136,11 @@ impl Plan {
             footprint,
             written,
             free_list,
+            is_placed: false,
+            edited: BTreeMap::new(),
             relocation: None,
+            unclean_ends: Default::default(),
+            sequences: None,
             rows,
             is_of_changes: false,
         })
@@ -145,7 +162,11 @@ impl Plan {
             footprint,
             written: PageSet::new(),
             free_list: None,
+            is_placed: false,
+            edited: BTreeMap::new(),
             relocation: None,
+            unclean_ends: Default::default(),
+            sequences: None,
             rows,
             is_of_changes: true,
         }
@@ -154,17 +175,31 @@ impl Plan {
     /// One of its pages, as it is to be stored.
     pub fn page(&self, file: &FileState, number: PageNo) -> Result<Page, Error> {
         let origin = self.relocation.as_ref().map_or(number, |relocation| relocation.origin(number));
+        let edited = self.edited.get(&origin);
         let page = if number == PageNo::FIRST {
-            let mut page = self.first_page.to_vec();
+            let mut page = edited.unwrap_or(&self.first_page).to_vec();
             header::unstamp(&mut page);
             page.into()
+        } else if let Some(page) = edited {
+            page.clone()
         } else {
             file.write_set.page(origin, self.header.page_size)?
         };
+        let page = self.unclean_ends.get(&number).map(|used| zero_after(&page, *used)).unwrap_or(page);
         Ok(match &self.relocation {
-            Some(relocation) => relocation.mend(number, &page, PageNo(self.header.page_count)),
+            Some(relocation) => relocation.mend(number, &page),
             None => page,
         })
+    }
+
+    /// Whether it changes the schema, or the file's header.
+    pub(super) fn changes_first_page(
+        &self,
+        file: &FileState,
+        context: &mut dyn Context,
+    ) -> Result<bool, Error> {
+        Ok(self.written.contains(PageNo::FIRST.0)
+            && changes_more_than_stamp(file, &self.first_page, context)?)
     }
 }
 

@@ -1,104 +1,126 @@
-//! Moving a large commit's new pages into the file's holes, or to its true end.
+//! Moving a commit's new pages to numbers that the owner has set aside, where the owner could not do that itself.
 //!
-//! In a padded view SQLite numbers new pages past the end. The owner renumbers those of a small commit, but can't
-//! alter staged ones. Left where they are, each such commit would lengthen the file by its pages and its padding,
-//! and nothing that it freed would be used again. The same goes for a new tree's root, which nobody can move.
+//! SQLite numbers new pages as if it were alone, and in a padded view past the padding. The owner renumbers those of a small
+//! commit. But it can't alter staged pages, nor a new tree's root, whose number is a value in a row of the schema.
+//!
+//! SQLite keeps a root's number in memory. So a commit that moves one raises the schema's cookie once more, and its own
+//! connection then loads the schema again, as all others do.
 
 use pagefold_format::btree::{Node, write_link};
-use pagefold_format::{Page, PageNo, PageSet, Shape};
-use pagefold_protocol::transaction::Snapshot;
+use pagefold_format::schema_table::{self, SchemaRow};
+use pagefold_format::tree::Edits;
+use pagefold_format::{Page, PageNo, PageSet, header};
 
 use super::Plan;
-use crate::{Context, Error, Event, FileState, Transaction};
+use crate::{Context, Error, FileState, Transaction};
 
-/// A file may have this many more bytes of holes than of pages before a commit is refused for adding to them.
-/// Migrations are seldom retried, so it is far more than deletions usually leave.
-const SPARE_HOLE_BYTES: usize = 1 << 30;
-/// Other commits take the lowest vacant pages while a large one is staged, so up to this much is left to them.
-const RESERVE_BYTES: usize = 16 << 20;
+/// A root's new number may be longer, so that the schema needs up to this many more pages for its row.
+const PAGES_FOR_A_ROW: u64 = 4;
+
+/// Where a commit's new pages have gone.
+#[derive(Default)]
+pub struct Relocation {
+    roots: Moves,
+    rest: Moves,
+    /// No link in its pages, as they were, leads higher.
+    highest: u32,
+}
 
 /// The nth page of `from`, as SQLite numbered it, is stored as the nth of `to`.
-pub struct Relocation {
+#[derive(Default)]
+struct Moves {
     from: PageSet,
     to: PageSet,
+}
+
+impl Moves {
+    fn new(from: PageSet, places: &PageSet) -> Self {
+        let mut to = places.clone();
+        to.remove_biggest(to.len() - from.len());
+        Self { from, to }
+    }
+
+    fn target(&self, number: PageNo) -> Option<PageNo> {
+        translate(number, &self.from, &self.to)
+    }
+
+    fn origin(&self, number: PageNo) -> Option<PageNo> {
+        translate(number, &self.to, &self.from)
+    }
+}
+
+fn translate(number: PageNo, from: &PageSet, to: &PageSet) -> Option<PageNo> {
+    from.contains(number.0).then(|| to.select(from.rank(number.0) as u32 - 1))?.map(PageNo)
 }
 
 impl Relocation {
     /// The number by which SQLite knows a page.
     pub fn origin(&self, number: PageNo) -> PageNo {
-        translate(number, &self.to, &self.from)
+        self.rest.origin(number).or_else(|| self.roots.origin(number)).unwrap_or(number)
     }
 
     /// One of the commit's pages, with its links following the pages that have moved.
-    pub fn mend(&self, number: PageNo, page: &Page, highest: PageNo) -> Page {
-        let (node, mut mended) = (Node::new(number, page, highest), page.to_vec());
+    pub fn mend(&self, number: PageNo, page: &Page) -> Page {
+        let (node, mut mended) = (Node::new(number, page, PageNo(self.highest)), page.to_vec());
         for link in node.links().unwrap_or_default() {
-            write_link(&mut mended, link, translate(node.follow(link), &self.from, &self.to));
+            self.rest.target(node.follow(link)).inspect(|target| write_link(&mut mended, link, *target));
         }
         mended.into()
     }
 }
 
-fn translate(number: PageNo, from: &PageSet, to: &PageSet) -> PageNo {
-    let place = from.contains(number.0).then(|| from.rank(number.0) as u32 - 1);
-    place.and_then(|place| to.select(place)).map_or(number, PageNo)
-}
-
 impl Plan {
-    /// Moves its new pages out from behind the padding. The snapshot must have stopped moving.
+    /// Moves its new pages, unless they can stay or that has been seen to. The snapshot moves no more.
     pub(super) fn relocate(
         &mut self,
         transaction: &mut Transaction,
         context: &mut dyn Context,
     ) -> Result<(), Error> {
-        if self.footprint.exact || self.footprint.opaque {
+        let footprint = &self.footprint;
+        if footprint.opaque || footprint.reshapes || footprint.allocated.is_empty() || self.is_placed {
             return Ok(());
         }
-        let Some(from) = self.linked_new_pages(transaction, context)?.filter(|pages| !pages.is_empty())
-        else {
+        transaction.file.can_move = false;
+        let own = if footprint.exact { footprint.allocated.clone() } else { PageSet::new() };
+        if footprint.exact && context.is_alone() {
+            return Ok(());
+        }
+        let new_trees = self.new_trees(&transaction.file, context)?;
+        let count = self.footprint.allocated.len() + PAGES_FOR_A_ROW * new_trees.len() as u64;
+        let places = context.places_for(&transaction.file, &own, count.min(u32::MAX.into()) as u32)?;
+        self.is_placed = true;
+        if places == own || places.len() < count {
+            return Ok(());
+        }
+        let Some(linked) = self.linked_new_pages(transaction, context)? else { return Ok(()) };
+        let roots: PageSet = new_trees.iter().filter_map(|row| Some(row.root()?.0)).collect();
+        // Only a schema that has been edited by hand has a root that is linked to, or a tree with no row.
+        if (&linked ^ &roots) != self.footprint.allocated || !places.is_disjoint(&self.footprint.reads) {
+            return Ok(());
+        }
+        let mut relocation = Relocation { roots: Moves::new(roots, &places), ..Relocation::default() };
+        let Some(edits) = self.name_roots(&new_trees, &relocation.roots, &transaction.file, context)? else {
             return Ok(());
         };
-        let mut to = places_for(&transaction.file, self.footprint.allocated.len() as u32, context)?
-            - (&self.written - &from);
-        to.remove_biggest(to.len().saturating_sub(from.len()));
-        // Only a file that is as long as SQLite allows has too few.
-        if to == from || to.len() < from.len() {
+        let added = edits.written.values().filter(|(before, _)| before.is_none()).count() as u64;
+        let dropped =
+            edits.freed.keys().filter(|page| self.footprint.allocated.contains(page.0)).count() as u64;
+        if self.footprint.allocated.len() + added - dropped > places.len() {
             return Ok(());
         }
-        for pages in [&mut self.written, &mut self.footprint.allocated] {
-            *pages -= &from;
-            *pages |= &to;
-        }
-        self.footprint.page_count = self.footprint.page_count.max(to.max().unwrap_or(0));
-        self.relocation = Some(Relocation { from, to });
+        self.take_edits(edits);
+        relocation.rest =
+            Moves::new(&self.footprint.allocated - &relocation.roots.from, &(places - &relocation.roots.to));
+        self.written -= &self.footprint.allocated;
+        relocation.highest = self.header.page_count.max(self.footprint.allocated.max().unwrap_or(0));
+        self.footprint.allocated = &relocation.roots.to | &relocation.rest.to;
+        self.written |= &self.footprint.allocated;
+        self.footprint.page_count = self.footprint.page_count.max(self.written.max().unwrap_or(0));
+        self.relocation = Some(relocation);
         Ok(())
     }
 
-    /// Fails if a small commit would put a root behind the padding of a file that is mostly holes already. Its
-    /// retry then runs alone, in an exact view.
-    pub(super) fn check_roots(
-        &self,
-        transaction: &mut Transaction,
-        context: &mut dyn Context,
-    ) -> Result<(), Error> {
-        let Shape { page_size, page_count, free_count, .. } = transaction.file.snapshot.shape;
-        let spare_holes = (SPARE_HOLE_BYTES / page_size.bytes()) as u32;
-        let is_hollow = free_count > (page_count - free_count).saturating_add(spare_holes);
-        if self.footprint.exact
-            || !is_hollow
-            || self
-                .linked_new_pages(transaction, context)?
-                .is_none_or(|linked| linked == self.footprint.allocated)
-        {
-            return Ok(());
-        }
-        context.observe(Event::NeedsToRunAlone);
-        let why =
-            "a new table or index would lengthen a file that is mostly free space, unless it is made alone";
-        Err(Error::Conflict { page: PageNo::FIRST, why: why.into() })
-    }
-
-    /// The new pages that can move, which a root can't. `None` if some page's links can't be known.
+    /// The new pages that a link leads to, as none does to a root. `None` if some page's links can't be known.
     fn linked_new_pages(
         &self,
         transaction: &mut Transaction,
@@ -114,40 +136,65 @@ impl Plan {
         }
         Ok(Some(linked & &self.footprint.allocated))
     }
-}
 
-/// At least `count` pages that are vacant in the snapshot, and likely to be vacant still at the commit.
-fn places_for(file: &FileState, count: u32, context: &mut dyn Context) -> Result<PageSet, Error> {
-    let Shape { page_size, page_count, .. } = file.snapshot.shape;
-    let padding = file.view.shape().page_count.saturating_sub(page_count);
-    let (newest, reserve) = match context.newest_snapshot() {
-        Ok(newest) => (newest, padding.min((RESERVE_BYTES / page_size.bytes()) as u32)),
-        // An overloaded owner turns new readers away. That must not cost a large transaction its commit.
-        Err(Error::Busy(_)) => (file.snapshot, padding),
-        Err(error) => return Err(error),
-    };
-    let end = u64::from(newest.shape.page_count.max(page_count)) + u64::from(reserve) + u64::from(count);
-    // One more, in case the lock page is among them.
-    let end = (end + 1).min(u64::from(u32::MAX - 1)) as u32;
-    let mut places = vacant_pages(newest, end, context)?;
-    places.remove_smallest(reserve.into());
-    if newest != file.snapshot {
-        places &= vacant_pages(file.snapshot, end, context)?;
+    /// The rows of the schema whose roots are new pages.
+    fn new_trees(&self, file: &FileState, context: &mut dyn Context) -> Result<Vec<SchemaRow>, Error> {
+        let is_new =
+            |row: &SchemaRow| row.root().is_some_and(|root| self.footprint.allocated.contains(root.0));
+        let schema = match self.changes_first_page(file, context)? {
+            true => file.read_own(context, |read| schema_table::rows(self.header.page_size, read))?,
+            false => None,
+        };
+        Ok(schema.into_iter().flatten().filter(is_new).collect())
     }
-    Ok(places)
-}
 
-/// The pages up to `end` that have no content in a version: its holes, and those past its last page.
-fn vacant_pages(
-    Snapshot { version, shape, .. }: Snapshot,
-    end: u32,
-    context: &mut dyn Context,
-) -> Result<PageSet, Error> {
-    let mut pages = PageSet::new();
-    if shape.free_count > 0 {
-        pages = context.free_pages(version)?;
+    /// What it takes to give those rows their roots' new numbers. `None` if the schema is not understood.
+    fn name_roots(
+        &self,
+        rows: &[SchemaRow],
+        roots: &Moves,
+        file: &FileState,
+        context: &mut dyn Context,
+    ) -> Result<Option<Edits>, Error> {
+        if roots.from == roots.to {
+            return Ok(Some(Edits::default()));
+        }
+        let rows: Vec<_> =
+            rows.iter().filter_map(|row| Some(row.with_root(roots.target(row.root()?)?))).collect();
+        let page_size = self.header.page_size;
+        let last = self.header.page_count.max(self.footprint.allocated.max().unwrap_or(0));
+        let vacancies = (last..u32::MAX).map(|it| PageNo(it + 1)).filter(|it| *it != page_size.lock_page());
+        let edits =
+            file.read_own(context, |read| schema_table::replace(&rows, page_size, read, vacancies))?;
+        Ok(edits.map(|mut edits| {
+            let unchanged = (Some(self.first_page.clone()), self.first_page.clone());
+            let (_, first) = edits.written.entry(PageNo::FIRST).or_insert(unchanged);
+            let mut page = first.to_vec();
+            header::supersede_schema(
+                &mut page,
+                first.first_chunk().expect("a page is longer than the header"),
+            );
+            *first = page.into();
+            edits
+        }))
     }
-    pages.insert_range(shape.page_count.saturating_add(1)..=end);
-    pages.remove(shape.page_size.lock_page().0);
-    Ok(pages)
+
+    /// Lays some edits over the pages that SQLite has written, which an open cursor may go on reading.
+    fn take_edits(&mut self, Edits { written, freed }: Edits) {
+        for PageNo(number) in freed.into_keys() {
+            self.written.remove(number);
+            if !self.footprint.allocated.remove(number) {
+                self.footprint.freed.insert(number);
+                self.footprint.reads.insert(number);
+            }
+        }
+        for (number, (before, page)) in written {
+            if self.written.insert(number.0) {
+                let set =
+                    if before.is_none() { &mut self.footprint.allocated } else { &mut self.footprint.reads };
+                set.insert(number.0);
+            }
+            self.edited.insert(number, page);
+        }
+    }
 }

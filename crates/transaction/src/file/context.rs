@@ -3,10 +3,12 @@
 use std::ops::Deref;
 
 use pagefold_format::{Page, PageNo, PageSet, Version};
+use pagefold_protocol::protection::TreeSet;
 use pagefold_protocol::transaction::{AbortReason, Snapshot};
 
-use super::FileState;
+use super::{Catalog, FileState};
 use crate::Error;
+use crate::status::Mode;
 
 /// Where stored pages come from. Its answers must be true. Each page comes with the version that wrote it.
 pub trait PageSource {
@@ -16,14 +18,19 @@ pub trait PageSource {
     /// A page of a snapshot, from the owner. `None` if it is free.
     fn fetch(&mut self, snapshot: Snapshot, number: PageNo) -> Result<Option<(Version, Page)>, Error>;
 
+    /// A page of a snapshot, from wherever it is.
+    fn page_of(&mut self, snapshot: Snapshot, number: PageNo) -> Result<Option<Page>, Error> {
+        let found = self
+            .cached(snapshot.version, number)
+            .map_or_else(|| self.fetch(snapshot, number), |it| Ok(Some(it)));
+        Ok(found?.map(|(_, page)| page))
+    }
+
     /// The version that last wrote a page, as of `version`. `None` if it is free.
     fn last_written(&mut self, version: Version, number: PageNo) -> Result<Option<Version>, Error>;
 
     /// The pages that have no content in a version.
     fn free_pages(&mut self, version: Version) -> Result<PageSet, Error>;
-
-    /// The newest version.
-    fn newest_snapshot(&mut self) -> Result<Snapshot, Error>;
 
     /// Waits for a page's turn if that is worthwhile, and may then return it, as of the snapshot that `file` has by then.
     fn lock_page(&mut self, _file: &mut Movable<'_>, _number: PageNo) -> Result<Option<Page>, Error> {
@@ -33,7 +40,7 @@ pub trait PageSource {
 
 /// What makes a transaction faster. One that does nothing costs only round trips and conflicts.
 ///
-/// It is trusted for one thing: it may call [`Movable::move_to`] only as the owner has said.
+/// It is trusted for one thing: it may call [`Movable::move_to`] and [`Movable::move_with_rows`] only as the owner has said.
 pub trait Advisor {
     /// SQLite wants this page. Others may follow it.
     fn prefetch(&mut self, _file: &FileState, _number: PageNo) -> Result<(), Error> {
@@ -50,6 +57,27 @@ pub trait Advisor {
 
     /// Its commit is too large for one message, and so has much to lose.
     fn before_staging(&mut self, _file: &mut Movable<'_>) {}
+
+    /// Whether nobody else is expected to commit before it does.
+    fn is_alone(&self) -> bool {
+        false
+    }
+
+    /// Numbers for its new pages that are vacant in its snapshot, and likely to stay so: its `own`, or else `count` others.
+    /// With any fewer, the pages stay where they are. The owner refuses a commit whose pages are taken.
+    fn places_for(&mut self, _file: &FileState, own: &PageSet, _count: u32) -> Result<PageSet, Error> {
+        Ok(own.clone())
+    }
+
+    /// Up to `count` more such numbers, all above those that it `holds`.
+    fn more_places(&mut self, _file: &FileState, _holds: &PageSet, _count: u32) -> Result<PageSet, Error> {
+        Ok(PageSet::new())
+    }
+
+    /// These pages of some version are about to be asked for.
+    fn fetch_ahead(&mut self, _snapshot: Snapshot, _numbers: &[PageNo]) -> Result<(), Error> {
+        Ok(())
+    }
 
     /// Something has happened that is worth counting, or learning from.
     fn observe(&mut self, _event: Event<'_>) {}
@@ -88,27 +116,56 @@ pub enum Event<'a> {
     RowsFailed,
     /// It has failed for want of the file's true length and free list.
     NeedsExactView,
-    /// It has failed because it would leave more holes in the file than one that runs alone.
-    NeedsToRunAlone,
 }
 
 /// A transaction that is between two pages, where the owner may move its snapshot forward or find that it has lost.
 pub struct Movable<'a> {
     pub(crate) file: &'a mut FileState,
-    pub(crate) has_read_rows: bool,
+    pub(crate) rows: Option<&'a mut dyn RowReads>,
+}
+
+/// What a transaction rests on.
+pub struct Footing {
+    /// The pages whose change would, as a rule, cost it its commit.
+    pub reads: PageSet,
+    /// Those whose change only keeps its snapshot where it is.
+    pub anchors: PageSet,
+    /// The longest file that it could move to. 0 if it must stay.
+    pub ceiling: u32,
+}
+
+/// What the part of a transaction that is about rows has to say about a move.
+pub(crate) trait RowReads {
+    /// Whether it has read or written anything as rows.
+    fn has_begun(&self) -> bool;
+
+    /// The trees in which it has.
+    fn trees(&self) -> TreeSet;
+
+    /// Whether SQLite has no page but the first.
+    fn has_empty_cache(&self) -> bool;
+
+    /// Pages are being changed behind SQLite's back, so that those in its journal no longer fit.
+    fn outlive_journal(&mut self);
+
+    /// The pages that must not change for it to move, besides its read set, and the longest file that it could move to.
+    fn anchors(&self, file: &FileState) -> (PageSet, u32);
+
+    /// Whether its rows are the same in a later version, in which those pages are. If so, it goes on from there.
+    fn follow(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<bool, Error>;
 }
 
 impl Movable<'_> {
     /// Whether it has read or written anything as rows.
     pub fn has_read_rows(&self) -> bool {
-        self.has_read_rows
+        self.rows.as_ref().is_some_and(|rows| rows.has_begun())
     }
 
     /// The longest file that it could move to, if none of the pages in its read set has changed. 0 if it must stay.
     ///
     /// A request for a page lock says nothing of ranges, so it must not move a snapshot from which any has been read.
     pub fn ceiling(&self) -> u32 {
-        if self.file.can_move && !self.has_read_rows { self.file.view.shape().page_count } else { 0 }
+        if self.file.can_move && !self.has_read_rows() { self.file.view.shape().page_count } else { 0 }
     }
 
     /// Goes on from a later version, in which the owner has found every page of the read set to be the same.
@@ -117,6 +174,69 @@ impl Movable<'_> {
             return self.lose(AbortReason::CannotMove, context);
         }
         self.move_unchecked(snapshot, context);
+    }
+
+    /// Reads the schema, for [`FileState::catalog`]. Says whether the file's pages are understood.
+    pub fn read_catalog(&mut self, context: &mut dyn Context) -> Result<bool, Error> {
+        if self.file.catalog.is_none() {
+            self.file.catalog = Catalog::read(self.file, context)?.map(Box::new);
+        }
+        Ok(self.file.catalog.is_some())
+    }
+
+    /// The trees that it has used as rows.
+    pub fn trees_of_rows(&self) -> TreeSet {
+        self.rows.as_ref().map(|rows| rows.trees()).unwrap_or_default()
+    }
+
+    /// What the owner must know for [`Movable::move_with_rows`].
+    pub fn footing(&self, context: &mut dyn Context) -> Result<Footing, Error> {
+        let FileState { view, snapshot, read_set, can_move, is_settled, .. } = &*self.file;
+        let (mut anchors, ceiling) = match &self.rows {
+            _ if *is_settled => (PageSet::new(), 0),
+            Some(rows) if rows.has_begun() && *can_move => rows.anchors(self.file),
+            // It fits another version only if that has the same length, and neither has a free list.
+            _ if view.is_exact() && snapshot.shape.free_count == 0 => {
+                (PageSet::new(), snapshot.shape.page_count)
+            }
+            _ => (PageSet::new(), self.ceiling()),
+        };
+        let sequences =
+            self.sequence_table().map(|it| it.pages(self, context)).transpose()?.unwrap_or_default();
+        match self.can_renew_sequences() {
+            true => anchors -= &sequences,
+            false => anchors |= &sequences & read_set.reads(),
+        }
+        Ok(Footing { reads: read_set.reads() - sequences, anchors, ceiling })
+    }
+
+    /// Goes on from a later version in which the owner has found its footing to be the same, if its rows are too.
+    pub fn move_with_rows(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<(), Error> {
+        let view = &self.file.view;
+        if later.shape.page_count > self.footing(context)?.ceiling
+            || view.is_exact() && later.shape != view.shape()
+        {
+            return Ok(());
+        }
+        let table = self.sequence_table().filter(|_| self.can_renew_sequences());
+        let renewal = table.map(|it| it.renewal(self, later, context)).transpose()?;
+        let rows = self.rows.as_mut().filter(|rows| rows.has_begun());
+        if !matches!(renewal, Some(None)) && rows.map_or(Ok(true), |rows| rows.follow(later, context))? {
+            self.move_unchecked(later, context);
+            if let Some((renewal, rows)) = renewal.flatten().zip(self.rows.as_mut()) {
+                rows.outlive_journal();
+                renewal.install(self.file)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether it has used `sqlite_sequence`, and SQLite has no copy of that which it could go on with or go back to.
+    fn can_renew_sequences(&self) -> bool {
+        self.sequence_table().is_some_and(|table| self.read_set.reads().contains(table.root().0))
+            && self.status.mode() == Mode::Pages
+            && !self.has_savepoint
+            && self.rows.as_ref().is_some_and(|rows| rows.has_empty_cache())
     }
 
     /// The same for a caller who has seen that the view fits that version.

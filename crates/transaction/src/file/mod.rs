@@ -1,13 +1,16 @@
 //! The part of a transaction that is about pages.
 
+mod catalog;
 mod context;
 
 use std::sync::Arc;
 
-use pagefold_format::{Page, PageNo, schema};
+use pagefold_format::{Page, PageNo, schema, tree};
 use pagefold_protocol::transaction::{AbortReason, Snapshot};
 
-pub use self::context::{Advisor, Context, Event, Movable, PageSource};
+pub use self::catalog::{Catalog, SequenceTable, may_show_sequences};
+pub(crate) use self::context::RowReads;
+pub use self::context::{Advisor, Context, Event, Footing, Movable, PageSource};
 use crate::write_set::WriteSet;
 use crate::{Error, ReadSet, Status, View};
 
@@ -21,6 +24,33 @@ pub struct FileState {
     /// Whether its view was made to fit later snapshots, and still may.
     pub(crate) can_move: bool,
     pub(crate) is_writing: bool,
+    /// It is read only for a transaction that asks for protection.
+    pub(crate) catalog: Option<Box<Catalog>>,
+    /// Whether every statement has been heard of, and none of them can have shown `sqlite_sequence`.
+    pub(crate) hides_sequences: bool,
+    /// Whether one of those has opened a savepoint.
+    pub(crate) has_savepoint: bool,
+    /// Whether its commit has been planned, or it has been rolled back.
+    pub(crate) is_settled: bool,
+}
+
+/// What the code for trees gets its pages from.
+pub(crate) type ReadPage<'a> = &'a mut dyn FnMut(PageNo) -> Result<Page, tree::Error>;
+
+/// Reads trees from pages that may fail to come. `None` if the trees are not what they should be.
+pub(crate) fn read_trees<T>(
+    mut source: impl FnMut(PageNo) -> Result<Option<Page>, Error>,
+    reading: impl FnOnce(ReadPage<'_>) -> Result<T, tree::Error>,
+) -> Result<Option<T>, Error> {
+    let mut failure = None;
+    let result = reading(&mut |number| {
+        source(number)
+            .map_err(|error| failure = Some(error))
+            .ok()
+            .flatten()
+            .ok_or(tree::Error::Missing(number))
+    });
+    failure.map_or(Ok(result.ok()), Err)
 }
 
 impl FileState {
@@ -79,6 +109,38 @@ impl FileState {
             return Ok(Some(page));
         }
         Ok(context.fetch(self.snapshot, number)?.map(|(_, page)| page))
+    }
+
+    /// Reads trees of the snapshot. Their pages stay out of the read set.
+    pub(crate) fn read_stored<T>(
+        &self,
+        context: &mut dyn Context,
+        reading: impl FnOnce(ReadPage<'_>) -> Result<T, tree::Error>,
+    ) -> Result<Option<T>, Error> {
+        read_trees(|number| self.stored_page(number, context), reading)
+    }
+
+    /// The same, as the buffered writes leave them.
+    pub(crate) fn read_own<T>(
+        &self,
+        context: &mut dyn Context,
+        reading: impl FnOnce(ReadPage<'_>) -> Result<T, tree::Error>,
+    ) -> Result<Option<T>, Error> {
+        let source = |number| match self.write_set.blocks.get(number)? {
+            None => self.stored_page(number, context),
+            own => Ok(own),
+        };
+        read_trees(source, reading)
+    }
+
+    /// What [`Movable::read_catalog`] has read.
+    pub fn catalog(&self) -> Option<&Catalog> {
+        self.catalog.as_deref()
+    }
+
+    /// `sqlite_sequence` from that, if only SQLite itself can have looked at it so far.
+    pub fn sequence_table(&self) -> Option<&SequenceTable> {
+        self.catalog()?.sequences.as_ref().filter(|_| self.hides_sequences)
     }
 
     /// A page of the snapshot, if that takes no round trip.

@@ -21,7 +21,9 @@
 
 mod change_log;
 mod check;
+mod few_pages;
 mod ids;
+mod moving;
 mod planning;
 mod predicate_lock;
 mod source;
@@ -34,7 +36,7 @@ use std::cell::RefCell;
 use pagefold_bytecode::{Read, Unsupported};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::header::Header;
-use pagefold_format::tree::{self, Action, BTree, Change, KeyRange, Pages, WorkBudget};
+use pagefold_format::tree::{Action, BTree, Change, KeyRange, Pages, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_protocol::rows::{
     MOST_BOUND_BYTES, MOST_CHANGED_BYTES, MOST_RANGES, MOST_ROWS, RangeRead, Rows, ValidationMode,
@@ -49,6 +51,7 @@ pub use self::source::OnMiss;
 use self::source::{BasePages, Layer, Source};
 use self::statement_scope::StatementScope;
 use self::write_overlay::WriteOverlay;
+use crate::file::read_trees;
 use crate::status::Mode;
 use crate::{Context, Error, Event, FileState};
 
@@ -225,19 +228,17 @@ impl RowTransaction {
         later: Snapshot,
         context: &mut dyn Context,
     ) -> Result<Option<PageNo>, Error> {
-        let (mut failure, mut rows_left) = (None, MOST_ROWS);
-        let mut pages = WorkBudget::UNLIMITED.on(|number| {
-            let found = match context.cached(later.version, number) {
-                None => context.fetch(later, number).map_err(|error| failure = Some(error)).ok().flatten(),
-                found => found,
-            };
-            found.map(|(_, page)| page).ok_or(tree::Error::Missing(number))
-        });
-        let stale = self.ranges.iter().map(|(_, read)| read).find(|read| {
-            read.tree.digest(&read.range, &read.projection, &mut rows_left, &mut pages) != Ok(read.digest)
-        });
-        drop(pages);
-        failure.map_or(Ok(stale.map(|read| read.tree.root)), Err)
+        let stale = read_trees(
+            |number| context.page_of(later, number),
+            |read| {
+                let (mut pages, mut rows_left) = (WorkBudget::UNLIMITED.on(read), MOST_ROWS);
+                Ok(self.ranges.iter().map(|(_, read)| read).find(|read| {
+                    read.tree.digest(&read.range, &read.projection, &mut rows_left, &mut pages)
+                        != Ok(read.digest)
+                }))
+            },
+        )?;
+        Ok(stale.flatten().map(|read| read.tree.root))
     }
 
     /// What its commit carries, given the header that SQLite has written. Changes have then been checked.
@@ -293,6 +294,9 @@ impl RowTransaction {
         context: &mut dyn Context,
         header: Option<&Header>,
     ) -> Result<(), Error> {
+        if file.write_set.blocks.numbers().is_empty() && self.log.changes().is_empty() {
+            return Ok(());
+        }
         let mut numbers = file.write_set.blocks.numbers().clone();
         if let Some(header) = header {
             let own = |number| file.write_set.blocks.get(number);

@@ -5,7 +5,7 @@
 
 use pagefold_bytecode::{AccessSet, Environment, Program, Read, Unsupported, dry_run};
 use pagefold_format::tree::{self, Action, BTree, Bound, Direction, SequenceRow};
-use pagefold_format::{Page, PageNo, PageSet, Version, header};
+use pagefold_format::{Page, PageNo, Version, header};
 use pagefold_protocol::Ids;
 use pagefold_protocol::rows::{
     Acquire, AllocationKind, Counter, GrantedLocks, IdRequest, MOST_NEEDS, MaxRowid, Need, Needs, RangeRead,
@@ -13,6 +13,7 @@ use pagefold_protocol::rows::{
 };
 use pagefold_protocol::transaction::{AbortReason, Snapshot};
 
+use super::few_pages::FewPages;
 use super::ids::{Highest, Marks, Refusal, Wish, counter_of};
 use super::source::{BasePages, Layer, OnMiss, Source};
 use super::statement_scope::{StatementScope, UsedPages};
@@ -68,7 +69,7 @@ pub struct Planner<'a> {
     statement: StatementInfo<'a>,
     has_checked_schema: bool,
     /// The pages that have been read for it, from the last dry run on.
-    visited: PageSet,
+    visited: FewPages,
     id_failure: Option<(PageNo, IdFailure)>,
 }
 
@@ -93,7 +94,7 @@ impl<'a> Planner<'a> {
             rows,
             statement,
             has_checked_schema: false,
-            visited: PageSet::new(),
+            visited: FewPages::default(),
             id_failure: None,
         })
     }
@@ -191,7 +192,7 @@ impl<'a> Planner<'a> {
         if !marks.before.is_empty() {
             let written = self.rows.overlay.amend(self.file, context, &mut self.rows.base, &marks.before)?;
             // A mark may split a leaf that the dry run has visited.
-            self.visited |= written.ok_or(Unsupported::TooLong)?;
+            self.visited.extend(written.ok_or(Unsupported::TooLong)?);
         }
         let StatementInfo { program, fingerprint, answers_early, returns_rows, .. } = self.statement;
         let scope = StatementScope {

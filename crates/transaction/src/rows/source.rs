@@ -2,8 +2,9 @@
 
 use foldhash::HashMap;
 use pagefold_format::tree::{self, Pages};
-use pagefold_format::{Page, PageNo, PageSet, Version};
+use pagefold_format::{Page, PageNo, Version};
 
+use super::few_pages::FewPages;
 use crate::{Context, Error, FileState};
 
 /// The snapshot's pages that a transaction has used for rows, each with the version that wrote it. It keeps them
@@ -63,9 +64,9 @@ pub struct Source<'a> {
     layer: Layer,
     on_miss: OnMiss,
     /// The stored pages that it has given out.
-    pub used: PageSet,
+    pub used: FewPages,
     /// Those, and the transaction's own that it has given out.
-    pub visited: PageSet,
+    pub visited: FewPages,
     /// The version that wrote the last of them.
     pub last_written: Version,
     /// Why a page could not be fetched.
@@ -86,8 +87,8 @@ impl<'a> Source<'a> {
             base,
             layer,
             on_miss,
-            used: PageSet::new(),
-            visited: PageSet::new(),
+            used: FewPages::default(),
+            visited: FewPages::default(),
             last_written: Version(0),
             failure: None,
         }

@@ -5,10 +5,11 @@ use std::cell::RefCell;
 use pagefold_bytecode::{AccessSet, SizeBound};
 use pagefold_format::btree::{Kind, Node};
 use pagefold_format::tree::{self, Action, BTree, Change, Difference, Pages, Versions};
-use pagefold_format::{Page, PageNo, PageSet};
+use pagefold_format::{Page, PageNo};
 use pagefold_protocol::rows::RangeRead;
 
 use super::change_log::BeforeImages;
+use super::few_pages::FewPages;
 use super::source::Source;
 use crate::{Context, Event};
 
@@ -25,7 +26,7 @@ pub struct StatementScope {
     /// How long its changes can be, if it is to get a predicate lock and that can be known.
     pub size: Option<SizeBound>,
     /// The pages that its dry run, its digests and its ids were read from.
-    pub visited: PageSet,
+    pub visited: FewPages,
     /// The generation of the transaction's pages before any mark was made for it.
     pub generation: u32,
     /// What takes the marks that were made for its rowid allocations out of the transaction's pages again.
@@ -37,9 +38,9 @@ pub struct StatementScope {
 #[derive(Default)]
 pub struct UsedPages {
     all: Vec<PageNo>,
-    numbers: PageSet,
+    numbers: FewPages,
     written: BeforeImages,
-    written_numbers: PageSet,
+    written_numbers: FewPages,
 }
 
 /// The rows that a statement has changed.

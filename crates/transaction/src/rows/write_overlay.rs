@@ -12,7 +12,7 @@ use super::source::{BasePages, Layer, OnMiss, Source};
 use crate::{Context, Error, FileState};
 
 /// The last pages of the view's padding are kept for pages that we add. SQLite adds its own beyond them.
-const SCRATCH_PAGES: u32 = 192;
+pub const SCRATCH_PAGES: u32 = 192;
 
 /// How the transaction's own pages have come about.
 #[derive(Default)]
@@ -33,6 +33,10 @@ impl WriteOverlay {
 
     pub fn generation(&self) -> u32 {
         self.generation
+    }
+
+    pub fn outlive_journal(&mut self) {
+        self.generation += 1;
     }
 
     pub fn is_synthetic(&self) -> bool {
@@ -121,5 +125,5 @@ fn draft(
     let mut draft = Draft::new(pages, view.page_size, scratch).leaving_sparse_pages();
     let edits = changes.iter().try_for_each(|change| draft.apply(change)).map(|()| draft.finish());
     source.check()?;
-    Ok(edits.ok().map(|edits| (edits, source.used)))
+    Ok(edits.ok().map(|edits| (edits, source.used.iter().collect())))
 }

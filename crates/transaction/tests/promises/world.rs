@@ -120,10 +120,6 @@ impl PageSource for Owner {
         Ok(PageSet::new())
     }
 
-    fn newest_snapshot(&mut self) -> Result<Snapshot, Error> {
-        Ok(self.head())
-    }
-
     fn lock_page(&mut self, file: &mut Movable<'_>, _: PageNo) -> Result<Option<Page>, Error> {
         self.ceiling = file.ceiling();
         match self.next_turn.take() {

@@ -7,7 +7,7 @@ use crate::output::Format;
 
 /// Count the round trips and bytes of single queries, each from a new process
 ///
-/// It loads about 100 MB. journal/prefetch.md describes the cases.
+/// It loads about 150 MB. journal/prefetch.md describes the cases.
 #[derive(clap::Args)]
 #[group(id = "cold")]
 pub struct Args {

@@ -39,12 +39,24 @@ pub struct Args {
     /// How many idle connections each process keeps open [default: 256]
     #[arg(long)]
     connections: Option<usize>,
+    /// Have each SQLite connection keep so many more statements prepared, as an ORM does
+    #[arg(long, value_name = "COUNT", default_value = "0")]
+    idle_statements: usize,
     /// How many databases
     #[arg(long)]
     databases: Option<NonZeroUsize>,
     /// The nominal size of the largest database
     #[arg(long, value_parser = positive)]
     mb: Option<f64>,
+    /// The exponent of Zipf's law by which databases are drawn; with 0 all are alike [default: 0.9]
+    #[arg(long, value_name = "EXPONENT", value_parser = skew)]
+    skew: Option<f64>,
+    /// Set the databases' retention to this, such as 60s, so that collection has work during the run
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    retention: Option<Duration>,
+    /// Have one more process read and check the past after each pause of this length, such as 1s
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    past_reads: Option<Duration>,
     /// Copy this local database in place of generating rows
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
@@ -75,6 +87,9 @@ pub struct Args {
     /// Drop a request that is this late, such as 500ms, as an application with impatient users would
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     deadline: Option<Duration>,
+    /// Drop a request at its first busy error
+    #[arg(long)]
+    give_up: bool,
     /// SQLite's busy timeout
     #[arg(long, value_name = "MS", default_value_t = 5000)]
     busy_timeout: u16,
@@ -98,6 +113,10 @@ pub fn positive(text: &str) -> anyhow::Result<f64> {
 
 fn spread(text: &str) -> anyhow::Result<f64> {
     Some(text.parse()?).filter(|sigma| (0.0..=3.0).contains(sigma)).context("give a number between 0 and 3")
+}
+
+fn skew(text: &str) -> anyhow::Result<f64> {
+    Some(text.parse()?).filter(|it| (0.0..=20.0).contains(it)).context("give a number between 0 and 20")
 }
 
 pub fn seconds(text: &str) -> anyhow::Result<Duration> {
@@ -145,9 +164,14 @@ impl Args {
             isolation: self.isolation,
             mb: self.mb.unwrap_or(defined.mb),
             databases: self.databases.map_or(defined.databases, NonZeroUsize::get),
+            skew: self.skew,
+            retention: self.retention,
+            past_reads: self.past_reads,
+            gives_up: self.give_up,
             from: self.from.clone(),
             threads: self.threads.get(),
             connections: self.connections.unwrap_or(defined.connections),
+            idle_statements: self.idle_statements,
             rate: self.rate.or(defined.rate),
             apart: self.apart.clone(),
             only: self.only.clone(),

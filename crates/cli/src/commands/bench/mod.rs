@@ -73,8 +73,8 @@ struct Share {
     #[arg(long, value_name = "K/N", default_value = "1/1")]
     part: Part,
     /// Start the traffic at this time, such as 2027-01-04T09:00:00Z
-    #[arg(long, value_name = "TIME", requires = "save")]
-    start_at: Option<jiff::Timestamp>,
+    #[arg(long, value_name = "TIME", requires = "save", value_parser = crate::options::parse_time)]
+    start_at: Option<pagefold_format::Timestamp>,
     /// Count the CPU time of the nodes in this nodes.json; with --processes 0, do nothing else
     #[arg(long, value_name = "FILE")]
     nodes: Option<PathBuf>,
@@ -137,7 +137,10 @@ fn measure(asked: &jobs::Args, place: &Place, share: &Share, show: &show::Args) 
             site.configure(&job, share.part, asked.settings())?;
         }
         if share.takes(Step::Run) {
-            driver.run(&mut record, share.start_at.map(Into::into))?;
+            driver.run(
+                &mut record,
+                share.start_at.map(|at| std::time::UNIX_EPOCH + std::time::Duration::from_micros(at.0)),
+            )?;
         }
         if share.takes(Step::Check) {
             driver.check(&mut record, share.part)?;

@@ -105,6 +105,7 @@ impl Site {
             let present = admin.settings(&name)?.each();
             let mut missing = wanted.each().into_iter().filter(|setting| !present.contains(setting));
             missing.try_for_each(|setting| admin.set(&name, setting))?;
+            job.retention.map(|window| admin.set_retention(&name, window)).transpose()?;
         }
         Ok(())
     }

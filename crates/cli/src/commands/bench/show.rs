@@ -71,6 +71,14 @@ impl<'a> Reports<'a> {
         for complaint in &report.complaints {
             eprintln!("{}: {complaint}", report.scenario);
         }
+        // Conflicts are routine, and only the JSON has them.
+        for it in report.failures.iter().filter(|it| !it.words.starts_with("busy")) {
+            let [from, to] = it.seconds;
+            eprintln!(
+                "{}: {} times from second {from} to {to}, first in database {}: {}",
+                report.scenario, it.count, it.database, it.words
+            );
+        }
         if self.args.format.json {
             print(serde_json::to_string(&report)?)?;
         }

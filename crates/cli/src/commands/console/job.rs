@@ -2,20 +2,19 @@
 
 use std::ops::ControlFlow;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use pagefold_client::{At, Name};
 use pagefold_format::Version;
 use pagefold_format::search::Datum;
 use pagefold_inspect::{Blame, Diff, blame, value};
-use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
-use rusqlite::limits::Limit;
-use rusqlite::{Connection, OpenFlags};
+use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::questions::Question;
 use crate::commands::{blame as blame_command, diff as diff_command};
 use crate::options::{admin, parse_moment};
+use crate::read_only;
 
 const MOST_ROWS: usize = 500;
 /// When several tables are compared, each gets this many rows.
@@ -23,39 +22,44 @@ const ROWS_OF_EACH_TABLE: usize = 100;
 const MOST_CHANGES: usize = 200;
 const MOST_CELLS: usize = 20_000;
 const VALUE_LENGTH: usize = 400;
+const MOST_SAVED_BYTES: usize = 128 << 20;
 const SQLITE_MEMORY_BYTES: u64 = 256 << 20;
-
-/// The pragmas that only describe, and those that SQLite's own modules use to read.
-const PRAGMAS: [&str; 15] = [
-    "application_id",
-    "data_version",
-    "encoding",
-    "foreign_key_list",
-    "index_info",
-    "index_list",
-    "index_xinfo",
-    "integrity_check",
-    "page_count",
-    "page_size",
-    "quick_check",
-    "table_info",
-    "table_list",
-    "table_xinfo",
-    "user_version",
-];
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "run", rename_all = "snake_case")]
 pub enum Job {
-    Query { database: Name, version: Version, sql: String },
-    Diff { database: Name, from: String, to: Version, table: Option<String> },
-    Blame { database: Name, table: String, key: Vec<String>, until: Option<Version> },
-    Hot { database: Name },
+    Query {
+        database: Name,
+        version: Version,
+        sql: String,
+    },
+    /// The same, with a header, every row, and whole values as text, for saving.
+    AllRows {
+        database: Name,
+        version: Version,
+        sql: String,
+    },
+    Diff {
+        database: Name,
+        from: String,
+        to: Version,
+        table: Option<String>,
+    },
+    Blame {
+        database: Name,
+        table: String,
+        key: Vec<String>,
+        until: Option<Version>,
+    },
+    Hot {
+        database: Name,
+    },
 }
 
 impl Job {
     pub fn database(&self) -> &Name {
         let (Self::Query { database, .. }
+        | Self::AllRows { database, .. }
         | Self::Diff { database, .. }
         | Self::Blame { database, .. }
         | Self::Hot { database }) = self;
@@ -66,6 +70,7 @@ impl Job {
         let inspect = || anyhow::Ok(admin()?.inspect(self.database().as_str())?);
         match &self {
             Self::Query { database, version, sql } => query(&open(database, *version)?, sql),
+            Self::AllRows { database, version, sql } => all_rows(&open(database, *version)?, sql),
             Self::Diff { from, to, table, .. } => {
                 let diff = Diff::open(inspect()?, parse_moment(from)?, At::Version(*to), table.as_deref())?;
                 differences(diff, if table.is_some() { MOST_ROWS } else { ROWS_OF_EACH_TABLE })
@@ -82,44 +87,13 @@ impl Job {
     }
 }
 
-/// A connection that can read one version, and reach nothing else.
 fn open(database: &Name, version: Version) -> anyhow::Result<Connection> {
-    pagefold_sqlite::register()?;
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
-    let mut db =
-        Connection::open_with_flags(format!("file:{database}?vfs=pagefold&version={version}"), flags)?;
-    db.execute_batch(&format!(
-        "PRAGMA hard_heap_limit = {SQLITE_MEMORY_BYTES}; PRAGMA temp_store = MEMORY; PRAGMA query_only = ON"
-    ))?;
-    db.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
-    db.authorizer(Some(|context: AuthContext<'_>| match context.action {
-        AuthAction::Function { function_name: "load_extension" | "fts3_tokenizer" } => Authorization::Deny,
-        AuthAction::Pragma { pragma_name, .. } if PRAGMAS.contains(&&*pragma_name.to_ascii_lowercase()) => {
-            Authorization::Allow
-        }
-        AuthAction::Select
-        | AuthAction::Read { .. }
-        | AuthAction::Function { .. }
-        | AuthAction::Recursive => Authorization::Allow,
-        // A virtual table prepares its writes as it opens. None can run on this connection.
-        AuthAction::Insert { .. } | AuthAction::Update { .. } | AuthAction::Delete { .. } => {
-            Authorization::Allow
-        }
-        _ => Authorization::Deny,
-    }))?;
-    Ok(db)
+    let limits = format!("PRAGMA hard_heap_limit = {SQLITE_MEMORY_BYTES}; PRAGMA temp_store = MEMORY");
+    read_only::open_with(database, At::Version(version), &limits)
 }
 
 fn query(db: &Connection, sql: &str) -> anyhow::Result<Value> {
-    const READ_ONLY: &str = "only SQL that reads this one database can run here";
-    let mut statement = match db.prepare(sql) {
-        Err(rusqlite::Error::SqlInputError { msg, .. } | rusqlite::Error::SqliteFailure(_, Some(msg))) => {
-            bail!("{}", if msg.starts_with("not authorized") { READ_ONLY } else { &msg })
-        }
-        Err(rusqlite::Error::MultipleStatement) => bail!("run one statement at a time"),
-        statement => statement?,
-    };
-    ensure!(statement.readonly() && statement.column_count() > 0, READ_ONLY);
+    let mut statement = read_only::prepare(db, sql)?;
     let columns: Vec<_> = statement.column_names().map(String::from).collect();
     let most = MOST_ROWS.min(MOST_CELLS / columns.len());
     let read = |row: &rusqlite::Row| -> rusqlite::Result<Value> {
@@ -131,6 +105,19 @@ fn query(db: &Connection, sql: &str) -> anyhow::Result<Value> {
     let has_more = rows.len() > most;
     rows.truncate(most);
     Ok(json!({"columns": columns, "rows": rows, "has_more": has_more}))
+}
+
+fn all_rows(db: &Connection, sql: &str) -> anyhow::Result<Value> {
+    let mut statement = read_only::prepare(db, sql)?;
+    let (mut lines, mut bytes) = (vec![Value::from_iter(statement.column_names())], 0);
+    let mut rows = statement.query([])?;
+    while let Some(row) = rows.next()? {
+        let cells =
+            (0..row.as_ref().column_count()).map(|at| value::field(&value::datum(row.get_ref_unwrap(at))));
+        lines.push(cells.inspect(|cell| bytes += size_of::<Value>() + cell.len()).collect());
+        ensure!(bytes <= MOST_SAVED_BYTES, "that is too much to save here; use `pagefold query --csv`");
+    }
+    Ok(lines.into())
 }
 
 fn differences(mut diff: Diff, most_rows: usize) -> anyhow::Result<Value> {

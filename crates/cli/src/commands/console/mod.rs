@@ -55,7 +55,8 @@ pub fn run(Args { listen, tls_cert, tls_key, job }: Args) -> anyhow::Result<()> 
         "tokens and data would cross the network to {listen} in the clear; give --tls-cert and --tls-key, or \
          listen on 127.0.0.1"
     );
-    let pages = web::router(Settings { token: None, ..Settings::from_env()? }, identity.is_some());
+    let pages =
+        web::router(Settings { token: None, token_file: None, ..Settings::from_env()? }, identity.is_some());
     daemon::run(async {
         let listener =
             TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;

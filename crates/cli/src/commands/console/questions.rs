@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::commands::top::Sample;
+use crate::commands::usage::Figure;
 use crate::commands::{hot, log, status};
 use crate::options::parse_moment;
 use crate::output;
@@ -42,6 +43,8 @@ pub enum Question {
     },
     Status,
     Top,
+    /// The same for the token's own databases, whatever its scope.
+    Load,
     /// This one parses the database's schema, so it is answered only as a job.
     Hot {
         database: Name,
@@ -76,10 +79,12 @@ impl Question {
                 json!({"entries": entries, "damaged": Value::from_iter(log.damaged())})
             }
             Self::Status => status::seen_by_servers(admin)?.iter().map(status::row).collect(),
-            Self::Top => {
-                let before = Sample::take(admin)?;
+            Self::Top => admin.servers().map(|_| Self::Load)?.answer(admin)?,
+            Self::Load => {
+                let all = "*".parse()?;
+                let before = Sample::take(admin, &all)?;
                 std::thread::sleep(RATES_OVER);
-                Sample::take(admin)?.rates_since(&before).into()
+                Sample::take(admin, &all)?.rates_since(&before, Figure::Time).into()
             }
             Self::Hot { database } => {
                 let validation = admin.validation(database.as_str())?;

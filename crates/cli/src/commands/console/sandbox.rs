@@ -28,6 +28,7 @@ pub async fn run(job: &Job, token: Option<String>) -> anyhow::Result<Vec<u8>> {
     command
         .args(["console", "--job"])
         .env("PAGEFOLD_TOKEN", token.unwrap_or_default())
+        .env_remove("PAGEFOLD_TOKEN_FILE")
         .env("PAGEFOLD_CACHE", PAGE_CACHE);
     // The allocator would otherwise reserve all that the child may have before it has used any.
     command.env("MIMALLOC_ARENA_RESERVE", "64MiB");

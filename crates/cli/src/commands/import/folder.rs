@@ -32,11 +32,15 @@ fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<String, PathBuf>>
     let pattern =
         if names.contains('*') { names.into() } else { format!("{}/*", names.trim_end_matches('/')) };
     let (mut found, mut has_retired) = (BTreeMap::new(), false);
-    for entry in WalkDir::new(folder).follow_links(true).sort_by_file_name() {
+    let entries = WalkDir::new(folder).follow_links(true).sort_by_file_name().into_iter();
+    for entry in entries.filter_entry(|entry| entry.depth() == 0 || entry.file_name() != "lost+found") {
         let file = match entry {
+            Ok(entry) if !entry.file_type().is_file() => continue,
             Ok(entry) => entry.into_path(),
-            Err(error) => match error.path().filter(|path| path.is_symlink() && is_dangling(path)) {
-                Some(link) => link.into(),
+            // Its files are found without it.
+            Err(error) if error.loop_ancestor().is_some() => continue,
+            Err(error) => match error.path().filter(|path| *path != folder) {
+                Some(path) => path.into(),
                 None => return Err(error.into()),
             },
         };
@@ -52,12 +56,15 @@ fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<String, PathBuf>>
             }
             continue;
         }
-        if !file.is_file() {
+        let Ok(has_header) = source::has_header(&file) else {
+            // It may be a database or hold some, so it fails too.
+            found.entry(name).or_insert(file);
             continue;
-        }
-        let has_header = source::has_header(&file).with_context(|| file.display().to_string())?;
-        let is_side_file =
-            !has_header && ALL_SIDE_FILES.iter().any(|end| file.to_string_lossy().ends_with(end));
+        };
+        // macOS keeps the attributes of `a.db` in `._a.db`.
+        let is_attributes = file.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"._"));
+        let is_side_file = !has_header
+            && (is_attributes || ALL_SIDE_FILES.iter().any(|end| file.to_string_lossy().ends_with(end)));
         let is_retired = retire::is_retired(&file.canonicalize()?);
         has_retired |= is_retired;
         if is_side_file || is_retired {
@@ -78,7 +85,7 @@ fn find(folder: &Path, names: &str) -> anyhow::Result<BTreeMap<String, PathBuf>>
 }
 
 fn is_dangling(link: &Path) -> bool {
-    link.try_exists().is_ok_and(|exists| !exists)
+    link.try_exists().map_or_else(|error| error.raw_os_error() == Some(nix::libc::ELOOP), |exists| !exists)
 }
 
 fn import_once(file: &Path, name: &Name, retires: bool, client: &Client) -> anyhow::Result<String> {

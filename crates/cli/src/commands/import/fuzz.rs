@@ -57,6 +57,7 @@ fn config() -> Config {
         listen: ([127, 0, 0, 1], 0).into(),
         advertise: None,
         supervisor: None,
+        packs_are_given: false,
         home: 0,
         folder_id: None,
         commits: CommitStores::Given(vec![Arc::new(Memory::default())]),

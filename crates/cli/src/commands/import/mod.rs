@@ -130,7 +130,8 @@ fn notice(tables: &[String], name: &Name) -> String {
     )
 }
 
-fn copy(
+/// Fills a new or empty database in one commit.
+pub fn copy(
     source: &Source,
     client: Client,
     name: &Name,

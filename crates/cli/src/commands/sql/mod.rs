@@ -1,4 +1,4 @@
-mod process;
+pub mod process;
 mod statements;
 mod transactions;
 
@@ -10,9 +10,10 @@ use anyhow::{Context, anyhow, ensure};
 use pagefold_format::Label;
 use rusqlite::ffi::{SQLITE_AUTH, SQLITE_BUSY, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
 
-use crate::each::{Done, Each, UnknownOutcome};
+use crate::each::{Done, Each, Rows, UnknownOutcome};
 use crate::library::{self, Connection, Library};
 use crate::options::admin;
+use crate::pattern::Pattern;
 use statements::Script;
 
 /// How long one database's other writers are waited for.
@@ -32,7 +33,7 @@ const NOT_ALLOWED: &str = "ROLLBACK needs --no-transaction, and ATTACH a path th
 #[derive(clap::Args)]
 pub struct Args {
     /// The databases: a name, or a pattern as for SQLite's GLOB, such as 'tenants/*'
-    pattern: String,
+    pattern: Pattern,
     /// The SQL, or - for standard input
     file: PathBuf,
     // Allows statements that can't run in a transaction. It has no gain in speed that was measured. Off
@@ -41,6 +42,15 @@ pub struct Args {
     /// Run the file as it is written, as VACUUM needs. Other writers may then come between its statements
     #[arg(long)]
     no_transaction: bool,
+    #[command(flatten)]
+    engine: Engine,
+    #[command(flatten)]
+    each: Each,
+}
+
+// How a script is run on one database.
+#[derive(clap::Args)]
+pub struct Engine {
     // Lets a heavy migration finish, a gain that was not measured. Off because four databases with endless
     // triggers once stalled all the others. Turn it on if a migration hits the limits and you trust the
     // databases' schemas. See journal/bugs/endless-trigger-stalls-sql.md.
@@ -56,67 +66,80 @@ pub struct Args {
     sqlite: Option<String>,
     /// This is the process for that database, and the script is on standard input
     #[arg(long, hide = true)]
-    only: Option<String>,
-    #[command(flatten)]
-    each: Each,
+    pub only: Option<String>,
 }
 
+impl Engine {
+    /// A library that can't be loaded is reported once, and not for each database.
+    pub fn check(&self) -> anyhow::Result<()> {
+        Library::choose(self.sqlite.as_deref()).map(drop)
+    }
+
+    /// Readies the process of one database.
+    pub fn start(&self, name: &str, script: &str) -> anyhow::Result<Library> {
+        if !self.no_limits {
+            process::limit(name, script)?;
+        }
+        let library = Library::choose(self.sqlite.as_deref())?;
+        library.register().map(|()| library)
+    }
+
+    pub fn run(&self, db: &mut Connection, script: &str) -> anyhow::Result<Rows> {
+        Script::new(self.sqlite.is_some()).run(db, script)
+    }
+}
+
+/// An error of the cluster's and not of the script's, which another try may not meet.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Passing(String);
+
 pub fn run(args: Args) -> anyhow::Result<()> {
-    if let Some(name) = &args.only {
+    if let Some(name) = &args.engine.only {
         return process::serve(|script| apply(&args, name, script));
     }
-    let Args { pattern, file, each, sqlite, .. } = args;
+    let Args { pattern, file, each, engine, .. } = args;
     let script =
         if file.as_os_str() == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(&file) };
     let script = script.with_context(|| format!("cannot read {}", file.display()))?;
     ensure!(!script.contains('\0'), "{} has a NUL, at which SQLite would stop reading", file.display());
-    let names = matching(&pattern)?;
-    ensure!(!names.is_empty(), "no database matches {pattern}; `pagefold list` has their names");
-    // One that can't be loaded is reported once, and not for each database.
-    Library::choose(sqlite.as_deref())?;
-    each.run(names.into_iter().map(|name| (name, ())).collect(), |name, ()| process::apply(name, &script))
+    let names = pattern.require(&admin()?)?;
+    engine.check()?;
+    each.run(names.into_iter().map(|name| (name.to_string(), ())).collect(), |name, ()| {
+        process::apply(name, &script)
+    })
 }
 
 fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<Done> {
-    if !args.no_limits {
-        process::limit(name, script)?;
-    }
-    let library = Library::choose(args.sqlite.as_deref())?;
-    library.register()?;
+    let library = args.engine.start(name, script)?;
     let note =
         Label::truncated(&format!("pagefold sql {}", args.file.file_name().unwrap_or_default().display()));
     let mut db = open(&library, name, &note)?;
-    ensure!(name == args.pattern || version(&db)? != "0", UNWRITTEN);
-    let run = |db: &mut Connection| Script::new(args.sqlite.is_some()).run(db, script);
+    ensure!(args.pattern.name().is_some() || version(&db)? != "0", UNWRITTEN);
+    let run = |db: &mut Connection| args.engine.run(db, script);
     let rows = if args.no_transaction {
         process::announce_saving()?;
         run(&mut db).context("what it had committed before is kept")?
     } else {
         execute(&db, "BEGIN IMMEDIATE")?;
         let rows = run(&mut db).context("nothing was changed")?;
-        process::announce_saving()?;
-        execute(&db, "COMMIT").map(|()| rows)?
+        commit(&db).map(|()| rows)?
     };
     // It is saved, so nothing may fail any more.
     let version = version(&db).map(|version| format!(", now at version {version}")).unwrap_or_default();
-    Ok(Done { words: format!("applied{version}"), rows })
+    Ok(Done { words: format!("applied{version}"), rows, was_done_already: false })
 }
 
 fn version(db: &Connection) -> Result<String, library::Error> {
     db.text("PRAGMA pagefold_version")
 }
 
-fn matching(pattern: &str) -> anyhow::Result<Vec<String>> {
-    let (scratch, mut names) = (rusqlite::Connection::open_in_memory()?, Vec::new());
-    for listing in admin()?.list()? {
-        if scratch.query_row("SELECT ? GLOB ?", [listing.name.as_str(), pattern], |row| row.get(0))? {
-            names.push(listing.name.as_str().into());
-        }
-    }
-    Ok(names)
+pub fn commit(db: &Connection) -> anyhow::Result<()> {
+    process::announce_saving()?;
+    execute(db, "COMMIT")
 }
 
-fn open<'a>(library: &'a Library, name: &str, note: &Label) -> anyhow::Result<Connection<'a>> {
+pub fn open<'a>(library: &'a Library, name: &str, note: &Label) -> anyhow::Result<Connection<'a>> {
     let db = library.open(&format!("file:{name}?vfs=pagefold&mode=rw&writers=one"))?;
     db.set_busy_timeout(BUSY_TIMEOUT_MS);
     // That is SQLite's default, which some builds change. With it on, DROP TABLE deletes other tables' rows.
@@ -125,13 +148,14 @@ fn open<'a>(library: &'a Library, name: &str, note: &Label) -> anyhow::Result<Co
     Ok(db)
 }
 
-fn execute(db: &Connection, script: &str) -> anyhow::Result<()> {
+pub fn execute(db: &Connection, script: &str) -> anyhow::Result<()> {
     db.execute(script).map_err(|error| explain(db, error))
 }
 
-fn explain(db: &Connection, error: library::Error) -> anyhow::Error {
+pub fn explain(db: &Connection, error: library::Error) -> anyhow::Error {
     // SQLite's own words are only "database is locked" or "disk I/O error".
-    let with_reason = || anyhow!("{error}: {}", db.text("PRAGMA pagefold_error").unwrap_or_default());
+    let with_reason =
+        || anyhow!(Passing(format!("{error}: {}", db.text("PRAGMA pagefold_error").unwrap_or_default())));
     match (error.code & 0xff, error.code) {
         (_, SQLITE_IOERR_FSYNC) => with_reason().context(UnknownOutcome),
         (SQLITE_BUSY | SQLITE_IOERR, _) => with_reason(),

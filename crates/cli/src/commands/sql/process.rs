@@ -44,7 +44,7 @@ enum Report {
 pub fn apply(name: &str, script: &str) -> anyhow::Result<Done> {
     // The file may have been replaced by an upgrade since this started.
     let mut command = Command::new("/proc/self/exe");
-    command.args(["sql", &format!("--only={name}")]).args(env::args_os().skip(2));
+    command.args(env::args_os().nth(1)).arg(format!("--only={name}")).args(env::args_os().skip(2));
     // The allocator would otherwise reserve all that the child may have before it has used any.
     command.env("MIMALLOC_ARENA_RESERVE", "64MiB");
     // Ctrl-C is for the parent, which lets this one finish. The child inherits this thread's mask, and so is safe even

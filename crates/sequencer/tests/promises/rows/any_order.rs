@@ -1,5 +1,6 @@
 //! Requests of every kind in any order, as no honest client would send them.
 
+use pagefold_protocol::protection::{Protection, TreeSet};
 use pagefold_protocol::rows::AllocationKind::{Certain, InOrder};
 use pagefold_protocol::rows::LockMode::{Exclusive, Shared, Speculative};
 
@@ -44,8 +45,35 @@ fn take_a_step(db: &mut Database, writer: Writer, rng: &mut fastrand::Rng) {
     }
 }
 
+fn take_a_step_among_large_transactions(db: &mut Database, writer: Writer, rng: &mut fastrand::Rng) {
+    let mut trees = TreeSet::default();
+    (0..2).for_each(|_| trees.add(TABLES[rng.usize(..3)], rng.bool()));
+    match rng.u8(..24) {
+        0..4 => {
+            if rng.u8(..3) == 0 {
+                trees.add(PageNo::FIRST, true);
+            }
+            let (snapshot, is_large) = (db.saved(), rng.bool());
+            let wanted = Protection { trees, snapshot, is_large, ceiling: u32::MAX, ..Protection::default() };
+            db.ask(writer, Request::Protect(wanted.into()));
+        }
+        4 => _ = db.ask(writer, Request::LockFor(trees.written)),
+        5 => _ = db.change_schema(writer),
+        _ => take_a_step(db, writer, rng),
+    }
+}
+
 #[test]
 fn the_invariants_hold_and_all_is_given_back_once_everyone_falls_silent() {
+    check_runs_of(take_a_step);
+}
+
+#[test]
+fn so_it_is_among_large_transactions_and_changes_of_the_schema() {
+    check_runs_of(take_a_step_among_large_transactions);
+}
+
+fn check_runs_of(take_a_step: fn(&mut Database, Writer, &mut fastrand::Rng)) {
     for seed in 0..2000 {
         let mut rng = fastrand::Rng::with_seed(seed);
         let (mut db, writers) = (Database::with(1..=1), rng.u32(2..9));

@@ -198,7 +198,10 @@ fn a_change_of_the_schema_forgets_what_was_kept_by_root_page() {
         [db.allocation(1, ORDERS, InOrder, Some(1)), db.allocation(3, ORDERS, Certain, None)],
         [After(0), Waiting]
     );
-    assert_eq!(db.change_schema(2), Committed);
+    assert_eq!(db.change_schema(2), Waiting);
+    db.sequencer.give_up(id(2), db.now);
+    db.poll();
+    assert_eq!(db.outcome(2), Committed);
     db.flush();
     assert_eq!([db.outcome(3), db.allocation(2, EVENTS, Loose, Some(1))], [After(0); 2]);
 }

@@ -4,6 +4,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 use pagefold_store::{CommitStore, Memory, StoreError, Write};
+use tokio::time::sleep;
 
 use super::*;
 use crate::groups::Host;
@@ -31,6 +32,7 @@ struct Cable {
     stalled_until: Mutex<Instant>,
     /// How long the answer to a write takes.
     latency: Mutex<Duration>,
+    writes: AtomicU64,
 }
 
 impl Cable {
@@ -57,6 +59,7 @@ impl CommitStore for Cable {
 
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
         self.authorization().await;
+        self.writes.fetch_add(1, Relaxed);
         let (outcome, latency) = (self.store.write(writes).await, *self.latency.lock());
         sleep(latency).await;
         outcome
@@ -68,7 +71,7 @@ fn two_servers() -> [(Leases, Arc<Cable>); 2] {
     let store = Arc::new(Memory::default());
     [(); 2].map(|()| {
         let (stalled_until, latency) = (Instant::now().into(), millis(2).into());
-        let cable = Arc::new(Cable { store: store.clone(), stalled_until, latency });
+        let cable = Arc::new(Cable { store: store.clone(), stalled_until, latency, writes: 0.into() });
         let records = Records::new(cable.clone(), Upgrade::default());
         let conditions = Arc::new(Conditions::new(uptime));
         (Leases::new(records.clone(), records, uptime, |task| drop(tokio::spawn(task)), conditions), cable)
@@ -241,4 +244,40 @@ fn a_lease_is_renewed_while_every_worker_is_busy_but_not_for_ever() {
         std::thread::sleep(millis(50));
     }
     assert!(lease.valid_until.load(Relaxed) > first_term);
+}
+
+#[tokio::test(start_paused = true)]
+async fn renewals_share_the_logs_writes_and_the_term_counts_from_when_those_were_sent() {
+    for (log_every, latency, most_writes) in [(40, 2, 0), (40, 20, 0), (600_000, 2, 81)] {
+        let [(_, cable), (watcher, _)] = two_servers();
+        let [log, renewals] = piggyback::join([cable.clone(), cable.clone()], uptime);
+        let (records, conditions) =
+            (Records::new(renewals, Upgrade::default()), Conditions::new(uptime).into());
+        let holder =
+            Leases::new(records.clone(), records, uptime, |task| drop(tokio::spawn(task)), conditions);
+        *cable.latency.lock() = millis(latency);
+        let (lease, its_cable) = (take_and_use(&holder).await, cable.clone());
+        tokio::spawn(async move {
+            loop {
+                its_cable.writes.fetch_sub(1, Relaxed);
+                assert_eq!(log.write(vec![Write::default()]).await.unwrap(), [true]);
+                sleep(millis(log_every)).await;
+            }
+        });
+        sleep(millis(200)).await;
+        let before = cable.writes.load(Relaxed);
+        for _ in 0..1000 {
+            assert_eq!(lease.check(), Ok(()));
+            sleep(millis(10)).await;
+        }
+        let writes = cable.writes.load(Relaxed) - before;
+        assert!(writes <= most_writes, "{writes} writes of their own, at {latency} ms");
+        *cable.latency.lock() = millis(1000);
+        sleep(millis(130)).await;
+        revoke(&watcher, &lease, true).await;
+        for _ in 0..200 {
+            assert!(!lease.is_in_term(), "a late answer has revived the lease");
+            sleep(millis(10)).await;
+        }
+    }
 }

@@ -1,35 +1,40 @@
 // The views that span databases: their list, the operators' view, and the log of what admins have done.
 
 import {
-  ask, badge, card, changed, count, failure, h, link, message, numeric, orDash, plural, quiet, row, size, slim,
-  spacer, subject, table, td, time, title,
+  ask, badge, bytesCell, card, changed, count, failure, h, link, message, numeric, orDash, plural, quiet, row, slim,
+  subject, td, time, title,
 } from "./parts.js";
+import { table } from "./tables.js";
 
-const PAGE = 100;
-const BUSIEST = 20;
 const REFRESH_MS = 2000;
 
 const databaseLink = (name) => h("a", { href: `#${new URLSearchParams({ db: name })}` }, name);
 
+// Tables that refresh keep their order and their filter.
+const views = {};
+const lasting = (name) => ({ name, view: views[name], onview: (view) => (views[name] = view) });
+
+const LOAD = ["#Reads/s", "#Commits/s", "#Bytes/s", "#Server ms/s", "#Size", "#Stored"];
+const loadCells = (it) => [
+  numeric(it.reads_per_s ?? 0), numeric(it.commits_per_s), bytesCell(it.bytes_per_s ?? 0), numeric(it.server_ms_per_s ?? 0),
+  bytesCell(it.size), bytesCell(it.stored),
+];
+
 export async function databasesView(fields) {
   const all = await ask("databases");
-  const list = h("div");
-  const draw = (text, most) => {
-    const matches = all.filter(({ name }) => name.toLowerCase().includes(text.toLowerCase()));
-    const rows = matches.slice(0, most).map((it) => h("tr", null, td(databaseLink(it.name)), slim(quiet(time(it.created)))));
-    const more = h("button", { onclick: () => draw(text, most * 4) }, "Show more");
-    list.replaceChildren(
-      rows.length ? table(["Name", "Created (UTC)"], rows) : message(all.length ? "No name matches." : "There are no databases here yet."),
-      matches.length > most ? h("div.row.padded", null, quiet(`${count(most)} of ${count(matches.length)}`), spacer(), more) : "",
-    );
-  };
-  const oninput = ({ target }) => {
-    history.replaceState(null, "", changed({ find: target.value || null }));
-    draw(target.value, PAGE);
-  };
-  draw(fields.get("find") ?? "", PAGE);
-  const search = h("input.wide", { type: "search", placeholder: "Find a database", "aria-label": "Find a database", value: fields.get("find"), oninput });
-  return [title("Databases", quiet(count(all.length))), card(row(search), list)];
+  const figures = (it) => (it ? loadCells(it) : LOAD.map(() => numeric(quiet("–"), "")));
+  const cells = (it, load) => [td(databaseLink(it.name)), ...figures(load), slim(quiet(time(it.created)))];
+  const rows = all.map((it) => h("tr", null, cells(it)));
+  // Measuring takes a second, or long if an owner is down, so the names don't wait for it.
+  const remark = quiet("Measuring the load…");
+  ask("load").then((loads) => {
+    const byName = new Map(loads.map((it) => [it.database, it]));
+    all.forEach((it, at) => figures(byName.get(it.name)).forEach((cell, column) => rows[at].cells[column + 1].replaceWith(cell)));
+    remark.replaceChildren("The load is that of one second.");
+  }, (error) => remark.replaceChildren(error.message));
+  const onview = ({ find }) => history.replaceState(null, "", changed({ find: find || null }));
+  const list = table(["Name", LOAD, "Created (UTC)"], rows, { name: "databases", view: { find: fields.get("find") ?? "" }, onview });
+  return [title("Databases", quiet(count(all.length)), remark), card(all.length ? list : message("There are no databases here yet."))];
 }
 
 export async function actionsView() {
@@ -43,7 +48,7 @@ export function actionsCard({ entries, damaged }) {
       td(it.detail), td(badge(tone(it.outcome), it.outcome))));
   const losses = damaged.map((name) => h("p.error", null, `${name} is damaged, so its entries are missing here.`));
   if (!rows.length && !losses.length) return card(message("No admin has dropped, restored, forked, held or set anything."));
-  return card(losses, table(["Time (UTC)", "Who", "Action", "Database", "Detail", "Outcome"], rows));
+  return card(losses, table(["Time (UTC)", "Who", "Action", "Database", "Detail", "Outcome"], rows, { name: "admin-log" }));
 }
 
 export async function clusterView(fields) {
@@ -51,7 +56,7 @@ export async function clusterView(fields) {
   const live = h("div", null, overview(nodes));
   const refresh = async () => {
     const content = await measure(fields.get("hot")).catch(failure);
-    live.replaceChildren(content);
+    if (!live.querySelector("input:focus")) live.replaceChildren(content);
     setTimeout(() => live.isConnected && refresh(), REFRESH_MS);
   };
   refresh();
@@ -68,8 +73,10 @@ function overview(nodes, databases, hot) {
   const sick = nodes.filter((node) => !node.healthy);
   const total = (field) => databases?.reduce((sum, it) => sum + it[field], 0);
   const tile = (figure, words) => h("div.card", null, h("strong", null, databases ? figure() : "…"), words);
-  const nodeRows = [...sick, ...nodes.filter((node) => node.healthy)].map((node) =>
-    h("tr", null, slim(node.healthy ? badge("good", "well") : badge("bad", "not well")), td(node.name), td(node.role), h("td.prose", null, node.detail)));
+  const warnings = nodes.filter((node) => node.healthy && node.name === "warning");
+  const mark = (node) => (warnings.includes(node) ? badge("warn", "warning") : badge("good", "well"));
+  const nodeRows = [...new Set([...sick, ...warnings, ...nodes])].map((node) =>
+    h("tr", null, slim(node.healthy ? mark(node) : badge("bad", "not well")), td(node.name), td(node.role), h("td.prose", null, node.detail)));
   return h("div", null,
     h("div.tiles", null,
       h("div.card", null, h("strong", null, `${count(nodes.length - sick.length)} of ${count(nodes.length)}`), "nodes are well"),
@@ -78,25 +85,26 @@ function overview(nodes, databases, hot) {
       tile(() => count(databases.length), "open databases")),
     databases && topCard(databases),
     hot,
-    card(row(h("h2", null, "Nodes")), table(["", "Name", "Role", "Detail"], nodeRows)));
+    card(row(h("h2", null, "Nodes")), table(["", "Name", "Role", "Detail"], nodeRows, lasting("nodes"))));
 }
 
 function topCard(databases) {
-  const rows = databases.slice(0, BUSIEST).map((it) =>
-    h("tr", null, td(databaseLink(it.database)), numeric(it.commits_per_s), numeric(`${it.abort_percent.toFixed(1)}%`), numeric(it.waits_per_s),
-      numeric(`${it.mean_wait_ms.toFixed(1)} ms`), td(orDash(it.hottest)), numeric(size(it.size)), td(it.owner), slim(link({ hot: it.database }, "Hot tables"))));
-  const headings = ["Database", "#Commits/s", "#Aborts", "#Waits/s", "#Mean wait", "Hottest", "#Size", "Owner", ""];
+  const rows = databases.map((it) =>
+    h("tr", null, td(databaseLink(it.database)), loadCells(it).slice(0, 4), numeric(`${it.abort_percent.toFixed(1)}%`, it.abort_percent), numeric(it.waits_per_s),
+      numeric(`${it.mean_wait_ms.toFixed(1)} ms`, it.mean_wait_ms), td(orDash(it.hottest)), td(it.owner, it.overloaded ? [" ", badge("warn", "overloaded")] : ""),
+      h("td.prose", null, orDash(it.placed)), slim(link({ hot: it.database }, "Hot tables"))));
+  const headings = ["Database", LOAD.slice(0, 4), "#Aborts", "#Waits/s", "#Mean wait", "Hottest", "Owner", "Placed", ""];
   return card(
-    row(h("h2", null, "Busiest databases"), quiet(`${count(rows.length)} of ${plural(databases.length, "open database")}`)),
-    rows.length ? table(headings, rows) : message("No database is open."),
+    row(h("h2", null, "Busiest databases"), quiet(plural(databases.length, "open database"))),
+    rows.length ? table(headings, rows, { ...lasting("load"), rowsAtFirst: 20 }) : message("No database is open."),
   );
 }
 
 async function hotCard(database) {
   const rows = (await ask("hot", { database })).map((it) =>
-    h("tr", null, td(it.tree), numeric(it.waits), numeric(`${count(it.waited_ms)} ms`), numeric(it.conflicts), h("td.prose", null, it.advice)));
+    h("tr", null, td(it.tree), numeric(it.waits), numeric(`${count(it.waited_ms)} ms`, it.waited_ms), numeric(it.conflicts), h("td.prose", null, it.advice)));
   return card(
     row(h("h2", null, `Hot tables of ${database}`), quiet("since it last changed owners")),
-    rows.length ? table(["Table or index", "#Waits", "#Waited", "#Conflicts", "What would help"], rows) : message("No writer has waited for a page or lost a conflict."),
+    rows.length ? table(["Table or index", "#Waits", "#Waited", "#Conflicts", "What would help"], rows, lasting("hot-tables")) : message("No writer has waited for a page or lost a conflict."),
   );
 }

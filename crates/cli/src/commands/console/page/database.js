@@ -3,8 +3,9 @@
 import { actionsCard } from "./cluster.js";
 import {
   ask, badge, button, card, changed, count, form, go, h, later, link, message, numeric, orDash, plural, quiet, row, run,
-  size, slim, spacer, subject, table, td, time, title, token,
+  size, slim, spacer, subject, td, time, title, token,
 } from "./parts.js";
+import { csv, table } from "./tables.js";
 import { microseconds, timeline } from "./timeline.js";
 
 const ROWS_ON_A_PAGE = 100;
@@ -21,7 +22,7 @@ const tabs = new Map([
 ]);
 
 // The fields of the address that belong to one tab, and are dropped on leaving it.
-const LOCAL = { table: null, key: null, offset: null, older: null, from: null };
+const LOCAL = { table: null, key: null, offset: null, older: null, from: null, sort: null, find: null };
 
 export async function databaseView(fields) {
   const database = fields.get("db");
@@ -89,26 +90,37 @@ function comparedCell({ differs, old: before, new: after }, change) {
 }
 
 function tablesTab({ database, version, fields, number }) {
-  const query = (sql) => run("query", { database, version, sql });
+  const query = (sql, job = "query") => run(job, { database, version, sql });
+  const view = { sort: Math.trunc(number("sort")) || 0, find: fields.get("find") ?? "" };
   const listing = `SELECT name FROM pragma_table_list WHERE name NOT IN ('sqlite_schema', 'sqlite_temp_schema')
     ORDER BY type = 'shadow' OR name GLOB 'sqlite_*', name`;
   return later(query(listing).then(({ rows, has_more }) => {
     const names = rows.map(([[, name]]) => name);
     if (!names.length) return card(message("There were no tables at this version."));
     const chosen = fields.get("table") ?? names[0];
-    const entry = (name) => h("a", { href: changed({ table: name, offset: null }), "aria-current": name === chosen && "page", title: name }, name);
+    const entry = (name) => h("a", { href: changed({ ...LOCAL, table: name }), "aria-current": name === chosen && "page", title: name }, name);
     const sidebar = h("nav.sidebar", null, names.map(entry), has_more && quiet("SQL reaches the rest."));
-    return h("div.split", null, sidebar, later(rowsCard(query, chosen, Math.max(0, Math.floor(number("offset")) || 0))));
+    return h("div.split", null, sidebar, later(rowsCard(query, chosen, view, Math.max(0, Math.floor(number("offset")) || 0))));
   }));
 }
 
-async function rowsCard(query, name, offset) {
+async function rowsCard(query, name, view, offset) {
   const layout = await query(
     `SELECT list.type, info.name FROM pragma_table_list(${literal(name)}) list
      LEFT JOIN pragma_table_info(list.name) info ON pk > 0 ORDER BY pk`);
   const isStored = ["table", "shadow"].includes(layout.rows[0]?.[0][1]);
   const key = isStored ? layout.rows.map(([, [kind, column]]) => (kind === "null" ? "_rowid_" : quoted(column))) : [];
-  const page = await query(`SELECT ${[...key, "*"].join(", ")} FROM ${quoted(name)} LIMIT ${ROWS_ON_A_PAGE + 1} OFFSET ${offset}`);
+  const { columns } = await query(`SELECT * FROM ${quoted(name)} LIMIT 0`);
+  const text = columns.map((it) => `(coalesce(CAST(${quoted(it)} AS TEXT), ''))`).join(", ");
+  const where = view.find ? `WHERE EXISTS (SELECT 1 FROM (VALUES ${text}) WHERE instr(lower(column1), lower(${literal(view.find)})))` : "";
+  const sorted = columns[Math.abs(view.sort) - 1];
+  const source = `FROM ${quoted(name)} ${where} ${sorted === undefined ? "" : `ORDER BY ${quoted(sorted)} ${view.sort < 0 ? "DESC" : ""}`}`;
+  const options = {
+    name, view, isPart: true,
+    onview: ({ sort, find }) => go({ sort: sort || null, find: find || null, offset: null }),
+    csv: () => query(`SELECT * ${source}`, "all_rows").then(csv),
+  };
+  const page = await query(`SELECT ${[...key, "*"].join(", ")} ${source} LIMIT ${ROWS_ON_A_PAGE + 1} OFFSET ${offset}`);
   const shown = page.rows.slice(0, ROWS_ON_A_PAGE);
   const rows = shown.map((cells) =>
     h("tr", null, isStored && slim(followLink(name, cells.slice(0, key.length).map(keyPart))), cells.slice(key.length).map(cell)));
@@ -117,7 +129,7 @@ async function rowsCard(query, name, offset) {
     row(h("h2", null, name), rows.length > 0 && quiet(`rows ${count(offset + 1)} to ${count(offset + rows.length)}`), spacer(),
       button(offset > 0 && { offset: Math.max(0, offset - ROWS_ON_A_PAGE) }, "Previous"),
       button(hasMore && { offset: offset + rows.length }, "Next")),
-    rows.length ? table([isStored && "", columnHeadings(page.columns.slice(key.length))], rows) : message("There are no rows."));
+    rows.length || view.find ? table([isStored && "", columnHeadings(columns)], rows, options) : message("There are no rows."));
 }
 
 function sqlTab({ database, version, fields }) {
@@ -126,7 +138,7 @@ function sqlTab({ database, version, fields }) {
   const editor = h("textarea", { name: "sql", rows: 4, spellcheck: "false", required: true, "aria-label": "SQL", placeholder: "SELECT * FROM sqlite_schema", onkeydown }, sql);
   const result = ({ columns, rows, has_more }) => card(
     row(quiet(has_more ? `The first ${plural(rows.length, "row")}` : plural(rows.length, "row"))),
-    table(columnHeadings(columns), rows.map((cells) => h("tr", null, cells.map(cell)))));
+    table(columnHeadings(columns), rows.map((cells) => h("tr", null, cells.map(cell))), { name: "rows", csv: () => run("all_rows", { database, version, sql }).then(csv) }));
   return [
     card(form((fields) => go({ sql: fields.get("sql") }), editor, h("button.primary", null, "Run"), quiet(`Read-only, at version ${count(version)}. Ctrl+Enter runs it too.`))),
     sql && later(run("query", { database, version, sql }).then(result)),

@@ -94,15 +94,11 @@ export function form(submit, ...children) {
   return h("form.row", { onsubmit }, children);
 }
 
-// A heading that starts with # is that of a column of numbers.
-export function table(headings, rows) {
-  const heading = (text) => (text instanceof Node ? text : h(text[0] === "#" ? "th.number" : "th", null, text.replace(/^#/, "")));
-  return h("div.scroll", null, h("table", null, h("thead", null, h("tr", null, present(headings).map(heading))), h("tbody", null, rows)));
-}
-
 export const td = (...children) => h("td", null, children);
 export const slim = (...children) => h("td.slim", null, children);
-export const numeric = (content) => h("td.number", null, typeof content === "number" ? count(content) : content);
+// It is sorted and saved as `value`.
+export const numeric = (content, value = content) => h("td.number", { "data-value": value }, typeof content === "number" ? count(content) : content);
+export const bytesCell = (bytes) => numeric(size(bytes), bytes);
 export const orDash = (text) => (text == null ? quiet("–") : h("bdi", null, text));
 // Who made a commit or an entry of the log. Nothing else may show a subject.
 export const subject = (it) => [orDash(it.subject), it.recovered === true && [" ", h("span.badge.warn", { title: "Only whoever ran the recovery vouches for this." }, "recovered")]];

@@ -1,0 +1,53 @@
+"""Keeping one database that does not serve from taking all of an application's threads, since `transaction` retries for long."""
+
+import sqlite3
+import time
+
+from . import _locking
+
+# So many calls may wait for a database at which no transaction of this process has begun for so many seconds.
+_MOST_WAITING, _STALLED_AFTER = 8, 3.0
+
+# By database: the calls that wait to begin, oldest first, and when one last began a transaction or came when there was none.
+# Each change is one operation on a dictionary or a list. A lock could be left held by a fork.
+_calls: dict[str, list["Call"]] = {}
+_progress: dict[str, float] = {}
+
+
+class Call:
+    """One call of `transaction`, over all of its attempts."""
+
+    def __init__(self) -> None:
+        self._database: str | None = None
+        #: Its busy error is meant to free the thread, so it is not repeated.
+        self.is_turned_away = False
+
+    def enter(self, db: sqlite3.Connection) -> None:
+        """Comes before each attempt begins. It is busy at once if enough others are waiting."""
+        if self._database is None:
+            self._database = _locking.ask(db, "PRAGMA pagefold_database") or ""
+            if not _calls.get(self._database):
+                _progress[self._database] = time.monotonic()
+            _calls.setdefault(self._database, []).append(self)
+        is_stalled = time.monotonic() > _progress[self._database] + _STALLED_AFTER
+        # A process with one database has nothing better for its threads to do.
+        if is_stalled and len(_progress) > 1 and self not in _calls[self._database][:_MOST_WAITING]:
+            self.is_turned_away = True
+            error = sqlite3.OperationalError("database is locked")
+            error.sqlite_errorcode, error.sqlite_errorname = sqlite3.SQLITE_BUSY, "SQLITE_BUSY"
+            error.add_note(f"no transaction has begun there for seconds, and {_MOST_WAITING} threads are waiting already")
+            raise error
+
+    def note_progress(self) -> None:
+        if self._database is not None:
+            _progress[self._database] = time.monotonic()
+        self.leave()
+
+    def note_refusal(self, db: sqlite3.Connection) -> None:
+        """Comes when an attempt has failed to begin. The extension turns threads away too, as from an overloaded server."""
+        self.is_turned_away |= _locking.ask(db, "PRAGMA pagefold_hindrance") == "crowded"
+
+    def leave(self) -> None:
+        if self._database is not None:
+            _calls[self._database].remove(self)
+        self._database = None

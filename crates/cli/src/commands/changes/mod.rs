@@ -1,0 +1,94 @@
+//! `schedule` decides which database to ask, `fleet` runs the threads that do so, and `tail` turns one answer into `lines`.
+
+mod cursor;
+mod fleet;
+mod lines;
+mod schedule;
+mod tail;
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use anyhow::{Context, ensure};
+use pagefold_client::At;
+use pagefold_client::feed::Start;
+use pagefold_format::Label;
+use pagefold_inspect::Selection;
+
+use self::cursor::{Cursor, Place};
+use self::tail::Feed;
+use crate::options::{self, admin, parse_moment};
+use crate::output;
+use crate::pattern::Pattern;
+
+/// Print the rows that each commit has changed, in many databases
+///
+/// Each database's commits come in order, and none is left out. It starts after the cursor, or else after --from, or else
+/// now. Databases that are created later are followed from their beginning.
+///
+/// If commits have expired unread, or a recovery has taken back some that were printed, it says so and fails, unless
+/// --snapshot lets it start that database afresh.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The databases: a name, or a pattern such as 'tenants/*'
+    pattern: Pattern,
+    /// Start after this time or version. 0 is the beginning
+    #[arg(long, value_name = "WHEN", value_parser = parse_moment, allow_hyphen_values = true)]
+    from: Option<At>,
+    /// Wait for more commits, until it is stopped
+    #[arg(long, short)]
+    follow: bool,
+    /// Keep the place in this file, and go on from there. After a crash, the last lines may come again
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+    /// Begin with all of each database's rows, and print them again if its history can't be followed
+    #[arg(long, conflicts_with_all = ["from", "subject"])]
+    snapshot: bool,
+    /// Only this table. It can be given several times
+    #[arg(long)]
+    table: Vec<String>,
+    /// Only the commits that were made with a token for this subject
+    #[arg(long, value_name = "WHO", value_parser = |text: &str| Label::try_from(text.to_owned()))]
+    subject: Option<Label>,
+    /// Print a line of JSON for each commit, with every value whole
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(
+    Args { pattern, from, follow, cursor: path, snapshot, table, subject, json }: Args,
+) -> anyhow::Result<()> {
+    let now = At::Time(options::now());
+    let admin = admin()?;
+    let mut cursor = match &path {
+        Some(path) => {
+            Cursor::open(path).with_context(|| format!("cannot use {} as the cursor", path.display()))?
+        }
+        None => Cursor::default(),
+    };
+    let start = match from.filter(|from| *from != At::Latest) {
+        _ if !cursor.is_new() => Place::At(Start::Beginning),
+        _ if snapshot => Place::Snapshot,
+        from => Place::At(Start::Moment(from.unwrap_or(now))),
+    };
+    for listing in pattern.list(&admin)? {
+        if cursor.place(&listing.name).is_none() {
+            cursor.set(&listing.name, Some(start));
+        }
+    }
+    let names = Vec::from_iter(cursor.names().filter(|name| pattern.matches(name)).cloned());
+    ensure!(follow || !names.is_empty(), pattern.no_match());
+    cursor.save()?;
+    if !follow && !snapshot && from.is_none() && path.is_none() {
+        output::complain(
+            "it starts now, so there is nothing to show; pass --follow, or --from -1h for the last hour",
+        );
+    }
+    let selection = if table.is_empty() { Selection::Application } else { Selection::Named(table) };
+    let (cursor, (out, commits, has_checked_tables)) = (Mutex::new(cursor), Default::default());
+    fleet::run(
+        Feed { admin, pattern, selection, subject, json, snapshot, cursor, out, commits, has_checked_tables },
+        names,
+        follow,
+    )
+}

@@ -1,0 +1,255 @@
+//! Printing one database's next commits.
+//!
+//! Lines are put together in a spool, and go out only when they are whole. The cursor moves after that.
+
+use std::io::{self, BufWriter, Read as _, Seek, SeekFrom, Write};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use anyhow::{Context, anyhow};
+use pagefold_client::feed::{Break, Commits, Position, Read, Start};
+use pagefold_client::{Action, Admin, At, Error, Inspector, LogPart, Name, Outcome, Snapshot};
+use pagefold_format::{Author, Label, Timestamp, Version};
+use pagefold_inspect::{Selection, Steps, Unpacker};
+use serde_json::{Value, json};
+use tempfile::SpooledTempFile;
+
+use super::cursor::{Cursor, Place};
+use super::lines;
+use crate::output;
+use crate::pattern::Pattern;
+
+/// More than this waits in a temporary file.
+const SPOOL_BYTES: usize = 4 << 20;
+/// A drop may have been dated by a clock that is this many microseconds behind the one that dated the last commit.
+const CLOCK_SKEW: u64 = 60_000_000;
+
+/// What all threads share.
+pub struct Feed {
+    pub admin: Admin,
+    pub pattern: Pattern,
+    pub selection: Selection,
+    pub subject: Option<Label>,
+    pub json: bool,
+    pub snapshot: bool,
+    pub cursor: Mutex<Cursor>,
+    /// Held while lines are printed, and until the cursor has moved past them.
+    pub out: Mutex<()>,
+    /// How many have been dealt with.
+    pub commits: AtomicU64,
+    pub has_checked_tables: AtomicBool,
+}
+
+/// A history that does not go on from the cursor. Only the user can say what should happen then.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Broken(String);
+
+/// What is worth keeping of a database from one turn to the next.
+pub struct Tail {
+    inspector: Inspector,
+    steps: Option<Steps>,
+    pub bytes: usize,
+}
+
+/// Where a database that still exists stands after a turn.
+pub struct Reached {
+    pub position: Position,
+    pub head: Version,
+    pub owner: String,
+    pub tail: Box<Tail>,
+}
+
+/// Whole lines that have yet to be printed.
+struct Spool {
+    file: BufWriter<SpooledTempFile>,
+    length: u64,
+}
+
+impl Spool {
+    fn new() -> Self {
+        Self { file: BufWriter::new(tempfile::spooled_tempfile(SPOOL_BYTES)), length: 0 }
+    }
+
+    /// Keeps what has been written since the last call, or takes it back.
+    fn settle(&mut self, is_kept: bool) -> io::Result<()> {
+        self.length =
+            self.file.seek(if is_kept { SeekFrom::Current(0) } else { SeekFrom::Start(self.length) })?;
+        Ok(())
+    }
+}
+
+impl Feed {
+    pub fn cursor(&self) -> MutexGuard<'_, Cursor> {
+        self.cursor.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Prints what one answer of a database's owner has. `None` if the database has been dropped.
+    pub fn turn(&self, name: &Name, tail: Option<Box<Tail>>) -> anyhow::Result<Option<Reached>> {
+        let mut place = self.cursor().place(name).unwrap_or(Place::At(Start::Beginning));
+        let ask = |mut tail: Box<Tail>, place| {
+            let start = if let Place::At(start) = place { start } else { Start::Moment(At::Latest) };
+            tail.inspector.feed(Read { start, subject: self.subject.clone() }).map(|answer| (tail, answer))
+        };
+        // The name may lead to another database than it did.
+        let answered = match tail.map(|tail| ask(tail, place)) {
+            None | Some(Err(Error::NotFound(_))) => {
+                let inspector = self.admin.inspect(name.as_str());
+                inspector
+                    .and_then(|inspector| ask(Box::new(Tail { inspector, steps: None, bytes: 0 }), place))
+            }
+            Some(answered) => answered,
+        };
+        if matches!(answered, Err(Error::NotFound(_))) && !self.admin.exists(name.as_str())? {
+            let missing = "it is not in this cluster, and was not dropped; check PAGEFOLD_URL, or recover it";
+            return self
+                .print_drop(name, place)?
+                .then_some(None)
+                .ok_or(Error::NotFound(missing.into()).into());
+        }
+        let ((mut tail, mut answer), mut reason) = (answered?, "start");
+        loop {
+            place = match answer {
+                Ok(commits) => {
+                    return self
+                        .print(name, tail, commits, (place == Place::Snapshot).then_some(reason))
+                        .map(Some);
+                }
+                Err(Break::Replaced) if self.print_drop(name, place)? => Place::At(Start::Beginning),
+                Err(broken) if self.snapshot && place != Place::Snapshot => {
+                    output::complain(format!(
+                        "{name}: {}, so all of its rows follow",
+                        explain(broken, place)
+                    ));
+                    reason = if matches!(broken, Break::Expired(_)) { "expired" } else { "cut" };
+                    Place::Snapshot
+                }
+                Err(broken) => {
+                    return Err(
+                        Broken(format!("{}; --snapshot starts it afresh", explain(broken, place))).into()
+                    );
+                }
+            };
+            (tail, answer) = ask(tail, place)?;
+        }
+    }
+
+    /// `snapshot` is the reason to begin with all rows, if there is one.
+    fn print(
+        &self,
+        name: &Name,
+        mut tail: Box<Tail>,
+        answer: Commits,
+        snapshot: Option<&str>,
+    ) -> anyhow::Result<Reached> {
+        let Commits { base, is_beginning, commits, head, last_recovered, owner } = answer;
+        let (mut spool, mut unpacker, mut at) = (Spool::new(), Unpacker::default(), base);
+        let mut steps = tail.steps.take().filter(|steps| steps.snapshot() == base);
+        let open = |steps: Option<Steps>, at| {
+            steps.map_or_else(|| Steps::open(&tail.inspector, at, &self.selection), Ok)
+        };
+        if let Some(reason) = snapshot.or((is_beginning && base.version > Version(0)).then_some("fork")) {
+            let mut heading = heading(name, base, &Author::default());
+            heading["snapshot"] = reason.into();
+            let opened = open(steps.take(), base)?;
+            steps
+                .insert(opened)
+                .whole(|diff| lines::write(&mut spool.file, self.json, heading, Some(diff)))?;
+            spool.settle(true)?;
+        }
+        for commit in &commits {
+            let step = unpacker.unpack(commit)?;
+            let is_recovered = commit.snapshot.version <= last_recovered;
+            let mut heading = output::marked(heading(name, commit.snapshot, &commit.author), is_recovered);
+            if let Some(gap) = &commit.gap {
+                heading["lost"] = output::lost(gap);
+                let [from, to] = [gap.through, gap.resumed].map(output::time);
+                output::complain(format!(
+                    "{name} was recovered, and any commits from {from} to {to} were lost"
+                ));
+            }
+            if commit.gap.is_some() || self.subject.is_none() || commit.author.subject == self.subject {
+                let opened = open(steps.take(), at)?;
+                let has_changes = steps
+                    .insert(opened)
+                    .take(&step, |diff| lines::write(&mut spool.file, self.json, heading, Some(diff)))?;
+                spool.settle(
+                    has_changes || commit.gap.is_some() || self.selection == Selection::Application,
+                )?;
+            } else if let Some(steps) = &mut steps {
+                steps.skip(&step)?;
+            }
+            at = commit.snapshot;
+        }
+        self.deliver(name, spool, Some(Place::At(Start::After(at.into()))))?;
+        self.commits.fetch_add(commits.len() as u64, Relaxed);
+        steps.iter().filter(|_| at.version == head).for_each(|steps| self.check_tables(name, steps));
+        (tail.bytes, tail.steps) = (size_of::<Tail>() + steps.as_mut().map_or(0, Steps::shrink), steps);
+        Ok(Reached { position: at.into(), head, owner, tail })
+    }
+
+    /// A mistyped table would only make the feed silent.
+    fn check_tables(&self, name: &Name, steps: &Steps) {
+        if let Selection::Named(tables) = &self.selection
+            && !self.has_checked_tables.swap(true, Relaxed)
+        {
+            let absences = tables.iter().filter_map(|table| steps.explain_absence(table));
+            output::warn(&Vec::from_iter(absences.map(|absence| format!("in {name}, {absence}"))));
+        }
+    }
+
+    /// Says whether the cluster's log shows a drop. A database that is merely absent may be lost, or in another cluster.
+    fn print_drop(&self, name: &Name, place: Place) -> anyhow::Result<bool> {
+        let since = place.position().map_or(0, |position| position.time.0.saturating_sub(CLOCK_SKEW));
+        let log = self.admin.action_log(Timestamp(since))?;
+        let is_drop = |it: &&Action| {
+            it.database == *name && it.verb == "drop" && !matches!(it.outcome, Outcome::Refused(_))
+        };
+        let Some(drop) = log.iter().flat_map(LogPart::actions).filter(is_drop).max_by_key(|it| it.time)
+        else {
+            return Ok(false);
+        };
+        let (mut spool, time) = (Spool::new(), output::time(drop.time));
+        let heading = json!({"database": name, "version": null, "time": time, "subject": drop.subject, "note": null, "dropped": true});
+        lines::write(&mut spool.file, self.json, heading, None)?;
+        spool.settle(true)?;
+        self.deliver(name, spool, None).map(|()| true)
+    }
+
+    fn deliver(&self, name: &Name, spool: Spool, place: Option<Place>) -> anyhow::Result<()> {
+        let mut file = spool.file.into_inner().map_err(|error| anyhow!(error.into_error()))?;
+        file.rewind().context("cannot use a temporary file")?;
+        let _printing = self.out.lock();
+        let mut out = io::stdout().lock();
+        io::copy(&mut file.take(spool.length), &mut out).and_then(|_| out.flush()).map_err(output::failed)?;
+        self.cursor().set(name, place);
+        Ok(())
+    }
+}
+
+fn heading(
+    name: &Name,
+    Snapshot { version, time, .. }: Snapshot,
+    Author { subject, note }: &Author,
+) -> Value {
+    json!({"database": name, "version": version, "time": output::time(time), "subject": subject, "note": note})
+}
+
+fn explain(broken: Break, place: Place) -> String {
+    match (broken, place.position()) {
+        (Break::Expired(oldest), Some(Position { version, .. })) => {
+            format!(
+                "the cursor has expired: it is at version {version}, and the oldest that is kept is {oldest}"
+            )
+        }
+        (Break::Expired(oldest), None) => {
+            format!("the commits up to version {oldest} have expired, or are outside the token's scope")
+        }
+        (_, Some(Position { version, time })) => format!(
+            "its history was cut, as by a recovery: the cursor is at version {version} of {}, which was lost",
+            output::time(time)
+        ),
+        (Break::Cut(head), None) => format!("it has no such version to start from, and its newest is {head}"),
+        (Break::Replaced, None) => "another database has taken its name".into(),
+    }
+}

@@ -1,0 +1,119 @@
+// @ts-check
+// Tables that can be sorted, filtered and saved as CSV.
+
+import { count, failure, h, message, quiet, spacer } from "./parts.js";
+
+const collator = new Intl.Collator("en", { numeric: true });
+
+/**
+ * @typedef {object} View
+ * @property {number} sort The number from 1 of a column among those with headings, which is negative for descending, or 0 for none.
+ * @property {string} find Only the rows that have this text are shown.
+ */
+
+/**
+ * @typedef {object} Options
+ * @property {Partial<View>} [view] How it starts.
+ * @property {number} [rowsAtFirst] A button shows more.
+ * @property {string} [name] That of the saved file.
+ * @property {(view: View) => void} [onview] Is told of each change.
+ * @property {boolean} [isPart] Whether these are only some of the rows. Then `onview` must fetch the right ones.
+ * @property {() => Promise<string>} [csv] Gives all the rows with their whole values. Otherwise those here are saved.
+ */
+
+/**
+ * A heading that starts with # is that of a column of numbers. A cell's `data-value` counts in place of its text.
+ * @param {unknown[]} headings
+ * @param {HTMLTableRowElement[]} rows
+ * @param {Options} [options]
+ */
+export function table(headings, rows, { name = "pagefold", isPart = false, rowsAtFirst = 200, ...options } = {}) {
+  /** @type {View} */
+  const view = { sort: 0, find: "", ...options.view };
+  const heads = headings.flat(2).filter((it) => it !== false).map(heading);
+  const named = heads.flatMap((head, at) => (head.textContent ? [at] : []));
+  const [body, foot, trouble] = ["tbody", "div", "div"].map((tag) => h(tag, null));
+
+  const draw = (most = rowsAtFirst) => {
+    const shown = isPart ? rows : arrange(rows, named, view);
+    body.replaceChildren(...shown.slice(0, most));
+    named.forEach((column, at) => (heads[column].ariaSort = view.sort === at + 1 ? "ascending" : view.sort === -at - 1 ? "descending" : null));
+    const more = h("button", { onclick: () => draw(most * 4) }, "Show more");
+    if (shown.length > most) foot.replaceChildren(h("div.row.padded", null, quiet(`${count(most)} of ${count(shown.length)}`), spacer(), more));
+    else foot.replaceChildren(shown.length || !view.find ? "" : message("No row matches."));
+  };
+  /** @param {Partial<View>} change */
+  const show = (change) => {
+    options.onview?.({ ...view, ...change });
+    if (isPart) return;
+    Object.assign(view, change);
+    draw();
+  };
+  named.map((column) => heads[column]).forEach((head, at) => {
+    const first = head.classList.contains("number") ? -at - 1 : at + 1;
+    const onclick = () => show({ sort: view.sort === first ? -first : view.sort === -first ? 0 : first });
+    head.replaceChildren(h("button", { onclick, title: "Sort" }, [...head.childNodes]));
+  });
+  const save = async () => {
+    const text = options.csv ? await options.csv() : asCsv(heads, named, arrange(rows, named, view));
+    // The mark has spreadsheets read it as UTF-8.
+    const href = URL.createObjectURL(new Blob(["\ufeff", text], { type: "text/csv" }));
+    h("a", { href, download: `${name}.csv` }).click();
+    setTimeout(() => URL.revokeObjectURL(href), 60_000);
+    trouble.replaceChildren();
+  };
+
+  const placeholder = isPart ? "Filter all rows, and press Enter" : "Filter";
+  const filter = h("input.wide", { type: "search", placeholder, "aria-label": "Filter", value: view.find });
+  filter.addEventListener(isPart ? "change" : "input", () => show({ find: filter.value }));
+  const saver = h("button", { onclick: () => save().catch((error) => trouble.replaceChildren(failure(error))) }, "Save as CSV");
+  draw();
+  return h("div", null, h("div.row.tools", null, filter, saver), trouble, h("div.scroll", null, h("table", null, h("thead", null, h("tr", null, heads)), body)), foot);
+}
+
+/**
+ * @param {unknown} text
+ * @returns {HTMLElement}
+ */
+function heading(text) {
+  if (text instanceof HTMLElement) return text;
+  return h(String(text).startsWith("#") ? "th.number" : "th", null, String(text).replace(/^#/, ""));
+}
+
+/** @param {HTMLTableCellElement | undefined} cell */
+const valueOf = (cell) => cell?.dataset.value ?? cell?.querySelector("time")?.dateTime ?? cell?.textContent ?? "";
+
+/** @param {string} text */
+const isNumber = (text) => /^-?\d+(\.\d+)?(e[-+]?\d+)?$/.test(text);
+
+/**
+ * @param {HTMLTableRowElement[]} rows
+ * @param {number[]} named The columns that have headings.
+ * @param {View} view
+ */
+function arrange(rows, named, { sort, find }) {
+  const kept = rows.filter((row) => [...row.cells].some((cell) => cell.textContent?.toLowerCase().includes(find.toLowerCase())));
+  return kept.sort((...pair) => {
+    const [a, b] = pair.map((row) => valueOf(row.cells[named[Math.abs(sort) - 1]]));
+    return Math.sign(sort) * ((isNumber(a) && isNumber(b) && Number(a) - Number(b)) || collator.compare(a, b));
+  });
+}
+
+/**
+ * @param {HTMLElement[]} heads
+ * @param {number[]} named
+ * @param {HTMLTableRowElement[]} rows
+ */
+function asCsv(heads, named, rows) {
+  return csv([named.map((at) => heads[at].textContent ?? ""), ...rows.map((row) => named.map((at) => valueOf(row.cells[at])))]);
+}
+
+/**
+ * Text that a spreadsheet would run as a formula gets an apostrophe in front.
+ * @param {string[][]} lines
+ */
+export function csv(lines) {
+  /** @param {string} text */
+  const field = (text) => (!text || isNumber(text) ? text : `"${text.replace(/^[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`);
+  return lines.map((line) => `${line.map(field).join(",")}\r\n`).join("");
+}

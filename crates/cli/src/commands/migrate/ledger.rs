@@ -1,0 +1,101 @@
+//! The table in which each database records its steps. A step's row is in the same commit as its changes, so the two can't
+//! disagree, and a fork, a restore or a recovery takes the record along.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, bail, ensure};
+use pagefold_client::{At, Name};
+use pagefold_format::Label;
+
+use super::folder::Step;
+use crate::commands::sql::{self, Engine, Passing};
+use crate::each::{Done, Rows};
+use crate::library::Library;
+use crate::read_only;
+
+const TABLE: &str = "CREATE TABLE IF NOT EXISTS main.pagefold_migrations(\
+                     name TEXT PRIMARY KEY NOT NULL, hash TEXT NOT NULL, applied TEXT NOT NULL)";
+/// How often a step is tried that loses its lock, or whose commit has no known outcome.
+const TRIES: usize = 4;
+/// A tenant could put a view in the table's place, and that may never end.
+const MOST_INSTRUCTIONS: i32 = 10_000_000;
+
+/// The hash of each step that a database has had, by its name.
+pub struct Ledger(pub BTreeMap<String, String>);
+
+impl Ledger {
+    pub fn read(database: &Name) -> anyhow::Result<Self> {
+        let mut db = read_only::open(database, At::Latest)?;
+        db.progress_handler(MOST_INSTRUCTIONS, Some(|| true))?;
+        if !db.prepare("SELECT 1 FROM sqlite_schema WHERE name = 'pagefold_migrations'")?.exists([])? {
+            return Ok(Self(BTreeMap::new()));
+        }
+        let mut rows = db.prepare("SELECT name, hash FROM pagefold_migrations")?;
+        Ok(Self(rows.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?))
+    }
+
+    /// The steps that it has yet to have. It fails if what it has had does not fit them.
+    pub fn pending<'a>(&self, steps: &'a [Step]) -> anyhow::Result<&'a [Step]> {
+        let (had, rest) =
+            steps.split_at(steps.iter().take_while(|step| self.0.contains_key(&step.name)).count());
+        had.iter().try_for_each(|step| ensure_unchanged(step, &self.0[&step.name]))?;
+        for (old, hash) in self.0.iter().filter(|(name, _)| steps.iter().all(|step| step.name != **name)) {
+            if let Some(Step { name, .. }) = rest.iter().find(|step| step.hash == *hash) {
+                bail!("{name} has been applied as {old}; give it that name again");
+            }
+        }
+        if let Some(Step { name, .. }) = rest.iter().find(|step| self.0.contains_key(&step.name)) {
+            bail!(
+                "{} is new, but sorts before {name}, which has been applied; give it a later name",
+                rest[0].name
+            );
+        }
+        Ok(rest)
+    }
+}
+
+fn ensure_unchanged(Step { name, hash, .. }: &Step, applied: &str) -> anyhow::Result<()> {
+    ensure!(hash == applied, "{name} was changed after it was applied; put it back, and add a new file");
+    Ok(())
+}
+
+/// Makes a commit of each step that the database has not had by then. This is the work of its own process.
+pub fn apply(engine: &Engine, database: &str, steps: &str) -> anyhow::Result<Done> {
+    let (library, mut applied, mut rows) = (engine.start(database, steps)?, Vec::new(), Rows::default());
+    for step in serde_json::from_str::<Vec<Step>>(steps)? {
+        let mut tries = (1..=TRIES).map(|number| (number, apply_step(engine, &library, database, &step)));
+        let may_pass =
+            |outcome: &anyhow::Result<_>| outcome.as_ref().is_err_and(|error| error.is::<Passing>());
+        let (_, outcome) =
+            tries.find(|(number, it)| *number == TRIES || !may_pass(it)).expect("the last will do");
+        let after =
+            if applied.is_empty() { String::new() } else { format!(" (after {})", applied.join(", ")) };
+        if let Some(more) = outcome.with_context(|| format!("{}{after}", step.name))? {
+            applied.push(step.name);
+            rows.extend(more);
+        }
+    }
+    let words = format!("applied {}", applied.join(", "));
+    Ok(if applied.is_empty() { Done::already() } else { Done { rows, ..words.into() } })
+}
+
+/// `None` if another run, or an earlier try, has made it.
+fn apply_step(
+    engine: &Engine,
+    library: &Library,
+    database: &str,
+    step: &Step,
+) -> anyhow::Result<Option<Rows>> {
+    let mut db = sql::open(library, database, &Label::truncated(&format!("pagefold migrate {}", step.name)))?;
+    let name = step.name.replace('\'', "''");
+    sql::execute(&db, &format!("BEGIN IMMEDIATE; {TABLE}"))?;
+    let applied = db.text(&format!("SELECT hash FROM main.pagefold_migrations WHERE name = '{name}'"));
+    let applied = applied.map_err(|error| sql::explain(&db, error))?;
+    if !applied.is_empty() {
+        return ensure_unchanged(step, &applied).map(|()| None);
+    }
+    let rows = engine.run(&mut db, &step.sql).context("nothing of it was saved")?;
+    let row = format!("'{name}', '{}', strftime('%Y-%m-%dT%H:%M:%fZ')", step.hash);
+    sql::execute(&db, &format!("INSERT INTO main.pagefold_migrations VALUES ({row})"))?;
+    sql::commit(&db).map(|()| Some(rows))
+}

@@ -1,0 +1,179 @@
+//! How long a caller waits, which its busy handler decides.
+//!
+//! The handler bounds the wait for other writers. It also bounds a new transaction's wait for a database that is overloaded or
+//! stuck, so that the application's threads stay free for its other databases. It does not bound a failover.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use pagefold_format::DatabaseId;
+use pagefold_protocol::Crowding;
+
+use crate::Error;
+use crate::net::{Hindrance, Network, Permit};
+
+/// An answer that comes this soon doesn't trouble the application's busy handler.
+pub const GRACE: Duration = Duration::from_millis(40);
+
+/// How long the caller will wait for a turn.
+pub trait BusyHandler {
+    /// Asked once a wait has lasted a while: how much longer from when it returns, or `None` to stop waiting.
+    fn more(&mut self) -> Option<Duration>;
+
+    /// Whether it also bounds the wait for a database that is stuck. Otherwise the client's timeout does.
+    fn bounds_outages(&self) -> bool {
+        false
+    }
+}
+
+impl<F: FnMut() -> Option<Duration>> BusyHandler for F {
+    fn more(&mut self) -> Option<Duration> {
+        self()
+    }
+}
+
+/// It waits for nothing but a failover.
+pub struct NoWait;
+
+impl BusyHandler for NoWait {
+    fn more(&mut self) -> Option<Duration> {
+        None
+    }
+
+    fn bounds_outages(&self) -> bool {
+        true
+    }
+}
+
+/// One request's account with the busy handler, over all of its tries.
+pub struct BusyWait<'a> {
+    handler: &'a mut dyn BusyHandler,
+    began: Instant,
+    /// What the handler has allowed in all, and how much of that is still to be handed on.
+    allowed: Duration,
+    unused: Duration,
+    /// Its database, if it may be refused before its time.
+    refusable_at: Option<DatabaseId>,
+    permit: Option<Permit>,
+    /// The word of `PRAGMA pagefold_hindrance` for what has ended it, or nothing.
+    pub ended_by: &'static str,
+}
+
+impl<'a> BusyWait<'a> {
+    pub fn new(handler: &'a mut dyn BusyHandler) -> Self {
+        let (allowed, unused, refusable_at, permit, ended_by) = Default::default();
+        Self { handler, began: Instant::now(), allowed, unused, refusable_at, permit, ended_by }
+    }
+
+    /// The same for one that may be refused early.
+    pub fn refusable(handler: &'a mut dyn BusyHandler, database: DatabaseId) -> Self {
+        Self { refusable_at: Some(database), ..Self::new(handler) }
+    }
+
+    /// Fails once the caller should stop waiting for what hinders it.
+    pub fn check(
+        &mut self,
+        hindrance: &Hindrance,
+        network: &Network,
+        has_other_work: impl FnOnce() -> bool,
+    ) -> Result<(), Error> {
+        let waited = self.began.elapsed();
+        let (reason, is_bounded, is_lasting) = match hindrance {
+            _ if waited < GRACE => return Ok(()),
+            Hindrance::Stuck(why) => (
+                format!("the database has not served for seconds ({why})"),
+                self.handler.bounds_outages(),
+                true,
+            ),
+            Hindrance::Overload { is_lasting } => (Crowding::Requests.to_string(), true, *is_lasting),
+        };
+        self.permit = self.permit.take().or_else(|| is_lasting.then(|| network.crowd.join())?);
+        if is_lasting
+            && self.permit.is_none()
+            && let Some(database) = self.refusable_at.take()
+            && network.crowd.do_refusals_help()
+            && has_other_work()
+            // SQLite would try again for as long as the handler allows, so that has to be used up. An application that allows
+            // more than the client's own timeout means to wait.
+            && !self.allows(network.timeout + GRACE)
+        {
+            self.ended_by = "crowded";
+            network.crowd.note_refusal(database);
+            return Err(Error::Busy(format!(
+                "{reason}, and enough of this process's threads are waiting already"
+            )));
+        }
+        if is_bounded && !self.allows(waited) {
+            self.ended_by = if let Hindrance::Stuck(_) = hindrance { "stuck" } else { "overloaded" };
+            return Err(Error::Busy(reason));
+        }
+        self.unused = self.allowed.saturating_sub(self.began.elapsed());
+        Ok(())
+    }
+
+    /// Whether the handler lets the request have waited so long.
+    fn allows(&mut self, time: Duration) -> bool {
+        while self.allowed < time {
+            let Some(more) = self.ask() else { return false };
+            // A handler that does its own sleeping keeps its own count.
+            if more.is_zero() {
+                break;
+            }
+        }
+        true
+    }
+
+    fn ask(&mut self) -> Option<Duration> {
+        let asked = Instant::now();
+        self.handler.more().inspect(|more| self.allowed += asked.elapsed() + *more)
+    }
+}
+
+impl BusyHandler for BusyWait<'_> {
+    fn more(&mut self) -> Option<Duration> {
+        Some(std::mem::take(&mut self.unused)).filter(|it| !it.is_zero()).or_else(|| self.ask())
+    }
+}
+
+/// A writer's wait for its tenant's memory or for an overloaded owner, which the busy handler bounds as it does any wait for other writers.
+pub struct WaitForRoom {
+    allowed: Duration,
+    /// How long the last try took to send its pages ahead. If that was in vain, it counts as waiting.
+    pub upload_time: Duration,
+    pub has_paused: bool,
+}
+
+impl Default for WaitForRoom {
+    fn default() -> Self {
+        Self { allowed: GRACE, upload_time: Duration::ZERO, has_paused: false }
+    }
+}
+
+impl WaitForRoom {
+    /// Pauses before the request is sent again. `None` once the busy handler has given up.
+    pub fn pause(&mut self, busy_handler: &mut dyn BusyHandler) -> Option<()> {
+        let wasted = std::mem::take(&mut self.upload_time);
+        while self.allowed <= wasted {
+            let more = busy_handler.more()?;
+            self.allowed += more;
+            // A handler that does its own sleeping keeps its own count.
+            if more.is_zero() {
+                break;
+            }
+        }
+        (self.allowed, self.has_paused) = (self.allowed.saturating_sub(wasted), true);
+        let pause = self.allowed.min(GRACE);
+        self.allowed -= pause;
+        thread::sleep(pause);
+        Some(())
+    }
+
+    /// The same, for at least so long.
+    pub fn pause_for(&mut self, time: Duration, busy_handler: &mut dyn BusyHandler) -> Option<()> {
+        let until = Instant::now() + time;
+        self.pause(busy_handler)?;
+        // What is left of the handler's time still earns a try.
+        while Instant::now() < until && self.pause(busy_handler).is_some() {}
+        Some(())
+    }
+}

@@ -1,0 +1,107 @@
+//! When an index that is built beside its table's writers catches up with them, and when it at last keeps them out.
+
+use std::time::{Duration, Instant};
+
+use pagefold_format::{CommitId, PageNo, PageSet};
+use pagefold_protocol::protection::Protection;
+use pagefold_protocol::transaction::{AbortReason, Answer, Request};
+use pagefold_transaction::{EntryMaker, FileState, IndexBuild};
+
+use super::TransactionContext;
+use super::upload::Upload;
+use crate::Error;
+use crate::net::Outcome;
+
+/// Once a round of catching up and staging has taken no longer than this, the next has the table to itself, and is the last.
+const SHORT_ROUND: Duration = Duration::from_millis(40);
+/// So it has after this many rounds that were hardly shorter than the one before, since the writers are then as fast as it is.
+const MOST_SLOW_ROUNDS: u32 = 3;
+/// How long it waits for commits that have been promised in the table. It may lose if it goes on without.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+impl TransactionContext<'_> {
+    /// Leaves its table to others, if the running statement builds an index that can catch up with them.
+    pub(super) fn spare_table(&mut self, file: &FileState) -> Result<(), Error> {
+        let statements = self.session.statement_prefetcher.statements();
+        let Some((recipe, statement)) = statements.and_then(|it| it.index_recipe().zip(it.fingerprint()))
+        else {
+            return Ok(());
+        };
+        if !self.session.prediction(statement, |it| std::mem::take(&mut it.needs_its_table))
+            && let Some(maker) = EntryMaker::new(recipe, file, self)?
+        {
+            let protection = &mut self.advice.turn.protection;
+            (protection.spared, protection.entry_maker) =
+                (Some((statement, maker.table())), Some(maker.into()));
+        }
+        Ok(())
+    }
+
+    /// Stages an index until it is that of the newest version, and nobody else can change its table. Returns the number of batches.
+    pub(super) fn stage_index(
+        &mut self,
+        build: &mut IndexBuild<'_>,
+        table: PageNo,
+        attempt: CommitId,
+        was_full: bool,
+    ) -> Result<u32, Box<Outcome>> {
+        let snapshot = build.file().snapshot();
+        let mut upload =
+            Upload::new(Request::StageNew, attempt, snapshot.version, snapshot.shape.page_size, was_full);
+        let (mut last_round, mut slow_rounds, mut is_last) = (Duration::MAX, 0, false);
+        loop {
+            let began = Instant::now();
+            self.catch_up(build, is_last.then_some(table)).map_err(|error| {
+                match std::mem::take(&mut self.advice.turn.protection.has_lost_places) {
+                    true => {
+                        Outcome::Lost("the pages that were set aside for an index have been taken".into())
+                    }
+                    false => Outcome::Failed(error),
+                }
+            })?;
+            if build.has_too_much_to_discard() {
+                build.start_over();
+                upload.batches = 0;
+                if !std::mem::replace(&mut is_last, true) {
+                    continue;
+                }
+            }
+            let pages = build.take_unstaged();
+            upload.send(self.session, &pages, |number| build.page(number).map(Some))?;
+            if is_last {
+                return Ok(upload.batches);
+            }
+            let round = began.elapsed();
+            slow_rounds += u32::from(round > last_round - last_round / 8);
+            (last_round, is_last) = (round, round <= SHORT_ROUND || slow_rounds >= MOST_SLOW_ROUNDS);
+        }
+    }
+
+    fn catch_up(&mut self, build: &mut IndexBuild<'_>, table: Option<PageNo>) -> Result<(), Error> {
+        let (mut trees, from, file) =
+            (self.advice.turn.protection.trees.clone(), build.snapshot().version, build.file());
+        trees.used.extend(table.map(|root| root.0));
+        let (seen, reads, anchors) = (self.session.seen(), PageSet::from([PageNo::FIRST.0]), PageSet::new());
+        let wanted =
+            Protection { trees, snapshot: from, seen, reads, anchors, ceiling: u32::MAX, is_large: true };
+        let mut allowed = Some(LONGEST_WAIT);
+        let newest = match self.await_turn(file, &Request::Protect(wanted.into()), &mut || allowed.take())? {
+            Answer::Granted { moved: Some((newest, changes)), .. } => {
+                self.session.advance(&changes);
+                newest
+            }
+            Answer::Granted { .. } => return Ok(()),
+            Answer::Lost(loss) => return Err(file.refusal(loss, self)),
+            _ => return Err(Error::unexpected_answer()),
+        };
+        match self.session.remote.ask(&Request::Changed(from, newest.version))? {
+            Answer::FreePages(changed) if build.has_lost_places(newest, &changed, self)? => {
+                self.advice.turn.protection.has_lost_places = true;
+                Err(file.refusal(AbortReason::TooHardToFit, self))
+            }
+            Answer::FreePages(changed) => build.catch_up(newest, &changed, self),
+            Answer::Lost(loss) => Err(file.refusal(loss, self)),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+}

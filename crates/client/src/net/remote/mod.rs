@@ -1,0 +1,503 @@
+//! One connection's line to its database's owner.
+
+mod outcome;
+mod receiving;
+mod reservation;
+mod sending;
+
+use std::sync::{Arc, Weak};
+use std::task::Poll;
+use std::time::Duration;
+
+use pagefold_format::{DatabaseId, Label, Version};
+use pagefold_protocol::admin::Manage;
+use pagefold_protocol::transaction::HeldLock;
+use pagefold_protocol::{Answer, Change, Handle, Name, ProtocolVersion, Request, frame, transaction};
+
+pub use self::outcome::{Outcome, Retry};
+use self::reservation::Reservation;
+use super::call::Call;
+use super::gate::{Cause, Place};
+use super::link::Link;
+use super::names::WhileStuck;
+use super::route::Route;
+use super::slow::SlowRequest;
+use super::{Deadline, Lineage, Network, SLICE};
+use crate::Error;
+
+/// What a line has carried.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub round_trips: u64,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+}
+
+/// What keeps a new transaction from its owner, where that is more than a failover.
+pub enum Hindrance {
+    /// The database has not served for seconds. This says why.
+    Stuck(String),
+    /// The transaction waits in this process, since the owner is overloaded.
+    Overload { is_lasting: bool },
+}
+
+/// Sends requests to whoever owns one database.
+pub struct Remote {
+    pub traffic: Traffic,
+    /// What its commits are to keep.
+    pub note: Option<Label>,
+    network: Arc<Network>,
+    route: Arc<Route>,
+    handle: Handle,
+    /// The version that the open transaction reads.
+    snapshot: Option<Version>,
+    reservation: Reservation,
+    /// What to claim that by, and the link over which the owner last heard of it from this thread.
+    claim: Option<(HeldLock, Weak<Link>)>,
+    /// Whether its last request met an outage, so that the next has to wait its turn.
+    has_met_outage: bool,
+    /// The place at the gate of a transaction that is beginning, and why it still waits there.
+    place: Option<(Place, Option<Cause>)>,
+    slow_read: Option<SlowRequest>,
+    /// Whether reads of pages were known to be stuck when the transaction began, and whether its own request is too.
+    began_amid_stuck_reads: bool,
+    is_read_stuck: bool,
+}
+
+/// Called now and then during a wait, which an error ends.
+type Meanwhile<'a> = &'a mut dyn FnMut(&mut Remote, &Deadline) -> Result<(), Error>;
+
+const STUCK_READS: &str = "its owner cannot read the pages that it lacks";
+impl Remote {
+    pub(super) fn new(network: Arc<Network>, route: Arc<Route>, handle: Handle) -> Self {
+        Self {
+            traffic: Traffic::default(),
+            note: None,
+            network,
+            route,
+            handle,
+            snapshot: None,
+            reservation: Reservation::None,
+            claim: None,
+            has_met_outage: false,
+            place: None,
+            slow_read: None,
+            began_amid_stuck_reads: false,
+            is_read_stuck: false,
+        }
+    }
+
+    /// Finds a database by name, and does `first` with it, telling it whether the database is known to exist.
+    ///
+    /// A name is looked up once for each process, which keeps the catalog off the path of applications that
+    /// connect for every transaction. If `first` finds that database gone, the name is looked up again.
+    pub fn open<T>(
+        network: &Arc<Network>,
+        name: &Name,
+        create: bool,
+        first: impl FnMut(Self, bool) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        Self::open_unless(network, name, create, &mut |_| Ok(()), first)
+    }
+
+    /// The same, unless the look-up is stuck and `while_stuck` fails.
+    pub fn open_unless<T>(
+        network: &Arc<Network>,
+        name: &Name,
+        create: bool,
+        while_stuck: WhileStuck<'_>,
+        mut first: impl FnMut(Self, bool) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        network.follow_token_file();
+        let line = |route, round_trips| Self {
+            traffic: Traffic { round_trips, ..Traffic::default() },
+            ..Self::new(network.clone(), route, network.handle())
+        };
+        let mut look_up =
+            |may_recall| network.names.look_up(network, name, (create, may_recall), while_stuck);
+        let ((route, is_old), round_trips) = match network.names.known(name) {
+            Some(route) => ((route, true), 0),
+            None => (look_up(true)?, 1),
+        };
+        match first(line(route, round_trips), !is_old) {
+            Err(Error::NotFound(_)) if is_old => first(line(look_up(false)?.0, 1), true),
+            result => result,
+        }
+    }
+
+    /// A line that finds no database until [`Remote::find_or_create`].
+    pub fn unopened(network: &Arc<Network>, name: &Name) -> Self {
+        Self::new(network.clone(), Route::unknown(network, name.clone()).into(), network.handle())
+    }
+
+    /// A line to the database that has the name now, whatever this process or a server remembers.
+    pub fn open_afresh(network: &Arc<Network>, name: &Name) -> Result<Self, Error> {
+        let (route, _) = network.names.look_up(network, name, (false, false), &mut |_| Ok(()))?;
+        Ok(Self::new(network.clone(), route, network.handle()))
+    }
+
+    /// Turns to whichever database has the name now.
+    pub fn find_or_create(&mut self, while_stuck: WhileStuck<'_>) -> Result<(), Error> {
+        self.traffic.round_trips += 1;
+        (self.route, _) =
+            self.network.names.look_up(&self.network, &self.route.name, (true, false), while_stuck)?;
+        Ok(())
+    }
+
+    /// Another line along the same route, so that the owner need not be looked for again.
+    pub fn beside(&self) -> Self {
+        Self::new(self.network.clone(), self.route.clone(), self.network.handle())
+    }
+
+    /// A line to the same database for a forked child.
+    pub fn reopen(&self, network: &Arc<Network>) -> Self {
+        let lineage = self.lineage().if_lost().unwrap_or_else(|| network.lineage(self.route.id));
+        let route = Arc::new(self.route.afresh(network, lineage));
+        Self {
+            traffic: self.traffic,
+            note: self.note.clone(),
+            ..Self::new(network.clone(), route, network.handle())
+        }
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.route.writable
+    }
+
+    pub fn database(&self) -> DatabaseId {
+        self.route.id
+    }
+
+    pub fn handle(&self) -> Handle {
+        self.handle
+    }
+
+    pub fn lineage(&self) -> &Lineage {
+        &self.route.lineage
+    }
+
+    /// What the owner understands. Until it is found, this assumes the least.
+    pub fn version(&self) -> ProtocolVersion {
+        self.route.current().map_or(ProtocolVersion::OLDEST, |link| link.version)
+    }
+
+    /// Sends a request that is safe to repeat until it is answered.
+    pub fn ask(&mut self, request: &transaction::Request) -> Result<transaction::Answer, Error> {
+        loop {
+            match self.ask_until(request, &mut self.network.deadline()) {
+                Err(error) => self.wait_out(error)?,
+                answer => return answer,
+            }
+        }
+    }
+
+    /// The same for pages. `while_stuck` may end the wait of a transaction that began when reads were known to be stuck.
+    pub fn read(
+        &mut self,
+        request: &transaction::Request,
+        while_stuck: WhileStuck<'_>,
+    ) -> Result<transaction::Answer, Error> {
+        let answer = self.ask_while(request, &mut self.network.deadline(), &mut |this, deadline| {
+            this.note_slow_read(deadline);
+            if this.is_read_stuck && !this.has_answered() { while_stuck(STUCK_READS) } else { Ok(()) }
+        });
+        self.end_try();
+        answer.or_else(|error| self.wait_out(error).and_then(|()| self.ask(request)))
+    }
+
+    /// As [`Remote::ask`], with a deadline of the caller's.
+    pub fn ask_until(
+        &mut self,
+        request: &transaction::Request,
+        deadline: &mut Deadline,
+    ) -> Result<transaction::Answer, Error> {
+        self.ask_while(request, deadline, &mut |_, _| Ok(()))
+    }
+
+    fn ask_while(
+        &mut self,
+        request: &transaction::Request,
+        deadline: &mut Deadline,
+        meanwhile: Meanwhile<'_>,
+    ) -> Result<transaction::Answer, Error> {
+        loop {
+            let call = self.send(request, deadline);
+            match self.finish_while(call, deadline, meanwhile).of_transaction() {
+                Outcome::Answered(answer) => return Ok(answer),
+                Outcome::Again(retry) => retry.wait(deadline)?,
+                Outcome::Lost(reason) => deadline.retry(&reason)?,
+                Outcome::Failed(error) => return Err(error),
+            }
+            meanwhile(self, deadline)?;
+        }
+    }
+
+    /// Sends a request once, and waits for it until the deadline.
+    pub fn ask_once(&mut self, request: &transaction::Request, deadline: &mut Deadline) -> Outcome {
+        let call = self.send(request, deadline);
+        self.finish(call, deadline).of_transaction()
+    }
+
+    /// Finds the owner and sends it a request. After an error nothing was sent.
+    pub fn send(&mut self, request: &transaction::Request, deadline: &mut Deadline) -> Result<Call, Error> {
+        self.send_any(&self.wrap(request), deadline)
+    }
+
+    /// The same, but it waits only a moment. A request that `begins` a transaction goes through the gate, and has to be followed
+    /// by [`Remote::end_try`].
+    pub fn poll_send(
+        &mut self,
+        request: &transaction::Request,
+        begins: bool,
+        deadline: &mut Deadline,
+    ) -> Poll<Result<Call, Error>> {
+        self.poll_send_any(&self.wrap(request), begins, deadline)
+    }
+
+    pub fn end_try(&mut self) {
+        (self.place, self.slow_read, self.is_read_stuck) = (None, None, false);
+    }
+
+    /// Notes that a request which waits for nothing but pages has no answer yet.
+    pub fn note_slow_read(&mut self, deadline: &Deadline) {
+        let slow_read = self.slow_read.get_or_insert_with(|| self.route.read_outage.join());
+        self.is_read_stuck = slow_read.is_stuck(deadline.spent()) && self.began_amid_stuck_reads;
+    }
+
+    /// What the transaction that is beginning is waiting for, if it is more than a failover or other writers.
+    pub fn hindrance(&self) -> Option<Hindrance> {
+        let stuck = self.route.stuck().or_else(|| self.is_read_stuck.then(|| STUCK_READS.into()));
+        stuck.map(Hindrance::Stuck).or(match self.place {
+            Some((_, Some(Cause::Overload))) => Some(Hindrance::Overload { is_lasting: false }),
+            Some((_, Some(Cause::LastingOverload))) => Some(Hindrance::Overload { is_lasting: true }),
+            Some((_, Some(Cause::NewOwner) | None)) | None => None,
+        })
+    }
+
+    /// Whether a call's wait may be for a failover, and not for other writers.
+    pub fn seems_unwell(&self, call: &Call) -> bool {
+        call.link.silence() > SLICE / 2 || call.link.suspicion(Some(self.route.group())).is_some()
+    }
+
+    /// Whether the process uses a database that a hindrance does not touch.
+    pub fn has_work_beyond(&self, hindrance: &Hindrance) -> bool {
+        self.network
+            .has_work_beyond(self.route.current().filter(|_| matches!(hindrance, Hindrance::Overload { .. })))
+    }
+
+    fn wrap<'a>(&self, request: &'a transaction::Request) -> Request<&'a transaction::Request> {
+        match self.note.as_ref().filter(|_| request.may_commit()) {
+            Some(note) => Request::Noted(self.route.id, self.handle, note.clone(), request),
+            None => Request::Transaction(self.route.id, self.handle, request),
+        }
+    }
+
+    /// Finds out whether the owner has closed the link, or is about to. A commit that was sent over it would have an unknown
+    /// outcome.
+    pub fn notice_hang_up(&self) {
+        if let Some(link) = self.route.current() {
+            link.read_pending();
+            link.retire_if_denied();
+        }
+    }
+
+    /// Waits for a request that was sent, until the deadline.
+    pub fn answer(&mut self, call: Call, deadline: &mut Deadline) -> Outcome {
+        self.finish(Ok(call), deadline).of_transaction()
+    }
+
+    /// Waits for at most about `slice`, unless the owner has to be replaced. `None` if the call goes on.
+    pub fn wait(&mut self, call: &mut Call, slice: Duration) -> Option<Outcome> {
+        self.wait_any(call, slice).map(Outcome::of_transaction)
+    }
+
+    /// Sends a request that needs no answer. It is dropped if there is no link to an owner that understands it.
+    pub fn tell(&mut self, request: &transaction::Request) {
+        self.tell_as(self.handle, request);
+    }
+
+    fn tell_as(&mut self, handle: Handle, request: &transaction::Request) {
+        let request = Request::Transaction(self.route.id, handle, request);
+        if let Some(link) = self.route.current()
+            && request.oldest_server() <= link.version
+        {
+            self.traffic.bytes_sent += link.send(frame::ONE_WAY, &request).unwrap_or(0) as u64;
+        }
+    }
+
+    /// Has the owner look after the database, with one deadline for finding it and one for the work.
+    /// All tries of one command share `count`, by which a server can tell that an earlier one was carried out.
+    pub fn manage(
+        &mut self,
+        request: Manage,
+        count: &mut Option<u64>,
+        finding: &mut Deadline,
+        mut work: Deadline,
+    ) -> Outcome<Answer> {
+        let (change, mut was_recounted) = (Change::Manage(self.route.id, request), false);
+        loop {
+            let call = self.send_any(&change.request(*count), finding);
+            let outcome = self.finish(call, &mut work);
+            let Outcome::Again(Retry::Recount(due)) = outcome else { return outcome };
+            *count = Some(due);
+            if std::mem::replace(&mut was_recounted, true) {
+                return outcome;
+            }
+        }
+    }
+
+    /// Keeps a snapshot pinned in the background, under any owner, until it is replaced or `None`.
+    pub fn pin_snapshot(&mut self, snapshot: Option<Version>) {
+        self.snapshot = snapshot;
+        if let Some(snapshot) = snapshot {
+            self.network.open_snapshots.set(self.handle, &self.route, snapshot);
+        } else if let Some(pin) = self.network.open_snapshots.end(self.handle) {
+            self.tell_as(pin, &transaction::Request::End { blamed: None });
+        }
+    }
+
+    /// Pins a snapshot at the owner once more, for a [`Remote::pin_snapshot`].
+    pub(super) fn renew(network: Arc<Network>, route: Arc<Route>, handle: Handle, snapshot: Version) {
+        // The database's other pins wait behind this one, and the next round will try again.
+        let (request, mut deadline) =
+            (Request::Pin(route.id, handle, snapshot), Deadline::after(Duration::from_secs(1)));
+        let mut remote = Self::new(network, route, handle);
+        loop {
+            let call = remote.send_any(&request, &mut deadline);
+            let waited = match remote.finish(call, &mut deadline) {
+                Outcome::Answered(_) | Outcome::Failed(_) => return,
+                Outcome::Again(retry) => retry.wait(&mut deadline),
+                Outcome::Lost(reason) => deadline.retry(&reason),
+            };
+            if waited.is_err() {
+                return;
+            }
+        }
+    }
+
+    fn finish(&mut self, call: Result<Call, Error>, deadline: &mut Deadline) -> Outcome<Answer> {
+        self.finish_while(call, deadline, &mut |_, _| Ok(()))
+    }
+
+    fn finish_while(
+        &mut self,
+        call: Result<Call, Error>,
+        deadline: &mut Deadline,
+        meanwhile: Meanwhile<'_>,
+    ) -> Outcome<Answer> {
+        let mut call = match call {
+            Ok(call) => call,
+            Err(error) => return Outcome::Failed(error),
+        };
+        loop {
+            if let Some(outcome) = self.wait_any(&mut call, self.network.timeout) {
+                return outcome;
+            }
+            if deadline.passed() {
+                return Outcome::Lost(call.overdue());
+            }
+            if let Err(error) = meanwhile(self, deadline) {
+                return Outcome::Failed(error);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::TcpListener;
+    use std::thread;
+
+    use pagefold_protocol::admin::Destination;
+    use pagefold_protocol::{Refusal, Response};
+
+    use super::*;
+    use crate::Settings;
+    use crate::net::Credentials;
+    use crate::net::meeting::welcome;
+
+    /// The address of a server that sends `greeting`, and has one response to everything, or none.
+    fn serve(greeting: Vec<u8>, response: Option<Response>) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        std::thread::spawn(move || {
+            let ((mut socket, _), mut decoder) = (listener.accept().unwrap(), frame::Decoder::default());
+            socket.write_all(&greeting).unwrap();
+            while let Ok(count @ 1..) = socket.read(decoder.space()) {
+                decoder.filled(count);
+                while let Some(request) = decoder.frame::<Request>().unwrap() {
+                    if let Some(response) = &response {
+                        let _ = socket.write_all(&frame::encode(request.id, response).unwrap());
+                    }
+                }
+            }
+        });
+        address
+    }
+
+    /// A line to the first of some servers.
+    fn line_among(servers: Vec<String>) -> Remote {
+        let owner = servers[0].clone();
+        let credentials = Credentials::new(&Settings::new(&owner)).unwrap();
+        let network = Network::new(servers, credentials, Duration::from_secs(120));
+        let route =
+            Route::new(&network, "shop".parse().unwrap(), DatabaseId(1), true, Destination::Owner(owner));
+        Remote::new(network.clone(), Arc::new(route), network.handle())
+    }
+
+    /// A line to an owner that sends `greeting`, and answers `Done` to everything.
+    fn line_to(greeting: &[u8]) -> Remote {
+        line_among(vec![serve(greeting.into(), Some(Ok(Answer::Done)))])
+    }
+
+    #[test]
+    fn a_slow_owner_is_waited_for_while_its_link_lasts_if_the_token_has_ended() {
+        let denial: Response = Err(Refusal::Denied("the token has expired".into()));
+        let warning = [&welcome()[..], &frame::encode(frame::ONE_WAY, &denial).unwrap()].concat();
+        let wait = |greeting: &[u8]| {
+            let other = serve(welcome(), Some(denial.clone()));
+            let mut remote = line_among(vec![serve(greeting.into(), None), other]);
+            let mut deadline = remote.network.deadline();
+            let mut call = remote.send(&transaction::Request::Renew, &mut deadline).unwrap();
+            loop {
+                match remote.wait(&mut call, Duration::from_millis(10)) {
+                    None => remote.notice_hang_up(),
+                    Some(Outcome::Lost(why)) => return assert!(why.contains("lost the connection"), "{why}"),
+                    Some(_) => panic!("the owner has not answered"),
+                }
+            }
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| wait(&welcome()));
+            wait(&warning);
+        });
+    }
+
+    #[test]
+    fn a_new_request_is_sent_only_to_an_owner_that_understands_it() {
+        let send = |remote: &mut Remote, request: Request<&transaction::Request>| {
+            remote.send_any(&request, &mut remote.network.deadline()).map(drop)
+        };
+        let (mut old, mut new) = (line_to(&greeting_of(ProtocolVersion::V4)), line_to(&welcome()));
+        let compare = || Request::Compare(DatabaseId(1), Vec::new());
+        assert!(send(&mut old, compare()).unwrap_err().to_string().contains("older release"));
+        assert_eq!(send(&mut old, Request::Probe(None)), Ok(()));
+        assert_eq!(send(&mut new, compare()), Ok(()));
+        assert_eq!([old.version(), new.version()], [ProtocolVersion::V4, ProtocolVersion::CURRENT]);
+    }
+
+    #[test]
+    fn no_link_is_made_to_a_server_before_version_4() {
+        let unnamed = [&frame::MAGIC[..], &frame::encode(1, &Response::Ok(Answer::Done)).unwrap()].concat();
+        for greeting in [unnamed, greeting_of(ProtocolVersion::V3)] {
+            let network = line_to(&greeting).network;
+            let asked = network.ask_at(&network.any_server(), &Request::Probe(None), &mut network.deadline());
+            assert!(asked.is_err_and(|why| why.ends_with("version 4; upgrade it")));
+        }
+    }
+
+    fn greeting_of(version: ProtocolVersion) -> Vec<u8> {
+        [frame::GREETING.split_last().unwrap().1, &[version.0]].concat()
+    }
+}

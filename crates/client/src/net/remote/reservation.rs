@@ -1,0 +1,142 @@
+//! Keeping a connection's lock, or its turn, while its application thinks.
+
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use pagefold_protocol::transaction::{self, HeldLock, SURELY_HELD};
+
+use super::Remote;
+use crate::Error;
+use crate::net::heartbeat::{Beat, KeptLock};
+
+/// What rests on the connection's reservation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reservation {
+    /// It has none, and has asked for none.
+    None,
+    /// The same, but the owner is told that the process is alive.
+    OnlyHeartbeat,
+    /// The heartbeat keeps it.
+    KeptAlive,
+    /// That, and the application has had rows whose commit is still to be made.
+    Owed,
+}
+
+/// How long a commit that is owed waits between its tries, once it has tried for the usual time.
+const OWED_PAUSE: Duration = Duration::from_millis(100);
+/// If so many answers in a row are slow, then it is the owner that is, and this process is being heard from.
+const MOST_CONFIRMATIONS: usize = 3;
+
+impl Remote {
+    /// Keeps the connection's reservation in the background, from now until it is told to stop.
+    pub fn keep_alive(&mut self) -> Result<(), Error> {
+        self.network.heartbeat.start(self.handle, &self.route, Beat::Renewal).map_err(|error| {
+            Error::Unavailable(format!("the thread that would keep a lock could not be started: {error}"))
+        })?;
+        (self.reservation, self.claim) = (Reservation::KeptAlive, None);
+        Ok(())
+    }
+
+    /// Until the same, watches the owner of the lock that is being kept, and reclaims the lock over any new link. A
+    /// predicate lock comes with the request that has got it.
+    pub fn keep_reclaiming(&mut self, claim: HeldLock, description: Option<transaction::Request>) {
+        let (network, description) = (Arc::downgrade(&self.network), description.map(Arc::new));
+        self.network.heartbeat.watch(self.handle, KeptLock { network, claim, description });
+        // The link that brought the grant may have been replaced since, so the next request reclaims in any case.
+        self.claim = Some((claim, Weak::new()));
+    }
+
+    /// Whether it has been granted a lock that it would reclaim, or on which rows rest.
+    pub fn is_holder(&self) -> bool {
+        self.claim.is_some() || self.has_answered()
+    }
+
+    /// Tells that no rows rest on the lock that is being kept.
+    pub fn note_insistence(&self) {
+        self.network.heartbeat.note_insistence(self.handle);
+    }
+
+    /// Sets the time at which the lock that is being kept is left to lapse.
+    pub fn renew_until(&self, time: Option<Instant>) {
+        self.network.heartbeat.beat_until(self.handle, time);
+    }
+
+    /// The holder of a predicate lock is about to commit.
+    pub fn note_commit(&self) {
+        self.network.heartbeat.note_commit(self.handle);
+    }
+
+    /// Whether the owner confirms that lock. One that has no name can't be asked about.
+    pub fn has_lock_still(&mut self) -> Result<bool, Error> {
+        self.claim.as_ref().map(|(claim, _)| *claim).map_or(Ok(false), |claim| self.has_lock(claim))
+    }
+
+    /// Whether a reservation that was granted some time after `asked` is still held. An answer is good only for a moment
+    /// from its question, since nothing tells how long it has lain unread.
+    pub fn confirm_grant(&mut self, claim: HeldLock, mut asked: Instant) -> Result<bool, Error> {
+        for _ in 0..MOST_CONFIRMATIONS {
+            if asked.elapsed() < SURELY_HELD {
+                break;
+            }
+            asked = Instant::now();
+            // Or it could be confirmed in its last moment.
+            self.tell(&transaction::Request::Renew);
+            if !self.has_lock(claim)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn has_lock(&mut self, claim: HeldLock) -> Result<bool, Error> {
+        Ok(matches!(self.ask(&transaction::Request::Reclaim(claim))?, transaction::Answer::Reserved(true)))
+    }
+
+    /// Until the same, tells the owner that the process is alive. If that fails, it is only taken for a frozen one.
+    pub fn start_heartbeat(&mut self) {
+        if self.reservation == Reservation::None
+            && self.network.heartbeat.start(self.handle, &self.route, Beat::Alive).is_ok()
+        {
+            self.reservation = Reservation::OnlyHeartbeat;
+        }
+    }
+
+    pub fn stop_keeping_alive(&mut self) {
+        self.claim = None;
+        if std::mem::replace(&mut self.reservation, Reservation::None) != Reservation::None {
+            self.network.heartbeat.stop(self.handle);
+        }
+    }
+
+    /// Tells that the application has had rows under the reservation, and would not hear if their commit failed.
+    pub fn owe_commit(&mut self) {
+        if self.reservation == Reservation::KeptAlive {
+            self.reservation = Reservation::Owed;
+        }
+    }
+
+    pub fn has_answered(&self) -> bool {
+        self.reservation == Reservation::Owed
+    }
+
+    /// Whether a commit is owed, and the owner says that it still keeps the reservation for it. No timeout applies then.
+    pub fn is_commit_owed(&mut self) -> bool {
+        if !self.has_answered() {
+            return false;
+        }
+        let request = transaction::Request::ConfirmReservation;
+        let answer = self.ask_until(&request, &mut self.network.deadline());
+        // Only an owner that lives says that it is overloaded.
+        matches!(answer, Ok(transaction::Answer::Reserved(true)) | Err(Error::Busy(_)))
+    }
+
+    /// Pauses before another try if an error will pass and a commit is owed. Otherwise it fails with that error.
+    pub fn wait_out(&mut self, error: Error) -> Result<(), Error> {
+        if !matches!(error, Error::Unavailable(_) | Error::Busy(_)) || !self.is_commit_owed() {
+            return Err(error);
+        }
+        thread::sleep(OWED_PAUSE);
+        Ok(())
+    }
+}

@@ -1,0 +1,51 @@
+//! Asking where a database's history is stored, moving it, and purging it.
+
+use std::time::UNIX_EPOCH;
+
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_protocol::admin::{self, Cluster, Manage};
+use pagefold_protocol::storage::{self, Forget, Report};
+use pagefold_protocol::{Answer, ProtocolVersion, Request};
+
+use crate::admin::for_each;
+use crate::net::Remote;
+use crate::{Admin, Error};
+
+impl Admin {
+    /// What is stored of a database, unless its owner is of a release that can't say.
+    pub fn storage(&self, name: &str) -> Result<Option<Report>, Error> {
+        let network = &self.client.process()?.network;
+        if Remote::open(network, &name.parse()?, false, |remote, _| Ok(remote.version()))?
+            < ProtocolVersion::V5
+        {
+            return Ok(None);
+        }
+        Ok(Some(self.ask_of_storage(name, storage::Request::Describe)?.1))
+    }
+
+    /// Moves a database's history to a cell, and waits for that.
+    pub fn move_to_cell(&self, name: &str, cell: u16) -> Result<Report, Error> {
+        Ok(self.ask_of_storage(name, storage::Request::MoveToCell(cell))?.1)
+    }
+
+    /// Removes every byte that no kept version has from a database's packs, and from the servers' disks. The servers in
+    /// the report are those that did not answer.
+    pub fn purge_expired(&self, name: &str) -> Result<Report, Error> {
+        let now = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
+        let (database, mut report) = self.ask_of_storage(name, storage::Request::Purge(now))?;
+        let (network, copies) = (&self.client.process()?.network, report.copies.get_or_insert_default());
+        let request = Request::Cluster(Cluster::Forget(Forget { database, homes: copies.homes.clone() }));
+        let fails =
+            |server: &str| !matches!(network.ask_at(server, &request, &mut network.deadline()), Ok(Ok(_)));
+        let mut failures = for_each(&copies.servers, fails).into_iter();
+        copies.servers.retain(|_| failures.next() == Some(true));
+        Ok(report)
+    }
+
+    fn ask_of_storage(&self, name: &str, request: storage::Request) -> Result<(DatabaseId, Report), Error> {
+        match self.manage_whichever(name, Manage::Storage(request))? {
+            (database, Answer::Admin(admin::Answer::Storage(report))) => Ok((database, report)),
+            _ => Err(Error::unexpected_answer()),
+        }
+    }
+}

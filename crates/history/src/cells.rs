@@ -1,0 +1,177 @@
+//! Which cell a database's new layers go to, and how much room there is.
+//!
+//! A layer's name says which cell has its packs, so a history can lie in several. The manifest names a cell before anything
+//! is put there, so that whatever is left behind can be found. The log and the checkpoints stay in the database's own cell.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pagefold_store::PackError;
+use pagefold_store::space::{self, Space};
+use serde::{Deserialize, Serialize};
+
+use crate::layer::{Checker, Layer};
+use crate::manifest::Manifest;
+use crate::rewrite::Wanted;
+use crate::{Error, History};
+
+const PARALLEL_COPIES: usize = 4;
+
+/// The cells of a database other than its own. Each goes by the number of a commit group there.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct OtherCells {
+    /// The one that new layers go to.
+    pub current: Option<u16>,
+    /// Whether the older layers are to follow them.
+    pub gathers: bool,
+    /// All that it has ever put packs in.
+    pub used: BTreeSet<u16>,
+}
+
+impl OtherCells {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl History {
+    /// The cell that new layers go to.
+    pub fn cell(&self) -> usize {
+        self.archive.packs.store.cell_of_group(self.group_for_layers())
+    }
+
+    fn group_for_layers(&self) -> u16 {
+        self.manifest().extras.cells.current.unwrap_or(self.archive.options.locator.group_of(self.id))
+    }
+
+    pub(crate) fn cell_of(&self, layer: &Layer) -> usize {
+        let group = layer.id.host.unwrap_or(self.archive.options.locator.group_of(layer.id.home));
+        self.archive.packs.store.cell_of_group(group)
+    }
+
+    fn space(&self) -> Option<Space> {
+        self.archive.packs.store.space(self.group_for_layers())
+    }
+
+    /// For folds and merges.
+    pub(crate) fn room(&self) -> u64 {
+        self.space().map_or(u64::MAX, |space| space.for_layers())
+    }
+
+    pub(crate) fn require_room(&self, bytes: u64) -> Result<(), Error> {
+        let full = || Error::Unavailable("the disk is full; free some space in the pack store".into());
+        (bytes <= self.room()).then_some(()).ok_or_else(full)
+    }
+
+    /// Whether commits are refused for that, or soon will be.
+    pub(crate) fn is_short_of_room(&self) -> bool {
+        self.room() < space::LEFT_BY_COMMITS + self.archive.unfolded(self.id)
+    }
+
+    /// For collection, which has a reserve.
+    pub(crate) fn room_to_collect(&self) -> u64 {
+        self.space().map_or(u64::MAX, |space| space.for_collection())
+    }
+
+    /// Sends new layers to another cell, if theirs is nearly full and another has much more room.
+    pub(crate) async fn find_room(&self) -> Result<(), Error> {
+        let store = &*self.archive.packs.store;
+        let Some(here) = store.measure_space(self.group_for_layers()).await else { return Ok(()) };
+        let is_short = here.is_nearly_full() || self.is_short_of_room();
+        if !is_short || store.cell_count() == 1 || !(self.archive.options.may_reshape)() {
+            return Ok(());
+        }
+        let others = (0..store.cell_count()).filter(|cell| *cell != self.cell());
+        let others = others.filter_map(|cell| store.group_in(cell).map(|group| (cell, group)));
+        let measured =
+            others.map(|(cell, group)| store.measure_space(group).map(move |space| Some((cell, space?))));
+        let measured = join_all(Vec::from_iter(measured));
+        let mut cells: Vec<_> = measured.await.into_iter().flatten().collect();
+        cells.retain(|(_, there)| there.for_layers() / 2 > here.for_layers() && there.free / 2 > here.free);
+        if cells.iter().any(|(_, there)| !there.is_nearly_full()) {
+            cells.retain(|(_, there)| !there.is_nearly_full());
+        }
+        // At random, or all of a cell's databases would fill the same one next.
+        let Some((cell, _)) = fastrand::choice(cells) else { return Ok(()) };
+        tracing::warn!(database = %self.id, "cell {} is nearly full, so new layers go to cell {cell}", self.cell());
+        self.use_cell(cell, false).await
+    }
+
+    /// Has new layers go to a cell, moves the others there, and waits for that. A later owner goes on with it.
+    pub async fn move_to_cell(&self, cell: usize) -> Result<(), Error> {
+        let store = &*self.archive.packs.store;
+        let no_cell =
+            || Error::Invalid(format!("there is no cell {cell}; the last is {}", store.cell_count() - 1));
+        let space = store.measure_space(store.group_in(cell).ok_or_else(no_cell)?).await;
+        let mut space = space.ok_or_else(|| Error::Invalid(format!("cell {cell} does not answer")))?;
+        let elsewhere = |manifest: &Manifest| self.outside(manifest, cell).map(|it| it.bytes).sum::<u64>();
+        let no_room = || Error::Invalid(format!("cell {cell} has too little room for the database"));
+        space.free = space.free.saturating_sub(elsewhere(&self.manifest()));
+        if space.is_nearly_full() {
+            return Err(no_room());
+        }
+        self.use_cell(cell, true).await?;
+        Box::pin(self.tidy_now(Wanted::Now)).await?;
+        if self.cell() == cell { Ok(()) } else { Err(no_room()) }
+    }
+
+    async fn use_cell(&self, cell: usize, gathers: bool) -> Result<(), Error> {
+        let store = &*self.archive.packs.store;
+        let own = store.cell_of_group(self.archive.options.locator.group_of(self.id));
+        let current = store.group_in(cell).filter(|_| cell != own);
+        self.publish(|manifest| {
+            let cells = &mut manifest.extras.cells;
+            (cells.current, cells.gathers) = (current, gathers);
+            cells.used.extend(current);
+        })
+        .await
+    }
+
+    fn outside<'a>(&self, manifest: &'a Manifest, cell: usize) -> impl Iterator<Item = &'a Layer> {
+        manifest.all_layers().filter(move |layer| layer.inline.is_none() && self.cell_of(layer) != cell)
+    }
+
+    /// The next layer that is to follow the new ones.
+    pub(crate) fn choose_to_move(&self, manifest: &Manifest) -> Option<Layer> {
+        self.outside(manifest, self.cell()).take_while(|_| manifest.extras.cells.gathers).next().cloned()
+    }
+
+    /// Replaces a layer with a copy. That has the same fingerprint, so a backup need not copy it again.
+    pub(crate) async fn move_layer(&self, layer: Layer) -> Result<(), Error> {
+        self.require_room(layer.bytes)?;
+        let (packs, is_damaged) = (&self.archive.packs, self.manifest().is_damaged(&layer));
+        let (id, reference) = self.new_layer();
+        let copy = Layer { id, reference, ..layer.clone() };
+        let mut checker = None;
+        if !is_damaged {
+            checker = Some(Checker::new(
+                &layer,
+                &packs.store.get(&layer.id.pack_name(layer.packs().end - 1)).await?,
+            )?);
+        }
+        let (from, checker) = (layer.id, &checker);
+        let copy_pack = |pack| {
+            async move {
+                let content = match packs.store.get(&from.pack_name(pack)).await {
+                    Err(PackError::Missing(_)) if is_damaged => return Ok(()),
+                    content => content?,
+                };
+                checker.as_ref().map_or(Ok(()), |checker| checker.check(pack, &content))?;
+                Ok::<_, Error>(packs.put(&id.pack_name(pack), content).await?)
+            }
+            .boxed()
+        };
+        let copies: Vec<_> = layer.packs().map(copy_pack).collect();
+        stream::iter(copies).buffer_unordered(PARALLEL_COPIES).try_collect::<()>().await?;
+        self.layer_refs.note_finished(&copy);
+        packs.expect_damage([&copy].into_iter().filter(|_| is_damaged));
+        self.announce(&copy).await;
+        self.publish(|manifest| {
+            let layers = manifest.layers.iter_mut().chain(manifest.pinned.layers_mut());
+            layers.filter(|it| it.id == from).for_each(|it| *it = copy.clone());
+        })
+        .await
+    }
+}

@@ -1,0 +1,77 @@
+//! Erasure: what is still stored of a database, and removing all of it that no kept version has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use pagefold_format::{DatabaseId, Timestamp, Version};
+use tokio::time::{Instant, sleep};
+
+use crate::rewrite::Wanted;
+use crate::{Error, History};
+
+/// How long a purge waits for the reads that were under way in the layers that it has replaced.
+const LAST_READS: Duration = Duration::from_secs(10);
+const MOST_FORKS_NAMED: usize = 1000;
+
+/// What the stores have of a database.
+#[derive(Clone, Debug)]
+pub struct Storage {
+    /// The oldest version of which anything is stored, and its time. Nothing is left of what was deleted up to then.
+    pub oldest: (Version, Timestamp),
+    /// How many expired versions are kept for readers that have them open.
+    pub pinned_versions: usize,
+    /// The bytes in each cell.
+    pub cells: BTreeMap<usize, u64>,
+    /// The databases that wrote its packs, or once did.
+    pub homes: Vec<DatabaseId>,
+    /// The forks that use packs which it wrote.
+    pub forks: Vec<DatabaseId>,
+}
+
+impl History {
+    /// Removes from the packs, the checkpoints and this server's disk every byte that no kept version has. A pack that a
+    /// fork uses stays until that has been purged too.
+    pub async fn purge(&self) -> Result<(), Error> {
+        self.fold().await?;
+        let mut replaced: BTreeSet<_> = self.manifest().all_layers().map(|layer| layer.id).collect();
+        Box::pin(self.tidy_now(Wanted::ToPurge)).await?;
+        self.replace_checkpoints().await?;
+        replaced.extend(self.checkpointer.iter().flat_map(|it| it.lent_layers()));
+        self.manifest().all_layers().for_each(|layer| _ = replaced.remove(&layer.id));
+        let deadline = Instant::now() + LAST_READS;
+        while self.layer_refs.knows_any(&replaced) {
+            if Instant::now() > deadline {
+                let why =
+                    "a backup or a long read is still using the old packs; purge again once it has ended";
+                return Err(Error::Invalid(why.into()));
+            }
+            sleep(LAST_READS / 100).await;
+            self.forget_memtable_through(self.manifest().folded.version).await?;
+            self.sweep().await?;
+        }
+        self.archive.forget_deleted_packs(Some(&self.homes())).await
+    }
+
+    /// What the stores have of the database now.
+    pub async fn storage(&self) -> Result<Storage, Error> {
+        let forks = self.store.scan_keys(self.keys.fork_refs(), MOST_FORKS_NAMED).await?;
+        let forks = forks.iter().filter_map(|key| str::from_utf8(key).ok()?.rsplit('/').next()?.parse().ok());
+        let (manifest, mut cells) = (self.manifest(), BTreeMap::new());
+        for layer in manifest.all_layers().filter(|layer| layer.inline.is_none()) {
+            *cells.entry(self.cell_of(layer)).or_default() += layer.bytes;
+        }
+        let oldest = manifest.pinned.commits.first().unwrap_or(&manifest.gc_horizon);
+        let firsts = manifest.layers.iter().map(|layer| (layer.first, layer.first_time));
+        Ok(Storage {
+            oldest: firsts.fold((oldest.version, oldest.time), Ord::min),
+            pinned_versions: manifest.pinned.commits.len(),
+            cells,
+            homes: self.homes(),
+            forks: forks.collect(),
+        })
+    }
+
+    fn homes(&self) -> Vec<DatabaseId> {
+        self.manifest().lenders.iter().copied().chain([self.id]).collect()
+    }
+}

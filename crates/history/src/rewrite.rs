@@ -1,0 +1,140 @@
+//! The large rewrites, one at a time: which is due.
+
+use pagefold_format::{Timestamp, Version};
+use tokio::time::Instant;
+
+use crate::clock::micros;
+use crate::collect::{Occasion, Plan};
+use crate::layer::{Layer, LayerId};
+use crate::manifest::Manifest;
+use crate::merge::Closing;
+use crate::{Error, History};
+
+/// While nothing else changes, a database is judged this many times in a window.
+const JUDGEMENTS_PER_WINDOW: u64 = 32;
+
+/// Who wants a rewrite.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Wanted {
+    InBackground,
+    Now,
+    ToPurge,
+}
+
+/// What spares trying a collection again that came to nothing.
+#[derive(Default)]
+pub(crate) struct Judged {
+    /// The last layer and the occasion when none was worthwhile.
+    needless: Option<(Option<LayerId>, Occasion)>,
+    /// The last version of the expired layers, and any limit, when one met damage.
+    damaged: Option<(Option<Version>, Option<u64>)>,
+    /// A layer that could not be moved to another cell, since it is damaged.
+    unmovable: Option<LayerId>,
+}
+
+enum Rewrite {
+    Move(Layer),
+    Collect(Plan),
+    Merge(Vec<Layer>, Closing),
+}
+
+impl History {
+    /// Collects, moves a layer or merges, if any is due. Says whether one was. Nothing after `horizon` counts as expired.
+    pub(crate) async fn rewrite(&self, wanted: Wanted, horizon: Timestamp) -> Result<bool, Error> {
+        let mut judged = self.maintenance.rewriting.lock().await;
+        let is_in_grace = Instant::now() < self.maintenance.grace_ends;
+        if !is_in_grace {
+            Box::pin(self.tidy_pinned(wanted == Wanted::ToPurge)).await?;
+        }
+        let room = self.room();
+        let occasion = Occasion {
+            horizon: if is_in_grace { Timestamp(0) } else { self.horizon().min(horizon) },
+            spared: self.versions.pins.highest_horizon(true),
+            pinned: self.versions.pins.highest_horizon(false),
+            limit: self.passed_limit(),
+            is_full: self.is_short_of_room(),
+            is_asked: wanted != Wanted::InBackground,
+            is_purge: wanted == Wanted::ToPurge,
+        };
+        let mut reserved = self.maintenance.folding.lock().await;
+        *reserved = None;
+        let manifest = self.settled().await.map(|_| self.manifest())?;
+        let expired = manifest
+            .layers
+            .iter()
+            .take_while(|it| it.last_time <= occasion.horizon && it.last <= occasion.pinned);
+        let expired = Some((expired.last().map(|layer| layer.last), occasion.limit));
+        let outline = Some((manifest.layers.last().map(|layer| layer.id), coarse(occasion, &manifest)));
+        let mut plan = None;
+        if occasion.is_purge || judged.damaged != expired && (occasion.is_asked || judged.needless != outline)
+        {
+            plan = self.versions.reread(|| Box::pin(self.plan(&manifest, occasion))).await.inspect_err(
+                |error| {
+                    if let Error::Damaged(_) = error {
+                        judged.damaged = expired;
+                    }
+                },
+            )?;
+            judged.needless = outline.filter(|_| plan.is_none());
+        }
+        let most_bytes = self.largest_merge().min(room / 2);
+        let rewrite = if let Some(plan) = plan {
+            Rewrite::Collect(plan)
+        } else if let Some(layer) =
+            self.choose_to_move(&manifest).filter(|it| occasion.is_asked || judged.unmovable != Some(it.id))
+        {
+            Rewrite::Move(layer)
+        } else if let Some(layers) = self.choose_merge(&manifest, 0, most_bytes) {
+            Rewrite::Merge(layers, Closing::IfCheap)
+        } else if let Some(layers) = self.choose_to_close(&manifest, most_bytes, occasion).await? {
+            Rewrite::Merge(layers, Closing::Always)
+        } else {
+            return Ok(false);
+        };
+        *reserved = match &rewrite {
+            Rewrite::Move(layer) => Some(layer.id),
+            Rewrite::Collect(plan) => Some(plan.through),
+            Rewrite::Merge(layers, _) => layers.last().map(|layer| layer.id),
+        };
+        drop((reserved, manifest));
+
+        let _permit = self.archive.cell(self.id).rewrites.acquire().await;
+        match rewrite {
+            Rewrite::Move(layer) => {
+                let (id, moved) = (layer.id, Box::pin(self.move_layer(layer)).await);
+                if let Err(error) = moved {
+                    judged.unmovable = Some(id).filter(|_| matches!(error, Error::Damaged(_)));
+                    return Err(self.versions.unless_deposed(error).await);
+                }
+            }
+            Rewrite::Merge(layers, closing) => self.merge_unless_damaged(layers, closing).await?,
+            Rewrite::Collect(plan) => {
+                if let Err(error) = Box::pin(self.collect(plan)).await {
+                    // Trying again before more has expired would only read the same packs.
+                    if let Error::Damaged(_) = error {
+                        judged.damaged = expired;
+                    }
+                    return Err(self.versions.unless_deposed(error).await);
+                }
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// An occasion without what changes all the time and makes little difference.
+fn coarse(occasion: Occasion, manifest: &Manifest) -> Occasion {
+    let step = (micros(manifest.retention) / JUDGEMENTS_PER_WINDOW).max(1);
+    let horizon = match occasion.horizon {
+        horizon if horizon >= manifest.folded.time => manifest.folded.time,
+        horizon => Timestamp(horizon.max(manifest.gc_horizon.time).0 / step * step),
+    };
+    let reached = manifest.layers.iter().rfind(|layer| layer.first_time <= occasion.horizon);
+    let reached = reached.map_or(Version(0), |layer| layer.last);
+    Occasion {
+        horizon,
+        spared: occasion.spared.min(reached),
+        pinned: occasion.pinned.min(reached),
+        ..occasion
+    }
+}

@@ -1,0 +1,57 @@
+//! Where a database's history is stored, and erasing what has expired.
+
+use pagefold_format::{DatabaseId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::Name;
+
+/// What an owner is asked. Each is answered with a [`Report`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Changes nothing.
+    Describe,
+    /// Removes every byte that no kept version has. It carries the asker's time, as a check on the owner's clock.
+    Purge(Timestamp),
+    /// Moves the history to the cell with this number.
+    MoveToCell(u16),
+}
+
+/// What is stored of a database.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// The time of the oldest version of which anything is stored, unless the token may not see that far back.
+    pub oldest_bytes: Option<Timestamp>,
+    /// How many expired versions are kept for readers that have them open.
+    pub pinned_versions: u32,
+    /// Whether what is deleted is overwritten with zeros.
+    pub zeroes: bool,
+    /// The cell that new layers go to.
+    pub cell: u16,
+    /// The bytes that each cell has.
+    pub cells: Vec<(u16, u64)>,
+    /// After a purge, who else may have the same bytes.
+    pub copies: Option<Copies>,
+}
+
+/// Where bytes may be left after a purge.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Copies {
+    /// The forks that use the database's packs, as far as the token covers them.
+    pub forks: Vec<Name>,
+    /// How many others do, dropped ones included.
+    pub other_forks: u32,
+    /// The servers, each of which is to be sent a [`Forget`].
+    pub servers: Vec<String>,
+    /// What to send them.
+    pub homes: Vec<DatabaseId>,
+}
+
+/// Has one server delete what its disk cache has of packs that no longer exist.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forget {
+    /// The database that was purged, for which the token must be an admin's.
+    pub database: DatabaseId,
+    /// The databases that wrote those packs.
+    #[serde(deserialize_with = "crate::bounded::list")]
+    pub homes: Vec<DatabaseId>,
+}

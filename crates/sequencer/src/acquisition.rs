@@ -1,0 +1,170 @@
+//! Granting what a statement needs: its range locks, and then its rowid allocations.
+
+use std::time::Instant;
+
+use pagefold_format::tree::ColumnSet;
+use pagefold_format::{Epoch, PageNo, PageSet};
+use pagefold_protocol::rows::{
+    AllocationKind, GrantedLocks, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, MaxRowid, Need, Needs,
+    RangeRead, RowidAllocation, Rows, Sequence,
+};
+use pagefold_protocol::transaction::{AbortReason, Position};
+use pagefold_validator::{Past, RangeLock, Rejection, WriterId};
+
+use crate::scheduling::Lock;
+use crate::scheduling::tuning::rows::MOST_EARLIER_READS;
+use crate::{Answer, Sequencer};
+
+/// A statement's request for range locks and rowid allocations, and how far it has got.
+#[derive(Debug)]
+pub struct Acquisition {
+    locks: Vec<Lock>,
+    /// The ranges that its transaction has read last.
+    pub(crate) earlier_reads: Vec<Lock>,
+    ids: Vec<IdRequest>,
+    pub(crate) position: Position,
+    /// That of the owner, which loose allocations carry.
+    epoch: Epoch,
+    /// The first tree that its transaction has read, or is about to.
+    pub(crate) class: Option<PageNo>,
+    /// Whether its transaction has read and changed no rows yet.
+    pub(crate) is_first: bool,
+    pub(crate) has_awaited_permit: bool,
+    /// The tree in which it has first had to wait for a lock.
+    waited_in: Option<PageNo>,
+    allocations: Vec<RowidAllocation>,
+}
+
+impl Acquisition {
+    /// What the sequencer has to grant of a statement's needs.
+    pub fn new(needs: &Needs, position: Position, epoch: Epoch) -> Self {
+        let keys = needs.keys.iter().take(MOST_NEEDS);
+        let locks = keys
+            .filter_map(|need| {
+                Some(RangeLock::new(&need.tree, need.range.clone(), need.lock?.mode)?.on(need.lock?.columns))
+            })
+            .map(Lock::from)
+            .collect();
+        let is_short =
+            |request: &&IdRequest| request.counter.sequence.as_ref().is_none_or(Sequence::is_short);
+        let ids = needs.ids.iter().take(MOST_COUNTERS).filter(is_short).rev().cloned().collect();
+        let class = needs.keys.first().map(|need| need.tree.root);
+        Self {
+            locks,
+            earlier_reads: Vec::new(),
+            ids,
+            position,
+            epoch,
+            class,
+            is_first: true,
+            has_awaited_permit: false,
+            waited_in: None,
+            allocations: Vec::new(),
+        }
+    }
+
+    /// The same for a transaction that has already read and changed some rows.
+    pub fn after(self, ranges: &[RangeRead], changed: &[Need]) -> Self {
+        let first_tree =
+            ranges.iter().map(|it| it.tree.root).chain(changed.iter().map(|it| it.tree.root)).next();
+        let latest = ranges.iter().rev().take(MOST_EARLIER_READS);
+        let earlier_reads = latest
+            .map(|it| (it, it.projection.values()))
+            .filter(|(_, values)| *values != ColumnSet::NONE)
+            .filter_map(|(it, values)| {
+                Some(RangeLock::new(&it.tree, it.range.clone(), LockMode::Shared)?.on(values))
+            })
+            .map(Lock::from)
+            .collect();
+        Self { class: first_tree.or(self.class), is_first: first_tree.is_none(), earlier_reads, ..self }
+    }
+}
+
+impl<T, C> Sequencer<T, C> {
+    /// Grants a statement's locks and then its rowid allocations. `None` if it has been made to wait for one.
+    pub(crate) fn acquire(
+        &mut self,
+        id: WriterId,
+        acquisition: &mut Acquisition,
+        past: &impl Past,
+        now: Instant,
+    ) -> Result<Option<Answer<C>>, Rejection> {
+        let Acquisition {
+            locks,
+            ids,
+            position,
+            epoch,
+            class,
+            has_awaited_permit,
+            waited_in,
+            allocations,
+            ..
+        } = acquisition;
+        let first_written = |roots: &PageSet| {
+            let locked = locks.iter().filter_map(|lock| match lock {
+                Lock::Range(lock) if lock.mode == LockMode::Exclusive => Some(lock.root()),
+                _ => None,
+            });
+            locked.chain(ids.iter().map(|it| it.counter.table)).find(|root| roots.contains(root.0))
+        };
+        if !self.scheduler.may_pass_protected(id, first_written, now) {
+            return Ok(None);
+        }
+        if !locks.is_empty() && !self.scheduler.lock_ranges(id, locks, waited_in, now) {
+            return Ok(None);
+        }
+        locks.clear();
+        while let Some(request) = ids.last() {
+            let (table, is_loose) = (request.counter.table, request.kind == AllocationKind::Loose);
+            let taken = if is_loose {
+                let issued =
+                    self.validator.issue_loose_ids(&request.counter, request.count.unwrap_or(1), past);
+                unless_missing(issued)?.flatten().map(|(max_rowid, count)| (max_rowid, Some(count)))
+            } else {
+                if !self.scheduler.may_take_allocation(id, table, now) {
+                    return Ok(None);
+                }
+                let max_rowid = unless_missing(self.validator.max_rowid(&request.counter, past))?;
+                let taken = max_rowid.map(|max_rowid| {
+                    self.scheduler.take_allocation(id, request, max_rowid, self.validator.saved(), now)
+                });
+                let Ok(taken) = taken.transpose() else { return Ok(None) };
+                taken.flatten()
+            };
+            let loose = is_loose.then_some(*epoch);
+            allocations.extend(taken.map(|(max_rowid, count)| RowidAllocation {
+                table,
+                max_rowid,
+                count,
+                loose,
+            }));
+            ids.pop();
+        }
+        let Position { snapshot, reads, ceiling, .. } = position;
+        let newest = self.newest_snapshot(*snapshot, reads, *ceiling, past).map_err(Rejection::from)?;
+        let grant = GrantedLocks {
+            allocations: std::mem::take(allocations),
+            kept: Vec::new(),
+            waited_in: waited_in.or(class.filter(|_| *has_awaited_permit)),
+        };
+        Ok(Some(Answer::Acquired { newest: newest.unwrap_or(*snapshot), grant }))
+    }
+
+    /// Refuses one who would take an id that is on another's rowid allocation, and so make all who have one lose.
+    pub(crate) fn check_allocations(&mut self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
+        rows.max_rowids.iter().try_for_each(|max_rowid| match max_rowid {
+            MaxRowid::Exactly(counter, _) if self.scheduler.would_trespass(id, counter.table) => {
+                Err(AbortReason::WrongIds(counter.table).into())
+            }
+            _ => Ok(()),
+        })
+    }
+}
+
+/// A table that can't be read gets no rowid allocation, unless a page only has to be loaded.
+fn unless_missing<T>(result: Result<T, Rejection>) -> Result<Option<T>, Rejection> {
+    match result {
+        Err(missing @ Rejection::Missing(_)) => Err(missing),
+        result => Ok(result.ok()),
+    }
+}

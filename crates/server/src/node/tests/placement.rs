@@ -1,0 +1,163 @@
+//! Where databases end up, as servers fill, fail and return.
+
+use pagefold_protocol::admin::Destination;
+use tokio::task::JoinSet;
+
+use super::*;
+use crate::placement::Usage;
+
+/// A server that does its chores. Dropping it is a crash.
+struct Running(Arc<Node>, #[expect(dead_code, reason = "it ends the tasks")] JoinSet<()>);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.halt();
+    }
+}
+
+async fn run(stores: &Arc<Stores>, address: &str) -> Running {
+    let (node, mut tasks) = (start_on(stores, address).await, JoinSet::new());
+    let conditions = node.groups.conditions().clone();
+    tasks.spawn(async move { conditions.lag.keep_sampling(async || ()).await });
+    tasks.spawn(node.clone().keep_house());
+    Running(node, tasks)
+}
+
+/// Servers `a`, `b` and `c`, and a database of `a` that is in packs.
+async fn three(stores: &Arc<Stores>) -> ([Running; 3], DatabaseId) {
+    let a = run(stores, "a").await;
+    let database = Client::connect(&a.0, Arc::default()).create("shop").await;
+    a.0.owner(database).unwrap().history().fold().await.unwrap();
+    ([a, run(stores, "b").await, run(stores, "c").await], database)
+}
+
+/// Has a database take ten requests and a tenth of a core in each of so many seconds, for as long as it stays on a server.
+async fn use_for(seconds: u64, Running(node, _): &Running, database: DatabaseId) {
+    for _ in 0..seconds * 10 {
+        if let Some(entry) = node.owners.entry(database) {
+            entry.count_request();
+            entry.owner.work_time.add(Duration::from_millis(10));
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Follows directions as a client does that can't reach `dead`.
+async fn find(database: DatabaseId, servers: &[&Running], dead: &str) -> Result<String, Refusal> {
+    sleep(Duration::from_millis(100)).await;
+    let (mut asked, mut chosen) = (&servers[0].0, false);
+    loop {
+        match asked.route(database, vec![dead.into()], chosen, Access::Admin).await? {
+            Destination::Owner(owner) => return Ok(owner),
+            Destination::Candidate(next) => {
+                (asked, chosen) = (&servers.iter().find(|it| it.0.address == next).unwrap().0, true);
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_operators_move_lasts_through_a_failover_until_its_server_has_nothing_left() {
+    let stores = Stores::new();
+    let ([a, b, c], database) = three(&stores).await;
+    sleep(Duration::from_secs(5)).await;
+    a.0.handovers.move_to(&a.0.owner(database).unwrap(), "b").await.unwrap();
+    use_for(60, &b, database).await;
+    assert!(b.0.describe().unwrap().ends_with("from a, since an operator moved it"));
+
+    drop(b);
+    assert_ne!(find(database, &[&a, &c], "b").await.unwrap(), "b");
+    let b = run(&stores, "b").await;
+    use_for(30, &b, database).await;
+    assert!(b.0.placement().databases[0].is_assigned);
+
+    *b.0.heartbeat.gauge.lock() =
+        Box::new(|| Some(Usage { used: 0.1, idle: 0.0, running: 0.1, waiting: 0.9, cores: 1.0 }));
+    use_for(30, &b, database).await;
+    *b.0.heartbeat.gauge.lock() = Box::new(|| Some(Usage::IDLE));
+    sleep(Duration::from_secs(60)).await;
+    let placed = [&a, &c].map(|it| it.0.placement().databases).concat();
+    assert!(placed[0].why.as_ref().unwrap().starts_with("from b, since "), "{placed:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_database_fails_over_to_another_rack_while_the_pack_store_hangs() {
+    for far in ["b", "c"] {
+        let stores = Stores::new();
+        let ([a, b, c], database) = three(&stores).await;
+        for Running(node, _) in [&a, &b, &c] {
+            *node.heartbeat.rack.lock() = Some((node.address == far).to_string());
+        }
+        use_for(20, &a, database).await;
+        stores.packs.is_hung.store(true, Relaxed);
+        drop(a);
+        assert_eq!(
+            timeout(Duration::from_secs(60), find(database, &[&b, &c], "a")).await,
+            Ok(Ok(far.into()))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_is_replaced_when_it_dies_and_dismissed_when_its_database_falls_idle() {
+    let ([a, b, c], database) = three(&Stores::new()).await;
+    use_for(20, &a, database).await;
+    let mut others = vec![b, c];
+    others.retain(|it| it.0.standbys.follows().is_empty());
+    use_for(30, &a, database).await;
+    assert_eq!(Vec::from_iter(others.iter().map(|it| it.0.standbys.follows())), [[(database, true)]]);
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(others[0].0.standbys.follows(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_puts_off_a_listing_that_hangs_only_if_the_last_owner_was_seen_at_work() {
+    for was_seen in [true, false] {
+        let stores = Stores::new();
+        let ([a, mut b, _], database) = three(&stores).await;
+        sleep(Duration::from_secs(20)).await;
+        drop(a);
+        if !was_seen {
+            drop(b);
+            b = run(&stores, "b").await;
+        }
+        *stores.packs.hung_folder.lock() = Some("");
+        let takeover = b.0.route(database, vec!["a".into()], true, Access::Admin);
+        assert_eq!(timeout(Duration::from_secs(60), takeover).await.is_ok_and(|it| it.is_ok()), was_seen);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_power_cut_the_first_server_to_start_waits_a_while_for_the_last_owner() {
+    for returns in [true, false] {
+        let stores = Stores::new();
+        let (all, database) = three(&stores).await;
+        use_for(20, &all[0], database).await;
+        drop(all);
+        sleep(Duration::from_secs(30)).await;
+        let (b, c) = (run(&stores, "b").await, run(&stores, "c").await);
+        assert!(matches!(find(database, &[&b, &c], "a").await, Err(Refusal::Later(_))));
+        if returns {
+            let a = run(&stores, "a").await;
+            assert_eq!(find(database, &[&b, &c, &a], "a").await.unwrap(), "a");
+        } else {
+            sleep(Duration::from_secs(16)).await;
+            assert_ne!(find(database, &[&b, &c], "a").await.unwrap(), "a");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_has_no_requests_keeps_its_database_while_nobody_else_could_open_it() {
+    let stores = Stores::new();
+    let ([a, b, c], database) = three(&stores).await;
+    sleep(Duration::from_secs(6)).await;
+    let ask = async || {
+        a.0.groups.note_watcher();
+        find(database, &[&b, &c], "a").await.unwrap()
+    };
+    stores.packs.is_hung.store(true, Relaxed);
+    assert_eq!(timeout(Duration::from_secs(60), ask()).await.unwrap(), "a");
+    stores.packs.is_hung.store(false, Relaxed);
+    assert_ne!(ask().await, "a");
+}

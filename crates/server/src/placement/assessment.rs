@@ -1,0 +1,118 @@
+//! Turning what a server measures each second into its headroom.
+//!
+//! It errs on the side of leaving databases where they are. Only idle time counts as room, though a scheduler would give a
+//! newcomer its share of a busy core. But a server counts as overloaded only if it wants much time itself.
+
+use super::{Headroom, Strain};
+
+/// How much of a smoothed figure comes from the last second.
+const LATEST_WEIGHT: f32 = 0.4;
+/// A request takes at most this many times its owner's own work, with its socket, its log and its fold. The rest of the
+/// server's time is not for requests, and would not move with them.
+const MOST_OVERHEAD: f32 = 5.0;
+const NEARLY_FULL: f32 = 0.85;
+/// These say for what part of the time the busiest reactor is running or waiting for a core.
+const IN_DEMAND: f32 = 0.3;
+const LIMITING: f32 = 0.5;
+const NEVER_RESTING: f32 = 0.9;
+const MOSTLY_WAITING: f32 = 0.6;
+/// A server that is often late, and yet uses less than this, is not late for work of its own.
+const STARVED_CORES: f32 = 0.25;
+/// A pause makes a server late once.
+const SECONDS_UNTIL_SHUNNED: u8 = 2;
+const SECONDS_UNTIL_STARVED: u8 = 9;
+const MOST_LATE_SECONDS: u8 = 15;
+
+/// What a server and its machine have done in the last second or so, in cores.
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    /// The cores that the server may run on.
+    pub cores: f32,
+    /// What all of its threads have used.
+    pub used: f32,
+    /// What no program has used.
+    pub idle: f32,
+    /// What its busiest reactor has used.
+    pub running: f32,
+    /// How much that one has waited for a core.
+    pub waiting: f32,
+}
+
+impl Usage {
+    /// That of a machine of one core with nothing to do.
+    pub const IDLE: Self = Self { cores: 1.0, used: 0.0, idle: 1.0, running: 0.0, waiting: 0.0 };
+
+    /// The cores that a database uses for each core of its own work, if all databases' work was `worked`.
+    pub fn overhead(self, worked: f32) -> f32 {
+        (self.used / worked.max(f32::EPSILON)).min(MOST_OVERHEAD)
+    }
+}
+
+/// What is carried from one second to the next.
+#[derive(Clone, Default)]
+pub struct Assessor {
+    supply: Option<f32>,
+    capacity: Option<f32>,
+    /// A bit for each second, the latest lowest.
+    nearly_full: u16,
+    never_resting: u16,
+    crowded_out: u8,
+    late_seconds: u8,
+}
+
+/// Takes one second's figure into an average, and returns that.
+pub fn smooth(average: &mut Option<f32>, latest: f32) -> f32 {
+    *average.insert(average.map_or(latest, |before| before + (latest - before) * LATEST_WEIGHT))
+}
+
+impl Assessor {
+    /// Takes in a second in which the databases have used `load`, and the threads were or were not often late.
+    pub fn assess(&mut self, usage: Usage, load: f32, was_late: bool) -> Headroom {
+        let busy = usage.running + usage.waiting;
+        let mut supply = load + usage.idle.min(usage.cores - usage.used).max(0.0);
+        let capacity = if busy >= LIMITING { supply.min(load / busy.min(1.0)) } else { supply };
+        if usage.waiting > usage.running {
+            // As under a quota, where cores are idle and yet not to be had.
+            supply = capacity;
+        }
+        let is_in_demand = busy >= IN_DEMAND || load >= usage.cores / 2.0;
+        self.nearly_full = self.nearly_full << 1 | u16::from(is_in_demand && load >= NEARLY_FULL * capacity);
+        self.never_resting = self.never_resting << 1 | u16::from(busy >= NEVER_RESTING);
+        self.crowded_out = self.crowded_out << 1 | u8::from(usage.waiting >= MOSTLY_WAITING);
+        // Even a starved server has a good second now and then.
+        let change = if was_late && usage.used < STARVED_CORES { 1 } else { -1 };
+        self.late_seconds = self.late_seconds.saturating_add_signed(change).min(MOST_LATE_SECONDS);
+
+        let most = if self.late_seconds >= SECONDS_UNTIL_SHUNNED { load } else { f32::MAX };
+        Headroom {
+            cores: usage.cores,
+            supply: smooth(&mut self.supply, supply).min(most),
+            capacity: smooth(&mut self.capacity, capacity).min(most),
+            strain: self.strain(),
+        }
+    }
+
+    /// Whether the last second gave no sign of strain.
+    pub fn is_at_ease(&self) -> bool {
+        self.nearly_full & 1 == 0 && self.late_seconds == 0
+    }
+
+    /// Whether a reactor has spent most of one of the last eight seconds waiting for a core.
+    pub fn is_crowded_out(&self) -> bool {
+        self.crowded_out != 0
+    }
+
+    /// A fold fills a small machine for a second or two, which is no reason to move anything.
+    fn strain(&self) -> Strain {
+        let of_last = |seconds: u32, bits: u16| (bits & ((1 << seconds) - 1)).count_ones();
+        if self.late_seconds >= SECONDS_UNTIL_STARVED {
+            Strain::Starved
+        } else if of_last(3, self.never_resting) == 3 {
+            Strain::Saturated
+        } else if of_last(10, self.nearly_full) >= 7 && of_last(2, self.nearly_full) > 0 {
+            Strain::Overloaded
+        } else {
+            Strain::Calm
+        }
+    }
+}

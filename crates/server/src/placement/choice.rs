@@ -1,0 +1,148 @@
+//! Choosing an owner or a standby for one database.
+//!
+//! A standby is the plan for a failover and for a shutdown. So it is in another rack, and has room for the database along with
+//! all else that it would get if the owner's rack were lost.
+
+use std::collections::BTreeMap;
+
+use pagefold_format::DatabaseId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::round::{BARELY_FITS, UNTIL_MEASURED, cheapest};
+use super::{Demand, Server, ServerKey, Step, Task, host};
+
+/// A database that uses fewer cores than this fits anywhere.
+const LIGHT: f32 = 0.05;
+/// A standby is kept until it would be this full, so that a passing load does not replace it.
+const OVERFULL: f32 = 1.1;
+/// Servers whose fullness differs by less count as equal. Otherwise hundreds of databases that are placed at once would all
+/// go to the same one.
+const ALIKE: f32 = 0.3;
+
+/// An owner for a database that has none, and that last used so many cores.
+pub fn owner_for<'a>(
+    database: DatabaseId,
+    cores: f32,
+    servers: impl Iterator<Item = &'a Server>,
+) -> Option<&'a Server> {
+    let (starved, well): (Vec<_>, Vec<_>) = servers.partition(|it| it.is_starved);
+    let mut servers = if well.is_empty() { starved } else { well };
+    let fullness = |it: &Server| it.report.headroom.map(|_| it.fullness(it.report.load + cores));
+    if cores >= LIGHT {
+        let cost = |it| fullness(it).unwrap_or(BARELY_FITS) + ALIKE * lot(database, it);
+        return cheapest(servers.into_iter().map(|it| (it, cost(it))));
+    }
+    // Each server comes first with a chance in proportion to its cores.
+    let rank = |it: &Server| -lot(database, it).ln() / it.cores();
+    let are_measured = servers.iter().all(|it| it.report.headroom.is_some());
+    let rank = |it: &Server| if are_measured { rank(it) } else { lot(database, it) };
+    servers.sort_by(|one, other| rank(one).total_cmp(&rank(other)));
+    let [first, second, ..] = servers[..] else { return servers.pop() };
+    let crowding = |it: &Server| it.count as f32 / if are_measured { it.cores() } else { 1.0 };
+    let prefers_second = match fullness(first).zip(fullness(second)) {
+        Some((one, other)) if (one - other).abs() >= ALIKE => other < one,
+        _ => crowding(second) * 1.0625 < crowding(first),
+    };
+    Some(if prefers_second { second } else { first })
+}
+
+/// A standby for a database that has none.
+pub fn standby_for<'a>(demand: &Demand, owner: &Server, servers: &'a [Server]) -> Option<&'a Server> {
+    Pledges::of(servers).best(demand, owner, servers).map(|(server, _)| server)
+}
+
+/// Up to `most` standbys that would be clearly better than those which the pool's databases have.
+pub(super) fn better_standbys(
+    home: u16,
+    servers: &[Server],
+    may_change: impl Fn(DatabaseId) -> bool,
+    most: usize,
+) -> Vec<Step<'_>> {
+    let (mut pledges, by_key) =
+        (Pledges::of(servers), BTreeMap::from_iter(servers.iter().map(|it| (it.key, it))));
+    let pool = servers.iter().filter(|it| it.key.home == home);
+    let mut all =
+        Vec::from_iter(pool.flat_map(|owner| owner.report.databases.iter().map(move |it| (it, owner))));
+    all.sort_by(|one, other| other.0.cores.total_cmp(&one.0.cores));
+    let steps = all.into_iter().filter(|(it, _)| it.stay >= UNTIL_MEASURED && may_change(it.id)).filter_map(
+        |(demand, owner)| {
+            let current = by_key.get(&demand.standby?)?;
+            let flaws = Flaws::of(demand, owner, current, pledges.fullness(owner, current, 0.0) > OVERFULL);
+            let (other, fewer) =
+                (flaws > Flaws::default()).then(|| pledges.best(demand, owner, servers))??;
+            (fewer < flaws && other.key != current.key).then(|| {
+                pledges.add(owner, current.key, -demand.cores);
+                pledges.add(owner, other.key, demand.cores);
+                Step { database: demand.id, owner, other, task: Task::AppointStandby }
+            })
+        },
+    );
+    steps.take(most).collect()
+}
+
+/// What is wrong with a standby, the worst first.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Flaws {
+    is_starved: bool,
+    shares_machine: bool,
+    is_too_small: bool,
+    shares_rack: bool,
+}
+
+impl Flaws {
+    fn of(demand: &Demand, owner: &Server, standby: &Server, would_be_full: bool) -> Self {
+        Self {
+            is_starved: standby.is_starved,
+            shares_machine: host(&owner.address) == host(&standby.address),
+            is_too_small: demand.cores >= LIGHT && would_be_full,
+            shares_rack: owner.fault_domain() == standby.fault_domain(),
+        }
+    }
+}
+
+/// The cores that each standby would have to find if a fault domain were lost.
+struct Pledges<'a>(BTreeMap<(ServerKey, &'a str), f32>);
+
+impl<'a> Pledges<'a> {
+    fn of(servers: &'a [Server]) -> Self {
+        let mut pledges = Self(BTreeMap::new());
+        for owner in servers {
+            for demand in &owner.report.databases {
+                demand.standby.into_iter().for_each(|standby| pledges.add(owner, standby, demand.cores));
+            }
+        }
+        pledges
+    }
+
+    fn add(&mut self, owner: &'a Server, standby: ServerKey, cores: f32) {
+        *self.0.entry((standby, owner.fault_domain())).or_default() += cores;
+    }
+
+    /// How full a standby would be after the loss of an owner's fault domain, with so many cores besides.
+    fn fullness(&self, owner: &Server, standby: &Server, cores: f32) -> f32 {
+        let pledged = self.0.get(&(standby.key, owner.fault_domain())).copied().unwrap_or_default();
+        standby.fullness(standby.report.load + pledged + cores)
+    }
+
+    fn best<'s>(
+        &self,
+        demand: &Demand,
+        owner: &Server,
+        servers: &'s [Server],
+    ) -> Option<(&'s Server, Flaws)> {
+        let judge = |standby: &'s Server| {
+            let fullness = self.fullness(owner, standby, demand.cores);
+            let flaws = Flaws::of(demand, owner, standby, fullness > BARELY_FITS);
+            (standby, (flaws, standby.key.home != demand.group), fullness + ALIKE * lot(demand.id, standby))
+        };
+        let others = servers.iter().filter(|it| it.address != owner.address).map(judge);
+        let (standby, (flaws, _), _) =
+            others.min_by(|one, other| one.1.cmp(&other.1).then(one.2.total_cmp(&other.2)))?;
+        Some((standby, flaws))
+    }
+}
+
+/// A number between 0 and 1 that looks random, and on which all servers agree.
+fn lot(database: DatabaseId, server: &Server) -> f32 {
+    ((xxh3_64_with_seed(server.address.as_bytes(), database.0) >> 41) + 1) as f32 / (1 << 23) as f32
+}

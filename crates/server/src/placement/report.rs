@@ -1,0 +1,126 @@
+//! What a server says of itself and of its databases. Processor time is in cores: 0.5 is half a second in each second.
+
+use pagefold_format::DatabaseId;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Names a server in few bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ServerKey {
+    /// The group in whose server pool it is.
+    pub home: u16,
+    hash: u64,
+}
+
+impl ServerKey {
+    pub fn new(home: u16, address: &str) -> Self {
+        Self { home, hash: xxh3_64(address.as_bytes()) }
+    }
+}
+
+/// A server that has reported lately.
+#[derive(Clone, Debug)]
+pub struct Server {
+    pub key: ServerKey,
+    pub address: String,
+    /// How many databases it owns.
+    pub count: u64,
+    /// Unlike the report, this is known of the previous release's servers too.
+    pub is_starved: bool,
+    pub report: std::sync::Arc<Report>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub rack: Option<String>,
+    /// `None` until it has been measured.
+    pub headroom: Option<Headroom>,
+    /// The cores that all of its databases use.
+    pub load: f32,
+    /// The size of those that are in use.
+    pub bytes: u64,
+    /// The room in its cache.
+    pub cache_bytes: u64,
+    /// The groups whose leaders are on its machine.
+    pub leads: Vec<u16>,
+    /// Some of the databases that it serves, the busiest first.
+    pub databases: Vec<Demand>,
+    /// Those that it stands by for, and whether it is warm for each.
+    pub follows: Vec<(DatabaseId, bool)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Headroom {
+    /// The cores that it may run on.
+    pub cores: f32,
+    /// What other programs leave of those.
+    pub supply: f32,
+    /// What its databases could use of that. It is less if one thread is the limit.
+    pub capacity: f32,
+    pub strain: Strain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Strain {
+    Calm,
+    /// It has been nearly full for some time, so requests queue.
+    Overloaded,
+    /// It never catches up, so its databases want more than they are seen to use.
+    Saturated,
+    /// Its threads are late though it does little. Even an idle database is badly served there.
+    Starved,
+}
+
+/// What one database takes of its owner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Demand {
+    pub id: DatabaseId,
+    pub group: u16,
+    pub cores: f32,
+    /// The size of its newest version.
+    pub bytes: u64,
+    /// Commits a second.
+    pub commits: f32,
+    pub is_in_use: bool,
+    /// Whether its owner has just renewed its lease, and knows of no recovery that has replaced it.
+    pub is_current: bool,
+    /// Seconds since it came, or 0 for a while after it could not be moved.
+    pub stay: u16,
+    /// Whether its owner was calm until this was handed to it, and has not been since. Then it may strain the next one too.
+    pub brought_strain: bool,
+    pub standby: Option<ServerKey>,
+    pub moving_to: Option<ServerKey>,
+    /// Where an operator has put it.
+    pub assigned: Option<ServerKey>,
+}
+
+impl Server {
+    pub fn capacity(&self) -> f32 {
+        self.report.headroom.map_or(0.0, |it| it.capacity)
+    }
+
+    pub fn cores(&self) -> f32 {
+        self.report.headroom.map_or(1.0, |it| it.cores)
+    }
+
+    /// The part of its capacity that a load would take.
+    pub fn fullness(&self, load: f32) -> f32 {
+        // One that has nothing to spare is full even with no load.
+        const SLIVER: f32 = 0.01;
+        (load + SLIVER) / (self.capacity() + SLIVER)
+    }
+
+    /// What it may be lost along with: its rack, or else its machine.
+    pub fn fault_domain(&self) -> &str {
+        self.report.rack.as_deref().unwrap_or(host(&self.address))
+    }
+
+    pub fn demand(&self, database: DatabaseId) -> Option<&Demand> {
+        self.report.databases.iter().find(|it| it.id == database)
+    }
+}
+
+/// The machine that a server is on.
+pub fn host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}

@@ -1,0 +1,89 @@
+//! The moves that nobody is waiting for. They are made one at a time, and leave their servers far from full, so that no
+//! relief has to undo them.
+
+use super::relief::cost;
+use super::round::{Account, FITS, Round, UNTIL_MEASURED, cheapest};
+use super::{Demand, Reason, Strain};
+
+const ROOMY: f32 = 0.5;
+/// Where moves are under way already, these wait.
+const MOST_UNDER_WAY: usize = 2;
+/// The seconds that a database stays on a server before it is moved for such a reason.
+const SHORTEST_STAY: u16 = 30;
+/// The commits a second from which a database is worth a place beside etcd's leader.
+pub const WRITES_OFTEN: f32 = 100.0;
+/// An owner puts the commits of about so many seconds into one write.
+const GATHERING: f32 = 0.005;
+/// At so many writes a second a group uses most of a core, and fewer owners are worth a move.
+const MANY_WRITES: f32 = 400.0;
+const FEWEST_WRITES_SAVED: f32 = 15.0;
+/// So little fits on any server that is calm.
+const TRIFLE: f32 = 0.02;
+
+impl Round<'_> {
+    /// Orders one such move, if any is due.
+    pub fn tidy(&mut self) {
+        if self.moves_under_way() >= MOST_UNDER_WAY {
+            return;
+        }
+        let calm = || self.pool().filter(|at| self.accounts[*at].strain() == Some(Strain::Calm));
+        let all = calm().flat_map(|from| self.settled_on(from, UNTIL_MEASURED).map(move |it| (it, from)));
+        let mut all = Vec::from_iter(all.filter(|(it, _)| it.is_in_use || it.assigned.is_some()));
+        all.sort_by(|one, other| other.0.commits.total_cmp(&one.0.commits));
+        let writes: f32 = self.pool().map(|at| writes_for(commits_to(self.home, &self.accounts[at]))).sum();
+        let better = |(demand, from)| Some((demand, from, self.better_place(demand, from, writes)?));
+        if let Some((demand, from, (to, reason))) = all.into_iter().find_map(better) {
+            self.order(demand, from, to, demand.cores, reason);
+        }
+    }
+
+    fn better_place(&self, demand: &Demand, from: usize, writes: f32) -> Option<(usize, Reason)> {
+        if let Some(assigned) = demand.assigned {
+            let (to, account) = self.takers(from).find(|(_, it)| it.server.key == assigned)?;
+            let fits = demand.cores < TRIFLE || account.fullness_with(demand.cores) <= FITS;
+            return fits.then_some((to, Reason::BackToAssigned));
+        }
+        let here = &self.accounts[from];
+        if demand.stay < SHORTEST_STAY || here.leaving > 0 {
+            return None;
+        }
+        let roomy = || self.takers(from).filter(|(_, it)| it.fullness_with(demand.cores) <= ROOMY);
+        let best = |reason, suits: &dyn Fn(&Account<'_>) -> bool| {
+            let costs =
+                roomy().filter(|(_, it)| suits(it)).map(|(at, it)| (at, cost(it, demand, demand.cores)));
+            cheapest(costs).map(|to| (to, reason))
+        };
+        let has_cache = |it: &Account<'_>| it.server.key.home == self.home && it.has_cache_for(demand);
+
+        let mut place = None;
+        if demand.commits >= WRITES_OFTEN && !here.is_beside_leader_of(demand) {
+            place = best(Reason::BesideLeader, &|it| it.is_beside_leader_of(demand));
+        } else if demand.commits >= WRITES_OFTEN / 2.0 && here.is_beside_leader_of(demand) {
+            return None;
+        }
+        if place.is_none() && demand.group != self.home {
+            place = best(Reason::BackToCell, &|it| it.server.key.home == demand.group);
+        }
+        if place.is_none() && here.bytes > here.server.report.cache_bytes {
+            // It would take many small ones to make a difference.
+            place = best(Reason::FullCache, &has_cache).filter(|_| demand.bytes >= here.bytes / 32);
+        }
+        if place.is_none() && writes >= MANY_WRITES && demand.group == self.home {
+            let added_to = |others: f32| writes_for(others + demand.commits) - writes_for(others);
+            let most = added_to(commits_to(self.home, here) - demand.commits) - FEWEST_WRITES_SAVED;
+            let costs = roomy().filter(|(_, it)| most > 0.0 && it.leaving == 0 && has_cache(it));
+            let costs = costs.map(|(at, it)| (at, added_to(commits_to(self.home, it))));
+            place = cheapest(costs.filter(|(_, added)| *added <= most)).map(|to| (to, Reason::FewerWrites));
+        }
+        place
+    }
+}
+
+fn commits_to(group: u16, account: &Account<'_>) -> f32 {
+    account.server.report.databases.iter().filter(|it| it.group == group).map(|it| it.commits).sum()
+}
+
+/// The writes a second in which one owner saves so many commits a second.
+pub fn writes_for(commits: f32) -> f32 {
+    commits / (1.0 + commits * GATHERING)
+}

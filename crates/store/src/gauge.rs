@@ -1,0 +1,71 @@
+//! How full a bucket is. S3 has no call for that, so whoever runs the store may keep it in an object.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use crate::pack::{PackError, PackStore};
+use crate::space::Space;
+
+/// It has the bucket's size and its free bytes, in decimal, with white space between them.
+const OBJECT: &str = "space";
+const ASK_EVERY: Duration = Duration::from_secs(10);
+/// Each request to Amazon is paid for, and no answer would ever come.
+const ASK_IN_VAIN_EVERY: Duration = Duration::from_secs(120);
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+/// A bucket that has refused a put for lack of room counts as full for this long.
+const REFUSAL_LASTS: Duration = Duration::from_secs(30);
+/// What Ceph, MinIO and HTTP call that.
+const REFUSALS: [&str; 4] = ["QuotaExceeded", "InsufficientCapacity", "StorageFull", "Insufficient Storage"];
+
+/// Tells all servers how full a bucket is.
+pub async fn report_space(store: &dyn PackStore, Space { size, free }: Space) -> Result<(), PackError> {
+    store.put(OBJECT, format!("{size} {free}\n").into()).await
+}
+
+/// What one process knows of that.
+#[derive(Debug, Default)]
+pub(crate) struct Gauge(Mutex<Known>);
+
+#[derive(Debug, Default)]
+struct Known {
+    space: Option<Space>,
+    next_question: Option<Instant>,
+    full_until: Option<Instant>,
+}
+
+impl Gauge {
+    pub fn space(&self) -> Option<Space> {
+        let known = self.0.lock();
+        match known.full_until > Some(Instant::now()) {
+            true => Some(Space { free: 0, ..known.space.unwrap_or(Space::UNLIMITED) }),
+            false => known.space,
+        }
+    }
+
+    pub async fn measure(&self, store: &dyn PackStore) -> Option<Space> {
+        if self.0.lock().next_question <= Some(Instant::now()) {
+            let (space, pause) = match timeout(ANSWER_WITHIN, store.get(OBJECT)).await {
+                Ok(Ok(text)) => (Some(parse(&text).unwrap_or(Space::UNLIMITED)), ASK_EVERY),
+                Ok(Err(PackError::Missing(_))) => (Some(Space::UNLIMITED), ASK_IN_VAIN_EVERY),
+                _ => (None, ASK_EVERY),
+            };
+            let mut known = self.0.lock();
+            (known.space, known.next_question) = (space, Some(Instant::now() + pause));
+        }
+        self.space()
+    }
+
+    pub fn note_failed_put(&self, error: &str) {
+        if REFUSALS.iter().any(|words| error.contains(words)) {
+            self.0.lock().full_until = Some(Instant::now() + REFUSAL_LASTS);
+        }
+    }
+}
+
+fn parse(text: &Bytes) -> Option<Space> {
+    let mut numbers = str::from_utf8(text).ok()?.split_whitespace().map(str::parse);
+    Some(Space { size: numbers.next()?.ok()?, free: numbers.next()?.ok()? }).filter(|it| it.free <= it.size)
+}

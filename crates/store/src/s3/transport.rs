@@ -1,0 +1,131 @@
+//! The HTTP client that `object_store` is given. Its own can't see a put's progress, and reads certificates only once.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use http::{Request, Response, StatusCode};
+use http_body_util::BodyExt;
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::{ClientConfigKey, ClientOptions};
+use reqwest::dns::{Name, Resolve, Resolving};
+use reqwest::{NoProxy, Proxy};
+use rustls::ClientConfig;
+use tokio::sync::Semaphore;
+
+use super::exchange::{self, Progress};
+use super::repeats::Repeats;
+use crate::names;
+
+/// These fill a fast link. More would leave each too little of a slow one to show any progress.
+const LARGE_PUTS_AT_ONCE: usize = 16;
+const LARGE_BYTES: usize = 1 << 20;
+
+/// What the store has said, if anything, of a lifecycle rule that will delete one of our objects.
+pub type Expiry = Arc<OnceLock<String>>;
+
+#[derive(Debug)]
+pub struct Connector(pub ClientConfig, pub Expiry);
+
+impl Connector {
+    fn client(
+        &self,
+        options: &ClientOptions,
+    ) -> Result<reqwest::Client, Box<dyn std::error::Error + Send + Sync>> {
+        let option = |key| options.get_config_value(&key);
+        let mut client = reqwest::Client::builder().user_agent("pagefold").http1_only();
+        if let Some(url) = option(ClientConfigKey::ProxyUrl) {
+            let excluded = option(ClientConfigKey::ProxyExcludes).and_then(|it| NoProxy::from_string(&it));
+            client = client.proxy(Proxy::all(url)?.no_proxy(excluded));
+        }
+        if let Some(limit) = option(ClientConfigKey::ConnectTimeout) {
+            client = client.connect_timeout(humantime::parse_duration(&limit)?);
+        }
+        client = client.https_only(option(ClientConfigKey::AllowHttp).as_deref() == Some("false"));
+        Ok(client.tls_backend_preconfigured(self.0.clone()).dns_resolver(Shuffled).build()?)
+    }
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Transport {
+            client: self
+                .client(options)
+                .map_err(|source| object_store::Error::Generic { store: "S3", source })?,
+            expiry: self.1.clone(),
+            reads: Repeats::default(),
+            listings: Repeats::default(),
+            large_puts: Semaphore::new(LARGE_PUTS_AT_ONCE),
+        }))
+    }
+}
+
+/// Spreads connections over a name's addresses.
+struct Shuffled;
+
+impl Resolve for Shuffled {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            let mut addresses = names::addresses(name.as_str()).await?;
+            fastrand::shuffle(&mut addresses);
+            Ok(Box::new(addresses.into_iter().map(|address| SocketAddr::new(address, 0))) as _)
+        })
+    }
+}
+
+#[derive(Debug)]
+struct Transport {
+    client: reqwest::Client,
+    expiry: Expiry,
+    reads: Repeats,
+    listings: Repeats,
+    large_puts: Semaphore,
+}
+
+#[async_trait]
+impl HttpService for Transport {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (head, body) = request.into_parts();
+        let request = Request::from_parts(head, body.collect().await?.to_bytes());
+        let attempt = |progress| exchange::run(&self.client, &request, progress);
+        let answer = if !request.method().is_safe() {
+            let turns = u32::from(request.body().len() > LARGE_BYTES);
+            let _turn = self.large_puts.acquire_many(turns).await;
+            as_timeout_if_so(attempt(Progress::begin()).await?)
+        } else if request.uri().query().is_some_and(|query| query.contains("list-type=")) {
+            self.listings.read(attempt).await?.map(without_folder_markers)
+        } else {
+            self.reads.read(attempt).await?
+        };
+        if let Some(Ok(expiry)) = answer.headers().get("x-amz-expiration").map(|it| it.to_str())
+            && !expiry.is_empty()
+            && self.expiry.set(expiry.into()).is_ok()
+        {
+            tracing::error!(expiry, "a lifecycle rule of the bucket will delete live packs; remove it");
+        }
+        Ok(answer.map(Into::into))
+    }
+}
+
+/// Amazon gives a put that it has waited too long for the status of a bad request, which would not be tried again.
+fn as_timeout_if_so(mut answer: Response<Bytes>) -> Response<Bytes> {
+    if answer.status() == StatusCode::BAD_REQUEST
+        && String::from_utf8_lossy(answer.body()).contains("<Code>RequestTimeout<")
+    {
+        *answer.status_mut() = StatusCode::REQUEST_TIMEOUT;
+    }
+    answer
+}
+
+/// Consoles and copying tools leave an empty object for each folder. `object_store` drops the `/` at the end of its
+/// name, after which it looks like one of ours.
+fn without_folder_markers(listing: Bytes) -> Bytes {
+    let Ok(text) = str::from_utf8(&listing) else { return listing };
+    let is_marker = |entry: &str| entry.contains("/</Key>") || entry.contains("_$folder$</Key>");
+    let kept = text.split_inclusive("</Contents>").map(|part| match part.split_once("<Contents>") {
+        Some((before, entry)) if is_marker(entry) => before,
+        _ => part,
+    });
+    kept.collect::<String>().into()
+}

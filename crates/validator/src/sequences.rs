@@ -1,0 +1,62 @@
+//! Rule 12: `sqlite_sequence` in a commit of pages.
+//!
+//! One leaf holds the sequences of all tables. Validated as a page, it would make any two transactions conflict that use
+//! AUTOINCREMENT, whatever their tables. SQLite itself goes through the names, and uses only the row of the table at hand.
+
+use pagefold_format::PageNo;
+use pagefold_format::tree::{self, Edits, WorkBudget};
+use pagefold_protocol::protection::SequenceUse;
+
+use super::outcome::RowEdits;
+use super::rows::blame;
+use super::{Past, Proposal, Rejection, Repairs, Validator};
+
+impl Validator {
+    /// Names a page that has to be loaded first, while the proposal is still as it came.
+    pub(super) fn check_sequences_at_hand(
+        &self,
+        proposal: &Proposal,
+        past: &impl Past,
+    ) -> Result<(), Rejection> {
+        match proposal.sequences.as_ref().map(|used| self.sequence_edits(used, past)) {
+            Some(Err(tree::Error::Missing(page))) => Err(Rejection::Missing(page)),
+            _ => Ok(()),
+        }
+    }
+
+    /// If any `stale` page is one of `sqlite_sequence`, takes those off the list, and replaces the proposal's own.
+    pub(super) fn merge_sequences(
+        &self,
+        proposal: &mut Proposal,
+        stale: &mut Vec<PageNo>,
+        repairs: &mut Repairs,
+        past: &impl Past,
+    ) -> Result<(), Rejection> {
+        let Some(used) = proposal.sequences.take() else { return Ok(()) };
+        let (is_its, conflict) = (|page: PageNo| used.pages.contains(page.0), Rejection::stale(used.root));
+        // After a change of the schema, the root may be another table's.
+        if !stale.iter().any(|page| is_its(*page)) || stale.contains(&PageNo::FIRST) {
+            return Ok(());
+        }
+        let Proposal { footprint, writes, staged, rows, .. } = proposal;
+        let fixed = &*staged | &footprint.freed | &footprint.allocated;
+        if footprint.opaque || !rows.changes.is_empty() || !fixed.is_disjoint(&used.pages) {
+            return Err(conflict);
+        }
+        let edits = RowEdits::from(self.sequence_edits(&used, past).map_err(blame(used.root))?);
+        writes.retain(|write| !is_its(write.number));
+        let is_taken = |page: PageNo| fixed.contains(page.0) || writes.iter().any(|it| it.number == page);
+        if edits.pages().any(is_taken) {
+            return Err(conflict);
+        }
+        writes.extend(edits.writes);
+        stale.retain(|page| !is_its(*page));
+        repairs.altered |= &used.pages;
+        repairs.passed += 1;
+        Ok(())
+    }
+
+    fn sequence_edits(&self, used: &SequenceUse, past: &impl Past) -> Result<Edits, tree::Error> {
+        used.edits(WorkBudget::TRANSACTION.on(self.newest_pages(past)), self.space.page_size())
+    }
+}

@@ -1,0 +1,53 @@
+# The change feed
+
+## The problem
+
+A search index or a warehouse could follow tenants only by polling `diff`. With 300 tenants and under 20 commits a second, a round of that grew from 0.7 s to 4.5 s,
+and a diff over several commits has no authors. The aim was one process for 4,000 databases and 2,000 commits a second, with a lag under a second.
+
+## The options
+
+Only the chosen ones were built. The others were ruled out by counting.
+
+| question | option | |
+| --- | --- | --- |
+| Who has commits? | Ask each database. | 4,000 requests a second for a lag of a second, though all are idle. |
+| | One waiting request for each database. | A link allows 4,096 requests, and the client has a thread for each. |
+| | **One waiting request for each server.** | The server lists each name once, under the number of its last news, so nothing grows with the commits or with a slow consumer. |
+| Who finds the rows? | The owner, from what clients commit. | Only commits of rows have them, those lack the old values, and they aren't stored. A tenant's schema would be parsed on the server. |
+| | The feed, by a `diff` for each commit. | Over ten round trips for a commit, and a search of every table for each changed leaf. |
+| | **The feed, from pages that come with the commits.** | One request for up to 1,000 commits. A page comes whole once in an answer, and then as deltas. |
+| Where is the cursor? | In the cluster. | A write for each read, and a dead consumer would leave state behind. |
+| | In a SQLite file. | Safe, but an exact consumer must write the cursor itself, in any language. |
+| | **In lines of JSON, appended.** | Saving costs nothing for an idle database. |
+
+**News is only advice.** A database rests while some server says that it owns it at the very commit that was printed last. Any other is asked directly, which also brings about
+a takeover. That one rule covers an owner that dies before it reports, a move to a server that nobody watches, and a store that was put back.
+
+**A place is a version and its time,** and not a database's id, since a recovery gives a new id to the same history. An absent database counts as dropped only if the cluster's log says so.
+Otherwise a mistyped URL would empty the warehouse.
+
+## Figures
+
+`scripts/bench-feed` takes them. Three servers, etcd, the writers and the feed shared seven cores of a busy machine, with their data in memory. Each row is one run, but for `hot`.
+
+| workload | commits a second | lag, median and p99 | the feed's CPU for each | its memory |
+| --- | --- | --- | --- | --- |
+| `hot`, four runs | 1,724 to 2,670 | 33 to 41 ms, 67 to 217 ms | 102 to 114 µs | 79 MiB |
+| `text-keys` | 1,581 | 37 ms, 74 ms | 59 µs | 59 MiB |
+| `fts5` | 535 | 29 ms, 54 ms | 92 µs | 43 MiB |
+| `tpcc` | 340 | 44 ms, 84 ms | 514 µs | 72 MiB |
+| `blobs` | 812 | 850 ms, 2,352 ms | 823 µs | 195 MiB |
+
+Four pairs of `hot`, alone and followed, gave 2,120 and 2,670, 2,418 and 2,028, 2,216 and 1,724, 1,670 and 2,233 commits a second. The means differ by 3%, in the feed's favour, so the
+noise is larger than its cost.
+
+`blobs` falls behind. The likely cause is that a value which is rewritten in place changes no page with a key, which leaves its commit to the search of `diff`.
+
+With single inserts offered at 2,000 a second to 4,000 databases, three runs had a median lag of 0.6 to 2.0 s and a p99 of 3.2 to 4.9 s, in 85 MiB. **That misses the aim.** etcd took three of
+the seven cores with or without the feed, as standbys came and went, and the feed asked it for the owner several times for each database that woke up. It now asks once.
+
+## Checks
+
+The suite holds each line against brute force, and a warehouse against a cluster under faults. Besides, 24 random histories of 400 commits each were replayed into the example and compared after every commit,
+with renamed and dropped columns, rebuilt tables, restores, `auto_vacuum` and a collation of the application's. None differed.

@@ -1,0 +1,25 @@
+#!/usr/bin/python3
+"""A server on a copy of the commit store, started with the original's --packs while that is stopped, deletes packs that it needs.
+
+Cause: it sees just what it would if the store had moved (journal/copies-of-a-cluster.md).
+"""
+import glob
+import os
+import signal
+import subprocess
+
+from lib import TMP, connect, etcd, need, pf, serve, verdict
+
+store, url = etcd(7710)
+first = serve(7701, '--etcd', url, '--packs', TMP + '/packs', data=TMP + '/first')
+connect('shop').execute('CREATE TABLE t(a)')
+need(pf('gc', 'shop').returncode == 0, 'gc failed')
+packs = glob.glob(TMP + '/packs/*/*/*.pack')
+need(packs, 'nothing was folded')
+store.send_signal(signal.SIGSTOP)
+subprocess.run(['cp', '-a', TMP + '/etcd7710', TMP + '/etcd7720'], check=True)
+store.send_signal(signal.SIGCONT)
+first.terminate(), first.wait()
+serve(7702, '--etcd', etcd(7720)[1], '--packs', TMP + '/packs', data=TMP + '/copy')
+pf('drop', 'shop', '--forever', '--yes')
+verdict(not all(map(os.path.exists, packs)), "`drop --forever` on the copy deleted the original's packs")

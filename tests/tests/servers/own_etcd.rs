@@ -1,0 +1,154 @@
+//! A server on an etcd that an operator runs: its limits, its quota and its certificates.
+
+use std::fs;
+use std::process::{Child, Command, Stdio};
+
+use pagefold_store::etcd::{Credentials, MemberClient};
+use pagefold_store::{CommitStore, Etcd, Guard, Op, Write};
+use pagefold_tests::*;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::eventually;
+
+const DOCUMENTED: &str = "--max-request-bytes=9437184 --max-txn-ops=4096 --heartbeat-interval=30 \
+    --election-timeout=300 --auto-compaction-mode=periodic --auto-compaction-retention=5s";
+
+/// A group of one member.
+pub struct OwnEtcd {
+    pub url: String,
+    command: Command,
+    child: Child,
+    _own: (TempDir, Ports),
+}
+
+impl OwnEtcd {
+    fn start(scheme: &str, flags: &str) -> Self {
+        let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::claim());
+        let url = format!("{scheme}://127.0.0.1:{}", ports.first);
+        let peer = format!("http://127.0.0.1:{}", ports.first + 1);
+        let mut command = Command::new("etcd");
+        command.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
+        command.args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer]);
+        command.arg(format!("--initial-cluster=default={peer}")).args(flags.split_whitespace());
+        command.current_dir(&folder).stderr(Stdio::null());
+        Self { url, child: command.spawn().unwrap(), command, _own: (folder, ports) }
+    }
+
+    fn kill(&mut self) {
+        self.child.kill().unwrap();
+        self.child.wait().unwrap();
+    }
+
+    /// Calls a method through etcd's JSON gateway, with a request that Python evaluates.
+    fn ask(&self, method: &str, request: &str) -> bool {
+        let program = format!(
+            "import json, urllib.request as r; \
+             r.build_opener(r.ProxyHandler({{}})).open('{}/v3/{method}', json.dumps({request}).encode())",
+            self.url
+        );
+        Command::new("python3").args(["-c", &program]).output().unwrap().status.success()
+    }
+}
+
+impl Drop for OwnEtcd {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+pub fn small_etcd() -> OwnEtcd {
+    OwnEtcd::start("http", &format!("{DOCUMENTED} --quota-backend-bytes={}", 32 << 20))
+}
+
+#[test]
+fn an_etcd_with_default_limits_is_named_and_takes_a_large_step_in_parts() {
+    let etcd = OwnEtcd::start("http", "");
+    let pagefold = Pagefold::serve_with(&["--etcd", &etcd.url]);
+    let advice = "start it with --max-request-bytes=9437184 --max-txn-ops=4096";
+    assert!(pagefold.command(&["status"]).contains(advice));
+    let doctor = pagefold.client(binary()).arg("doctor").output().unwrap();
+    let said = String::from_utf8(doctor.stdout).unwrap();
+    assert!(!doctor.status.success() && said.contains(advice) && said.contains("--quota-backend"), "{said}");
+
+    let write = |number: u8| {
+        let guard =
+            Guard { key: vec![0xff, number].into(), value: (number % 3 == 1).then(|| "other".into()) };
+        Write { ops: vec![Op::Put(guard.key.clone(), vec![0; 30_000].into())], guards: vec![guard] }
+    };
+    let client = Etcd::new(&etcd.url).unwrap();
+    let held = Runtime::new().unwrap().block_on(client.write((0..200).map(write).collect())).unwrap();
+    assert!(held.into_iter().eq((0..200).map(|number| number % 3 != 1)));
+}
+
+#[test]
+fn a_full_etcd_refuses_commits_serves_reads_and_resumes() {
+    let etcd = small_etcd();
+    let mut pagefold = Pagefold::serve_with(&["--etcd", &etcd.url.replace("127.0.0.1", "localhost")]);
+    let shop = pagefold.open("shop");
+    shop.run("CREATE TABLE t(a)");
+    let [packs, away] = ["packs", "away"].map(|name| pagefold.data().join(name));
+    fs::rename(&packs, &away).unwrap();
+    fs::write(&packs, "").unwrap();
+
+    let insert = || shop.execute("INSERT INTO t VALUES (randomblob(500000))", []);
+    let (runtime, member) = (Runtime::new().unwrap(), MemberClient::new(&etcd.url, &Credentials::default()));
+    let size = || runtime.block_on(member.as_ref().unwrap().size()).unwrap();
+    let mut saved = 0;
+    eventually("commits are refused", || match insert() {
+        Ok(_) => {
+            saved += 1;
+            assert!(saved < 67, "commits have gone past the quota");
+            false
+        }
+        Err(error) => is_busy(&error) && size().in_use > 24 << 20,
+    });
+    assert!(!size().has_alarm);
+    assert_eq!(shop.number("SELECT count(*) FROM t"), saved);
+
+    fs::remove_file(&packs).unwrap();
+    fs::rename(&away, &packs).unwrap();
+    eventually("commits are taken again", || insert().is_ok());
+    pagefold.kill();
+    pagefold.start();
+    assert_eq!(shop.number("SELECT count(*) FROM t"), saved + 1);
+}
+
+#[test]
+fn an_etcd_whose_file_has_reached_the_quota_is_defragmented_and_its_alarm_cleared() {
+    let etcd = small_etcd();
+    let pagefold = Pagefold::serve_with(&["--etcd", &etcd.url]);
+    let shop = pagefold.open("shop");
+    shop.run("CREATE TABLE t(a)");
+    eventually("etcd is full", || !etcd.ask("kv/put", "dict(key='anVuaw==', value='A' * 2000000)"));
+    assert!(etcd.ask("kv/deleterange", "dict(key='anVuaw==')"));
+    eventually("etcd takes puts again", || {
+        shop.execute("INSERT INTO t VALUES (1)", []).is_ok()
+            && etcd.ask("kv/put", "dict(key='anVuaw==', value='A' * 2000000)")
+    });
+}
+
+#[test]
+fn renewed_certificates_are_used_at_the_next_connection_to_etcd() {
+    let (folder, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+    let path = |name: &str| folder.path().join(name);
+    let renew = || {
+        for name in ["etcd", "server"] {
+            let made = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+            fs::write(path(&format!("{name}.key")), made.signing_key.serialize_pem()).unwrap();
+            fs::write(path(&format!("{name}.pem")), made.cert.pem()).unwrap();
+        }
+    };
+    renew();
+    let flags =
+        "--client-cert-auth --trusted-ca-file=@/server.pem --cert-file=@/etcd.pem --key-file=@/etcd.key";
+    let mut etcd = OwnEtcd::start("https", &flags.replace('@', folder.path().to_str().unwrap()));
+    let [authority, certificate, key] = ["etcd.pem", "server.pem", "server.key"].map(|name| Some(path(name)));
+    let client = Etcd::with_credentials(&etcd.url, &Credentials { authority, certificate, key }).unwrap();
+    let writes = || runtime.block_on(client.write(vec![Write::default()])).is_ok();
+    eventually("the first certificates work", writes);
+    etcd.kill();
+    renew();
+    etcd.child = etcd.command.spawn().unwrap();
+    eventually("the renewed ones work", writes);
+}
