@@ -30,7 +30,7 @@ def parse_options():
     parser.add_argument("--on", default="cluster", help="a new `cluster` or `server`, a local `file`, or a URL")
     ways = "`transaction(fn)`, plain transactions in a process with the `middleware`, or those and a `loop` of its own"
     parser.add_argument("--through", choices=["transaction", "middleware", "loop"], default="transaction", help=ways)
-    parser.add_argument("--ids", choices=["exact", "declared", "loose"], default="exact")
+    parser.add_argument("--ids", choices=["exact", "ordered", "declared", "loose"], default="exact")
     parser.add_argument("--processes", type=int, default=200)
     parser.add_argument("--products", type=int, default=50_000, help="how many there are to choose from, uniformly")
     parser.add_argument("--warmup", type=float, default=3, help="seconds of traffic before counting starts")
@@ -118,7 +118,7 @@ def measure(options, folder):
         in_doubt = {reference: error for tally in tallies for reference, error in tally.in_doubt.items()}
         complaints = [complaint for tally in tallies for complaint in tally.complaints]
         with closing(connect(name)) as db:
-            complaints += checks.complaints(db, commits, in_doubt, options.ids == "exact")
+            complaints += checks.complaints(db, commits, in_doubt, options.ids)
     return {
         "scenario": f"orders-{options.orm}",
         "engine": "file" if is_file else "pagefold",

@@ -19,9 +19,9 @@ EXACT_RULES = {
 }
 
 
-def complaints(db, commits, in_doubt, is_exact):
+def complaints(db, commits, in_doubt, ids):
     db.execute("BEGIN")
-    rules = RULES | EXACT_RULES if is_exact else RULES
+    rules = RULES | EXACT_RULES if ids == "exact" else RULES
     counts = {complaint: db.execute(query).fetchone()[0] for complaint, query in rules.items()}
 
     saved = [order for order in saved_orders(db) if order.reference not in in_doubt]
@@ -29,7 +29,7 @@ def complaints(db, commits, in_doubt, is_exact):
     counts["an order is not as its writer saw it"] = sum(receipts.get(it.reference) != it for it in saved)
     counts["an acknowledged order is missing"] = len(receipts.keys() - {it.reference for it in saved})
     counts["an order's total is wrong"] = sum(it.cents != total_of(it) for it in saved)
-    if is_exact:
+    if ids != "loose":
         counts["an id was committed before a lower one"] = out_of_order(commits)
     return [f"{complaint} ({count})" for complaint, count in counts.items() if count]
 

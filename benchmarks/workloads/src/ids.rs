@@ -122,7 +122,7 @@ impl Table {
             seen.retain(|id| id >= first);
         }
         let skipped = seen.last()?.abs_diff(*seen.first()?) + 1 - seen.len() as u64;
-        (ids != Ids::Loose && skipped > unknown).then(|| format!("{skipped} ids were skipped"))
+        (!ids.may_have_gaps() && skipped > unknown).then(|| format!("{skipped} ids were skipped"))
     }
 
     /// A commit that was acknowledged before another was asked for came first, and so must have the lower id.
@@ -161,6 +161,7 @@ mod tests {
         let both = "t: id 8 was committed before id 5; t: 1 ids were skipped";
         assert_eq!(complaints(Source::Sequence, Ids::Exact, 0, &loose), both);
         assert_eq!(complaints(Source::Append, Ids::Declared, 0, &loose), both);
+        assert_eq!(complaints(Source::Append, Ids::Ordered, 0, &loose), "t: id 8 was committed before id 5");
         assert_eq!(complaints(Source::Append, Ids::Loose, 0, &loose), "");
         assert_eq!(complaints(Source::Sequence, Ids::Loose, 0, &loose), "");
     }

@@ -44,8 +44,16 @@ pub enum Ids {
     Exact,
     /// The same, apart from hidden rowids, which no scenario looks at.
     Declared,
+    /// They rise in commit order, but may have gaps.
+    Ordered,
     /// They are only unique.
     Loose,
+}
+
+impl Ids {
+    pub(crate) fn may_have_gaps(self) -> bool {
+        matches!(self, Self::Ordered | Self::Loose)
+    }
 }
 
 /// How PostgreSQL keeps transactions apart. SQLite's are always serializable.

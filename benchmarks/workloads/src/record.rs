@@ -74,7 +74,7 @@ impl Record {
     fn complaints_of_ids(&self) -> Vec<String> {
         let mut log = IdLog::default();
         self.runs.iter().for_each(|run| log.add(run.tally.ids.clone()));
-        let were_loose = self.runs.iter().any(|run| run.job.ids == Ids::Loose);
+        let were_loose = self.runs.iter().any(|run| run.job.ids.may_have_gaps());
         let unknown = self.runs.iter().map(|run| run.tally.unknown).sum();
         log.check_coverage(if were_loose { Ids::Loose } else { Ids::Exact }, unknown)
     }

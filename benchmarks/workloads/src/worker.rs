@@ -106,9 +106,7 @@ fn check(job: &Job, number: usize) -> anyhow::Result<(Survey, Vec<String>)> {
         Db::Postgres(session) => postgres::check_integrity(&mut session.borrow_mut()),
     });
     let rules = job.scenario()?.data.rules.iter();
-    for (complaint, sql) in
-        rules.filter(|(it, _)| job.ids != crate::job::Ids::Loose || *it != crate::ids::GAPS)
-    {
+    for (complaint, sql) in rules.filter(|(it, _)| !job.ids.may_have_gaps() || *it != crate::ids::GAPS) {
         match db.number(sql) {
             Ok(0) => {}
             Ok(count) => broken.push(format!("{complaint} ({count})")),

@@ -120,6 +120,11 @@ impl Story {
         self
     }
 
+    fn ordered(&mut self) -> &mut Self {
+        self.record.ids = Ids::Ordered;
+        self
+    }
+
     fn declared(&mut self) -> &mut Self {
         self.record.ids = Ids::Declared;
         self
@@ -450,6 +455,8 @@ fn exact_ids_are_never_skipped_or_out_of_order_and_loose_ones_may_be() {
         billed(ids).breaks(&[REPLAY, IDS]);
         billed(ids).loose().breaks(&[]);
     }
+    billed([2, 5]).ordered().breaks(&[]);
+    billed([5, 2]).ordered().breaks(&[REPLAY, IDS]);
 }
 
 #[test]

@@ -19,6 +19,7 @@ const HIGHEST_OPERAND: i32 = 1 << 14;
 /// A statement's program, with those of its triggers and foreign keys' actions.
 #[derive(Debug, Default)]
 pub struct Program {
+    writes_virtual_table: bool,
     /// The statement's own comes first.
     pub(crate) routines: Vec<Vec<Instruction>>,
     /// The trees that it opens.
@@ -93,6 +94,11 @@ impl Program {
         self.written.iter().map(|index| &self.trees[*index])
     }
 
+    /// Whether it may write to a virtual table.
+    pub fn writes_virtual_table(&self) -> bool {
+        self.writes_virtual_table
+    }
+
     /// The name of a function of the application's that it may call, if there is one.
     pub fn application_function(&self) -> Option<&str> {
         self.routines.iter().flatten().find_map(|instruction| match &instruction.p4 {
@@ -131,6 +137,7 @@ impl Program {
 
     fn instruction(&mut self, listed: &Listed) -> Instruction {
         let (&Listed { operands: [p1, p2, p3], p5, .. }, opcode) = (listed, Opcode::named(listed.opcode));
+        self.writes_virtual_table |= listed.opcode == "VUpdate";
         let (opcode, p4) = match self.operand(opcode, listed) {
             Ok(p4) => (opcode, p4),
             Err(feature) => (Opcode::Unsupported, Operand::Feature(feature)),

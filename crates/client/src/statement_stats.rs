@@ -18,11 +18,15 @@ const CONTENTION_MEMORY: u16 = 256;
 /// foretold when it has come up this often in a row: at first, and after it has varied.
 const FIRST_STREAK: u16 = 3;
 const LATER_STREAK: u16 = 64;
+/// After so many, it asks for no more ordered ids than that.
+const STEADY_STREAK: u16 = 64;
 /// The most ids that a transaction is thought to take fall by one part in so many with each that takes fewer.
 const COUNT_MEMORY: f32 = 32.0;
 /// Once a kind of transaction has gone as pages this often in a row, so many of them don't try rows at all.
+/// Each further trial that fails doubles that.
 const FAILURES_TO_GIVE_UP: u8 = 3;
 const GIVE_UP_FOR: u16 = 48;
+const MOST_DOUBLINGS: u8 = 5;
 /// A statement is trusted with a predicate lock after this many plain runs in a row: at first, and after one that was not.
 const FIRST_PROOF: u16 = 2;
 const LATER_PROOF: u16 = 1024;
@@ -44,6 +48,7 @@ pub struct Prediction {
     /// For a statement that begins transactions: how many in a row have gone as pages, and how many more should.
     failures: u8,
     skips: u16,
+    has_gone_as_rows: bool,
     /// For one that answers before it commits: its plain runs in a row, and whether it has ever had another kind.
     plain_runs: u16,
     has_misbehaved: bool,
@@ -65,6 +70,8 @@ pub struct IdStats {
     most: f32,
     /// How many more times in a row it must be the same before it is foretold.
     doubt: u16,
+    /// How many times in a row it has been the same.
+    streak: u16,
     needs_certainty_for: u16,
     /// For how many more runs it counts as one that may well take no id, as an upsert may.
     may_skip_for: u16,
@@ -128,8 +135,17 @@ impl Prediction {
 
     pub fn learn_outcome(&mut self, needed_pages: bool) {
         self.failures = if needed_pages { self.failures.saturating_add(1) } else { 0 };
-        if self.failures >= FAILURES_TO_GIVE_UP {
-            self.skips = GIVE_UP_FOR;
+        self.has_gone_as_rows |= !needed_pages;
+        if let Some(doublings) = self.failures.checked_sub(FAILURES_TO_GIVE_UP) {
+            self.skips = GIVE_UP_FOR << doublings.min(MOST_DOUBLINGS);
+        }
+    }
+
+    /// A transaction that began with this statement has written through a virtual table, which never goes as rows. If its
+    /// kind has done nothing else so far, this is its last trial.
+    pub fn learn_of_module(&mut self) {
+        if !self.has_gone_as_rows {
+            self.failures = self.failures.max(FAILURES_TO_GIVE_UP - 1);
         }
     }
 }
@@ -182,6 +198,11 @@ impl IdStats {
         (self.doubt == 0).then_some(if self.most == 0.0 { own } else { self.last })
     }
 
+    /// Whether its count has long been the same.
+    pub fn is_steady(&self) -> bool {
+        self.doubt == 0 && self.streak >= STEADY_STREAK
+    }
+
     /// Whether it is sure enough to take an id to ask for one before its pages have shown that it will. A rowid allocation
     /// that is not used holds up all that are behind it.
     pub fn always_takes(&self) -> bool {
@@ -206,6 +227,7 @@ impl IdStats {
     pub fn took(&mut self, count: u32) {
         let is_first = self.most == 0.0;
         self.doubt = if count == self.last || is_first { self.doubt.saturating_sub(1) } else { LATER_STREAK };
+        self.streak = if count == self.last { self.streak.saturating_add(1) } else { 1 };
         self.last = count;
         self.may_skip_for = self.may_skip_for.saturating_sub(1);
         self.most = (self.most - self.most / COUNT_MEMORY).max(count as f32);

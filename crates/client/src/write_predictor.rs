@@ -18,6 +18,8 @@ const MOST_STATEMENTS: usize = 1024;
 const ALWAYS: f32 = 0.92;
 /// One that does so this often is given a view that can move, in case it does.
 const SOMETIMES: f32 = 0.05;
+/// So is a lookup of which nothing is known yet.
+const PERHAPS: f32 = 0.5;
 const MEMORY: f32 = 32.0;
 
 /// What a transaction is expected to do. All but `Exclusive` are hints for scheduling.
@@ -38,6 +40,8 @@ pub enum Purpose {
     Unsure {
         /// A hash of its first statement.
         statement: u64,
+        /// Whether that looks up some rows, as an application does before it writes. A backup or a check begins otherwise.
+        is_lookup: bool,
     },
 }
 
@@ -73,8 +77,13 @@ struct WriteStats {
 }
 
 impl WritePredictor {
-    fn write_share(&self, statement: u64) -> f32 {
-        lock(&self.statements).get(&statement).map_or(0.0, |prediction| prediction.share)
+    fn write_share(&self, statement: u64) -> Option<f32> {
+        lock(&self.statements).get(&statement).map(|prediction| prediction.share)
+    }
+
+    /// Whether no transaction that began so has ended yet.
+    pub fn is_unknown(&self, purpose: Purpose) -> bool {
+        matches!(purpose, Purpose::Unsure { statement, .. } if self.write_share(statement).is_none())
     }
 
     /// Whether a transaction that begins so would probably fail at its first write, if it did not wait its turn first.
@@ -140,7 +149,9 @@ impl RetryState {
         let is_retry = self.last_loss.is_some_and(|(_, lost)| lost == purpose);
         let write_share = match purpose {
             Purpose::Read => 0.0,
-            Purpose::Unsure { statement } if !is_retry => write_predictor.write_share(statement),
+            Purpose::Unsure { statement, is_lookup } if !is_retry => {
+                write_predictor.write_share(statement).unwrap_or(if is_lookup { PERHAPS } else { 0.0 })
+            }
             Purpose::Unsure { .. } | Purpose::Write | Purpose::Bulk | Purpose::Exclusive { .. } => 1.0,
         };
         let tentative = write_share < ALWAYS;

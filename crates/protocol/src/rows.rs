@@ -183,6 +183,11 @@ pub enum AllocationKind {
     Certain,
     /// Nothing: its ids need only be unique.
     Loose,
+    /// Only that those who hold later rowid allocations will not commit first. Ids that it does not use stay unused.
+    Ordered {
+        /// Whether the count is known to be enough. If not, the owner adds what the table's other writers have needed.
+        is_sure: bool,
+    },
 }
 
 /// Some ids that are set aside for one transaction.
@@ -286,6 +291,8 @@ pub enum MaxRowid {
     /// Nothing, but the table with this root has another PRIMARY KEY. Under `ids declared` a commit must say so of each
     /// table in which its ids are loose, which tells it from one that began under `ids loose`.
     Hidden(PageNo),
+    /// It is no more than this, so the ids are higher than all that have been committed.
+    AtMost(Counter, i64),
 }
 
 /// The part of a commit that is about rows.

@@ -52,6 +52,11 @@ pub enum Ids {
     // journal/bugs/default-ids-hide-rows-from-poller.md.
     /// The hidden rowids of a table with another PRIMARY KEY are loose, and all others exact.
     Declared,
+    // Gains: transactions that insert a varying number of rows run side by side. Off because ids then have gaps, which
+    // those of a local file don't. Turn it on where such inserts queue and nothing is numbered by its id. See
+    // journal/ordered-ids.md for the figures.
+    /// They rise in commit order, but may have gaps.
+    Ordered,
 }
 
 /// One setting, with a value.
@@ -90,11 +95,12 @@ impl DatabaseSettings {
 }
 
 impl Setting {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Validation(Validation::Columns),
         Self::Validation(Validation::Rows),
         Self::Validation(Validation::Pages),
         Self::Ids(Ids::Exact),
+        Self::Ids(Ids::Ordered),
         Self::Ids(Ids::Declared),
         Self::Ids(Ids::Loose),
         Self::SecureDelete(false),
@@ -114,6 +120,7 @@ impl Setting {
             Self::Validation(Validation::Rows) => ("validation", "rows"),
             Self::Validation(Validation::Pages) => ("validation", "pages"),
             Self::Ids(Ids::Exact) => ("ids", "exact"),
+            Self::Ids(Ids::Ordered) => ("ids", "ordered"),
             Self::Ids(Ids::Declared) => ("ids", "declared"),
             Self::Ids(Ids::Loose) => ("ids", "loose"),
             Self::SecureDelete(is_on) => ("secure_delete", if is_on { "on" } else { "off" }),

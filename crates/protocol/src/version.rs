@@ -8,7 +8,8 @@ use std::borrow::Borrow;
 use serde::{Deserialize, Serialize};
 
 use crate::admin::{self, Cluster, Manage};
-use crate::{Answer, Refusal, Request, Setting, recovery, transaction, version_4};
+use crate::rows::{AllocationKind, MaxRowid, Needs, Rows};
+use crate::{Answer, Ids, Refusal, Request, Setting, recovery, transaction, version_4};
 
 /// A version of the protocol. Each release that adds a message or a stored record has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,6 +75,10 @@ impl transaction::Request {
     fn since(&self) -> ProtocolVersion {
         match self {
             Self::ReportCosts(_) => V5,
+            Self::BeginWriting { needs, .. } => needs.since(),
+            Self::Acquire(acquire) => acquire.needs.since(),
+            Self::CommitRows(_, rows) | Self::CommitLocked(_, rows) => rows.since(),
+            Self::PredicateLock(wanted) => wanted.rows.since(),
             Self::Reclaim(_) | Self::PassLock(_) => V5,
             Self::Protect(_) | Self::SetAside(_) | Self::CommitSequences(..) | Self::LockFor { .. } => V5,
             Self::Changed(..) | Self::StageNew(_) | Self::CommitDiscarding(..) => V5,
@@ -82,10 +87,22 @@ impl transaction::Request {
     }
 }
 
+impl Needs {
+    fn since(&self) -> ProtocolVersion {
+        if self.ids.iter().any(|it| matches!(it.kind, AllocationKind::Ordered { .. })) { V5 } else { V4 }
+    }
+}
+
+impl Rows {
+    fn since(&self) -> ProtocolVersion {
+        if self.max_rowids.iter().any(|it| matches!(it, MaxRowid::AtMost(..))) { V5 } else { V4 }
+    }
+}
+
 impl Setting {
     /// The oldest version whose servers honour this.
     pub fn since(self) -> ProtocolVersion {
-        if matches!(self, Self::SecureDelete(_)) { V5 } else { V4 }
+        if matches!(self, Self::SecureDelete(_) | Self::Ids(Ids::Ordered)) { V5 } else { V4 }
     }
 }
 
@@ -96,6 +113,11 @@ impl Answer {
             Self::Admin(crate::admin::Answer::Recovery(recovery::Answer::Unreached(_))) => V5,
             Self::Identity(_) | Self::Compared(_) | Self::Admin(admin::Answer::Examined(..)) => V5,
             Self::Admin(admin::Answer::Placement(_) | admin::Answer::Storage(_)) => V5,
+            Self::Transaction(
+                transaction::Answer::BegunWriting { validation_mode: Some(mode), .. }
+                | transaction::Answer::Locked { validation_mode: Some(mode), .. },
+            ) => Setting::Ids(mode.ids).since(),
+            Self::Admin(admin::Answer::Settings(settings)) => Setting::Ids(settings.ids).since(),
             Self::Admin(admin::Answer::Heads(_) | admin::Answer::Fed(_)) => V5,
             Self::Admin(admin::Answer::Usage(_) | admin::Answer::OwnUsage(..)) => V5,
             Self::Admin(admin::Answer::Recovery(recovery::Answer::Order(_))) => V5,

@@ -9,6 +9,7 @@ use std::time::Duration;
 use pagefold_format::{DatabaseId, Version};
 
 use crate::admin::Cluster;
+use crate::settings::Ids;
 use crate::transaction::{self, HeldLock, LockName};
 use crate::{Crowding, Refusal, Request, recovery};
 
@@ -77,6 +78,24 @@ pub fn empty_cache(answer: &mut transaction::Answer) {
     if let Begun { changes, .. } | BegunWriting { changes, .. } | Locked { changes, .. } = answer {
         *changes = transaction::Changes { to: changes.to, ..Default::default() };
     }
+}
+
+/// An answer as a client of version 4 can understand it. Where ids are ordered, its writers take exact ones, which keep
+/// every promise of those. Its commands can't name the setting, and so are told it in words.
+pub fn write_answer(mut answer: crate::Answer) -> Result<crate::Answer, Refusal> {
+    use transaction::Answer::{BegunWriting, Locked};
+    match &mut answer {
+        crate::Answer::Transaction(
+            BegunWriting { validation_mode: Some(mode), .. } | Locked { validation_mode: Some(mode), .. },
+        ) if mode.ids == Ids::Ordered => mode.ids = Ids::Exact,
+        crate::Answer::Admin(crate::admin::Answer::Settings(settings)) if settings.ids == Ids::Ordered => {
+            return Err(Refusal::Invalid(
+                "the database has `ids ordered`; use a newer `pagefold` to see its settings".into(),
+            ));
+        }
+        _ => {}
+    }
+    Ok(answer)
 }
 
 /// What a step of a recovery means.

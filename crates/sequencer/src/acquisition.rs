@@ -100,6 +100,9 @@ impl<T, C> Sequencer<T, C> {
             allocations,
             ..
         } = acquisition;
+        if let Some(table) = self.scheduler.dropped_from(id) {
+            return Err(AbortReason::WrongIds(table).into());
+        }
         let first_written = |roots: &PageSet| {
             let locked = locks.iter().filter_map(|lock| match lock {
                 Lock::Range(lock) if lock.mode == LockMode::Exclusive => Some(lock.root()),
@@ -121,7 +124,7 @@ impl<T, C> Sequencer<T, C> {
                     self.validator.issue_loose_ids(&request.counter, request.count.unwrap_or(1), past);
                 unless_missing(issued)?.flatten().map(|(max_rowid, count)| (max_rowid, Some(count)))
             } else {
-                if !self.scheduler.may_take_allocation(id, table, now) {
+                if !self.scheduler.may_take_allocation(id, request, now) {
                     return Ok(None);
                 }
                 let max_rowid = unless_missing(self.validator.max_rowid(&request.counter, past))?;
@@ -152,13 +155,24 @@ impl<T, C> Sequencer<T, C> {
 
     /// Refuses one who would take an id that is on another's rowid allocation, and so make all who have one lose.
     pub(crate) fn check_allocations(&mut self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
-        rows.max_rowids.iter().try_for_each(|max_rowid| match max_rowid {
-            MaxRowid::Exactly(counter, _) if self.scheduler.would_trespass(id, counter.table) => {
-                Err(AbortReason::WrongIds(counter.table).into())
-            }
-            _ => Ok(()),
-        })
+        let trespassed = tables_in_line(rows).find(|table| self.scheduler.would_trespass(id, *table));
+        trespassed.map_or(Ok(()), |table| Err(AbortReason::WrongIds(table).into()))
     }
+
+    /// Refuses a commit of ids that have turned out to be wrong, before it waits for anything.
+    pub(crate) fn check_not_dropped(&self, id: WriterId, rows: &Rows) -> Result<(), Rejection> {
+        let dropped =
+            self.scheduler.dropped_from(id).filter(|table| tables_in_line(rows).any(|it| it == *table));
+        dropped.map_or(Ok(()), |table| Err(AbortReason::WrongIds(table).into()))
+    }
+}
+
+/// The tables in which a commit's ids have to be the highest.
+fn tables_in_line(rows: &Rows) -> impl Iterator<Item = PageNo> {
+    rows.max_rowids.iter().filter_map(|max_rowid| match max_rowid {
+        MaxRowid::Exactly(counter, _) | MaxRowid::AtMost(counter, _) => Some(counter.table),
+        MaxRowid::AtLeast(..) | MaxRowid::Loose(..) | MaxRowid::Hidden(_) => None,
+    })
 }
 
 /// A table that can't be read gets no rowid allocation, unless a page only has to be loaded.

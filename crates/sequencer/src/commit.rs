@@ -37,6 +37,7 @@ impl<T, C> Sequencer<T, C> {
         }
         let is_reserved = self.has_reservation(id);
         if !is_reserved {
+            self.check_not_dropped(id, &proposal.rows)?;
             let roots =
                 LazyCell::new(|| HashSet::from_iter(proposal.rows.changes.iter().map(|it| it.tree.root)));
             let is_changed = |root| roots.contains(&root);
@@ -77,7 +78,14 @@ impl<T, C> Sequencer<T, C> {
         // One large commit says nothing of how fast the file grows while writers wait for each other.
         let is_typical = proposal.staged.is_empty();
         let is_of_pages = proposal.rows.changes.is_empty();
+        let counters =
+            if is_of_pages { self.scheduler.counters_among(&proposal.footprint.reads) } else { Vec::new() };
         let effects = self.validator.commit_checked(proposal, rows, past)?;
+        for counter in counters.iter().filter(|_| !self.validator.has_new_schema()) {
+            if let Ok(max_rowid) = self.validator.max_rowid(counter, past) {
+                self.scheduler.note_page_commit(id, counter.table, max_rowid);
+            }
+        }
         let new_pages =
             effects.writes.iter().filter(|write| is_typical && write.before.is_none()).count() as u64;
         for write in effects.writes.iter().filter(|write| changes_an_entry(write)) {

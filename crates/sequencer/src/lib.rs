@@ -196,6 +196,7 @@ impl<T, C> Sequencer<T, C> {
             }
             _ => self.validator.reservations.renew(id, now),
         }
+        self.scheduler.note_request(id, now);
         match &mut request {
             Request::Begin(WriterHints { tentative: true, .. }) => {
                 self.scheduler.start_afresh(id, now);
@@ -268,14 +269,15 @@ impl<T, C> Sequencer<T, C> {
                     self.scheduler.lose(id, reason.page().unwrap_or(PageNo::FIRST), now);
                     return self.decided.push_back((token, Answer::Lost(reason)));
                 }
-                Want::Page { route, .. } => self.scheduler.approach_page(
-                    id,
-                    advisory_lock.class,
-                    advisory_lock.losses,
-                    route,
-                    *is_leaf,
-                    now,
-                ),
+                Want::Page { route, .. } => {
+                    let AdvisoryLock { class, losses, ref reads, ceiling, .. } = *advisory_lock;
+                    // Many may have begun at once, before their class was known to be crowded.
+                    match !self.scheduler.has_asked_for_pages(id) && self.can_afford_to_wait(reads, ceiling) {
+                        true => _ = self.scheduler.admit(id, Class::Pages(class), losses, now),
+                        false => self.scheduler.enrol(id, losses, now),
+                    }
+                    self.scheduler.approach_page(id, class, losses, route, *is_leaf, now)
+                }
                 Want::Protection if self.can_afford_to_wait(&advisory_lock.reads, advisory_lock.ceiling) => {
                     self.scheduler.protect_after_drain(id, advisory_lock.losses, now)
                 }
@@ -557,6 +559,11 @@ impl<T, C> Sequencer<T, C> {
         self.scheduler.expect_other_writers(now);
     }
 
+    /// A transaction is beginning that has yet to show whether it writes, and would then like to go as rows.
+    pub fn note_prospect(&mut self, id: WriterId, now: Instant) {
+        self.scheduler.note_prospect(id, now);
+    }
+
     /// Whether two writers have lately overlapped.
     pub fn is_contended(&self, now: Instant) -> bool {
         self.scheduler.is_contended(now) && !self.is_opaque
@@ -796,6 +803,10 @@ impl<T, C> Sequencer<T, C> {
         self.validator.reservations.release(id);
         match rejection {
             Rejection::Missing(page) => self.reject(id, AbortReason::Unchecked(page).into(), now),
+            Rejection::Aborted(reason @ AbortReason::WrongIds(_)) => {
+                self.scheduler.lose_ids(id, now);
+                Answer::Lost(reason)
+            }
             Rejection::Aborted(reason) => {
                 self.scheduler.lose(id, reason.page().unwrap_or(PageNo::FIRST), now);
                 Answer::Lost(reason)

@@ -109,7 +109,9 @@ impl Reply {
     }
 
     pub fn send(mut self, result: Result<impl Into<Answer>, Refusal>) {
-        let response = match result.map(Into::into) {
+        let is_old = self.version < ProtocolVersion::V5;
+        let result = result.map(Into::into).and_then(if is_old { version_4::write_answer } else { Ok });
+        let response = match result {
             Ok(answer) if answer.since() > self.version => {
                 // It would break the connection that all of the client's threads share.
                 tracing::error!(version = %self.version, "an answer was too new for its client");

@@ -17,7 +17,10 @@ pub fn guess(host: &Host) -> Purpose {
         return Purpose::Read;
     };
     let text = statement.sql().unwrap_or_default();
-    let unsure = || Purpose::Unsure { statement: sql::fingerprint(text) };
+    let unsure = || Purpose::Unsure {
+        statement: sql::fingerprint(text),
+        is_lookup: !statement.writes() && is_lookup(text),
+    };
     if !statement.writes() {
         // `PRAGMA integrity_check` needs a reader's exact view, even if writes usually follow it.
         // It may run beside an open cursor, or have a module connected as it is prepared.
@@ -73,6 +76,16 @@ pub fn is_bulk(host: &Host) -> bool {
         })
 }
 
+/// Whether a query picks some rows of the application's own tables.
+fn is_lookup(text: &[u8]) -> bool {
+    let is_sqlites = |token: &[u8]| {
+        sql::unquoted(token).get(..7).is_some_and(|start| sql::is_any(start, &["sqlite_", "pragma_"]))
+    };
+    sql::tokens(text)
+        .take_while(|token| !is_sqlites(token))
+        .any(|token| sql::is_any(token, &["where", "limit"]))
+}
+
 fn is_bulk_verb(token: &[u8]) -> bool {
     sql::is_any(token, &["create", "alter", "drop", "vacuum", "reindex", "analyze"])
 }
@@ -93,7 +106,11 @@ fn of_writer(text: &[u8]) -> Option<Purpose> {
     // each time. `CREATE TEMP` and `VACUUM INTO` write elsewhere. If one of these does write here
     // after all, `is_bulk` finds out before it has read more than page 1.
     let doubtful = tokens.take(3).any(|token| sql::is_any(token, &["if", "temp", "temporary", "into"]));
-    Some(if doubtful { Purpose::Unsure { statement: sql::fingerprint(text) } } else { Purpose::Bulk })
+    Some(if doubtful {
+        Purpose::Unsure { statement: sql::fingerprint(text), is_lookup: false }
+    } else {
+        Purpose::Bulk
+    })
 }
 
 #[cfg(test)]

@@ -454,7 +454,11 @@ impl StatementAccounts<'_> {
     fn await_snapshot(&mut self, host: &Host, statement: Statement<'_>, run: Run<Host>) {
         let calculator = self.dry_runs.calculator.get_or_insert_with(|| host.calculator());
         let described = describe(run.program(), host, statement);
-        self.connection.foresee(described, &mut Surroundings { host, statement, calculator });
+        self.connection.foresee(
+            described,
+            purpose::guess(host),
+            &mut Surroundings { host, statement, calculator },
+        );
         self.machine.tracker.await_snapshot(run);
     }
 

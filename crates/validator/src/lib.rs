@@ -13,7 +13,8 @@
 //! What a transaction has read as *rows* is not among its pages. For that:
 //!
 //! 7. Each range of keys that it read holds the same rows in the newest version, as far as it has looked at them.
-//! 8. In each table where it let SQLite pick a rowid, the highest id so far is the one that it took it to be.
+//! 8. In each table where it let SQLite pick a rowid, the highest id so far is the one that it took it to be. With ordered
+//!    ids, it is no higher than that.
 //! 9. Or, with loose ids, its rowid allocation was issued here, and nobody has used it or any id on it.
 //! 10. If it has changes and no pages, each applies to the newest tree: a key that it adds is not there, and one
 //!     that it replaces, merges into or deletes is. The result is ordinary pages, so nothing beyond here knows of rows.

@@ -129,7 +129,9 @@ impl PredicateSet {
                     || self.writes_between(counter.table, low, high, work_budget);
             }
             MaxRowid::Loose(counter, allocation) => (counter.table, allocation.max_rowid),
-            MaxRowid::Exactly(counter, highest) => (counter.table, *highest),
+            MaxRowid::Exactly(counter, highest) | MaxRowid::AtMost(counter, highest) => {
+                (counter.table, *highest)
+            }
         };
         // The maximum rowid of a table with no rows is 0, and a row below that would lower it.
         let low = if lowest > 0 { Bound::new([Value::Integer(lowest)], false) } else { Bound::START };
@@ -145,7 +147,9 @@ fn are_few(max_rowids: &[MaxRowid]) -> bool {
 
 fn sequence_of(max_rowid: &MaxRowid) -> Option<&Sequence> {
     match max_rowid {
-        MaxRowid::Exactly(counter, _) | MaxRowid::Loose(counter, _) => counter.sequence.as_ref(),
+        MaxRowid::Exactly(counter, _) | MaxRowid::AtMost(counter, _) | MaxRowid::Loose(counter, _) => {
+            counter.sequence.as_ref()
+        }
         MaxRowid::AtLeast(sequence, _) => Some(sequence),
         MaxRowid::Hidden(_) => None,
     }

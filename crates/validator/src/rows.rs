@@ -79,6 +79,10 @@ fn check_max_rowid(
                 max_rowid_of(counter, pages)? == *value && counted.is_none_or(|it| it == Some(*value)),
             )
         }
+        MaxRowid::AtMost(counter, value) => {
+            let counted = counter.sequence.as_ref().map(|sequence| value_of(sequence, pages)).transpose()?;
+            (counter.table, max_rowid_of(counter, pages)? <= *value && counted != Some(None))
+        }
         MaxRowid::AtLeast(sequence, value) => (sequence.root, value_of(sequence, pages)? >= Some(*value)),
         MaxRowid::Loose(counter, allocation) => {
             loose_ids.observe(counter, max_rowid_of(counter, pages)?);

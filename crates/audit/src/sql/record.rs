@@ -141,7 +141,9 @@ impl Record {
     /// Reads one database's folder.
     pub fn load(folder: &Path) -> Result<Self> {
         let stem = |path: &Path| path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        let ids = [Ids::Declared, Ids::Loose].into_iter().find(|ids| Self::ids_path(folder, *ids).exists());
+        let ids = [Ids::Ordered, Ids::Declared, Ids::Loose]
+            .into_iter()
+            .find(|ids| Self::ids_path(folder, *ids).exists());
         let mut record = Self { database: stem(folder), ids: ids.unwrap_or(Ids::Exact), ..Self::default() };
         for path in files_in(folder)? {
             match path.extension().and_then(|extension| extension.to_str()) {

@@ -9,8 +9,9 @@ use crate::pattern::Pattern;
 /// `validation columns`, the default, lets transactions commit side by side though they change one row, as with
 /// `n = n + 1`. Under `validation rows` they must have different rows, and under `validation pages` different pages.
 ///
-/// With `ids exact`, the default, the ids that SQLite assigns rise in commit order and have no gaps. `ids loose` lets them have gaps
-/// and commit out of order, so that no writer waits for another's id. `ids declared`
+/// With `ids exact`, the default, the ids that SQLite assigns rise in commit order and have no gaps. `ids ordered`
+/// lets them have gaps, so that transactions with a varying number of inserts run side by side. `ids loose` lets them commit
+/// out of order too, so that no writer waits for another's id. `ids declared`
 /// allows that only of the hidden rowids of a table with another PRIMARY KEY.
 ///
 /// `secure_delete on` clears the bytes of whatever is deleted from then on, so that `pagefold gc --purge` can erase it.
@@ -22,7 +23,7 @@ pub struct Args {
     pattern: Pattern,
     /// `validation`, `ids` or `secure_delete`
     setting: String,
-    /// `columns`, `rows` or `pages` for validation, `exact`, `declared` or `loose` for ids, `on` or `off` for secure_delete
+    /// `columns`, `rows` or `pages` for validation, `exact`, `ordered`, `declared` or `loose` for ids, `on` or `off` for secure_delete
     value: String,
     #[command(flatten)]
     each: Each,

@@ -5,6 +5,7 @@ mod rows;
 mod turn;
 
 use pagefold_protocol::transaction::{LockHints, WriterHints};
+use pagefold_transaction::FileState;
 
 pub use self::columns::ReadUse;
 pub use self::rows::{Opening, RowAdvice};
@@ -24,10 +25,17 @@ pub struct TransactionAdvice {
     pub has_counted_loss: bool,
     /// Whether it was given the exact view that had been asked for before it began.
     pub is_exact_by_request: bool,
+    /// Whether its process has yet to learn what follows its first query.
+    pub is_of_unknown_kind: bool,
 }
 
 impl TransactionAdvice {
     pub fn new(purpose: Purpose, writer_hints: Option<WriterHints>, lock_hints: Option<LockHints>) -> Self {
         Self { purpose: Some(purpose), turn: Turn::new(writer_hints, lock_hints), ..Self::default() }
+    }
+
+    /// Whether it may well be a reader, which must wait for nobody. It then asks for nothing but pages.
+    pub fn is_unknown_reader(&self, file: &FileState) -> bool {
+        self.is_of_unknown_kind && !file.is_writing()
     }
 }

@@ -25,6 +25,10 @@ pub struct RowAdvice {
     pub locks: Vec<Need>,
     /// Whether the process has learned from its loss. What it does after that says nothing of its kind.
     has_taught: bool,
+    /// Whether it has lost while it went as rows. It then runs on as pages, which is no reason to try it again so.
+    has_lost_as_rows: bool,
+    /// Whether it has had to wait, so that others probably wait for it now.
+    pub has_waited: bool,
 }
 
 impl RowAdvice {
@@ -38,6 +42,7 @@ impl RowAdvice {
     ) {
         self.locks.extend(needs.keys.iter().filter(|need| need.lock.is_some()).cloned());
         if let Some(root) = grant.waited_in {
+            self.has_waited = true;
             session.prediction(statement, |prediction| prediction.tree(root).waited());
         }
     }
@@ -83,7 +88,7 @@ impl RowAdvice {
         if let (Some(kind), false) = (self.kind, std::mem::replace(&mut self.has_taught, true)) {
             session.prediction(kind, |it| it.learn_outcome(true));
         }
-        session.retries_by_pages = true;
+        session.retries_by_pages |= !self.has_lost_as_rows;
     }
 
     /// Teaches it from a statement that could not have its ids in a table.
@@ -95,8 +100,10 @@ impl RowAdvice {
     ) {
         match (failure, rows.ids().usage_of(table)) {
             (IdFailure::SeesTheMark, _) => session.prediction(statement, |it| it.ids(table).saw_the_gap()),
-            // Loose allocations are for the most that it has been seen to take.
-            (IdFailure::TooFew, Some((first, count))) if rows.ids().is_loose(table) => {
+            // Loose and ordered allocations are for the most that it has been seen to take.
+            (IdFailure::TooFew, Some((first, count)))
+                if rows.ids().is_loose(table) || rows.ids().are_ordered() =>
+            {
                 session.prediction(first, |it| it.ids(table).took(2 * count))
             }
             (IdFailure::TooFew, Some((first, _))) => {
@@ -114,7 +121,8 @@ impl RowAdvice {
         rows: &RowTransaction,
         root: PageNo,
     ) {
-        let is_paged = file.status().is_paged();
+        let is_paged = file.status().is_paged() && !self.has_lost_as_rows;
+        self.has_lost_as_rows = !is_paged;
         // Once it has read rows, its snapshot can't move to where the pages that it locks are current. Where rows are
         // forced, they are tried again all the same, unless ids were in the way.
         session.retries_by_pages |= is_paged && (!rows.validation_mode().is_forced || rows.ids().has_gap());

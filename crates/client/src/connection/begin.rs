@@ -102,7 +102,7 @@ impl Connection {
         // A connection's first request can't ask for rows. Among other writers, those are worth a second one.
         if was_new
             && may_use_rows
-            && matches!(&self.state, State::Active(active) if active.advice.turn.can_move())
+            && matches!(&self.state, State::Active(active) if active.advice.turn.can_move() || active.advice.is_of_unknown_kind && writer_hints.is_some() && self.session.seen().is_some())
         {
             self.session.remote.pin_snapshot(None);
             self.deactivate();
@@ -119,12 +119,12 @@ impl Connection {
             }
             (Writers::One, Purpose::Read) => (purpose, None),
             // That is only advice, so one that goes on to read at its leisure holds nobody up for long.
-            (Writers::One, Purpose::Unsure { statement })
+            (Writers::One, Purpose::Unsure { statement, .. })
                 if self.session.process.write_predictor.is_likely_overtaken(statement) =>
             {
                 (purpose, Some(ALONE))
             }
-            (Writers::One, Purpose::Unsure { statement }) => {
+            (Writers::One, Purpose::Unsure { statement, .. }) => {
                 self.session.wants_exact_view |= self.session.process.write_predictor.may_inspect(statement);
                 (purpose, Some(TENTATIVE))
             }
@@ -240,7 +240,8 @@ impl Connection {
         let headroom = lock_hints.as_ref().map(|lock_hints| self.headroom(snapshot, lock_hints.headroom));
         let start = Start { snapshot, is_reader: purpose == Purpose::Read, headroom, validation_mode };
         let advice = TransactionAdvice::new(purpose, writer_hints, lock_hints);
-        self.activate(start, TransactionAdvice { is_exact_by_request, ..advice });
+        let is_of_unknown_kind = self.session.process.write_predictor.is_unknown(purpose);
+        self.activate(start, TransactionAdvice { is_exact_by_request, is_of_unknown_kind, ..advice });
         self.session.remote.pin_snapshot(Some(snapshot.version));
     }
 

@@ -211,7 +211,7 @@ impl Connection {
         let Some((transaction, mut context)) = self.active_or_inherited() else { return };
         let file = transaction.file();
         if context.session.process.is_current() {
-            if let Some(Purpose::Unsure { statement }) = context.advice.purpose {
+            if let Some(Purpose::Unsure { statement, .. }) = context.advice.purpose {
                 context.session.process.write_predictor.learn(statement, file.is_writing());
                 if context.session.wants_exact_view && !file.is_writing() {
                     context.session.process.write_predictor.learn_of_inspection(statement);

@@ -104,12 +104,20 @@ impl Connection {
     }
 
     /// Guesses what the statement that is about to begin a transaction needs, so that one request can do both.
-    pub fn foresee(&mut self, statement: StatementInfo<'_>, environment: &mut impl Environment) {
+    pub fn foresee(
+        &mut self,
+        statement: StatementInfo<'_>,
+        purpose: Purpose,
+        environment: &mut impl Environment,
+    ) {
         let Ok(()) = self.follow_fork() else { return };
         let Self { session, state: State::Idle(idle, opening), .. } = self else { return };
         let Some((validation_mode, seen)) = session.last_validation_mode.zip(session.seen()) else { return };
         let fingerprint = statement.fingerprint;
-        if !session.prediction(fingerprint, |prediction| prediction.should_try_rows()) {
+        // The statement may be known to lead to a write after `BEGIN IMMEDIATE`, and would then wait for a lock.
+        if session.process.write_predictor.is_unknown(purpose)
+            || !session.prediction(fingerprint, |prediction| prediction.should_try_rows())
+        {
             return;
         }
         let (advice, reservation) = (&mut TransactionAdvice::default(), &mut Reservation::default());

@@ -98,11 +98,16 @@ impl TransactionContext<'_> {
             Want::Protection => Vec::new(),
         };
         let turn = &mut self.advice.turn;
+        // A page of its own rows that has changed would be taken for a loss, though it may yet commit those as rows.
+        let ceiling = file
+            .ceiling_with_ranges()
+            .filter(|_| !matches!(want, Want::Protection))
+            .unwrap_or(file.ceiling());
         let advisory_lock = AdvisoryLock {
             want,
             snapshot: file.snapshot().version,
             reads: file.read_set().reads().clone(),
-            ceiling: if turn.can_move() { file.ceiling() } else { 0 },
+            ceiling: if turn.can_move() { ceiling } else { 0 },
             seen: self.session.seen(),
             class: turn.class(),
             losses: turn.losses(),
@@ -112,7 +117,7 @@ impl TransactionContext<'_> {
             Answer::Granted { moved, page, piggybacked_pages, escalated_locks } => {
                 if let Some((snapshot, changes)) = moved {
                     self.session.advance(&changes);
-                    file.move_to(snapshot, self);
+                    file.move_with_ranges(snapshot, self)?;
                     if file.snapshot().version != snapshot.version {
                         return Ok(None);
                     }
@@ -140,7 +145,7 @@ impl TransactionContext<'_> {
         if !self.advice.turn.may_lock(file, number) {
             return Ok(None);
         }
-        if self.advice.turn.needs_admission(number) && !file.has_read_rows() {
+        if self.advice.turn.needs_admission(number) && file.ceiling_with_ranges().is_some() {
             self.advisory_lock(file, Want::Admission, busy_handler)?;
             return self.acquire_page_lock(file, number, busy_handler);
         }

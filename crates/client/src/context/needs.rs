@@ -59,6 +59,7 @@ impl StatementAdvisor<'_, '_, '_> {
             let wish = Wish {
                 is_loose: self.wants_loose_ids(&counter, access_set),
                 foretold: prediction.count(assignment.count),
+                is_proven: prediction.is_steady(),
                 lately_most: prediction.lately_most(),
                 is_last_statement: self.statement.is_autocommit,
                 needs_certainty: self.statement.answers_early

@@ -57,6 +57,11 @@ impl TransactionContext<'_> {
             RowAdvice::learn_of_ids(self.session, planner.rows(), fingerprint, failure);
             self.advice.rows.learn_from_loss(self.session, planner.file(), planner.rows(), table);
         }
+        if let Some(kind) =
+            self.advice.rows.kind.filter(|_| planned.is_err() && statement.program.writes_virtual_table())
+        {
+            self.session.prediction(kind, |it| it.learn_of_module());
+        }
         if planned == Err(Unsupported::TooLong.into()) && statement.program.written_trees().next().is_some() {
             self.suspect_large(fingerprint);
             if self.lacks_trees(transaction.file()) {
@@ -78,8 +83,10 @@ fn plan(
     advisor.forgo_loose_ids_on_trial();
     let mut requests = 0;
     let run = loop {
-        let StatementAdvisor { context, planner, .. } = advisor;
-        let may_ask = requests < MOST_REQUESTS && !planner.file().status().has_failed();
+        let StatementAdvisor { context, planner, statement } = advisor;
+        let may_only_read = context.advice.is_unknown_reader(planner.file())
+            && statement.program.written_trees().next().is_none();
+        let may_ask = requests < MOST_REQUESTS && !planner.file().status().has_failed() && !may_only_read;
         let mut run =
             planner.dry_run(environment, if may_ask { OnMiss::Report } else { OnMiss::Fetch }, *context)?;
         if run.access_set().lacks_overflow {

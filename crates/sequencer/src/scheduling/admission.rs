@@ -15,7 +15,8 @@ impl Scheduler {
     pub fn admit(&mut self, id: WriterId, class: Class, losses: u8, now: Instant) -> bool {
         // A statement that has not passed the entry queue may be a reader's.
         let may_only_read = matches!(class, Class::Rows(_)) && !self.is_writing(id);
-        let is_new = self.writer(id, losses, now).membership.is_none();
+        let present = self.writer(id, losses, now).membership.map(|it| it.class);
+        let is_new = matches!((present, class), (None, _) | (Some(Class::Rows(_)), Class::Pages(_)));
         self.classify(id, class, now);
         let has_to_wait = is_new
             && !may_only_read
@@ -58,7 +59,9 @@ impl Scheduler {
         let Some(writer) = self.writers.get_mut(&id) else { return };
         let Some(Membership { class, has_permit, .. }) = writer.membership.take() else { return };
         self.concurrency_limits.entry(class).and_modify(|it| {
-            it.note_trees(writer.leaves.iter().map(|(_, tree)| *tree));
+            if let Some(escalation) = it.escalation() {
+                escalation.note_trees(writer.leaves.iter().map(|(_, tree)| *tree));
+            }
             it.leave(has_permit, outcome, &mut self.losses, now)
         });
         while let Some(next) = self.concurrency_limits.get_mut(&class).and_then(ConcurrencyLimit::admit_next)

@@ -221,7 +221,8 @@ impl Scheduler {
             // Others may have come in since it drained the database as it began.
             (writer.commit_rank, writer.drains_since) = (Some(rank), None);
         }
-        self.wake_followers(id, |wait| matches!(wait, Wait::LockOrder(_)), now);
+        // It will ask for no more locks or ids.
+self.wake_followers(id, |wait| matches!(wait, Wait::LockOrder(_) | Wait::RowidAllocation(_)), now);
         self.wake(id, now);
     }
 

@@ -12,6 +12,7 @@ mod database_lock;
 mod escalation;
 mod exclusive_budget;
 mod frequency;
+mod ids;
 mod lock_table;
 mod page_locks;
 mod piggybacks;
@@ -52,8 +53,8 @@ use self::reserved::Reserved;
 use self::rowid_allocations::RowidAllocations;
 use self::slow_writers::SlowWriters;
 use self::trees::Trees;
-use self::tuning::silence::HEARTBEAT_TIMEOUT;
-use self::tuning::{CONTENTION_MEMORY, HEAD_START, headroom};
+use self::tuning::silence::{HEARTBEAT_TIMEOUT, SILENCE_MEMORY, USUAL_SILENCES};
+use self::tuning::{AT_ONCE, CONTENTION_MEMORY, HEAD_START, headroom};
 use self::writer::{Place, State, Wait, Writer};
 use pagefold_validator::WriterId;
 
@@ -111,6 +112,8 @@ pub struct Scheduler {
     dirty_interior_pages: Vec<(Version, PageNo)>,
     trees: Trees,
     last_overlap: Option<Instant>,
+    /// The last transaction that began as one that may yet write, and when.
+    last_prospect: Option<(WriterId, Instant)>,
     /// The last writer whose lease ran out, until it ends or another comes. It holds nothing, but may yet commit.
     lapsed: Option<WriterId>,
     last_commit: Option<Instant>,
@@ -118,6 +121,8 @@ pub struct Scheduler {
     usual_duration: Duration,
     /// How long one who has to wait for a range lock does.
     usual_wait: Duration,
+    /// How long a writer takes from an answer to its next request.
+    usual_silence: Duration,
     is_always_contended: bool,
     /// Those that are `Saving`, and those that wait at `Place::Log`.
     at_log: Vec<WriterId>,
@@ -145,6 +150,17 @@ impl Scheduler {
 
     pub fn expect_other_writers(&mut self, now: Instant) {
         self.last_overlap = Some(now);
+    }
+
+    /// A transaction has begun that will write beside others, if it writes at all. Two such at once are as good as an overlap.
+    pub fn note_prospect(&mut self, id: WriterId, now: Instant) {
+        if self
+            .last_prospect
+            .replace((id, now))
+            .is_some_and(|(other, then)| other.link != id.link && now < then + AT_ONCE)
+        {
+            self.expect_other_writers(now);
+        }
     }
 
     pub fn always_expect_other_writers(&mut self) {
@@ -226,6 +242,14 @@ impl Scheduler {
         }
     }
 
+    /// A writer has made its next request.
+    pub fn note_request(&mut self, id: WriterId, now: Instant) {
+        if let Some(State::Running { heard }) = self.state_of(id) {
+            let silence = now.saturating_duration_since(heard).min(self.lease);
+            self.usual_silence = (self.usual_silence * (SILENCE_MEMORY - 1) + silence) / SILENCE_MEMORY;
+        }
+    }
+
     pub fn note_heartbeat(&mut self, id: WriterId, now: Instant) {
         self.writers.entry(id).and_modify(|writer| writer.last_heartbeat = now);
     }
@@ -281,6 +305,7 @@ impl Scheduler {
         self.end_protection(id, now);
         self.wake_followers(id, |_| true, now);
         self.writers.remove(&id);
+        self.wake_nudged(now);
     }
 
     /// Ends the leases that have run out, in a database of this many bytes.
@@ -290,8 +315,10 @@ impl Scheduler {
         {
             self.end(sole, now);
         }
-        for id in self
-            .find(|id, writer| writer.has_lapsed(self.lease, self.is_sole(id) || self.is_protected(id), now))
+        // Where all are slow, as on machines that are short of processors, that is no sign that one has stalled.
+        let lease = (self.usual_silence * USUAL_SILENCES).clamp(self.lease, self.lease * USUAL_SILENCES);
+        for id in
+            self.find(|id, writer| writer.has_lapsed(lease, self.is_sole(id) || self.is_protected(id), now))
         {
             // One whose answer is due is not the one that is silent.
             if !self.ready.contains(&id) {
@@ -304,7 +331,7 @@ impl Scheduler {
         self.end_delays(now);
         self.admit_past_stalls(now);
         self.escalated_locks.expire(now);
-        self.allocations.tick(now);
+        self.allocations.tick(self.patience_with_vacancies(), now);
         self.wake_nudged(now);
     }
 
@@ -341,7 +368,7 @@ impl Scheduler {
 
     /// Forgets the lines of rowid allocations, since their root pages may now be those of other tables.
     pub fn forget_tables(&mut self, now: Instant) {
-        self.allocations.forget_lines();
+        self.allocations.clear_lines();
         self.wake_nudged(now);
     }
 

@@ -9,6 +9,13 @@ use super::lock_table::{Lock, Mode, Resource};
 use super::{Class, HEAD_START, Scheduler, WriterId};
 
 impl Scheduler {
+    pub fn has_asked_for_pages(&self, id: WriterId) -> bool {
+        self.writers
+            .get(&id)
+            .and_then(|it| it.membership)
+            .is_some_and(|it| matches!(it.class, Class::Pages(_)))
+    }
+
     /// A writer is about to read a page.
     pub fn approach_page(
         &mut self,
@@ -19,7 +26,6 @@ impl Scheduler {
         is_leaf: bool,
         now: Instant,
     ) {
-        self.enrol(id, losses, now);
         self.classify(id, Class::Pages(class), now);
         let is_at_end = if is_leaf { is_last_child } else { self.trees.is_above_end(tree, page) };
         self.writer(id, losses, now).is_at_end = is_at_end;
@@ -72,6 +78,7 @@ impl Scheduler {
 
     /// Learns from the pages that a writer's commit has written.
     pub(super) fn note_writes(&mut self, id: WriterId, wrote: &[PageNo]) {
+        self.teach_class(id, |it| it.note_writes(wrote));
         for page in self.locks.pages_of(id) {
             match self.is_bottleneck(page) {
                 true => self.piggybacks.wrote(page, wrote),

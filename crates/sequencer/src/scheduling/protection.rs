@@ -293,6 +293,7 @@ impl Scheduler {
             |table: PageNo| self.protected.get(holder).is_some_and(|it| it.trees.used.contains(table.0));
         if !self.allocations.tables_of(id).all(is_held) {
             self.allocations.release(id, None, now);
+            self.wake_nudged(now);
             self.wake_followers(
                 id,
                 |wait| matches!(wait, Wait::RowidAllocation(_) | Wait::LockOrder(_)),

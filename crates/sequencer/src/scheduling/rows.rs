@@ -1,17 +1,16 @@
-//! Making a writer wait for another's range lock or rowid allocation.
+//! Making a writer wait for another's range lock.
 
 use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, Version};
-use pagefold_protocol::rows::{Counter, IdRequest, LockMode};
+use pagefold_protocol::rows::{Counter, LockMode};
 
 use super::lock_table::{Lock, Resource};
-use super::rowid_allocations::Obstacle;
-use super::tuning::LONG_HEAD_START;
+
 use super::tuning::rows::{
     DURATION_MEMORY, LATEST_SENIORITY, LEAST_SENIORITY, MOST_SENIORITY, SENIORITY, WAITS_BEFORE_SENIORITY,
 };
-use super::writer::{Place, State, Wait, Writer};
+use super::writer::{State, Wait, Writer};
 use super::{Scheduler, WriterId};
 
 impl Scheduler {
@@ -105,66 +104,9 @@ impl Scheduler {
         })
     }
 
-    /// Whether a writer may ask for a rowid allocation now. If not, it has been made to wait.
-    pub fn may_take_allocation(&mut self, id: WriterId, table: PageNo, now: Instant) -> bool {
-        if self.allocations.tables_of(id).any(|it| it == table) {
-            return true;
-        }
-        // Two writers who stood in two lines in different orders would wait for each other.
-        if !self.intend_to_change(id, table, now)
-            || self
-                .allocations
-                .ahead_and_yet_to_take(id, table)
-                .is_some_and(|other| self.follow(id, other, Wait::RowidAllocation(table), now))
-        {
-            return false;
-        }
-        let (locks, was_queued) = ([Lock::NextId(table)], self.is_queued(id));
-        let urgency = self.writers.get(&id).map_or(0, |it| it.losses.into())
-            + u32::from(self.allocations.tables_of(id).next().is_some());
-        let rank = self.rank(id, LONG_HEAD_START * urgency, now);
-        let mut obstacles = self.locks.obstacles(id, &locks, rank.strict(), |_| true);
-        obstacles
-            .holders
-            .extend(self.allocations.holder_without_limit(table).map(|other| (other, &locks[0])));
-        let is_granted = self.grant_or_queue(id, &locks, rank, obstacles, now).is_none();
-        if is_granted {
-            self.locks.release(id, Resource::NextId(table));
-            self.wake_followers(id, |wait| was_queued && wait == Wait::RowidAllocation(table), now);
-        }
-        is_granted
-    }
-
-    /// Gives a writer a rowid allocation if there is one to be had: its maximum rowid and its length. `Err` if it has been
-    /// made to wait.
-    pub fn take_allocation(
-        &mut self,
-        id: WriterId,
-        request: &IdRequest,
-        max_rowid: i64,
-        saved: Version,
-        now: Instant,
-    ) -> Result<Option<(i64, Option<u32>)>, ()> {
-        if let Some(wrong) = self.random.allocation(max_rowid) {
-            return Ok(wrong);
-        }
-        let taken = self.allocations.take(id, request, max_rowid, saved);
-        self.wake_nudged(now);
-        match taken {
-            Ok(allocation) => {
-                self.wake_followers(id, |wait| matches!(wait, Wait::RowidAllocation(_)), now);
-                Ok(allocation)
-            }
-            Err(obstacle) if self.wait_for(id, obstacle, request.counter.table, now) => Err(()),
-            Err(_) => Ok(None),
-        }
-    }
-
     /// Whether it is a writer's turn to commit changes to some keys. If not, it has been made to wait.
     pub fn may_commit_rows(&mut self, id: WriterId, keys: &[Lock], now: Instant) -> bool {
-        if let Some((obstacle, table)) = self.allocations.obstacle_to_committing(id)
-            && self.wait_for(id, obstacle, table, now)
-        {
+        if !self.may_commit_ids(id, now) {
             return false;
         }
         // Going first would make a holder lose, unless that has committed. A waiter has read nothing yet, and is only
@@ -193,11 +135,6 @@ impl Scheduler {
         !holder.is_some_and(|other| self.follow(id, other, Wait::Rewrite, now))
     }
 
-    /// Whether a writer that takes a table's next id would make everyone who has a rowid allocation there lose.
-    pub fn would_trespass(&mut self, id: WriterId, table: PageNo) -> bool {
-        !self.is_sole(id) && self.allocations.would_trespass(id, table) && !self.random.ignores_obstacle()
-    }
-
     /// A writer's changes have a version. Nobody should read those keys before that is durable.
     ///
     /// `max_rowid_of` gives a table's maximum rowid as the commit has left it.
@@ -206,7 +143,7 @@ impl Scheduler {
         id: WriterId,
         version: Version,
         keys: &[Lock],
-        mut max_rowid_of: impl FnMut(&Counter) -> Option<i64>,
+        max_rowid_of: impl FnMut(&Counter) -> Option<i64>,
         now: Instant,
     ) {
         self.locks.grant(id, keys);
@@ -216,28 +153,10 @@ impl Scheduler {
             }
         }
         self.end_reservation(id, now);
-        let counters = self.allocations.counters_of(id);
-        let max_rowids: Vec<_> =
-            counters.iter().filter_map(|it| Some((it.table, max_rowid_of(it)?))).collect();
-        max_rowids.iter().for_each(|(table, max_rowid)| self.allocations.note_use(id, *table, *max_rowid));
-        self.allocations.release(id, Some(version), now);
-        max_rowids.into_iter().for_each(|(table, max_rowid)| self.allocations.settle(table, max_rowid));
-        self.wake_nudged(now);
+        self.ids_sequenced(id, version, max_rowid_of, now);
         let committing: Vec<_> = self.followers(id).filter(|(other, _)| self.is_committing(*other)).collect();
         committing.into_iter().for_each(|(other, _)| self.wake(other, now));
         self.wake_followers(id, |wait| !wait.lasts_until_durable(), now);
-    }
-
-    pub(super) fn wake_nudged(&mut self, now: Instant) {
-        for id in self.allocations.take_nudged() {
-            if let Some(State::Waiting {
-                at: Place::ReleasedAllocation | Place::Behind(_, Wait::RowidAllocation(_)),
-                ..
-            }) = self.state_of(id)
-            {
-                self.wake(id, now);
-            }
-        }
     }
 
     /// Whether a writer holds what is holding the database back.
@@ -262,7 +181,7 @@ impl Scheduler {
         (self.usual_duration * SENIORITY).clamp(LEAST_SENIORITY, MOST_SENIORITY)
     }
 
-    fn state_of(&self, id: WriterId) -> Option<State> {
+    pub(super) fn state_of(&self, id: WriterId) -> Option<State> {
         self.writers.get(&id).map(|writer| writer.state)
     }
 
@@ -272,14 +191,5 @@ impl Scheduler {
 
     pub(super) fn is_committing(&self, id: WriterId) -> bool {
         self.writers.get(&id).is_some_and(Writer::is_committing)
-    }
-
-    fn wait_for(&mut self, id: WriterId, obstacle: Obstacle, table: PageNo, now: Instant) -> bool {
-        match obstacle {
-            Obstacle::Writer(other) => return self.follow(id, other, Wait::RowidAllocation(table), now),
-            Obstacle::ReleasedAllocation => self.wait(id, Place::ReleasedAllocation, now),
-            Obstacle::Log => self.await_log(id, now),
-        }
-        true
     }
 }

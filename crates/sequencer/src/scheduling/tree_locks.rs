@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, PageSet, Version};
 
+use super::concurrency_limit::TreeEscalation;
 use super::lock_table::{Lock, Mode, Obstacles, Precedence, Resource};
 use super::tuning::exclusive::DRAIN;
 use super::tuning::tree_locks::LOSSES_BEFORE_TREES;
@@ -54,6 +55,12 @@ impl Scheduler {
                 .and_modify(|writer| writer.trees_to_lock = Some(std::mem::take(&mut roots)));
         }
         is_done
+    }
+
+    /// Tells a writer's class something, if that is a class of pages.
+    pub(super) fn teach_class(&mut self, id: WriterId, lesson: impl FnOnce(&mut TreeEscalation)) {
+        let membership = self.writers.get(&id).and_then(|writer| writer.membership);
+        membership.and_then(|it| self.concurrency_limits.get_mut(&it.class)?.escalation()).map(lesson);
     }
 
     /// The last commit before a writer got its trees, if it has any.

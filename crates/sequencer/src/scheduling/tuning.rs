@@ -9,6 +9,8 @@ use super::frequency::Threshold;
 
 /// The database counts as contended for this long after two writers overlap.
 pub const CONTENTION_MEMORY: Duration = Duration::from_secs(2);
+/// Or after two processes have begun transactions that may write, within this time of each other.
+pub const AT_ONCE: Duration = Duration::from_millis(2);
 /// A page that has not been written for this long is unlikely to be written in the next moment.
 pub const RECENT: Duration = Duration::from_millis(500);
 /// The head start in a line for each loss, and for holding a page that others may be waiting for.
@@ -33,6 +35,10 @@ pub mod headroom {
 pub mod silence {
     use super::Duration;
 
+    /// It is this many times the average of about `SILENCE_MEMORY` silences, if that is longer. None counts for more than
+    /// the usual time.
+    pub const USUAL_SILENCES: u32 = 8;
+    pub const SILENCE_MEMORY: u32 = 32;
     /// Each loss in a row doubles it, so a slow application gets through too.
     pub const MOST_DOUBLINGS: u8 = 5;
     /// The least for one that is alone without the lock. It grows with the work done.
@@ -50,7 +56,7 @@ pub mod silence {
     pub const LEASE_MEMORY: Duration = Duration::from_secs(60);
 }
 
-/// Range locks and rowid allocations.
+/// Range locks.
 pub mod rows {
     use super::{Duration, Threshold};
 
@@ -62,10 +68,6 @@ pub mod rows {
     pub const UPGRADES: Threshold = Threshold { once_in: 3, memory: 64 };
     /// A tree's locks are granted in the order of the writers' ids, if this many requests meet a writer in the same line.
     pub const CONFLICTS_IN_LINE: Threshold = Threshold { once_in: 64, memory: 4096 };
-    /// A table's allocations have no limit, if this many commits take another number of ids than they foretold.
-    pub const WRONG_COUNTS: Threshold = Threshold { once_in: 32, memory: 128 };
-    /// Nor have those of a process that has given back this many in a row.
-    pub const RELEASES_BEFORE_DISTRUST: u8 = 2;
 
     /// A writer may take a lock that another is waiting for, until that one has waited for as long as this many
     /// transactions take. Strict order would make everyone who overlaps the waiter wait for what the waiter waits for.
@@ -77,11 +79,42 @@ pub mod rows {
     pub const LATEST_SENIORITY: Duration = Duration::from_secs(1);
     /// How long a transaction takes, apart from its waits, is the average of about this many.
     pub const DURATION_MEMORY: u32 = 64;
-    /// How long a rowid allocation that has been given back may wait for a new holder, before those behind it begin to
-    /// lose.
-    pub const RELEASED_ALLOCATION_TIMEOUT: Duration = Duration::from_millis(5);
+}
+
+/// Rowid allocations. journal/lines-of-ids.md says where the values come from.
+pub mod ids {
+    use super::{Duration, Threshold};
+
+    /// A table's exact allocations have no limit, if this many commits take another number of ids than they foretold.
+    pub const WRONG_COUNTS: Threshold = Threshold { once_in: 32, memory: 128 };
+    /// Nor have those of a process that has given back this many in a row.
+    pub const RELEASES_BEFORE_DISTRUST: u8 = 2;
+
+    /// A vacancy may wait for a new holder for as long as this many transactions take, before those behind it begin to lose.
+    pub const PATIENCE: u32 = 2;
+    pub const LEAST_PATIENCE: Duration = Duration::from_millis(5);
+    pub const MOST_PATIENCE: Duration = Duration::from_millis(100);
     /// Each time that it stays vacant, this many times more of them do.
     pub const CASUALTY_GROWTH: usize = 4;
+
+    /// How many may hold a table's ids at first.
+    pub const FIRST_WINDOW: usize = 32;
+    /// A window stops growing at this many times the length of its line.
+    pub const WINDOW_HEADROOM: usize = 4;
+    /// It shrinks if so many holders right behind a commit are waiting for a lock, or for another table's ids.
+    pub const HELD_UP_HOLDERS: usize = 2;
+    /// It shrinks by one for each holder that is dropped, and takes this many commits to grow again.
+    pub const COMMITS_FOR_EACH_DROP: usize = 64;
+
+    /// Tables share one queue if their lines are in a deadlock this often, for each commit to any of them.
+    pub const DEADLOCKS: Threshold = Threshold { once_in: 512, memory: 16 * 1024 };
+
+    /// Until a table has had `FIRST_BLOCKS` commits, a writer that does not know its needs gets this many ordered ids.
+    pub const FIRST_BLOCK: u32 = 16;
+    pub const FIRST_BLOCKS: u64 = 16;
+    /// After that it gets half as many again as any of the last one or two times this many commits has taken, up to a limit.
+    pub const BLOCK_MEMORY: u64 = 512;
+    pub const LARGEST_USUAL_BLOCK: u32 = 64;
 }
 
 /// Having the database to oneself.
@@ -122,7 +155,10 @@ pub mod tree_locks {
 
     /// It takes them if it loses this often, although it runs one transaction at a time.
     pub const LOSSES: Threshold = Threshold { once_in: 48, memory: 1024 };
-    /// So does any of its transactions that has lost this many attempts in a row.
+    /// If so many of its commits in a row have written one page, each deadlock counts as several such losses.
+    pub const COMMITS_IN_SINGLE_FILE: u32 = 3;
+    pub const WEIGHT_OF_DEADLOCK: usize = 4;
+    /// Any of its transactions takes them once it has lost this many attempts in a row.
     pub const LOSSES_BEFORE_TREES: u8 = 2;
     /// They are on the trees in which one of this many of its last attempts has asked for a leaf.
     pub const TREE_MEMORY: u32 = 64;

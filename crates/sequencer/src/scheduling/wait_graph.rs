@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashSet;
 
-use super::concurrency_limit::ConcurrencyLimit;
+use super::concurrency_limit::{ConcurrencyLimit, TreeEscalation};
 use super::lock_table::{Lock, Obstacles, Rank, Resource};
 use super::writer::{Place, Queued, State, Wait, Writer};
 use super::{Scheduler, WriterId};
@@ -83,13 +83,25 @@ impl Scheduler {
         if self.is_impatient(id, wait) && self.is_blocked(other) || self.is_covered_by_protection(id, wait) {
             return false;
         }
+        // The other will keep its lock until this one has committed, and all behind them would wait meanwhile.
+        if matches!(wait, Wait::Lock(_))
+            && self.allocations.is_holder(id)
+            && self.allocations.is_ahead(id, other)
+        {
+            return false;
+        }
         if self.waits_for(other, id) {
+            if matches!(wait, Wait::PageLock { .. }) {
+                self.teach_class(id, TreeEscalation::note_deadlock);
+                self.teach_class(other, TreeEscalation::note_deadlock);
+            }
             // Whoever goes on without its lock is likely to commit first. So that is the one who has lost most often.
             let claim = |it: WriterId, wait: Wait| wait.may_be_skipped().then(|| self.writers[&it].losses);
             let others = self.chain_from(other).take_while(|it| *it != id);
             let others = others.filter_map(|it| Some((it, claim(it, self.awaited_by(it)?.1))));
             let strongest = others.min_by_key(|(_, claim)| Reverse(*claim));
             let Some((strongest, _)) = strongest.filter(|(_, theirs)| *theirs > claim(id, wait)) else {
+                self.note_deadlock_of_lines(id, other, wait);
                 return false;
             };
             // It will find the cycle when it asks again.

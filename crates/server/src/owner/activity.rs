@@ -26,7 +26,9 @@ pub struct Form {
 impl Form {
     pub fn of(rows: &Rows) -> Self {
         let tables = rows.max_rowids.iter().filter_map(|max_rowid| match max_rowid {
-            MaxRowid::Exactly(counter, _) if counter.sequence.is_some() => Some(counter.table),
+            MaxRowid::Exactly(counter, _) | MaxRowid::AtMost(counter, _) if counter.sequence.is_some() => {
+                Some(counter.table)
+            }
             _ => None,
         });
         Self { is_rows: !rows.changes.is_empty(), autoincrement_tables: tables.collect() }

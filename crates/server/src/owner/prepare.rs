@@ -113,14 +113,14 @@ impl Owner {
     }
 
     /// A tree in which a commit counts on a validation mode that no longer holds: on rows being validated at all, on its ids
-    /// being loose, or on a loose allocation from another owner, whose ids this one may have given out again.
+    /// having gaps, or on a loose allocation from another owner, whose ids this one may have given out again.
     pub(super) fn first_lapsed(&self, rows: &Rows) -> Option<PageNo> {
         let Some(validation_mode) = self.validation_mode() else {
             let trees = rows.ranges.iter().map(|it| &it.tree).chain(rows.changes.iter().map(|it| &it.tree));
             return trees.map(|tree| tree.root).next().or(rows.max_rowids.first().map(|_| PageNo::FIRST));
         };
         let may_be_loose = |table| match validation_mode.ids {
-            Ids::Exact => false,
+            Ids::Exact | Ids::Ordered => false,
             Ids::Declared => rows.max_rowids.contains(&MaxRowid::Hidden(table)),
             Ids::Loose => true,
         };
@@ -129,6 +129,9 @@ impl Owner {
         };
         rows.max_rowids.iter().find_map(|max_rowid| match max_rowid {
             MaxRowid::Loose(counter, allocation) if !is_good(counter.table, allocation) => {
+                Some(counter.table)
+            }
+            MaxRowid::AtMost(counter, _) if !matches!(validation_mode.ids, Ids::Ordered | Ids::Loose) => {
                 Some(counter.table)
             }
             _ => None,

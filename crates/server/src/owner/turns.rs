@@ -291,6 +291,11 @@ impl Owner {
         self.follow_history(state);
         self.cache_progress.note(waiter.caller, waiter.seen);
         state.throttle.clone_from(&waiter.reply.throttle);
+        if matches!(request, Request::Begin(WriterHints { tentative: true, .. }))
+            && waiter.statement.is_some()
+        {
+            state.sequencer.note_prospect(waiter.caller.into(), now());
+        }
         state.sequencer.submit(waiter.caller.into(), request, waiter, &InMemory(self), now());
     }
 

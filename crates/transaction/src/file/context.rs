@@ -176,6 +176,30 @@ impl Movable<'_> {
         self.move_unchecked(snapshot, context);
     }
 
+    /// Its ceiling for [`Movable::move_with_ranges`]. `None` if its rows rest on pages that are not in its read set.
+    pub fn ceiling_with_ranges(&self) -> Option<u32> {
+        match &self.rows {
+            Some(rows) if rows.has_begun() && self.file.can_move && !self.file.is_settled => {
+                let (anchors, ceiling) = rows.anchors(self.file);
+                anchors.is_empty().then_some(ceiling)
+            }
+            _ => Some(self.ceiling()),
+        }
+    }
+
+    /// The same as [`Movable::move_to`] for one that may have read ranges. It stays where it is if they have changed.
+    pub fn move_with_ranges(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<(), Error> {
+        let fits = Some(later.shape.page_count) <= self.ceiling_with_ranges();
+        let Some(rows) = self.rows.as_mut().filter(|rows| rows.has_begun()) else {
+            self.move_to(later, context);
+            return Ok(());
+        };
+        if fits && rows.follow(later, context)? {
+            self.move_unchecked(later, context);
+        }
+        Ok(())
+    }
+
     /// Reads the schema, for [`FileState::catalog`]. Says whether the file's pages are understood.
     pub fn read_catalog(&mut self, context: &mut dyn Context) -> Result<bool, Error> {
         if self.file.catalog.is_none() {

@@ -6,6 +6,9 @@
 //!
 //! A loose id must be above every row that its transaction sees. So a loose allocation lasts until it is used up, or
 //! until the snapshot moves to a version with higher ids. The transaction then takes another.
+//!
+//! An ordered id must be above every row that commits before it. So a transaction has one allocation for each table, as
+//! with exact ids. But it counts on no other commit, as a loose one does not.
 
 use pagefold_bytecode::{AccessSet, Assignment, Unsupported};
 use pagefold_format::row::Value;
@@ -18,6 +21,8 @@ use pagefold_protocol::rows::{
 /// A transaction's allocations, and the ids that it has taken.
 #[derive(Default)]
 pub struct IdState {
+    /// Whether the ids that are not loose need only rise in the order of commits.
+    are_ordered: bool,
     tables: Vec<Table>,
     max_rowids: Vec<MaxRowid>,
     has_gap: bool,
@@ -76,6 +81,15 @@ pub fn counter_of(assignment: &Assignment, sequence_root: Option<PageNo>) -> Cou
 }
 
 impl IdState {
+    pub(crate) fn new(are_ordered: bool) -> Self {
+        Self { are_ordered, ..Self::default() }
+    }
+
+    /// Whether they need only rise in the order of commits.
+    pub fn are_ordered(&self) -> bool {
+        self.are_ordered
+    }
+
     pub(crate) fn max_rowids(&self) -> &[MaxRowid] {
         &self.max_rowids
     }
@@ -97,13 +111,13 @@ impl IdState {
     pub(crate) fn rests_on_allocations(&self) -> bool {
         self.has_gap
             || self.counts_on_others
-            || self.max_rowids.iter().any(|it| matches!(it, MaxRowid::Loose(..)))
+            || self.max_rowids.iter().any(|it| matches!(it, MaxRowid::Loose(..) | MaxRowid::AtMost(..)))
     }
 
     /// A table in which others have by now taken its ids, or gone beyond them, if there is one.
     pub(crate) fn overtaken(&self, pages: &mut impl Pages) -> Option<PageNo> {
         self.max_rowids.iter().find_map(|max_rowid| match max_rowid {
-            MaxRowid::Exactly(counter, own) => {
+            MaxRowid::Exactly(counter, own) | MaxRowid::AtMost(counter, own) => {
                 Highest::of(counter, pages).is_ok_and(|now| now.max_rowid() > *own).then_some(counter.table)
             }
             MaxRowid::Loose(Counter { table, .. }, allocation) => {
@@ -122,7 +136,7 @@ impl IdState {
             }
             MaxRowid::AtLeast(Sequence { root, name }, least) => !SequenceRow::find(*root, name, pages)
                 .is_ok_and(|now| now.is_some_and(|it| it.value >= *least)),
-            MaxRowid::Loose(..) | MaxRowid::Hidden(_) => false,
+            MaxRowid::AtMost(..) | MaxRowid::Loose(..) | MaxRowid::Hidden(_) => false,
         });
     }
 
@@ -201,8 +215,15 @@ impl IdState {
         let (kind, count) = if known.map_or(wish.is_loose, Table::is_loose) {
             let foreseen = known.map_or(wish.lately_most, Table::foreseen_count);
             (AllocationKind::Loose, Some(if wish.is_last_statement { count } else { count.max(foreseen) }))
+        } else if self.are_ordered && !wish.needs_certainty {
+            let (needed, is_first) = (used + count, known.is_none());
+            let usual = wish.foretold.filter(|total| is_first && wish.is_proven && *total >= count);
+            let sure = wish.is_last_statement.then_some(needed).or(usual);
+            let likely = wish.lately_most.max(if is_first { needed } else { 2 * needed });
+            (AllocationKind::Ordered { is_sure: sure.is_some() }, sure.or(Some(likely + likely / 2)))
         } else {
             let foretold = wish.foretold.filter(|total| known.is_none() && *total >= count);
+            let foretold = foretold.filter(|_| wish.is_proven || !self.are_ordered);
             let kind = if wish.needs_certainty { AllocationKind::Certain } else { AllocationKind::InOrder };
             (kind, if wish.is_last_statement { Some(used + count) } else { foretold })
         };
@@ -300,17 +321,21 @@ impl IdState {
             let (tree, after) = (BTree::table(counter.table), |id| Bound::new([Value::Integer(id)], true));
             let gap = KeyRange { low: after(own.max_rowid()), high: after(max_rowid) };
             let is_harmless = is_loose && counter.sequence.is_some();
-            if !is_harmless && (!marks.are_allowed || access_set.may_look_in(&tree, &gap)) {
+            // No other commit is sure to raise the sequence past an id that is given below the mark.
+            let may_give_below = self.are_ordered && access_set.may_give_rowid(counter.table);
+            if may_give_below || !is_harmless && (!marks.are_allowed || access_set.may_look_in(&tree, &gap)) {
                 return Err(Refusal::SeesTheMark);
             }
             marks.add(&counter, own, max_rowid);
         }
         self.has_gap |= max_rowid > stored.max_rowid();
-        self.has_exact_gap |= max_rowid > stored.max_rowid() && !is_loose;
-        self.counts_on_others |= max_rowid > stored.max_rowid() && !is_loose;
+        let is_exact = !is_loose && !self.are_ordered;
+        self.has_exact_gap |= max_rowid > stored.max_rowid() && is_exact;
+        self.counts_on_others |= max_rowid > stored.max_rowid() && is_exact;
         self.rest_on(match allocation {
             Some(allocation) if is_loose => MaxRowid::Loose(counter, allocation),
-            _ => MaxRowid::Exactly(counter, max_rowid),
+            _ if is_exact => MaxRowid::Exactly(counter, max_rowid),
+            _ => MaxRowid::AtMost(counter, max_rowid),
         });
         Ok(())
     }
@@ -347,6 +372,8 @@ pub struct Wish {
     pub is_loose: bool,
     /// How many ids its transaction is thought to take, if that can be foretold.
     pub foretold: Option<u32>,
+    /// Whether it has taken that many often enough to count on it.
+    pub is_proven: bool,
     /// The most that such a transaction has taken lately.
     pub lately_most: u32,
     /// Whether the transaction ends with it.

@@ -38,6 +38,7 @@ use pagefold_format::btree::{Kind, Node};
 use pagefold_format::header::Header;
 use pagefold_format::tree::{Action, BTree, Change, KeyRange, Pages, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet};
+use pagefold_protocol::Ids;
 use pagefold_protocol::rows::{
     MOST_BOUND_BYTES, MOST_CHANGED_BYTES, MOST_RANGES, MOST_ROWS, RangeRead, Rows, ValidationMode,
 };
@@ -143,7 +144,7 @@ impl RowTransaction {
             ranges: Vec::new(),
             rows_left: MOST_ROWS,
 
-            ids: IdState::default(),
+            ids: IdState::new(validation_mode.ids == Ids::Ordered),
             written_trees: Vec::new(),
             log: ChangeLog::default(),
             overlay: WriteOverlay::default(),

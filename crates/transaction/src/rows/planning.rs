@@ -220,7 +220,7 @@ impl<'a> Planner<'a> {
     /// Whether the database's setting lets the statement take loose ids in a table.
     pub fn may_have_loose_ids(&self, counter: &Counter) -> bool {
         match self.rows.validation_mode.ids {
-            Ids::Exact => false,
+            Ids::Exact | Ids::Ordered => false,
             Ids::Declared => self.statement.program.has_other_key(counter.table),
             Ids::Loose => true,
         }
@@ -450,8 +450,8 @@ impl<'a> Planner<'a> {
             let own = self.read(context, Layer::Own, |source| Highest::of(&counter, source))?;
             // A statement that writes nothing has no commit at which an id that counts on others could be validated.
             let is_loose = self.rows.ids.is_loose(table);
-            marks.are_allowed =
-                (counter.sequence.is_some() || may_bear_mark) && (is_loose || !access_set.writes.is_empty());
+            marks.are_allowed = (counter.sequence.is_some() || may_bear_mark)
+                && (is_loose || self.rows.ids.are_ordered() || !access_set.writes.is_empty());
             if is_loose && self.rows.validation_mode.ids == Ids::Declared && self.may_have_loose_ids(&counter)
             {
                 self.rows.ids.rest_on(MaxRowid::Hidden(table));

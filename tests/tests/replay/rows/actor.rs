@@ -182,7 +182,9 @@ impl<'a> Actor<'a> {
             let statement = self.statement(session);
             self.run_inside(session, statement)?;
         }
-        for sql in self.stage.schema.change(self.stage.ids != Ids::Loose, &mut self.rng) {
+        for sql in
+            self.stage.schema.change(!matches!(self.stage.ids, Ids::Ordered | Ids::Loose), &mut self.rng)
+        {
             self.run(session, Query::plain(&sql))?;
             self.steps.last().filter(|step| step.answer.error.is_none())?;
         }
@@ -390,7 +392,7 @@ impl<'a> Actor<'a> {
         let has_sequences = self.stage.schema.has_sequences();
         let verb = match self.rng.u32(..300) {
             0..6 if has_sequences => Verb::ReadSequence,
-            6 if has_sequences && self.stage.ids != Ids::Loose => Verb::WriteSequence,
+            6 if has_sequences && !matches!(self.stage.ids, Ids::Ordered | Ids::Loose) => Verb::WriteSequence,
             _ => pick(&mut self.rng, self.stage.verbs),
         };
         self.write(session, verb)

@@ -1,7 +1,7 @@
 //! The judge: plain SQLite, running one attempt at a time.
 //!
 //! It picks its own ids, except in two cases in which it *dictates* to SQLite those that the attempt was told: for an
-//! attempt that did not commit, which may have had them from a rowid allocation, and for loose ids.
+//! attempt that did not commit, which may have had them from a rowid allocation, and for loose and ordered ids.
 
 use std::collections::{BTreeMap, HashSet};
 use std::slice;
@@ -45,7 +45,9 @@ pub struct Judge<'a> {
     session: Session,
     schema: &'a Schema,
     script: Arc<Mutex<Script>>,
-    /// The tables whose ids are loose.
+    /// Whether each id that it dictates has to be the highest of its table.
+    are_ordered: bool,
+    /// The tables whose ids are loose or ordered.
     loose: Vec<String>,
     /// Those of them that have AUTOINCREMENT.
     loose_sequences: Vec<String>,
@@ -119,7 +121,8 @@ impl<'a> Judge<'a> {
         let loose_sequences = loose_sequences.map(|table| table.name.clone()).collect();
         let loose = loose.map(|table| table.name.clone()).collect();
         let (saved_ids, sequences, counts) = Default::default();
-        Self { session, schema, script, loose, loose_sequences, saved_ids, sequences, counts }
+        let are_ordered = ids == Ids::Ordered;
+        Self { session, schema, script, are_ordered, loose, loose_sequences, saved_ids, sequences, counts }
     }
 
     /// Replays an attempt, once every commit before it has been.
@@ -228,11 +231,15 @@ impl<'a> Judge<'a> {
                     } else {
                         with_triggers(&query.sql)
                     };
+                    let earlier_ids = self.script.lock().unwrap().dictated.len();
                     let expected = self.session.run(&Query {
                         sql,
                         most_rows: most_rows(query.most_rows),
                         ..query.clone()
                     });
+                    if self.are_ordered && expected.error.is_none() {
+                        self.check_order(earlier_ids, &expected.edits)?;
+                    }
                     if query.sql.contains("sqlite_sequence") && self.dictates_a_sequence() {
                         continue;
                     }
@@ -247,6 +254,23 @@ impl<'a> Judge<'a> {
                     _ => String::new(),
                 };
                 return Err(format!("{operation:?}\n{}{plan}", difference(found, &expected)));
+            }
+        }
+        Ok(())
+    }
+
+    /// No row is above an id that a statement has just been given, unless the statement went on to put it there.
+    fn check_order(&self, earlier_ids: usize, edits: &[Edit]) -> Result<(), String> {
+        for (table, id) in &self.script.lock().unwrap().dictated[earlier_ids..] {
+            let later = edits.iter().filter(|edit| edit.table == *table).map(|edit| edit.rowid);
+            let later: Vec<_> =
+                later.skip_while(|rowid| rowid != id).map(|rowid| rowid.to_string()).collect();
+            let sql = format!(
+                "SELECT count(*) FROM {table} WHERE rowid > {id} AND rowid NOT IN ({})",
+                later.join(",")
+            );
+            if !later.is_empty() && self.session.db.number(&sql) > 0 {
+                return Err(format!("{table} was given the id {id} after a higher one"));
             }
         }
         Ok(())

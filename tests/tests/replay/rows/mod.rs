@@ -132,9 +132,12 @@ fn false_hints_cost_attempts_and_never_an_answer() {
 
 #[test]
 fn scheduling_is_only_advice_to_writers_of_rows() {
-    for (focus, seeds) in
-        [(Focus::Rows, 700..709), (Focus::Ids(Ids::Declared), 720..723), (Focus::Merges, 860..863)]
-    {
+    for (focus, seeds) in [
+        (Focus::Rows, 700..709),
+        (Focus::Ids(Ids::Declared), 720..723),
+        (Focus::Ids(Ids::Ordered), 740..743),
+        (Focus::Merges, 860..863),
+    ] {
         let counts = play_with(focus, "50ms", Order::Free, Upheaval::RandomScheduling, seeds);
         counts.assert_some(&["commits as rows", "snapshot moves", "conflicts"]);
     }
@@ -148,6 +151,13 @@ fn declared_ids_match_a_serial_run_and_leave_the_other_tables_exact() {
 #[test]
 fn loose_ids_in_every_table_match_a_serial_run() {
     play_every_way(Ids::Loose, 600);
+}
+
+#[test]
+fn ordered_ids_match_a_serial_run_and_rise_in_the_order_of_commits() {
+    play_every_way(Ids::Ordered, 1000);
+    let counts = play_with(Focus::Savepoints(Ids::Ordered), "50ms", Order::Free, Upheaval::None, 1100..1103);
+    counts.assert_some(&["commits as rows", "loose rowids that left a gap"]);
 }
 
 #[test]

@@ -290,7 +290,7 @@ impl Table {
         match ids {
             Ids::Exact => false,
             Ids::Declared => self.kind == Kind::HiddenRowid && self.columns.contains("PRIMARY KEY"),
-            Ids::Loose => self.kind != Kind::WithoutRowid,
+            Ids::Ordered | Ids::Loose => self.kind != Kind::WithoutRowid,
         }
     }
 

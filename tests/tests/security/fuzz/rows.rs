@@ -128,7 +128,12 @@ impl Forger {
             count: this.count(),
             kind: this
                 .rng
-                .choice([AllocationKind::InOrder, AllocationKind::Certain, AllocationKind::Loose])
+                .choice([
+                    AllocationKind::InOrder,
+                    AllocationKind::Certain,
+                    AllocationKind::Loose,
+                    AllocationKind::Ordered { is_sure: false },
+                ])
                 .unwrap(),
         };
         Needs { keys: self.some(3, Self::need), ids: self.some(2, request), cached: self.some(4, Self::page) }

@@ -1,5 +1,6 @@
-//! `AUTOINCREMENT` never gives an id twice, and `sqlite_sequence` never falls. Exact ids also rise in the order of
-//! their commits, and skip none. In every table, and loose or not, a transaction's ids rise above those that it has added.
+//! `AUTOINCREMENT` never gives an id twice, and `sqlite_sequence` never falls. Ordered ids also rise in the order of
+//! their commits, and exact ones skip none besides.
+//! In every table, and loose or not, a transaction's ids rise above those that it has added.
 //!
 //! This reads only what the clients were told and the copies, so it holds where the replay has lost its way. A commit of
 //! unknown outcome has taken the ids that its version has and the one before lacks. That the id seen is the id saved is
@@ -62,7 +63,7 @@ fn walk(record: &Record, makers: &BTreeMap<u64, &Attempt>) -> Result<Vec<String>
             match (makers.get(&version), &previous, &copy) {
                 (Some(maker), ..) => {
                     for id in kept_ids(maker, &sequence.table) {
-                        violations.extend(sequence.take(id, maker, record.ids == Ids::Loose));
+                        violations.extend(sequence.take(id, maker, record.ids));
                     }
                 }
                 (None, Some(before), Some(after)) => {
@@ -70,7 +71,7 @@ fn walk(record: &Record, makers: &BTreeMap<u64, &Attempt>) -> Result<Vec<String>
                     for id in &after.rowids(&sequence.table)? - &before.rowids(&sequence.table)? {
                         // It may have deleted rows that it had made, so a gap proves nothing.
                         sequence.is_known = false;
-                        violations.extend(sequence.take(id, &maker, record.ids == Ids::Loose));
+                        violations.extend(sequence.take(id, &maker, record.ids));
                     }
                 }
                 (None, ..) => sequence.is_known = false,
@@ -96,15 +97,19 @@ struct Sequence {
 }
 
 impl Sequence {
-    fn take(&mut self, id: i64, maker: impl Display, has_loose_ids: bool) -> Option<String> {
+    fn take(&mut self, id: i64, maker: impl Display, ids: Ids) -> Option<String> {
         let what = format!("{maker} was given id {id} in {}", self.table);
         let (highest, was_known) = (self.highest, self.is_known);
         (self.highest, self.is_known) = (highest.max(id), true);
         if let Some(other) = self.given.insert(id, maker.to_string()) {
             return Some(format!("{what}, and so was {other}"));
         }
-        let is_out_of_turn = id <= highest || was_known && id > highest + 1;
-        (is_out_of_turn && !has_loose_ids).then(|| format!("{what}, after {highest}"))
+        let is_out_of_turn = match ids {
+            Ids::Exact | Ids::Declared => id <= highest || was_known && id > highest + 1,
+            Ids::Ordered => id <= highest,
+            Ids::Loose => false,
+        };
+        is_out_of_turn.then(|| format!("{what}, after {highest}"))
     }
 
     fn compare(&mut self, stored: i64, version: u64) -> Option<String> {

@@ -77,7 +77,7 @@ impl Plain {
     pub fn has_loose_ids(&self, table: &str, ids: Ids) -> Result<bool> {
         let other_key = format!("SELECT name FROM pragma_index_list('{table}') WHERE origin = 'pk'");
         Ok(match ids {
-            Ids::Exact => false,
+            Ids::Exact | Ids::Ordered => false,
             Ids::Declared => !self.names(&other_key)?.is_empty(),
             Ids::Loose => true,
         })

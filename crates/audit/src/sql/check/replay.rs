@@ -45,8 +45,9 @@ impl Leeway<'_> {
         let Some(table) = step.call.assigns_id_in() else { return Ok(step.call.clone()) };
         let is_loose = plain.has_loose_ids(table, self.ids)?;
         let saved_id = || self.change.and_then(|(after, before)| after.new_rowid(before, table));
+        let may_be_ahead = self.may_be_ahead || self.ids == Ids::Ordered;
         Ok(match step.id().or_else(saved_id) {
-            Some(id) if is_loose || self.may_be_ahead && id > plain.next_id(table)? => step.call.with_id(id),
+            Some(id) if is_loose || may_be_ahead && id > plain.next_id(table)? => step.call.with_id(id),
             _ => step.call.clone(),
         })
     }

@@ -1,7 +1,7 @@
 //! Which statements a client runs. They are written for `schema.sql`, and each has one right answer on any plan.
 
 use fastrand::Rng;
-use pagefold_protocol::Ids::{Declared, Exact, Loose};
+use pagefold_protocol::Ids::{Declared, Exact, Loose, Ordered};
 
 use crate::sql::call::Kind::{Blob, Insert, Maintain, Read, Savepoint, Write};
 use crate::sql::call::{Call, Parameter};
@@ -43,7 +43,7 @@ const USUAL: Database =
     Database { name: "", page_size: 512, encoding: "UTF-8", ids: Exact, topics: &[], upkeep: 0 };
 
 /// The databases of the SQL clients. All have the same schema.
-pub const DATABASES: [Database; 7] = [
+pub const DATABASES: [Database; 8] = [
     Database { name: "keyed", page_size: 4096, topics: &[Keyed], ..USUAL },
     Database { name: "shop", encoding: "UTF-16le", topics: &[Keyed, Orders, Orders], upkeep: 30, ..USUAL },
     Database { name: "search", page_size: 1024, topics: &[Text, Text, Text, Keyed], upkeep: 20, ..USUAL },
@@ -64,6 +64,7 @@ pub const DATABASES: [Database; 7] = [
         upkeep: 5,
         ..USUAL
     },
+    Database { name: "ordered", page_size: 1024, ids: Ordered, topics: &[Ids, Orders], upkeep: 5, ..USUAL },
 ];
 
 const UPKEEP: [&str; 6] = [

@@ -103,6 +103,7 @@ impl Args {
         };
         let ids = match self.ids {
             Ids::Exact => pagefold_client::Ids::Exact,
+            Ids::Ordered => pagefold_client::Ids::Ordered,
             Ids::Declared => pagefold_client::Ids::Declared,
             Ids::Loose => pagefold_client::Ids::Loose,
         };

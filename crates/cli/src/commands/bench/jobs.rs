@@ -151,6 +151,7 @@ impl Args {
             },
             ids: match self.ids {
                 Ids::Exact => pagefold_client::Ids::Exact,
+                Ids::Ordered => pagefold_client::Ids::Ordered,
                 Ids::Declared => pagefold_client::Ids::Declared,
                 Ids::Loose => pagefold_client::Ids::Loose,
             },

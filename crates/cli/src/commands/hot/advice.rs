@@ -108,18 +108,27 @@ impl Advisor<'_> {
     /// How a table's inserts could stop depending on each other's rowids, if they now do. Only rows have loose ids.
     fn way_to_loose_ids(&self, kind: Option<&TreeKind>) -> Option<String> {
         let set = |ids: &str| format!("`pagefold set {} ids {ids}`", self.activity.name);
-        match kind.filter(|_| !self.is_mostly_by_pages())? {
-            TreeKind::HiddenRowid if self.settings.ids == Ids::Exact => Some(format!(
+        let ids = self.settings.ids;
+        let out_of_order = match kind.filter(|_| !self.is_mostly_by_pages())? {
+            TreeKind::HiddenRowid if matches!(ids, Ids::Exact | Ids::Ordered) => format!(
                 "The table has a hidden rowid beside its primary key. If those may have gaps and commit out of order, \
                  so that polling with `rowid > ?` would miss rows, run {}, or make the table WITHOUT ROWID.",
                 set("declared")
-            )),
-            TreeKind::IntegerKey | TreeKind::Keyless if self.settings.ids != Ids::Loose => Some(format!(
+            ),
+            TreeKind::IntegerKey | TreeKind::Keyless if ids != Ids::Loose => format!(
                 "If every id that SQLite assigns in this database may have gaps and commit out of order, run {}.",
                 set("loose")
-            )),
-            _ => None,
-        }
+            ),
+            _ => return None,
+        };
+        Some(match ids {
+            Ids::Exact => format!(
+                "If ids may have gaps, run {}: they still rise in the order of commits, and transactions with a varying \
+                 number of inserts run side by side. {out_of_order}",
+                set("ordered")
+            ),
+            Ids::Ordered | Ids::Declared | Ids::Loose => out_of_order,
+        })
     }
 
     /// This goes by statements, since a lone writer's commits are pages too, and hold up nobody.
@@ -203,6 +212,9 @@ mod tests {
         let suggests = |kind, ids| advice(kind, ids, Validation::Rows, APPENDS).contains("pagefold set");
         assert!(suggests(TreeKind::IntegerKey, Ids::Exact) && suggests(TreeKind::Keyless, Ids::Exact));
         assert!(!suggests(TreeKind::IntegerKey, Ids::Loose) && !suggests(TreeKind::HiddenRowid, Ids::Loose));
+        let suggests_order =
+            |ids| advice(TreeKind::IntegerKey, ids, Validation::Rows, APPENDS).contains("ids ordered");
+        assert!(suggests_order(Ids::Exact) && !suggests_order(Ids::Ordered));
         assert!(!suggests(TreeKind::WithoutRowid, Ids::Exact) && !suggests(TreeKind::Index, Ids::Exact));
     }
 

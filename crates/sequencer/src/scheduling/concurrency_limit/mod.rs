@@ -14,7 +14,7 @@ use pagefold_format::PageNo;
 use self::by_losses::ByLosses;
 pub use self::by_losses::LossRate;
 use self::by_throughput::ByThroughput;
-use self::tree_escalation::TreeEscalation;
+pub use self::tree_escalation::TreeEscalation;
 use super::WriterId;
 use super::lock_table::Rank;
 use super::tuning::row_concurrency::LONGEST_STALL;
@@ -104,11 +104,9 @@ impl ConcurrencyLimit {
         }
     }
 
-    /// Notes the trees in which an attempt has had to ask for leaves.
-    pub fn note_trees(&mut self, roots: impl Iterator<Item = PageNo>) {
-        if let Steering::Pages(_, escalation) = &mut self.steering {
-            escalation.note_trees(roots);
-        }
+    /// What decides that, if it is a class of pages.
+    pub fn escalation(&mut self) -> Option<&mut TreeEscalation> {
+        if let Steering::Pages(_, escalation) = &mut self.steering { Some(escalation) } else { None }
     }
 
     pub fn has_room(&self) -> bool {

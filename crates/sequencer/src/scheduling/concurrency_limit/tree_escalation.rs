@@ -2,18 +2,24 @@
 //!
 //! A class that loses although it runs one transaction at a time is losing to other classes, and no limit of its own can
 //! help. It has no concurrency left to give up either. So its transactions lock the trees that it has been seen to use.
+//! The same goes for a class whose commits all write one page, as those of a full-text table do, once they meet in deadlocks.
 
 use pagefold_format::PageNo;
 
 use super::Outcome;
 use crate::scheduling::frequency::Frequency;
-use crate::scheduling::tuning::tree_locks::{LOSSES, MOST_TREES, TREE_MEMORY};
+use crate::scheduling::tuning::page_locks::MOST_WRITES;
+use crate::scheduling::tuning::tree_locks::{
+    COMMITS_IN_SINGLE_FILE, LOSSES, MOST_TREES, TREE_MEMORY, WEIGHT_OF_DEADLOCK,
+};
 
 #[derive(Default)]
 pub struct TreeEscalation {
     losses: Frequency,
     /// By their roots, each with the number of attempts since it was last used.
     trees: Vec<(PageNo, u32)>,
+    /// The pages that each of its last commits has written, and how many commits those are.
+    common_pages: (Vec<PageNo>, u32),
 }
 
 impl TreeEscalation {
@@ -35,6 +41,28 @@ impl TreeEscalation {
                 None => {}
             }
         }
+    }
+
+    /// Notes the pages that one of its commits has written.
+    pub fn note_writes(&mut self, wrote: &[PageNo]) {
+        let (pages, commits) = &mut self.common_pages;
+        pages.retain(|page| wrote.contains(page));
+        if pages.is_empty() {
+            (*pages, *commits) = (wrote.iter().take(MOST_WRITES).copied().collect(), 0);
+        }
+        *commits = commits.saturating_add(1);
+    }
+
+    /// Notes that one of its transactions has been in a deadlock of page locks.
+    pub fn note_deadlock(&mut self) {
+        if self.common_pages.1 >= COMMITS_IN_SINGLE_FILE {
+            self.note_victims(WEIGHT_OF_DEADLOCK);
+        }
+    }
+
+    /// The losses that the class causes count as its own do.
+    pub fn note_victims(&mut self, count: usize) {
+        (0..count).for_each(|_| self.losses.note_event(LOSSES));
     }
 
     /// Notes an attempt that has ended while the class had this concurrency limit.

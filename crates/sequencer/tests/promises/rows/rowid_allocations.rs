@@ -125,11 +125,10 @@ fn two_who_began_in_different_tables_do_not_wait_for_each_other() {
 }
 
 #[test]
-fn a_lock_gives_way_to_a_rowid_allocation_in_a_deadlock() {
+fn nobody_waits_for_the_lock_of_one_who_has_to_commit_later() {
     let mut db = line_of(2);
-    assert_eq!([2, 1].map(|writer| db.lock(writer, 1..=1, LockMode::Exclusive)), [Granted, Waiting]);
+    assert_eq!([2, 1].map(|writer| db.lock(writer, 1..=1, LockMode::Exclusive)), [Granted; 2]);
     assert_eq!(db.commit(2, insert(ORDERS, 1)), Waiting);
-    assert_eq!(db.outcome(1), Granted);
     assert_eq!(db.commit(1, insert(ORDERS, 0)), Committed);
     assert_eq!(db.outcome(2), Committed);
 }

@@ -79,9 +79,10 @@ fn a_deadlock_is_seen_though_one_in_it_has_lost_its_ids_and_taken_others() {
         |db: &mut Database, writer| db.allocation(writer, ORDERS, AllocationKind::InOrder, Some(1));
     let mut db = Database::with(1..=4);
     assert_eq!([1, 2].map(|writer| take_one(&mut db, writer)), [After(0), After(1)]);
-    // Nobody takes the first id, so the holder of the second loses that, and is not told.
+    // Nobody takes the first id, so the holder of the second loses that.
     db.roll_back(1);
     db.pass(10 * STEP);
+    assert_eq!(take_one(&mut db, 2), Lost);
     assert_eq!([3, 4].map(|writer| take_one(&mut db, writer)), [After(0), After(1)]);
     db.lock(4, 1..=1, LockMode::Exclusive);
     db.roll_back(3);
