@@ -9,9 +9,11 @@ use super::statement::{Arguments, Form, Statement};
 use super::{one_in, pick};
 use crate::db::Db;
 use crate::draw::Draw;
-use crate::scenario::{Begin, Step};
+use crate::scenario::{Begin, Step, Stop};
 
 const MOST_WRITES: usize = 5;
+/// Of a hundred operations under a savepoint, so many are undone.
+const UNDONE: i64 = 10;
 /// The writes, the claim of a job, and a read.
 pub const MOST_KINDS: usize = MOST_WRITES + 2;
 
@@ -21,7 +23,13 @@ pub struct Transaction {
     pub begin: Begin,
     /// Each of its inserts is repeated between once and this often.
     largest_batch: i64,
-    statements: Vec<Statement>,
+    operations: Vec<Vec<Statement>>,
+    /// Whether each operation draws the size of its batch anew.
+    has_several_sizes: bool,
+    /// Whether each has a savepoint, to which it now and then rolls back.
+    has_savepoints: bool,
+    /// In how many runs of a hundred it is rolled back at its end.
+    rollbacks: i64,
 }
 
 #[derive(Clone, Copy)]
@@ -45,7 +53,7 @@ pub fn random(rng: &mut Rng, schema: &Schema) -> Vec<Transaction> {
     }
     if let Some(queue) = schema.queue {
         // Jobs are claimed as often as they are added.
-        mix[0].statements.push(Statement::write("INSERT INTO jobs(done, due) VALUES (0, :now)", 1));
+        mix[0].operations.push(vec![Statement::write("INSERT INTO jobs(done, due) VALUES (0, :now)", 1)]);
         mix.push(Transaction { share: mix[0].share, ..Transaction::new(rng, begin, claim(queue)) });
     }
     if rng.bool() {
@@ -70,14 +78,14 @@ fn several_statements(rng: &mut Rng, schema: &Schema, begin: Begin) -> Transacti
         (1, UpsertCounter),
         (1, ReadThenSetCounter),
     ];
-    let mut statements = Vec::new();
+    let mut operations = Vec::new();
     for (choices, count) in [(&reads[..], rng.u32(0..=1)), (&writes[..], rng.u32(1..=3))] {
         for _ in 0..count {
-            statements.extend(pick(rng, choices).statements(schema, any_table(rng, schema)));
+            operations.push(pick(rng, choices).statements(schema, any_table(rng, schema)));
         }
     }
     let largest_batch = pick(rng, &[(3, 1), (2, 3), (1, 15)]);
-    Transaction { largest_batch, ..Transaction::new(rng, begin, statements) }
+    Transaction { largest_batch, operations, ..Transaction::new(rng, begin, Vec::new()) }
 }
 
 fn lone_statement(rng: &mut Rng, schema: &Schema) -> Transaction {
@@ -159,18 +167,56 @@ fn insert(table: &Table) -> Vec<Statement> {
 impl Transaction {
     fn new(rng: &mut Rng, begin: Begin, statements: Vec<Statement>) -> Self {
         let share = pick(rng, &[(1, 1), (2, 4), (2, 16)]);
-        Self { name: String::new(), share, begin, largest_batch: 1, statements }
+        let (name, has_several_sizes, has_savepoints, rollbacks) = Default::default();
+        let operations = vec![statements];
+        Self {
+            name,
+            share,
+            begin,
+            largest_batch: 1,
+            operations,
+            has_several_sizes,
+            has_savepoints,
+            rollbacks,
+        }
     }
 
-    /// What a commit adds to [`Schema::balance`].
+    /// Perhaps has it change its mind as it goes.
+    pub fn add_second_thoughts(&mut self, rng: &mut Rng) {
+        if matches!(self.begin, Begin::Immediate | Begin::Deferred) {
+            (self.has_several_sizes, self.has_savepoints) = (rng.bool(), one_in(rng, 4));
+            self.rollbacks = pick(rng, &[(4, 0), (1, 2), (1, 10)]);
+        }
+    }
+
+    /// What a commit adds to [`Schema::balance`], unless it has undone something.
     pub fn change(&self) -> i64 {
-        self.statements.iter().map(|statement| statement.change).sum()
+        self.operations.iter().map(|operation| change_of(operation)).sum()
     }
 
     pub fn run(&self, db: &Db, draw: &mut Draw, schema: &Schema) -> Step {
         let mut arguments = Arguments::random(schema, draw, self.largest_batch);
-        self.statements.iter().try_for_each(|statement| statement.run(db, draw, &mut arguments))
+        let at_savepoint = |sql| if self.has_savepoints { db.change(sql, []).map(drop) } else { Ok(()) };
+        for operation in &self.operations {
+            let earlier_ids = draw.new_ids.len();
+            at_savepoint("SAVEPOINT operation")?;
+            operation.iter().try_for_each(|statement| statement.run(db, draw, &mut arguments))?;
+            if self.has_savepoints && draw.below(100) < UNDONE {
+                at_savepoint("ROLLBACK TO operation")?;
+                draw.new_ids.truncate(earlier_ids);
+                draw.change -= change_of(operation);
+            }
+            at_savepoint("RELEASE operation")?;
+            if self.has_several_sizes {
+                arguments.batch_size = draw.any_of(self.largest_batch);
+            }
+        }
+        if draw.below(100) < self.rollbacks { Err(Stop::Refused) } else { Ok(()) }
     }
+}
+
+fn change_of(statements: &[Statement]) -> i64 {
+    statements.iter().map(|statement| statement.change).sum()
 }
 
 impl fmt::Display for Transaction {
@@ -180,10 +226,22 @@ impl fmt::Display for Transaction {
             Begin::Deferred | Begin::Read => "after BEGIN",
             Begin::Autocommit | Begin::LoneRead => "a lone statement",
         };
-        writeln!(f, "{}, {begin}", self.name)?;
-        self.statements.iter().try_for_each(|Statement { sql, form, .. }| match (form, self.largest_batch) {
-            (Form::Insert { .. }, most @ 2..) => writeln!(f, "{sql}; -- 1 to {most} times"),
-            _ => writeln!(f, "{sql};"),
+        write!(f, "{}, {begin}", self.name)?;
+        if self.has_several_sizes && self.largest_batch > 1 {
+            write!(f, ", with batches of different sizes")?;
+        }
+        if self.has_savepoints {
+            write!(f, ", with savepoints that undo {UNDONE}% of its operations")?;
+        }
+        if self.rollbacks > 0 {
+            write!(f, ", rolled back {}% of the time", self.rollbacks)?;
+        }
+        writeln!(f)?;
+        self.operations.iter().flatten().try_for_each(|Statement { sql, form, .. }| {
+            match (form, self.largest_batch) {
+                (Form::Insert { .. }, most @ 2..) => writeln!(f, "{sql}; -- 1 to {most} times"),
+                _ => writeln!(f, "{sql};"),
+            }
         })
     }
 }

@@ -42,6 +42,7 @@ pub struct Workload {
 enum SchemaChanges {
     UnusedTable,
     IndexOfBusyTable,
+    Migration,
 }
 
 impl Workload {
@@ -58,9 +59,12 @@ impl Workload {
     fn new(seed: u32) -> Self {
         use SchemaChanges::*;
         let rng = &mut Rng::with_seed(seed.into());
-        let schema = Schema::random(rng);
-        let mix = mix::random(rng, &schema);
+        let mut schema = Schema::random(rng);
+        let mut mix = mix::random(rng, &schema);
         let schema_changes = pick(rng, &[(6, None), (1, Some(UnusedTable)), (1, Some(IndexOfBusyTable))]);
+        schema.tables.iter_mut().for_each(|table| table.add_triggers(rng));
+        mix.iter_mut().for_each(|transaction| transaction.add_second_thoughts(rng));
+        let schema_changes = schema_changes.or(one_in(rng, 6).then_some(Migration));
         Self { seed, schema, mix, schema_changes }
     }
 
@@ -86,6 +90,7 @@ impl Workload {
             kind: match changes {
                 SchemaChanges::UnusedTable => schema_changes::KIND,
                 SchemaChanges::IndexOfBusyTable => Kind::write("alter", 1, 0, create_or_drop_index),
+                SchemaChanges::Migration => Kind::write("alter", 1, 0, migrate),
             },
             pause: PAUSE_BETWEEN_SCHEMA_CHANGES,
         });
@@ -109,6 +114,7 @@ impl fmt::Display for Workload {
         let change = match self.schema_changes {
             Some(SchemaChanges::UnusedTable) => "a table that nobody uses is changed",
             Some(SchemaChanges::IndexOfBusyTable) => "an index of t0 is created or dropped",
+            Some(SchemaChanges::Migration) => "a migration adds a column to t0 and fills it, or drops it",
             None => return Ok(()),
         };
         writeln!(f, "-- Every {PAUSE_BETWEEN_SCHEMA_CHANGES:?}, {change}.")
@@ -142,6 +148,13 @@ fn create_or_drop_index(db: &Db, _: &mut Draw) -> Step {
     db.script(match db.number("SELECT count(*) FROM sqlite_schema WHERE name = 't0_by_batch'")? {
         0 => "CREATE INDEX t0_by_batch ON t0(batch, code)",
         _ => "DROP INDEX t0_by_batch",
+    })
+}
+
+fn migrate(db: &Db, _: &mut Draw) -> Step {
+    db.script(match db.number("SELECT count(*) FROM pragma_table_info('t0') WHERE name = 'tier'")? {
+        0 => "ALTER TABLE t0 ADD COLUMN tier INT; UPDATE t0 SET tier = code % 3 WHERE created <= 1000",
+        _ => "ALTER TABLE t0 DROP COLUMN tier",
     })
 }
 

@@ -38,6 +38,10 @@ pub struct Table {
     has_foreign_key: bool,
     has_unique_index: bool,
     has_index_by_time: bool,
+    /// Whether a trigger adds a row to `audits` for each that is inserted.
+    is_audited: bool,
+    /// The same for the full-text table `words`.
+    is_searchable: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,6 +92,15 @@ impl Schema {
             format!("CREATE TABLE parents(id {id_type} PRIMARY KEY, updated INT, body TEXT{counts})"),
             "CREATE TABLE counters(name TEXT PRIMARY KEY, value INT NOT NULL)".into(),
         ];
+        if self.tables.iter().any(|table| table.is_audited) {
+            sql.push(
+                "CREATE TABLE audits(id INTEGER PRIMARY KEY AUTOINCREMENT, source TEXT, sign INT, text TEXT)"
+                    .into(),
+            );
+        }
+        if self.tables.iter().any(|table| table.is_searchable) {
+            sql.push("CREATE VIRTUAL TABLE words USING fts5(source UNINDEXED, sign UNINDEXED, text)".into());
+        }
         sql.extend(self.tables.iter().flat_map(|table| table.definitions(id_type)));
         if self.queue.is_some() {
             sql.push("CREATE TABLE jobs(id INTEGER PRIMARY KEY AUTOINCREMENT, done INT, due INT)".into());
@@ -132,6 +145,12 @@ impl Schema {
                 format!("a batch of {name} is not whole"),
                 format!("SELECT count(*) - sum(batch) FROM {name}"),
             ));
+            rules.extend(table.trails().map(|trail| {
+                let sql = format!(
+                    "SELECT sum(sign) - (SELECT count(*) FROM {name}) FROM {trail} WHERE source = '{name}'"
+                );
+                (format!("{trail} disagrees with {name}"), sql)
+            }));
             if table.is_counted() {
                 rules.push((
                     format!("parents have miscounted their rows in {name}"),
@@ -176,7 +195,18 @@ impl Table {
             has_foreign_key: rng.bool(),
             has_unique_index: one_in(rng, 3),
             has_index_by_time: one_in(rng, 3),
+            is_audited: false,
+            is_searchable: false,
         }
+    }
+
+    pub fn add_triggers(&mut self, rng: &mut Rng) {
+        (self.is_audited, self.is_searchable) = (one_in(rng, 5), one_in(rng, 10));
+    }
+
+    /// The tables to which its triggers add a row for each of its own that comes or goes.
+    fn trails(&self) -> impl Iterator<Item = &'static str> {
+        self.is_audited.then_some("audits").into_iter().chain(self.is_searchable.then_some("words"))
     }
 
     fn is_counted(&self) -> bool {
@@ -215,6 +245,14 @@ impl Table {
                 format!(
                     "CREATE TRIGGER {name}_{row} AFTER {event} ON {name} BEGIN \
                      UPDATE parents SET {name}_count = {name}_count {sign} 1 WHERE id = {row}.parent; END"
+                )
+            }));
+        }
+        for trail in self.trails() {
+            sql.extend([("INSERT", 1, "new"), ("DELETE", -1, "old")].map(|(event, sign, row)| {
+                format!(
+                    "CREATE TRIGGER {name}_{row}_{trail} AFTER {event} ON {name} BEGIN \
+                     INSERT INTO {trail}(source, sign, text) VALUES ('{name}', {sign}, substr({row}.body, 1, 40)); END"
                 )
             }));
         }

@@ -33,7 +33,7 @@ pub struct Arguments<'a> {
     parent: i64,
     row: i64,
     counter: i64,
-    batch_size: i64,
+    pub batch_size: i64,
     seen: i64,
 }
 

@@ -2,6 +2,7 @@ use rusqlite::Connection;
 
 use super::*;
 use crate::draw::Writer;
+use crate::scenario::Stop;
 
 fn loaded(scenario: &Scenario) -> (Db, Draw) {
     let db = Db::Sqlite(Connection::open_in_memory().unwrap());
@@ -25,8 +26,13 @@ fn every_workload_passes_its_own_checks_on_plain_sqlite() {
         let mut balance = db.number(scenario.data.balance).unwrap();
         let companion = scenario.companion.map(|companion| companion.kind);
         for kind in (0..10).flat_map(|_| scenario.kinds.iter().chain(&companion)) {
-            (kind.body)(&db, &mut draw).unwrap_or_else(|error| panic!("{}: {error}\n{workload}", kind.name));
-            balance += kind.change;
+            db.script("BEGIN").unwrap();
+            draw.change = 0;
+            match (kind.body)(&db, &mut draw).and_then(|()| db.commit()) {
+                Ok(()) => balance += kind.change + draw.change,
+                Err(Stop::Refused) => db.roll_back().unwrap(),
+                Err(error) => panic!("{}: {error}\n{workload}", kind.name),
+            }
         }
         assert_eq!(db.number(scenario.data.balance).unwrap(), balance, "{workload}");
         assert_eq!(broken_rules(scenario, &db), 0, "{workload}");
@@ -54,7 +60,8 @@ fn a_seed_always_gives_the_same_workload() {
 fn a_few_dozen_seeds_cover_every_feature() {
     let all: String = (0..48).map(|seed| Workload::new(seed).to_string()).collect();
     let features = "AUTOINCREMENT|WITHOUT ROWID|:random_uuid|KEY(parent|UNIQUE|REFERENCES|TRIGGER|SET updated|\
-                    ON CONFLICT|FROM jobs|DESC LIMIT|15 times|:large_text|IMMEDIATE|lone|Zipf|index of t0";
+                    ON CONFLICT|FROM jobs|DESC LIMIT|15 times|:large_text|IMMEDIATE|lone|Zipf|index of t0|\
+                    fts5|audits|savepoints|rolled back|different sizes|migration";
     features.split('|').for_each(|feature| assert!(all.contains(feature), "no workload has {feature}"));
 }
 
