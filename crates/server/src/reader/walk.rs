@@ -3,6 +3,8 @@
 //! The sequencer grants its locks and rowid allocations. What is done here takes no lock, since all of it is about durable
 //! versions: finding the pages that hold its keys, and moving its snapshot if they have changed.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
+
 use pagefold_format::btree::Node;
 use pagefold_format::row::Value;
 use pagefold_format::tree::{self, BTree, Bound, Direction, KeyRange, Pages, SequenceRow, WorkBudget};
@@ -36,6 +38,8 @@ pub struct Walk<'a> {
     path: Vec<usize>,
     /// The neighbours of full leaves that lack a wanted key. SQLite reads them if it adds that key.
     neighbours: Vec<PageNo>,
+    /// Of the rows that keys have led to, if that is wanted.
+    rows: Option<DefaultHasher>,
 }
 
 impl<'a> Walk<'a> {
@@ -49,6 +53,7 @@ impl<'a> Walk<'a> {
             work_budget: WorkBudget::TRANSACTION,
             path: Vec::new(),
             neighbours: Vec::new(),
+            rows: None,
         }
     }
 
@@ -72,6 +77,26 @@ impl<'a> Walk<'a> {
         for need in keys.iter().take(MOST_NEEDS) {
             self.persist(|walk| walk.cover(need)).await;
         }
+    }
+
+    /// The same for a statement's keys. Returns a hash of the rows there, apart from those that only say which id is next.
+    pub async fn visit_and_hash(&mut self, needs: &Needs) -> u64 {
+        let mut hashes = DefaultHasher::new();
+        for need in needs.keys.iter().take(MOST_NEEDS) {
+            let is_its = |IdRequest { counter, .. }: &IdRequest| {
+                counter.table == need.tree.root
+                    || counter.sequence.as_ref().is_some_and(|it| it.root == need.tree.root)
+            };
+            let is_for_ids = need.lock.is_none() && needs.ids.iter().take(MOST_NEEDS).any(is_its);
+            self.rows = (!is_for_ids).then(DefaultHasher::new);
+            self.persist(|walk| walk.cover(need)).await;
+            self.rows.take().map(|rows| rows.finish()).hash(&mut hashes);
+        }
+        hashes.finish()
+    }
+
+    fn note_row(&mut self, entry: &tree::Entry) {
+        self.rows.iter_mut().for_each(|rows| entry.body().hash(rows));
     }
 
     /// Adds the pages that splits would need, if they are in memory and the same in `version`. They are only a guess, and so
@@ -134,7 +159,9 @@ impl<'a> Walk<'a> {
     fn cover(&mut self, Need { tree, range, leads_to, lock }: &Need) -> Result<(), tree::Error> {
         let (mut rowids, mut rows_left) = (Vec::new(), MOST_ROWS);
         self.path.clear();
+        self.rows.iter_mut().for_each(|rows| *rows = DefaultHasher::new());
         tree.each_in(range, self, |entry, walk| {
+            walk.note_row(entry);
             if leads_to.is_some() && rowids.len() < MOST_FOLLOWED {
                 rowids.extend(walk.rowid_in(entry)?);
             }
@@ -148,10 +175,13 @@ impl<'a> Walk<'a> {
         if is_open_ended(range, lock.is_some() || leads_to.is_some()) {
             let direction = if range.low == Bound::END { Direction::Backward } else { Direction::Forward };
             let nearest = tree.scan(&range.low, direction, self)?.next(self)?;
+            nearest.iter().for_each(|entry| self.note_row(entry));
             rowids.extend(nearest.map(|entry| self.rowid_in(&entry)).transpose()?.flatten());
         }
         let Some(table) = leads_to.map(BTree::table) else { return Ok(()) };
-        rowids.into_iter().take(MOST_FOLLOWED).try_for_each(|rowid| table.find(rowid, self).map(drop))
+        rowids.into_iter().take(MOST_FOLLOWED).try_for_each(|rowid| {
+            table.find(rowid, self).map(|found| found.iter().for_each(|entry| self.note_row(entry)))
+        })
     }
 
     /// If the path's first leaf is full, the children of its parent among which SQLite would share out its cells.

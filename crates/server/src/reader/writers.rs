@@ -19,6 +19,9 @@ pub struct GrantedTurn {
     pub escalated_locks: Vec<PageNo>,
 }
 
+/// A transaction with so few changes moves whenever its pages have changed: what it reads next is then fresher.
+const CHEAPLY_MOVED: usize = 8;
+
 impl Reader {
     /// The answer to a writer that has passed the entry queue, and has the locks and rowid allocations of its first
     /// statement.
@@ -61,12 +64,23 @@ impl Reader {
         mut grant: GrantedLocks,
     ) -> Result<Answer, AbortReason> {
         let mut walk = Walk::new(&self.versions, newest.map_or(acquire.snapshot, |newest| newest.version));
-        walk.visit(&acquire.needs.keys).await;
+        let rows = match acquire.changed.len() <= CHEAPLY_MOVED {
+            true => {
+                walk.visit(&acquire.needs.keys).await;
+                None
+            }
+            false => Some(walk.visit_and_hash(&acquire.needs).await),
+        };
         // Loose ids suit any snapshot, so they are no reason to move.
         walk.visit_counters(&acquire.needs, |kind| kind != AllocationKind::Loose).await;
         let starts_late =
             grant.waited_in.is_some() && acquire.ranges.is_empty() && acquire.changed.is_empty();
-        let to = newest.filter(|_| starts_late || walk.has_changed_since(acquire.snapshot));
+        let mut to = newest.filter(|_| starts_late || walk.has_changed_since(acquire.snapshot));
+        if let Some(rows) = rows.filter(|_| to.is_some())
+            && let Some(same) = Box::pin(self.same_rows_in_snapshot(acquire, &grant, rows)).await
+        {
+            (walk, to) = (same, None);
+        }
         if to.is_some() {
             if let Some(reason) = walk.first_stale(&acquire.ranges).await {
                 return Err(reason);
@@ -83,6 +97,28 @@ impl Reader {
         let pages =
             found.into_iter().map(|(page, stored)| (page, self.fetched(page, version, stored))).collect();
         Ok(Answer::Acquired { moved, pages, grant })
+    }
+
+    /// A statement's pages in its own snapshot, if its `rows` are the same there as in the newest.
+    ///
+    /// A transaction that moves has to make all of its changes anew, and the last leaves of a busy table differ in every
+    /// version. But it must move for ids that SQLite is to pick unaided.
+    async fn same_rows_in_snapshot(
+        &self,
+        acquire: &Acquire,
+        grant: &GrantedLocks,
+        rows: u64,
+    ) -> Option<Walk<'_>> {
+        let requests = &acquire.needs.ids;
+        if requests.len() > grant.allocations.len()
+            || requests.iter().any(|it| it.kind == AllocationKind::Certain)
+        {
+            return None;
+        }
+        let mut walk = Walk::new(&self.versions, acquire.snapshot);
+        (walk.visit_and_hash(&acquire.needs).await == rows).then_some(())?;
+        walk.visit_counters(&acquire.needs, |_| true).await;
+        Some(walk)
     }
 
     /// The answer to a writer whose turn has come. `take_leaves` gives it its turn on more leaves, each with its tree, and
