@@ -45,6 +45,8 @@ pub struct Read {
     pub is_empty: bool,
     /// For an index whose page was missing: the table in which its entries' rows will be looked up.
     pub leads_to: Option<PageNo>,
+    /// The same for an index whose pages were at hand.
+    pub has_led_to: Option<PageNo>,
 }
 
 /// A unique key that can't be known beforehand, such as a random one, and fails the statement if it is taken.
@@ -241,7 +243,7 @@ impl AccessSet {
 
 impl Read {
     pub(crate) fn of(tree: BTree, range: KeyRange, projection: Projection) -> Self {
-        Self { tree, range, projection, is_empty: false, leads_to: None }
+        Self { tree, range, projection, is_empty: false, leads_to: None, has_led_to: None }
     }
 
     pub(crate) fn absence(tree: BTree, range: KeyRange) -> Self {

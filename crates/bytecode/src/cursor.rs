@@ -280,9 +280,13 @@ impl<'a, P: Pages> Cursors<'a, P> {
     /// Says that the rows which an index's entries name will be looked up in a table.
     pub fn leads_to(&mut self, index: CursorId, table: CursorId) {
         let root = self.tree(table).map(|tree| tree.root);
-        if let Cursor { row: Row::Unknown, passage: Some(passage), .. } = &mut self.all[index] {
+        if let Some(passage) = &mut self.all[index].passage {
             passage.leads_to = root;
         }
+    }
+
+    pub fn is_on_unknown_row(&self, id: CursorId) -> bool {
+        matches!(self.all[id].row, Row::Unknown)
     }
 
     pub fn is_on_no_row(&self, id: CursorId) -> bool {
@@ -748,7 +752,16 @@ impl<'a, P: Pages> Cursors<'a, P> {
             let range = KeyRange { low, high };
             let projection =
                 if keys_only { Projection::Keys } else { Projection::Columns(Columns::default()) };
-            self.access_set.reads.push(Read { tree: tree.clone(), range, projection, is_empty, leads_to });
+            let (leads_to, has_led_to) =
+                if matches!(self.all[id].row, Row::Unknown) { (leads_to, None) } else { (None, leads_to) };
+            self.access_set.reads.push(Read {
+                tree: tree.clone(),
+                range,
+                projection,
+                is_empty,
+                leads_to,
+                has_led_to,
+            });
         }
         Ok(())
     }

@@ -767,6 +767,21 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
         Ok(())
     }
 
+    /// A scan of a table has come to a missing page. If its loop goes on to compare the rowid in this register with a limit,
+    /// it will want all pages up to that.
+    fn guess_limit(&mut self, id: CursorId, rowid: i32) -> Outcome<()> {
+        let &Instruction { opcode, p1, p3, .. } = self.instruction(self.frame.address + 1)?;
+        let (is_after, direction) = match opcode {
+            Gt | Ge if p3 == rowid => (opcode == Gt, Direction::Forward),
+            Lt | Le if p3 == rowid => (opcode == Le, Direction::Backward),
+            _ => return Ok(()),
+        };
+        if let limit @ Value::Integer(_) = self.get(p1) {
+            self.cursors.limit(id, &[limit], is_after, direction);
+        }
+        Ok(())
+    }
+
     /// Takes a table's cursor to the row that an index has named.
     fn finish_seek(&mut self, cursor: i32) -> Outcome<CursorId> {
         let open = self.frame.cursor(cursor)?;
@@ -826,6 +841,9 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
                     && self.cursors.tree_index(open.id) == self.program.sequence
                 {
                     self.note_sequence(p2)?;
+                }
+                if opcode == Rowid && self.is_guessing() && self.cursors.is_on_unknown_row(open.id) {
+                    self.guess_limit(open.id, p2)?;
                 }
                 self.set(p2, rowid)
             }

@@ -59,6 +59,8 @@ pub struct Prediction {
 pub struct TreeStats {
     written_share: Option<f32>,
     contended_for: u16,
+    /// Until a wait or a loss, that is only a guess.
+    has_met_others: bool,
     blamed_for: u16,
 }
 
@@ -92,7 +94,12 @@ impl Prediction {
         entry(
             &mut self.trees,
             root,
-            TreeStats { written_share: None, contended_for: CONTENTION_MEMORY, blamed_for: 0 },
+            TreeStats {
+                written_share: None,
+                contended_for: CONTENTION_MEMORY,
+                has_met_others: false,
+                blamed_for: 0,
+            },
         )
     }
 
@@ -169,6 +176,11 @@ impl TreeStats {
         self.contended_for > 0
     }
 
+    /// The same, from experience alone.
+    pub fn has_met_others(&self) -> bool {
+        self.has_met_others && self.is_contended()
+    }
+
     /// Whether others have lately changed what it had read here.
     pub fn is_blamed(&self) -> bool {
         self.blamed_for > 0
@@ -183,11 +195,11 @@ impl TreeStats {
     }
 
     pub fn waited(&mut self) {
-        self.contended_for = CONTENTION_MEMORY;
+        (self.contended_for, self.has_met_others) = (CONTENTION_MEMORY, true);
     }
 
     pub fn lost(&mut self) {
-        self.contended_for = CONTENTION_MEMORY;
+        self.waited();
         self.blamed_for = CONTENTION_MEMORY;
     }
 }
@@ -204,9 +216,9 @@ impl IdStats {
     }
 
     /// Whether it is sure enough to take an id to ask for one before its pages have shown that it will. A rowid allocation
-    /// that is not used holds up all that are behind it.
-    pub fn always_takes(&self) -> bool {
-        self.most > 0.0 && self.may_skip_for == 0
+    /// that is not used holds up all that are behind it. With AUTOINCREMENT, even an upsert uses its id up.
+    pub fn always_takes(&self, has_sequence: bool) -> bool {
+        (self.most > 0.0 || has_sequence) && self.may_skip_for == 0
     }
 
     /// It has taken more than it was foretold.

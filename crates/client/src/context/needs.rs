@@ -9,7 +9,7 @@ use pagefold_transaction::{Planner, StatementInfo, Wish, counter_of, tables_read
 use super::TransactionContext;
 use crate::Purpose;
 use crate::advice::ReadUse;
-use crate::statement_stats::Prediction;
+use crate::statement_stats::{Prediction, TreeStats};
 
 /// After this many losses in a row, a transaction's ids count on nobody.
 const LOSSES_BEFORE_CERTAINTY: u8 = 2;
@@ -33,8 +33,22 @@ impl StatementAdvisor<'_, '_, '_> {
                 tree: read.tree.clone(),
                 range: read.range.clone(),
                 lock,
-                leads_to: read.leads_to,
+                // While it waits for such a lock, other rows may come into its range.
+                leads_to: read
+                    .leads_to
+                    .or(read.has_led_to.filter(|_| lock.is_some_and(|it| it.mode > LockMode::Shared))),
             });
+        }
+        // One who waits for the head of a queue must not wait for the row that is there now, or it would keep out that
+        // row's next writer.
+        let guarded: Vec<_> = needs
+            .keys
+            .iter()
+            .filter(|it| it.lock.is_some_and(|it| it.mode == LockMode::Exclusive))
+            .filter_map(|it| it.leads_to)
+            .collect();
+        for need in needs.keys.iter_mut().filter(|it| guarded.contains(&it.tree.root)) {
+            need.lock.take_if(|it| it.mode == LockMode::Shared);
         }
         let appended_to = self.loose_tables_at_hand(access_set);
         for write in access_set.writes.iter().filter(|write| !appended_to.contains(&write.tree.root)) {
@@ -67,7 +81,10 @@ impl StatementAdvisor<'_, '_, '_> {
                     || self.context.advice.turn.losses() >= LOSSES_BEFORE_CERTAINTY
                     || prediction.needs_certainty(),
             };
-            if !access_set.is_complete && !prediction.always_takes() && !wish.is_loose {
+            let is_free_to_waste =
+                wish.is_loose || self.planner.rows().ids().are_ordered() && !wish.needs_certainty;
+            let will_take = prediction.always_takes(counter.sequence.is_some());
+            if !access_set.is_complete && !will_take && !is_free_to_waste {
                 continue;
             }
             needs.ids.extend(self.planner.id_request(counter, assignment.count, wish, self.context));
@@ -135,13 +152,18 @@ impl StatementAdvisor<'_, '_, '_> {
         self.context.advice.turn.is_crowded(root, self.planner.file().is_writing())
     }
 
+    /// Whether a transaction should lock all that it reads in a tree. One loss elsewhere is no reason for that.
+    fn is_cautious(&self, tree: TreeStats) -> bool {
+        self.context.advice.turn.losses() > u8::from(!tree.is_blamed())
+    }
+
     /// The lock that a read should have, and has not yet.
     fn lock_for(&self, read: &Read, access_set: &AccessSet) -> Option<LockRequest> {
         let prediction = self.prediction(|prediction| *prediction.tree(read.tree.root));
-        let turn = &self.context.advice.turn;
-        let has_lost = prediction.is_blamed() || turn.losses() > 0 || self.is_crowded(read.tree.root);
+        let is_cautious = self.is_cautious(prediction);
+        let has_lost = prediction.is_blamed() || is_cautious || self.is_crowded(read.tree.root);
         // One that has just lost takes no more chances with a class or a guard.
-        let is_by_columns = self.planner.rows().validation_mode().is_by_columns && turn.losses() == 0;
+        let is_by_columns = self.planner.rows().validation_mode().is_by_columns && !is_cautious;
         let ReadUse { is_written, is_blind, shared, exclusive } =
             ReadUse::new(read, access_set, is_by_columns);
         let is_likely_written = || {
@@ -182,12 +204,19 @@ impl StatementAdvisor<'_, '_, '_> {
     /// Rows in a leaf that nobody has written for a while are unlikely to be written in the next moment.
     fn is_worth_a_request(&mut self, read: &Read) -> bool {
         let is_crowded = self.is_crowded(read.tree.root);
+        let tree = self.prediction(|prediction| *prediction.tree(read.tree.root));
         // The first request is also the one for a permit.
-        if self.context.advice.turn.losses() > 0 || is_crowded && !self.planner.rows().has_begun() {
+        if self.is_cautious(tree) || is_crowded && !self.planner.rows().has_begun() {
             return true;
         }
         let Some(recent) = self.context.advice.turn.recent() else { return false };
-        if !is_crowded && !self.prediction(|prediction| prediction.tree(read.tree.root).is_contended()) {
+        // Each round trip of one who is being waited for costs the whole line as much, so a mere suspicion is not enough.
+        let is_contended = if self.context.advice.rows.has_waited {
+            tree.has_met_others()
+        } else {
+            is_crowded || tree.is_contended()
+        };
+        if !is_contended {
             return false;
         }
         self.planner.last_written(read, self.context).is_none_or(|written| written > recent)

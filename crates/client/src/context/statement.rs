@@ -81,14 +81,17 @@ fn plan(
 ) -> Result<(), FallbackReason> {
     advisor.planner.check_schema(advisor.context)?;
     advisor.forgo_loose_ids_on_trial();
-    let mut requests = 0;
+    let (mut requests, mut fetches) = (0, false);
     let run = loop {
         let StatementAdvisor { context, planner, statement } = advisor;
         let may_only_read = context.advice.is_unknown_reader(planner.file())
             && statement.program.written_trees().next().is_none();
         let may_ask = requests < MOST_REQUESTS && !planner.file().status().has_failed() && !may_only_read;
-        let mut run =
-            planner.dry_run(environment, if may_ask { OnMiss::Report } else { OnMiss::Fetch }, *context)?;
+        let mut run = planner.dry_run(
+            environment,
+            if may_ask && !fetches { OnMiss::Report } else { OnMiss::Fetch },
+            *context,
+        )?;
         if run.access_set().lacks_overflow {
             run = planner.dry_run(environment, OnMiss::Fetch, *context)?;
         }
@@ -96,8 +99,14 @@ fn plan(
         if !may_ask || run.access_set().is_complete && !is_urgent {
             break run;
         }
+        let progress = |it: &StatementAdvisor<'_, '_, '_>| {
+            (it.planner.file().snapshot().version, it.planner.kept_pages().count())
+        };
+        let before = progress(advisor);
         acquire(advisor, needs, &run, busy_handler)?;
-        requests += 1;
+        // The same keys would bring no more the next time.
+        let is_stuck = !run.access_set().is_complete && progress(advisor) == before;
+        (requests, fetches) = (requests + 1, fetches || is_stuck);
     };
     if !advisor.planner.file().status().has_failed() {
         let access_set = run.access_set();

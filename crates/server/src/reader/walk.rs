@@ -171,8 +171,10 @@ impl<'a> Walk<'a> {
         if rows_left == MOST_ROWS {
             self.neighbours.extend(self.neighbours_if_full().into_iter().flatten());
         }
-        // A scan that has not been told where to stop wants at least the nearest row.
-        if is_open_ended(range, lock.is_some() || leads_to.is_some()) {
+        // A scan that has not been told where to stop wants at least the nearest row. So does one that has waited for
+        // the head of a queue, which has moved on.
+        let has_moved_on = rows_left == MOST_ROWS && lock.is_some() && leads_to.is_some();
+        if has_moved_on || is_open_ended(range, lock.is_some() || leads_to.is_some()) {
             let direction = if range.low == Bound::END { Direction::Backward } else { Direction::Forward };
             let nearest = tree.scan(&range.low, direction, self)?.next(self)?;
             nearest.iter().for_each(|entry| self.note_row(entry));
