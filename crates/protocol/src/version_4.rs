@@ -17,6 +17,8 @@ use crate::{Crowding, Refusal, Request, recovery};
 const NO_ROOM: &str = "the server has no room for more of this tenant's requests";
 /// The same for [`Refusal::AwaitingHolder`].
 const AWAITING_HOLDER: &str = "a writer may have the lock from the last owner";
+/// The most bytes of records that its servers take in a commit of rows.
+pub const MOST_CHANGED_BYTES: usize = 512 << 10;
 /// The generation that means a predicate lock. The version is then a number of microseconds.
 const PREDICATE: u64 = 0;
 /// The name that means no lock.

@@ -5,10 +5,10 @@
 
 use std::time::Instant;
 
-use pagefold_format::{CommitId, PageSet};
-use pagefold_protocol::ProtocolVersion;
-use pagefold_protocol::rows::{MOST_CHANGED_BYTES, MOST_RANGES, Rows};
+use pagefold_format::{CommitId, PageNo, PageSet};
+use pagefold_protocol::rows::{MOST_RANGES, Rows};
 use pagefold_protocol::transaction::{AbortReason, Answer, Changes, Commit, Fetched, Request, Snapshot};
+use pagefold_protocol::{ProtocolVersion, version_4};
 use pagefold_transaction::{Conversion, EntryMaker, FileState, IndexBuild, Parcel, Plan, Saved, Transaction};
 
 use super::TransactionContext;
@@ -100,8 +100,8 @@ impl TransactionContext<'_> {
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Option<Saved>, Error> {
         self.session.remote.note_commit();
-        let fits =
-            plan.rows().changes.len() <= MOST_RANGES && plan.rows().changed_bytes() <= MOST_CHANGED_BYTES;
+        let fits = plan.rows().changes.len() <= MOST_RANGES
+            && plan.rows().changed_bytes() <= version_4::MOST_CHANGED_BYTES;
         let mut refusal = match fits.then(|| self.deliver(transaction, plan, busy_handler)) {
             Some(Err(conflict @ Error::Conflict { .. })) => conflict,
             Some(outcome) => return outcome,
@@ -223,6 +223,12 @@ impl TransactionContext<'_> {
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Outcome, Error> {
         self.session.remote.notice_hang_up();
+        if self.session.remote.version() < ProtocolVersion::V5
+            && plan.rows().changed_bytes() > version_4::MOST_CHANGED_BYTES
+        {
+            self.session.retries_by_pages = true;
+            return Ok(Outcome::Answered(Answer::Lost(AbortReason::ModeLapsed(PageNo::FIRST))));
+        }
         let id = self.session.process.commit_id();
         let began = Instant::now();
         let staged = match maker {
