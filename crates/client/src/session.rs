@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{Epoch, Page, PageNo, PageSet, Version};
 use pagefold_protocol::Crowding;
+use pagefold_protocol::Ids;
 use pagefold_protocol::rows::ValidationMode;
 use pagefold_protocol::transaction::{
     AbortReason, AdvisoryLock, Answer, Changes, Fetched, HeldLock, Lookup, Request, Snapshot, Want,
@@ -63,6 +64,7 @@ pub struct ClientSession {
     pub process: Arc<Process>,
     pub remote: Remote,
     pub writers: Writers,
+    pub insists_on_exact_ids: bool,
     /// That of the owner which gave the last snapshot.
     pub epoch: Epoch,
     /// It lasts as long as SQLite's cache does.
@@ -97,6 +99,7 @@ impl ClientSession {
             process,
             remote,
             writers: Writers::Many,
+            insists_on_exact_ids: false,
             epoch: Epoch::default(),
             predictor: Predictor::default(),
             statement_prefetcher: StatementPrefetcher::default(),
@@ -151,6 +154,12 @@ impl ClientSession {
             (self.last_validation_mode, self.knows_validation_mode) = (validation_mode, true);
             self.process.known_validation_modes.set(self.remote.database(), validation_mode);
         }
+    }
+
+    /// What the owner has said about rows, as far as this connection may make use of it.
+    pub fn own_terms(&self, told: Option<ValidationMode>) -> Option<ValidationMode> {
+        let told = told.filter(|_| self.writers == Writers::Many)?;
+        Some(if self.insists_on_exact_ids { ValidationMode { ids: Ids::Exact, ..told } } else { told })
     }
 
     /// What the process has learned of the statement with this fingerprint.

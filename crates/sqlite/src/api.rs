@@ -43,6 +43,7 @@ routines! {
     29 fn column_int64(statement: *mut Stmt, column: c_int) -> i64;
     36 fn column_text(statement: *mut Stmt, column: c_int) -> *const c_char;
     39 fn column_value(statement: *mut Stmt, column: c_int) -> *mut Value;
+    40 fn commit_hook(db: *mut Db, callback: *const c_void, context: *mut c_void) -> *mut c_void;
     48 fn data_count(statement: *mut Stmt) -> c_int;
     49 fn db_handle(statement: *mut Stmt) -> *mut Db;
     52 fn errcode(db: *mut Db) -> c_int;
@@ -54,6 +55,7 @@ routines! {
     65 fn last_insert_rowid(db: *mut Db) -> i64;
     67 fn libversion_number() -> c_int;
     77 fn reset(statement: *mut Stmt) -> c_int;
+    90 fn rollback_hook(db: *mut Db, callback: *const c_void, context: *mut c_void) -> *mut c_void;
     94 fn step(statement: *mut Stmt) -> c_int;
     100 fn update_hook(db: *mut Db, callback: *const c_void, context: *mut c_void) -> *mut c_void;
     102 fn value_blob(value: *mut Value) -> *const c_void;

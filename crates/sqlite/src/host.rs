@@ -149,6 +149,12 @@ impl Host {
         unsafe { Internals::of(self.api).has_hook(self.db()) }
     }
 
+    /// Whether the application may be told of each commit or rollback.
+    pub fn has_ending_hook(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        unsafe { Internals::of(self.api).has_ending_hook(self.db()) }
+    }
+
     /// Whether a callback of the application's is being told of a statement's end, which its step has yet to report.
     /// `stepping` is the statement that was heard to start and not to end.
     pub fn is_in_profile_callback(&self, stepping: Option<usize>) -> bool {

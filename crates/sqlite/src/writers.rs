@@ -33,7 +33,12 @@ impl WriterRule {
         self.lacks_pointer_maps = header::was_meant_for_auto_vacuum(bytes) && !self.has_pointer_maps;
     }
 
-    /// A transaction that is named `concurrent` overrules what its connection has chosen.
+    /// What the application has asked for.
+    pub fn chosen(&self) -> Writers {
+        self.chosen
+    }
+
+    /// A transaction that is named `concurrent` overrules that, and so does a lone statement that is safe to run again.
     pub fn writers(&self, is_concurrent: bool, host: Option<&Host>) -> Writers {
         let chosen = if is_concurrent { Writers::Many } else { self.chosen };
         if self.has_pointer_maps || host.is_some_and(Host::has_other_writable_file) {

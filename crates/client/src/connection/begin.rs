@@ -206,7 +206,7 @@ impl Connection {
             purpose,
             Some(writer_hints),
             lock_hints,
-            validation_mode.filter(|_| may_use_rows),
+            self.session.own_terms(validation_mode).filter(|_| may_use_rows),
         );
         let (_, mut context) = self.require_active()?;
         if is_enrolled {

@@ -16,7 +16,7 @@ const MOST_PAGES: u64 = 32;
 impl Connection {
     /// Whether the next transaction that writes is likely to be validated by rows.
     pub fn expects_rows(&self) -> bool {
-        self.session.last_validation_mode.is_some() && !self.session.retries_by_pages
+        self.session.own_terms(self.session.last_validation_mode).is_some() && !self.session.retries_by_pages
     }
 
     /// Whether it may well be, since the owner has yet to say.
@@ -112,7 +112,11 @@ impl Connection {
     ) {
         let Ok(()) = self.follow_fork() else { return };
         let Self { session, state: State::Idle(idle, opening), .. } = self else { return };
-        let Some((validation_mode, seen)) = session.last_validation_mode.zip(session.seen()) else { return };
+        let Some((validation_mode, seen)) =
+            session.own_terms(session.last_validation_mode).zip(session.seen())
+        else {
+            return;
+        };
         let fingerprint = statement.fingerprint;
         // The statement may be known to lead to a write after `BEGIN IMMEDIATE`, and would then wait for a lock.
         if session.process.write_predictor.is_unknown(purpose)

@@ -222,7 +222,7 @@ impl Scheduler {
             (writer.commit_rank, writer.drains_since) = (Some(rank), None);
         }
         // It will ask for no more locks or ids.
-self.wake_followers(id, |wait| matches!(wait, Wait::LockOrder(_) | Wait::RowidAllocation(_)), now);
+        self.wake_followers(id, |wait| matches!(wait, Wait::LockOrder(_) | Wait::RowidAllocation(_)), now);
         self.wake(id, now);
     }
 

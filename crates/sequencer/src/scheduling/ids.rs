@@ -68,7 +68,13 @@ impl Scheduler {
             return Ok(wrong);
         }
         let is_new = self.allocations.tables_of(id).all(|it| it != request.counter.table);
-let taken = self.allocations.take(id, request, max_rowid, saved); self.wake_nudged(now); self.wake_followers(id, |wait| (is_new || taken.is_ok()) && matches!(wait, Wait::RowidAllocation(_)), now);
+        let taken = self.allocations.take(id, request, max_rowid, saved);
+        self.wake_nudged(now);
+        self.wake_followers(
+            id,
+            |wait| (is_new || taken.is_ok()) && matches!(wait, Wait::RowidAllocation(_)),
+            now,
+        );
         match taken {
             Ok(allocation) => Ok(allocation),
             Err(obstacle) if self.wait_for(id, obstacle, request.counter.table, now) => Err(()),

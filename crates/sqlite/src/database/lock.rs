@@ -64,7 +64,7 @@ impl Database {
             return Err(Failure::new(ffi::IOERR_LOCK, EXCLUSIVE_MODE_REFUSED));
         }
         self.machine.before_snapshot(self.host.as_ref())?;
-        self.apply_writer_rule();
+        self.choose_writers();
         let mut purpose = Purpose::Read;
         if let Some(host) = self.host {
             self.leftover = Leftover::at_snapshot(&host);
@@ -175,9 +175,19 @@ impl Database {
             .is_some_and(|limit| limit < 2 * u64::from(self.connection.page_count()) + PAGE_LIMIT_MARGIN)
     }
 
+    /// Decides how the transaction that is about to begin will write.
+    ///
+    /// Under `writers=one`, a lone statement runs beside others if it can be run again unnoticed.
+    pub(super) fn choose_writers(&mut self) {
+        self.rerun.is_spared_lock = self.writer_rule.chosen() == Writers::One
+            && self.host.is_some_and(|host| self.rerun.would_go_unnoticed(&host, self.machine.stepping()));
+        self.connection.insist_on_exact_ids(self.rerun.is_spared_lock);
+        self.apply_writer_rule();
+    }
+
     fn apply_writer_rule(&mut self) {
-        self.connection
-            .set_writers(self.writer_rule.writers(self.named() == Named::Concurrent, self.host.as_ref()));
+        let is_concurrent = self.rerun.is_spared_lock || self.named() == Named::Concurrent;
+        self.connection.set_writers(self.writer_rule.writers(is_concurrent, self.host.as_ref()));
     }
 
     /// Only a snapshot's own page 1 says whether it has pointer maps. A writer that had not counted on them begins again.

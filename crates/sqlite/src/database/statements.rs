@@ -1,7 +1,7 @@
 //! What the trace callback tells of each statement, and what is done when it tells nothing.
 
 use pagefold_callbacks::{During, Event, FORBID_WRITES, Failure, HostView, Recovery, StatementView};
-use pagefold_client::{Error, Obstacle, Purpose, may_show_sequences};
+use pagefold_client::{Error, Obstacle, Purpose, Writers, may_show_sequences};
 
 use super::Database;
 use crate::attached::PADDED;
@@ -108,6 +108,9 @@ impl Database {
         if event == Event::Start && host.autocommit() {
             self.named = Named::by(statement);
             self.has_savepoint = false;
+            if self.writer_rule.chosen() == Writers::One && !self.machine.is_locked() {
+                self.choose_writers();
+            }
         }
         self.backoff.hear(event, statement);
         self.costs.hear(event, statement, &mut self.connection);

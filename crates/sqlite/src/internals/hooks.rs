@@ -1,4 +1,4 @@
-//! Whether a connection has an update hook, a progress handler or a profile callback.
+//! Whether a connection has an update hook, a progress handler, a profile callback, or a hook on the end of a transaction.
 //!
 //! SQLite has setters for them, and no getters. So each is set in a scratch connection, and then searched for.
 
@@ -15,29 +15,32 @@ pub struct Places {
     pub wal: Option<usize>,
     progress: Option<usize>,
     profile: Option<usize>,
+    commit_and_rollback: [usize; 2],
 }
 
 impl Places {
     pub fn find(scratch: &Scratch) -> Option<Self> {
-        static MARKS: [u8; 4] = [0; 4];
+        static MARKS: [u8; 6] = [0; 6];
         let (api, db) = (scratch.api(), scratch.raw());
-        let marks = [0, 1, 2, 3].map(|at| (&raw const MARKS[at]).cast::<c_void>());
+        let marks = [0, 1, 2, 3, 4, 5].map(|at| (&raw const MARKS[at]).cast::<c_void>());
         // SAFETY: the hooks are removed before anything could call them. Nothing outside the connection's own allocation
         // is read, and SQLite has zeroed all of that.
-        let [update, wal, progress, profile] = unsafe {
-            let set = |[update, wal, progress, profile]: [*const c_void; 4]| {
+        let [update, wal, progress, profile, commit, rollback] = unsafe {
+            let set = |[update, wal, progress, profile, commit, rollback]: [*const c_void; 6]| {
                 api.update_hook(db, update, null_mut());
                 api.wal_hook(db, wal, null_mut());
                 api.progress_handler(db, progress);
                 api.set_profile_callback(db, profile);
+                api.commit_hook(db, commit, null_mut());
+                api.rollback_hook(db, rollback, null_mut());
             };
             set(marks);
             let words = api.msize(db) as usize / size_of::<usize>();
             let places = marks.map(|mark| (0..words).find(|at| word(db, *at) == mark.addr()));
-            set([null(); 4]);
+            set([null(); 6]);
             places
         };
-        Some(Self { update: update?, wal, progress, profile })
+        Some(Self { update: update?, wal, progress, profile, commit_and_rollback: [commit?, rollback?] })
     }
 
     /// The contract is that of [`Places::has_hook`].
@@ -50,6 +53,12 @@ impl Places {
     pub unsafe fn has_hook(self, db: *mut ffi::Db) -> bool {
         // SAFETY: all connections of one SQLite have one layout.
         [Some(self.update), self.progress].into_iter().flatten().any(|at| unsafe { word(db, at) != 0 })
+    }
+
+    /// The same for a commit hook or a rollback hook.
+    pub unsafe fn has_ending_hook(self, db: *mut ffi::Db) -> bool {
+        // SAFETY: as above.
+        self.commit_and_rollback.into_iter().any(|at| unsafe { word(db, at) != 0 })
     }
 }
 

@@ -145,6 +145,12 @@ impl Internals {
         unsafe { self.hooks.is_none_or(|it| it.has_hook(db)) || is_known && self.may_have_preupdate_hook(db) }
     }
 
+    /// Whether it may have a commit hook or a rollback hook. The caller must hold its mutex.
+    pub unsafe fn has_ending_hook(&self, db: *mut ffi::Db) -> bool {
+        // SAFETY: the caller's promise.
+        unsafe { self.hooks.is_none_or(|it| it.has_ending_hook(db)) }
+    }
+
     /// How to read and write a connection's trace callback, if that is known.
     pub fn trace_hook(&self) -> Option<trace_hook::Place> {
         *self.trace_hook.get()?
