@@ -1,7 +1,8 @@
 """One process of a MixedLoad: mixed_load.py EXTENSION NAME DATABASE...
 
-Each transaction adds the next number to a ledger and moves money between two accounts. Once it has committed, a
-line of JSON says so. The writers stop when standard input closes, and any error but a busy one ends the process.
+Each transaction adds some notes and the next number of a ledger, and moves money between two accounts. Once it has
+committed, a line of JSON says so. The writers stop when standard input closes, and any error but a busy one
+ends the process.
 """
 
 import itertools
@@ -22,6 +23,7 @@ tokens, done, printing = itertools.count(), threading.Event(), threading.Lock()
 def attempt(db, database):
     token, began = f"{name}-{next(tokens)}", time.monotonic_ns()
     db.execute("BEGIN IMMEDIATE")
+    db.executemany("INSERT INTO notes(token) VALUES (?)", [[token]] * random.randint(0, 3))
     [(accounts, money)] = db.execute("SELECT count(*), sum(balance) FROM accounts")
     assert money == 0, "a transaction saw part of another"
     for amount in [7, -7]:

@@ -14,6 +14,7 @@ use crate::{Release, Sql, connect};
 
 const SCHEMA: &str = "
     CREATE TABLE ledger(number INTEGER PRIMARY KEY, token TEXT);
+    CREATE TABLE notes(id INTEGER PRIMARY KEY, token TEXT);
     CREATE TABLE accounts(id INTEGER PRIMARY KEY, balance INT, filler);
     WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 100)
     INSERT INTO accounts SELECT i, 0, zeroblob(200) FROM n";
@@ -148,6 +149,9 @@ fn check_saved(uri: &str, commits: &[Acknowledged]) {
     let saved = query.query_map([], |row| <(i64, String)>::try_from(row)).unwrap().map(Result::unwrap);
     let acknowledged = commits.iter().map(|commit| (commit.number, commit.token.clone()));
     assert!(saved.eq(acknowledged), "saved and acknowledged commits differ");
+    let early_notes = "SELECT count(*) FILTER (WHERE number < before)
+        FROM (SELECT number, lag(number) OVER (ORDER BY id) AS before FROM notes JOIN ledger USING (token))";
+    assert_eq!(db.number(early_notes), 0, "ids do not rise in the order of commits");
     db.check();
     for commit in commits.iter().step_by(commits.len().div_ceil(SNAPSHOTS)) {
         let past = connect(&format!("{uri}&version={}", commit.version)).unwrap();

@@ -94,6 +94,16 @@ fn an_imported_database_has_exact_ids() {
 }
 
 #[test]
+fn import_suggests_ordered_ids_where_rows_have_children() {
+    let pagefold = Pagefold::serve();
+    let original = local(&pagefold, "file", "");
+    assert!(!pagefold.command(&["import", "file", "flat"]).contains("ordered"));
+    original.run("CREATE TABLE items(id INTEGER PRIMARY KEY, parent REFERENCES t)");
+    let notice = pagefold.command(&["import", "file", "shop"]);
+    assert!(notice.contains("items") && notice.contains("`pagefold set shop ids ordered`"), "{notice}");
+}
+
+#[test]
 fn import_says_which_tables_will_have_loose_rowids() {
     let pagefold = Pagefold::serve();
     // A server of the previous release starts every database so.

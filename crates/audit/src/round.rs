@@ -25,8 +25,8 @@ pub struct Setup {
     /// How many client processes run, each with three clients, spread over four databases of lists
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(8..))]
     pub clients: u16,
-    /// How many more run SQL with bad habits on rich schemas, in seven more databases
-    #[arg(long, default_value_t = 21)]
+    /// How many more run SQL with bad habits on rich schemas, in eight more databases
+    #[arg(long, default_value_t = 24)]
     pub sql_clients: u16,
     /// The folder with `pagefold` and `libpagefold.so`
     #[arg(long, default_value = "target/release")]

@@ -124,6 +124,16 @@ impl Source {
         query.query_map([], |row| row.get(0))?.collect()
     }
 
+    /// A table with rowids that refers to another. Transactions tend to add a varying number of rows to such a one.
+    pub fn table_of_children(&self) -> rusqlite::Result<String> {
+        Connection::open_with_flags(&self.path, OpenFlags::SQLITE_OPEN_READ_ONLY)?.query_row(
+            "SELECT t.name FROM pragma_table_list t, pragma_foreign_key_list(t.name)
+             WHERE t.type = 'table' AND NOT t.wr ORDER BY 1",
+            [],
+            |row| row.get(0),
+        )
+    }
+
     /// Lets SQLite replay the log or the journal in the private copy.
     fn settle(&self) -> anyhow::Result<()> {
         if self.path == self.original {

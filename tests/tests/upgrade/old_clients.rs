@@ -48,6 +48,7 @@ pagefold_tests::test_previous_release!(
     an_old_extension_that_was_ahead_of_a_copy_stays_refused_when_that_draws_level,
     the_releases_validate_each_other_by_rows,
     old_writers_and_new_ones_are_serializable_together,
+    old_writers_keep_ordered_ids_in_order,
 );
 
 fn an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_it(old: Release) {
@@ -130,5 +131,13 @@ fn old_writers_and_new_ones_are_serializable_together(old: Release) {
         server.command(&["set", "shop", "validation", validation]);
         (0..10).for_each(|_| load.progress());
     }
+    load.check();
+}
+
+fn old_writers_keep_ordered_ids_in_order(old: Release) {
+    let server = Pagefold::serve_with(&["--force-rows"]);
+    let mut load = MixedLoad::start(&old, &server.url, &["shop"]);
+    server.command(&["set", "shop", "ids", "ordered"]);
+    (0..10).for_each(|_| load.progress());
     load.check();
 }

@@ -60,3 +60,12 @@ fn a_key_that_lies_behind_a_long_value_is_followed_and_validated() {
     assert!(is_busy(&one.execute_batch("COMMIT").unwrap_err()));
     assert_eq!((one.stat("row_commits") - before, one.stat("page_statements")), (1, 0));
 }
+
+#[test]
+fn all_that_fits_in_one_message_goes_as_rows() {
+    let (_pagefold, one, other) = two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY, body)");
+    one.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (1, zeroblob(700000))");
+    other.run("INSERT INTO t VALUES (2, 0)");
+    one.run("COMMIT");
+    other.check();
+}

@@ -19,7 +19,7 @@ const LETTER: &str = "INSERT INTO letters(body) VALUES ('hello')";
 /// It makes the file longer.
 const PARCEL: &str = "INSERT INTO letters(body) VALUES (zeroblob(20000))";
 
-fn open_one(pagefold: &Pagefold) -> Connection {
+pub fn open_one(pagefold: &Pagefold) -> Connection {
     let db = connect(&format!("{}&writers=one", pagefold.uri("db"))).unwrap();
     db.busy_timeout(Duration::from_secs(120)).unwrap();
     db

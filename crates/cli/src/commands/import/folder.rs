@@ -101,7 +101,7 @@ fn import_once(file: &Path, name: &Name, retires: bool, client: &Client) -> anyh
     let (source, tables, retiring) = super::prepare(file, retires)?;
     super::copy(&source, client.clone(), name, Some(note), &ProgressBar::hidden())?;
     super::retire(&source, retiring, name)?;
-    let is_exact = tables.is_empty() || super::has_exact_ids(name);
+    let is_exact = tables.with_other_keys.is_empty() || super::has_exact_ids(name);
     let notice = if is_exact { "" } else { "; hidden rowids may now have gaps, unless you set `ids exact`" };
     Ok(format!("imported {}{notice}", output::size(source.shape.file_size())))
 }

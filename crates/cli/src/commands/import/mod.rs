@@ -69,15 +69,25 @@ fn import(file: &Path, name: &Name, retires: bool) -> anyhow::Result<()> {
         "Imported {} as {name}, version {version}.",
         output::size(source.shape.file_size())
     ))?;
-    if tables.is_empty() || has_exact_ids(name) { Ok(()) } else { output::print(notice(&tables, name)) }
+    match (has_exact_ids(name), &tables.of_children) {
+        (true, Some(table)) => output::print(suggestion(table, name)),
+        (false, _) if !tables.with_other_keys.is_empty() => output::print(notice(&tables.with_other_keys, name)),
+        _ => Ok(()),
+    }
 }
 
-/// The checked file, its tables with other keys than their rowids, and its lock if it is to be retired.
-fn prepare(file: &Path, retires: bool) -> anyhow::Result<(Source, Vec<String>, Option<Retiring>)> {
+/// The tables for which a database's `ids` matter most.
+struct Tables {
+    with_other_keys: Vec<String>,
+    of_children: Option<String>,
+}
+
+/// The checked file, its tables, and its lock if it is to be retired.
+fn prepare(file: &Path, retires: bool) -> anyhow::Result<(Source, Tables, Option<Retiring>)> {
     let mut source = Source::prepare(file)?;
     let about_file = |doubt| format!("{}: {doubt}", file.display());
     output::warn(&Vec::from_iter(source.doubts.iter().map(about_file)));
-    let tables = source.tables_with_other_keys().unwrap_or_default();
+    let tables = Tables { with_other_keys: source.tables_with_other_keys().unwrap_or_default(), of_children: source.table_of_children().ok() };
     source.unlink_copy()?;
     // The lock keeps our own SQLite out too, so it comes last. The copy fails if the file has changed meanwhile.
     Ok((source, tables, retires.then(|| Retiring::begin(file)).transpose()?))
@@ -116,6 +126,14 @@ fn retire_imported(file: &Path, name: &Name, note: Option<Label>) -> anyhow::Res
 fn has_exact_ids(name: &Name) -> bool {
     let ids = || anyhow::Ok(admin()?.settings(name.as_str())?.ids);
     ids().ok().is_none_or(|ids| ids == Ids::Exact)
+}
+
+fn suggestion(table: &str, name: &Name) -> String {
+    format!(
+        "Transactions that add a varying number of rows to a table such as {} will take turns, so that its ids have no gaps.\n\
+         If gaps do no harm, run `pagefold set {name} ids ordered`.",
+        output::harmless(table)
+    )
 }
 
 fn notice(tables: &[String], name: &Name) -> String {
