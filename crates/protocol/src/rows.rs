@@ -15,7 +15,7 @@ pub const MOST_BOUND_BYTES: usize = 512 << 10;
 /// The most rows that its ranges may hold together.
 pub const MOST_ROWS: usize = 4096;
 /// The most bytes of records in its changes. A commit of more is staged, and so has its trees protected.
-pub const MOST_CHANGED_BYTES: usize = crate::transaction::BATCH_BYTES;
+pub const MOST_CHANGED_BYTES: usize = 896 << 10;
 /// The most [`Need`]s in one list. An owner ignores any more.
 pub const MOST_NEEDS: usize = 64;
 /// The most tables in which one transaction is allocated ids.

@@ -14,6 +14,7 @@ use crate::{At, Handle};
 
 /// The most bytes of pages in one message. A commit of more is staged.
 pub const BATCH_BYTES: usize = 896 << 10;
+const _: () = assert!(BATCH_BYTES == crate::rows::MOST_CHANGED_BYTES);
 
 /// The most pages that a commit may write and free without being staged.
 pub const BATCH_PAGES: u64 = 4096;

@@ -15,7 +15,9 @@ const EACH: i64 = 40;
 
 fn numbers() -> Pagefold {
     let pagefold = Pagefold::serve_with(&["--force-rows"]);
-    pagefold.open("db").run("CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, n); INSERT INTO t VALUES (1, 1)");
+    pagefold
+        .open("db")
+        .run("CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, n); INSERT INTO t VALUES (1, 1)");
     pagefold.command(&["set", "db", "ids", "loose"]);
     pagefold
 }

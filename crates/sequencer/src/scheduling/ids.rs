@@ -8,7 +8,7 @@ use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS};
 use super::lock_table::{Lock, Obstacles, Resource};
 use super::rowid_allocations::Obstacle;
 use super::tuning::LONG_HEAD_START;
-use super::tuning::ids::{LEAST_PATIENCE, MOST_PATIENCE, PATIENCE};
+use super::tuning::ids::{LONGEST_VACANCY, SHORTEST_VACANCY, VACANCY_TRANSACTIONS};
 use super::writer::{Place, State, Wait};
 use super::{Scheduler, WriterId};
 
@@ -34,7 +34,7 @@ impl Scheduler {
         let rank = self.rank(id, LONG_HEAD_START * urgency, now);
         let mut obstacles = Obstacles::default();
         if !self.allocations.would_fill_vacancy(id, request) {
-            // It has its ticket, and those in the queue are waiting for it.
+            // It has its number, and those in the queue are waiting for it.
             if !(has_ids && self.allocations.is_entangled(table)) {
                 obstacles = self.locks.obstacles(id, &locks, rank.strict(), |_| true);
             }
@@ -157,8 +157,8 @@ impl Scheduler {
     }
 
     /// How long a vacancy may wait for a new holder. The last who was dropped for it needs time to come again.
-    pub(super) fn patience_with_vacancies(&self) -> Duration {
-        (self.usual_duration * PATIENCE).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    pub(super) fn vacancy_timeout(&self) -> Duration {
+        (self.usual_duration * VACANCY_TRANSACTIONS).clamp(SHORTEST_VACANCY, LONGEST_VACANCY)
     }
 
     pub(super) fn wake_nudged(&mut self, now: Instant) {

@@ -331,7 +331,7 @@ impl Scheduler {
         self.end_delays(now);
         self.admit_past_stalls(now);
         self.escalated_locks.expire(now);
-        self.allocations.tick(self.patience_with_vacancies(), now);
+        self.allocations.tick(self.vacancy_timeout(), now);
         self.wake_nudged(now);
     }
 

@@ -91,9 +91,9 @@ pub mod ids {
     pub const RELEASES_BEFORE_DISTRUST: u8 = 2;
 
     /// A vacancy may wait for a new holder for as long as this many transactions take, before those behind it begin to lose.
-    pub const PATIENCE: u32 = 2;
-    pub const LEAST_PATIENCE: Duration = Duration::from_millis(5);
-    pub const MOST_PATIENCE: Duration = Duration::from_millis(100);
+    pub const VACANCY_TRANSACTIONS: u32 = 2;
+    pub const SHORTEST_VACANCY: Duration = Duration::from_millis(5);
+    pub const LONGEST_VACANCY: Duration = Duration::from_millis(100);
     /// Each time that it stays vacant, this many times more of them do.
     pub const CASUALTY_GROWTH: usize = 4;
 

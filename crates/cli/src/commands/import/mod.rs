@@ -71,7 +71,9 @@ fn import(file: &Path, name: &Name, retires: bool) -> anyhow::Result<()> {
     ))?;
     match (has_exact_ids(name), &tables.of_children) {
         (true, Some(table)) => output::print(suggestion(table, name)),
-        (false, _) if !tables.with_other_keys.is_empty() => output::print(notice(&tables.with_other_keys, name)),
+        (false, _) if !tables.with_other_keys.is_empty() => {
+            output::print(notice(&tables.with_other_keys, name))
+        }
         _ => Ok(()),
     }
 }
@@ -87,7 +89,10 @@ fn prepare(file: &Path, retires: bool) -> anyhow::Result<(Source, Tables, Option
     let mut source = Source::prepare(file)?;
     let about_file = |doubt| format!("{}: {doubt}", file.display());
     output::warn(&Vec::from_iter(source.doubts.iter().map(about_file)));
-    let tables = Tables { with_other_keys: source.tables_with_other_keys().unwrap_or_default(), of_children: source.table_of_children().ok() };
+    let tables = Tables {
+        with_other_keys: source.tables_with_other_keys().unwrap_or_default(),
+        of_children: source.table_of_children().ok(),
+    };
     source.unlink_copy()?;
     // The lock keeps our own SQLite out too, so it comes last. The copy fails if the file has changed meanwhile.
     Ok((source, tables, retires.then(|| Retiring::begin(file)).transpose()?))

@@ -218,9 +218,9 @@ impl Line {
 
     /// Gives up on the last of those who stand behind a vacancy that nobody takes. They lose, and one of them takes it
     /// next time.
-    pub fn tick(&mut self, patience: Duration, now: Instant, news: &mut News) {
+    pub fn tick(&mut self, timeout: Duration, now: Instant, news: &mut News) {
         let Some(Slot { holder: Holder::VacantSince(since), .. }) = self.slots.front_mut() else { return };
-        if now <= *since + patience {
+        if now <= *since + timeout {
             return;
         }
         *since = now;

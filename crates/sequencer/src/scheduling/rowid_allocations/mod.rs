@@ -29,9 +29,9 @@ const MOST_ENTANGLED: usize = 64;
 pub struct RowidAllocations {
     lines: HashMap<PageNo, Line>,
     writers: HashMap<WriterId, Holdings>,
-    last_ticket: u64,
+    last_arrival: u64,
     /// The tables that writers come to in different orders, so that their lines have been in a deadlock. These share one
-    /// queue, and give out their ids in the order of the writers' tickets.
+    /// queue, and give out their ids in the order of the writers' arrivals.
     entangled: Vec<(PageNo, Frequency)>,
     news: News,
 }
@@ -40,7 +40,7 @@ struct Holdings {
     /// The tables in which a writer has an allocation, in the order in which it took them.
     tables: Vec<PageNo>,
     /// Those who took their first allocation earlier have lower ones.
-    ticket: u64,
+    arrival: u64,
     /// A table in which its ids have turned out to be wrong.
     dropped_from: Option<PageNo>,
 }
@@ -104,12 +104,12 @@ impl RowidAllocations {
         }
         let rivals =
             self.is_entangled(table).then_some(writers).into_iter().flatten().filter(|(other, it)| {
-                own.is_none_or(|own| it.ticket < own.ticket)
+                own.is_none_or(|own| it.arrival < own.arrival)
                     && lacks_table(**other)
                     && it.tables.iter().any(|table| self.is_entangled(*table))
                     && !is_committing(**other)
             });
-        rivals.max_by_key(|(_, it)| it.ticket).map(|(other, _)| Obstacle::Writer(*other))
+        rivals.max_by_key(|(_, it)| it.arrival).map(|(other, _)| Obstacle::Writer(*other))
     }
 
     /// Whether a writer would be given an allocation that others are waiting to see taken.
@@ -169,8 +169,8 @@ impl RowidAllocations {
         else {
             return Ok(None);
         };
-        self.last_ticket += 1;
-        let first = Holdings { tables: Vec::new(), ticket: self.last_ticket, dropped_from: None };
+        self.last_arrival += 1;
+        let first = Holdings { tables: Vec::new(), arrival: self.last_arrival, dropped_from: None };
         let Holdings { tables, .. } = self.writers.entry(writer).or_insert(first);
         if !tables.contains(&table) {
             tables.push(table);
@@ -232,9 +232,9 @@ impl RowidAllocations {
         self.mark_dropped()
     }
 
-    /// Gives up on some who have stood for `patience` behind an allocation that nobody takes.
-    pub fn tick(&mut self, patience: Duration, now: Instant) {
-        self.lines.values_mut().for_each(|line| line.tick(patience, now, &mut self.news));
+    /// Gives up on some who have stood for `timeout` behind an allocation that nobody takes.
+    pub fn tick(&mut self, timeout: Duration, now: Instant) {
+        self.lines.values_mut().for_each(|line| line.tick(timeout, now, &mut self.news));
         self.mark_dropped();
     }
 
