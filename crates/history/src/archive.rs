@@ -16,7 +16,7 @@ use crate::cache::PageCache;
 use crate::checkpoint::Checkpointer;
 use crate::images::Ration;
 use crate::keys::{self, Fence, Head, Keys};
-use crate::layer::Packs;
+use crate::layer::{PACK_BYTES, Packs};
 use crate::log::{self, Log};
 use crate::maintenance::Maintenance;
 use crate::manifest::{Manifest, Publisher};
@@ -67,6 +67,8 @@ pub struct Options {
     /// No merge makes a layer larger than this, or than four times its database, which bounds the size of a root. The other
     /// sizes of rewrites follow from it.
     pub merge_bytes: u64,
+    /// The size of a pack before compression. Only a layer that was written with the default can be rebuilt.
+    pub pack_bytes: usize,
     /// Collection waits this long after a takeover, for readers to pin their versions again.
     pub pin_grace: Duration,
     /// Where the time comes from.
@@ -96,6 +98,7 @@ impl Default for Options {
             log_bytes: 384 << 20,
             replay_bytes: 1 << 30,
             merge_bytes: 16 << 30,
+            pack_bytes: PACK_BYTES,
             pin_grace: Duration::from_secs(15),
             clock: Arc::new(SystemClock),
             may_prove: Arc::new(|| true),

@@ -55,7 +55,7 @@ impl Replayed {
         log: Log,
     ) -> Result<bool, Error> {
         if let Some(old) = slot.as_mut().filter(|old| old.stored != stored) {
-            old.replace_manifest(&stored)?;
+            old.replace_manifest(archive, &stored)?;
         }
         // Any other new manifest mostly comes of a fold, and then little of the log is left to read again.
         if slot.as_ref().is_none_or(|old| old.stored != stored) {
@@ -78,8 +78,9 @@ impl Replayed {
     }
 
     /// Puts another manifest under the same memtable, if it fits there and the memtable has no layers of its own.
-    fn replace_manifest(&mut self, stored: &Bytes) -> Result<(), Error> {
-        let ((manifest, layer_refs), mut state) = (decode_with_refs(stored)?, self.versions.state.write());
+    fn replace_manifest(&mut self, archive: &Archive, stored: &Bytes) -> Result<(), Error> {
+        let ((manifest, layer_refs), mut state) =
+            (decode_with_refs(archive, stored)?, self.versions.state.write());
         if manifest.folded == state.manifest.folded && state.layers().len() == state.manifest.layers.len() {
             self.versions.pins.go_by(&manifest);
             (self.stored, self.layer_refs, state.manifest) = (stored.clone(), layer_refs, Arc::new(manifest));
@@ -90,20 +91,20 @@ impl Replayed {
 
 /// The versions that a manifest has in its layers.
 async fn read_manifest(archive: &Arc<Archive>, stored: &[u8]) -> Result<(LayerRefs, Versions), Error> {
-    let (manifest, layer_refs) = decode_with_refs(stored)?;
-    let hosts = manifest.all_layers().filter_map(|layer| layer.id.host).chain(manifest.extras.cells.current);
-    if Vec::from_iter(hosts).into_iter().any(&*archive.options.is_out_of_reach) {
-        let why = "the database has packs in a cell that was added after this server started; restart it with the new configuration";
-        return Err(Error::Unavailable(why.into()));
-    }
+    let (manifest, layer_refs) = decode_with_refs(archive, stored)?;
     archive.packs.expect_damage(manifest.damaged_layers());
     let free = commits::free_in_layers(&archive.packs, &manifest, manifest.folded.version).await?;
     let state = State::new(Arc::new(manifest), free, archive.pages.new_cache_generation());
     Ok((layer_refs, Versions::new(archive.clone(), state)))
 }
 
-fn decode_with_refs(stored: &[u8]) -> Result<(Manifest, LayerRefs), Error> {
+fn decode_with_refs(archive: &Archive, stored: &[u8]) -> Result<(Manifest, LayerRefs), Error> {
     let (mut manifest, layer_refs) = (Manifest::decode(stored)?, LayerRefs::default());
+    let hosts = manifest.all_layers().filter_map(|layer| layer.id.host);
+    if hosts.chain(manifest.extras.cells.current).any(&*archive.options.is_out_of_reach) {
+        let why = "the database has packs in a cell that was added after this server started; restart it with the new configuration";
+        return Err(Error::Unavailable(why.into()));
+    }
     for layer in manifest.layers.iter_mut().chain(manifest.pinned.layers_mut()) {
         layer.reference = layer_refs.add(layer);
     }

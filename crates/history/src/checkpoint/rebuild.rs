@@ -66,6 +66,7 @@ impl Checkpoint {
     ) -> Result<bool, Error> {
         let is_it = |layer: &Layer| layer.fingerprint() == damage.fingerprint;
         let Some(layer) = self.manifest.layers.iter().find(|it| is_it(it)) else { return Ok(false) };
+        let layer = &layer.as_written();
         let [ours, theirs, written] = [&store, &other_store, &scratch]
             .map(|it| Arc::new(Packs::new(it.clone(), None, VERIFY_CACHE_BYTES)));
         let damaged = Layers { packs: &ours, layers: std::slice::from_ref(layer) };

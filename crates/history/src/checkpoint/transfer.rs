@@ -279,13 +279,18 @@ impl Checkpoint {
     ) -> Result<Filled, Error> {
         let present = Sizes::list(store, self.manifest.layers.iter()).await?;
         let offered = supply.iter().flat_map(|it| it.checkpoints).flat_map(|it| &it.manifest.layers);
-        let offered: BTreeMap<_, _> = offered.map(|layer| (layer.fingerprint(), layer)).collect();
+        let offered: BTreeMap<_, _> = offered.map(|it| ((it.fingerprint(), it.cut.first_pack), it)).collect();
+        // One of which more has been cut off may still have what is lacking.
+        let original_of = |layer: &Layer| {
+            let up_to = |pack| offered.range((layer.fingerprint(), 0)..=(layer.fingerprint(), pack));
+            up_to(layer.cut.first_pack).next_back().or(up_to(u32::MAX).next()).map(|(_, it)| *it)
+        };
         let due = self
             .manifest
             .layers
             .iter()
             .filter(|it| !present.is_whole(it) || it.inline.is_none() && to_read(LayerFolder(it.id)));
-        let due: Vec<_> = due.map(|layer| (layer, offered.get(&layer.fingerprint()).copied())).collect();
+        let due: Vec<_> = due.map(|layer| (layer, original_of(layer))).collect();
         let mut sizes = Sizes(BTreeMap::new());
         if let Some(supply) = supply {
             sizes = Sizes::list(supply.store, due.iter().filter_map(|(_, original)| *original)).await?;

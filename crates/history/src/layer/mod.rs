@@ -181,10 +181,10 @@ impl Layer {
     }
 
     /// Tells layers apart by what is in them. Their names do not: a copy has another, and a commit store that has
-    /// gone back gives the same out again.
+    /// gone back gives the same out again. A cut does not change it, so a backup can still mend what is left.
     pub fn fingerprint(&self) -> u64 {
         xxh3_64(
-            [self.root.hash, self.bytes, self.first.0, self.first_time.0]
+            [self.root.hash, self.written_bytes(), self.first.0, self.first_time.0]
                 .map(u64::to_le_bytes)
                 .as_flattened(),
         )

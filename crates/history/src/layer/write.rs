@@ -23,9 +23,9 @@ const BLOCK_IMAGE_BYTES: usize = 2 << 10;
 const BLOCK_BYTES: usize = 8 << 10;
 /// The older versions of one page compress well together, so they may fill a larger one.
 const PAST_BLOCK_BYTES: usize = 48 << 10;
-/// Opening an old version decodes one commit block.
-const COMMIT_BLOCK_BYTES: usize = 256 << 10;
 pub(crate) const PACK_BYTES: usize = 8 << 20;
+/// Opening an old version decodes one commit block.
+const COMMIT_BLOCKS_PER_PACK: usize = 32;
 const COMMITS_PER_BLOCK: usize = 2048;
 /// A reader goes through a block's commits without a pause, and each can touch a billion pages.
 const TOUCHED_PER_BLOCK: u64 = 1 << 28;
@@ -87,6 +87,7 @@ pub(crate) struct LayerWriter {
     reference: LayerRef,
     root: Root,
     blocking: Blocking,
+    pack_bytes: usize,
     pages: PageBlockBuilder,
     /// The last revisions, which must share a block, and whether they are the first of their page.
     chain: Vec<Entry>,
@@ -116,6 +117,7 @@ impl LayerWriter {
         Self {
             layer_refs: history.layer_refs.clone(),
             reference,
+            pack_bytes: history.archive.options.pack_bytes,
             ..Self::apart(history.archive.packs.clone(), id, Blocking::Current)
         }
     }
@@ -129,6 +131,7 @@ impl LayerWriter {
             reference: LayerRef::default(),
             root: Root::default(),
             blocking,
+            pack_bytes: PACK_BYTES,
             pages: PageBlockBuilder::default(),
             chain: Vec::new(),
             chain_starts_page: true,
@@ -213,7 +216,7 @@ impl LayerWriter {
             self.commit_bytes += metadata.weight();
             // Each block repeats the free pages, which must stay a small part of it.
             let is_heavy = self.blocking == Blocking::Current
-                && self.commit_bytes >= COMMIT_BLOCK_BYTES
+                && self.commit_bytes >= self.pack_bytes / COMMIT_BLOCKS_PER_PACK
                 && self.commit_bytes >= 4 * self.commits.free.serialized_size();
             if is_heavy
                 || self.commits.commits.len() == COMMITS_PER_BLOCK
@@ -298,7 +301,7 @@ impl LayerWriter {
     }
 
     async fn store_if_full(&mut self) -> Result<(), Error> {
-        if self.blocks.raw.len() >= PACK_BYTES {
+        if self.blocks.raw.len() >= self.pack_bytes {
             self.wait_until_storing(PARALLEL_PACKS - 1).await?;
             let (store, id, number, blocks) =
                 (self.store.clone(), self.id, self.packs, std::mem::take(&mut self.blocks));

@@ -42,6 +42,21 @@ async fn a_server_that_does_not_know_the_cell_takes_no_pack_for_lost() {
 }
 
 #[tokio::test]
+async fn nor_does_one_that_has_followed_the_database_since_before_it_moved() {
+    let mut world = World::new();
+    let mut db = world.create(1).await;
+    db.load(3).await;
+    db.history.fold().await.unwrap();
+    world.options.is_out_of_reach = std::sync::Arc::new(|group| group == 1);
+    let server = world.server();
+    let mut follower = pagefold_history::Follower::new(&server, db.id);
+    follower.step().await.unwrap();
+    db.history.move_to_cell(1).await.unwrap();
+    let opened = server.take_over_from(follower, None).await;
+    assert!(matches!(opened, Err(pagefold_history::Error::Unavailable(_))));
+}
+
+#[tokio::test]
 async fn a_move_that_fails_at_any_step_loses_nothing_and_leaves_nothing() {
     for step in 1.. {
         let world = World::new();

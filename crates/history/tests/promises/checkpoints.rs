@@ -10,26 +10,26 @@ use pagefold_store::{CommitStore, Memory, Objects, PackStore};
 
 use crate::world::{DAY, Database, HOUR, World};
 
-fn label() -> DatabaseLabel {
+pub fn label() -> DatabaseLabel {
     DatabaseLabel { name: "shop".into(), created: Timestamp(1) }
 }
 
-async fn take_over(world: &World, db: &mut Database) {
+pub async fn take_over(world: &World, db: &mut Database) {
     db.history = world.server().take_over(db.id, Some(label())).await.unwrap();
 }
 
-async fn create(world: &World) -> Database {
+pub async fn create(world: &World) -> Database {
     let mut db = world.create(1).await;
     take_over(world, &mut db).await;
     db
 }
 
-async fn newest(packs: &dyn PackStore, id: DatabaseId) -> Checkpoint {
+pub async fn newest(packs: &dyn PackStore, id: DatabaseId) -> Checkpoint {
     Folder::list(packs, id).await.unwrap().read(packs).await.unwrap().checkpoints.remove(0)
 }
 
 /// A copy of the pack store as it is at one instant.
-async fn freeze(world: &World) -> Arc<Objects> {
+pub async fn freeze(world: &World) -> Arc<Objects> {
     let (packs, copy) = (&world.stores.packs, Objects::memory());
     let copy_all = async {
         for object in packs.list("").await.unwrap() {
@@ -42,7 +42,7 @@ async fn freeze(world: &World) -> Arc<Objects> {
 
 /// Recovers a database in a cluster with a new commit store, and holds it against the record.
 /// It must have the versions in `needed`.
-async fn check_recovery(
+pub async fn check_recovery(
     world: &World,
     packs: Arc<dyn PackStore>,
     db: &Database,

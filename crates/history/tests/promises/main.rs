@@ -6,6 +6,7 @@ mod collection;
 mod faults;
 mod follower;
 mod forgery;
+mod interruptions;
 mod log;
 mod mend;
 mod model;
