@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clock::micros;
 use crate::inline::LONGEST_INLINE;
-use crate::layer::{Layer, LayerId};
+use crate::layer::{Kind, Layer, LayerId};
 use crate::manifest::Manifest;
 use crate::merge::Closing;
 use crate::rewrite::{Judged, Wanted};
@@ -166,6 +166,10 @@ impl History {
     pub(crate) fn start_maintenance(self: &Arc<Self>) {
         if self.unless_superseded().is_err() {
             return;
+        }
+        // The last owner may not have lived to make up for them.
+        if self.manifest().layers.iter().any(|layer| layer.kind == Kind::Changes && layer.shares.fresh == 0) {
+            self.note_left_open();
         }
         let mut loops = self.maintenance.loops.lock();
         loops.spawn(fold_loop(Pacer::new(self, &self.maintenance.fold_now)));

@@ -27,6 +27,8 @@ const LAYERS_PER_WINDOW: u64 = 16;
 const HISTORY_PER_FULL: u64 = 4;
 /// Layers that had to do without fresh images get them once none has for this long.
 const CALM: Duration = Duration::from_secs(60);
+/// A longer history gets fresh images even while the disk cache has all of it, since making up for them would take hours.
+const SHORT_WINDOW: Duration = Duration::from_secs(900);
 
 /// Whether a merge writes fresh images.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -103,6 +105,7 @@ impl History {
         }
         let left_open = *self.maintenance.left_open.lock();
         let is_calm = left_open.is_some_and(|when| options.clock.steady() >= when + CALM);
+        let is_calm = is_calm && !self.puts_off_images();
         let is_due = occasion.is_asked || is_calm && self.archive.closings.spend(0, 0, &*options.clock);
         if !is_due || occasion.limit.is_some() || !self.wants_images() {
             return Ok(None);
@@ -178,10 +181,18 @@ impl History {
         self.head().shape.file_size() >= options.few_bytes() && (options.may_reshape)()
     }
 
+    /// Fresh images spare no request while every pack is on the server's disk. They are many times the size of their deltas,
+    /// and so bring on collection that much sooner.
+    fn puts_off_images(&self) -> bool {
+        let disk = self.archive.options.disk.as_ref();
+        self.retention() < SHORT_WINDOW && disk.is_some_and(|disk| disk.keeps_whole(self.usage().pack_bytes))
+    }
+
     /// Whether this many bytes of fresh images may be written now. If not, they are made up for later.
     pub(crate) fn affords_images(&self, bytes: u64) -> bool {
         let options = &self.archive.options;
         let is_granted = self.wants_images()
+            && !self.puts_off_images()
             && self.passed_limit().is_none()
             && bytes <= self.room() / 4
             && self.archive.images.spend(bytes, bytes, &*options.clock);

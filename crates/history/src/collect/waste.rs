@@ -1,7 +1,9 @@
 //! What a collection would free.
 //!
-//! It rewrites the whole database, so it waits until a fixed share of what it would read is garbage or new. Its work then
+//! It rewrites the whole database, so it waits until a fixed share of what it would read is garbage. Its work then
 //! grows with the churn, whatever the size, and the space stays near the least possible.
+
+use std::ops::Range;
 
 use pagefold_format::{PageSet, truncate_set};
 
@@ -15,6 +17,8 @@ const EXPIRED_SHARE: f64 = 1.0 / 6.0;
 const FRESH_SHARE: f64 = 1.0 / 4.0;
 /// The same when nothing else can make room.
 const SHARE_WHEN_FULL: f64 = 1.0 / 256.0;
+/// Up to this many times [`few_bytes`](crate::Options::few_bytes), growth is not told from garbage.
+const FEW_EXPIRED: u64 = 8;
 
 /// The bytes that a new horizon would free.
 #[derive(Default)]
@@ -36,10 +40,13 @@ impl History {
             return Ok(None);
         };
         let bytes = |end| layers[..end].iter().map(|it: &Layer| it.bytes).sum::<u64>();
-        let expired = match *horizon == manifest.gc_horizon {
+        let mut expired = match *horizon == manifest.gc_horizon {
             true => Expired::default(),
             false => self.expired(&layers[..least], horizon).await?,
         };
+        if !occasion.is_asked && expired.likely > (FEW_EXPIRED * self.archive.options.few_bytes()) as f64 {
+            expired.likely = (expired.likely - self.growth(&layers[..least], horizon).await?).max(0.0);
+        }
         // How many bytes it would pay to read.
         let worth = |end| {
             let fresh: u64 = layers[..end].iter().map(|it: &Layer| it.shares.fresh).sum();
@@ -64,24 +71,17 @@ impl History {
     /// later layer has replaced them.
     async fn expired(&self, layers: &[Layer], horizon: &Commit) -> Result<Expired, Error> {
         let later = |it: &Layer| {
-            let share =
-                it.last.0.saturating_sub(horizon.version.0) as f64 / (it.last.0 - it.first.0).max(1) as f64;
-            let history = it.bytes.saturating_sub(it.flat_bytes() + it.shares.fresh) as f64 * share.min(1.0);
+            let history =
+                it.bytes.saturating_sub(it.flat_bytes() + it.shares.fresh) as f64 * share_after(it, horizon);
             history + if it.last > horizon.version { it.shares.fresh as f64 } else { 0.0 }
         };
         let total: u64 = layers.iter().map(|it| it.bytes).sum();
         let mut expired =
             Expired { likely: total as f64 - layers.iter().map(later).sum::<f64>(), at_most: total };
 
-        let mut end = 0;
-        let wholes = layers.chunk_by(|before, _| before.kind == Kind::Part).map(|whole| {
-            end += whole.len();
-            (whole, end)
-        });
-        let largest = wholes.max_by_key(|(whole, _)| whole.iter().map(Layer::flat_bytes).sum::<u64>());
-        let (largest, end) = largest.unwrap_or_default();
+        let largest = largest_flat(layers);
         let (mut replaced, mut changed) = (PageSet::new(), PageSet::new());
-        for layer in &layers[end..] {
+        for layer in &layers[largest.end..] {
             let root = self.archive.packs.root(layer).await?;
             changed |= &root.pages;
             if layer.last <= horizon.version {
@@ -89,7 +89,7 @@ impl History {
                 replaced |= if layer.shares.fresh > 0 { &root.freed } else { &root.replaced };
             }
         }
-        for layer in largest.iter().filter(|it| it.flat_bytes() > 0) {
+        for layer in layers[largest].iter().filter(|it| it.flat_bytes() > 0) {
             let root = self.archive.packs.root(layer).await?;
             let mut stored =
                 if layer.kind == Kind::Staged { &root.pages - &root.freed } else { root.pages.clone() };
@@ -111,4 +111,43 @@ impl History {
         }
         Ok(expired)
     }
+
+    /// How much of what [`Self::expired`] takes for garbage is the last image of a page that the largest flat layer lacks.
+    /// Without this, a database that is being filled would be rewritten each time that it had grown by a fifth.
+    async fn growth(&self, layers: &[Layer], horizon: &Commit) -> Result<f64, Error> {
+        let (largest, mut counted, mut growth) = (largest_flat(layers), PageSet::new(), 0.0);
+        let is_counted = |(at, layer): &(usize, &Layer)| largest.contains(at) && layer.flat_bytes() > 0;
+        let (flat, others): (Vec<_>, Vec<_>) = layers.iter().enumerate().partition(is_counted);
+        for (_, layer) in flat {
+            counted |= &self.archive.packs.root(layer).await?.pages;
+        }
+        for (_, layer) in others.into_iter().rev() {
+            let root = self.archive.packs.root(layer).await?;
+            let mut added = &root.replaced - &root.freed - &counted;
+            truncate_set(&mut added, horizon.shape.page_count);
+            let images = layer.bytes.min(layer.flat_bytes() + layer.shares.fresh + layer.shares.newest);
+            let share = added.len() as f64 / root.replaced.len().max(1) as f64;
+            growth += images as f64 * share * (1.0 - share_after(layer, horizon));
+            if layer.last <= horizon.version {
+                counted |= &root.replaced;
+            }
+        }
+        Ok(growth)
+    }
+}
+
+/// The place of the layer that has the most images of one version, with its parts.
+fn largest_flat(layers: &[Layer]) -> Range<usize> {
+    let mut end = 0;
+    let wholes = layers.chunk_by(|before, _| before.kind == Kind::Part).map(|whole| {
+        end += whole.len();
+        end - whole.len()..end
+    });
+    wholes.max_by_key(|at| layers[at.clone()].iter().map(Layer::flat_bytes).sum::<u64>()).unwrap_or_default()
+}
+
+/// The share of a layer's commits that come after the horizon.
+fn share_after(layer: &Layer, horizon: &Commit) -> f64 {
+    let later = layer.last.0.saturating_sub(horizon.version.0);
+    (later as f64 / (layer.last.0 - layer.first.0).max(1) as f64).min(1.0)
 }

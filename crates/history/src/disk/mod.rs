@@ -126,6 +126,11 @@ impl DiskCache {
         self.capacity.load(Relaxed)
     }
 
+    /// Whether it copies whole packs at present, and would still with this many bytes of them.
+    pub(crate) fn keeps_whole(&self, bytes: u64) -> bool {
+        self.has_spare_room() && (bytes as f64) < self.capacity() as f64 * SPARE_BELOW
+    }
+
     /// Reads blocks of a pack, if it has any. Those that are read as a `use` stay for longer.
     pub(crate) async fn read(
         self: &Arc<Self>,

@@ -128,6 +128,8 @@ pub(crate) struct Shares {
     /// The images with which a base or a full layer begins.
     pub oldest: u64,
     pub fresh: u64,
+    /// Any others that are the last of their pages.
+    pub newest: u64,
 }
 
 /// A layer, as the manifest or the log names it.

@@ -31,6 +31,8 @@ const COMMITS_PER_BLOCK: usize = 2048;
 const TOUCHED_PER_BLOCK: u64 = 1 << 28;
 /// How many packs are compressed and stored at once.
 const PARALLEL_PACKS: usize = 4;
+/// Less is not worth an entry in the manifest.
+const FEW_NEWEST_BYTES: u64 = 256 << 10;
 const ZSTD_LEVEL: i32 = 3;
 
 /// Where blocks end. Readers need not know, but a layer is rebuilt only by writing the very same bytes.
@@ -95,6 +97,8 @@ pub(crate) struct LayerWriter {
     breaks: Breaks,
     /// Revisions up to this version count among the oldest images.
     oldest: Option<Version>,
+    /// A manifest has no shares until every server can read them.
+    counts_newest: bool,
     /// Those of the block that is being filled, and those of the packs that are stored.
     block_shares: Shares,
     shares: Shares,
@@ -118,6 +122,7 @@ impl LayerWriter {
             layer_refs: history.layer_refs.clone(),
             reference,
             pack_bytes: history.archive.options.pack_bytes,
+            counts_newest: (history.archive.options.may_reshape)(),
             ..Self::apart(history.archive.packs.clone(), id, Blocking::Current)
         }
     }
@@ -137,6 +142,7 @@ impl LayerWriter {
             chain_starts_page: true,
             breaks: Breaks::default(),
             oldest: None,
+            counts_newest: false,
             block_shares: Shares::default(),
             shares: Shares::default(),
             raw_bytes: 0,
@@ -192,6 +198,8 @@ impl LayerWriter {
                 self.block_shares.fresh += revision.weight() as u64;
             } else if Some(key.1) <= self.oldest {
                 self.block_shares.oldest += revision.weight() as u64;
+            } else if is_newest && self.counts_newest && matches!(revision, Revision::Image(_)) {
+                self.block_shares.newest += revision.weight() as u64;
             }
             self.pages.push(*key, revision);
         }
@@ -261,6 +269,9 @@ impl LayerWriter {
         })
         .await??;
         self.shares.add(pack.shares);
+        if self.shares.newest < FEW_NEWEST_BYTES {
+            self.shares.newest = 0;
+        }
         let bytes = self.stored_bytes + pack.length;
         let inline = match may_inline && number == 0 {
             true => Some(Bytes::copy_from_slice(&pack.bytes)),
@@ -335,14 +346,16 @@ impl Shares {
     fn add(&mut self, more: Self) {
         self.oldest += more.oldest;
         self.fresh += more.fresh;
+        self.newest += more.newest;
     }
 
     /// What they come to once their block is stored, and listed in a directory.
     fn stored_in(self, extent: &Extent) -> Self {
         const LISTING_BYTES: u64 = 16;
         let (raw, stored) = (u64::from(extent.raw_length), u64::from(extent.length) + LISTING_BYTES);
-        let [oldest, fresh] = [self.oldest, self.fresh].map(|bytes| bytes.min(raw) * stored / raw);
-        Self { oldest, fresh }
+        let [oldest, fresh, newest] =
+            [self.oldest, self.fresh, self.newest].map(|bytes| bytes.min(raw) * stored / raw);
+        Self { oldest, fresh, newest }
     }
 }
 

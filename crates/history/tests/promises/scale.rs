@@ -210,3 +210,55 @@ async fn a_full_disk_is_collected_although_every_layer_has_pages_in_use_and_no_c
     db.move_to(world.server()).await;
     db.check_window().await;
 }
+
+/// Lets the background work run for some seconds.
+async fn wait(world: &World, seconds: u32) {
+    for _ in 0..seconds {
+        world.clock.pass(HOUR / 3600);
+        tokio::time::sleep(HOUR / 3600).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_is_being_filled_is_not_collected_until_it_has_garbage() {
+    let (mut world, size) = (World::new(), PageSize::new(4096).unwrap());
+    world.options.merge_bytes = 256 << 20;
+    let mut db = world.create(1).await;
+    db.history.set_retention(HOUR / 60).await.unwrap();
+    let mut written = Vec::new();
+    for load in 0..80 {
+        let pages = (1..=50).map(|page| (load % 40 * 50 + page, Some(db.random_page(size)))).collect();
+        let prepared = db.prepare(size, 50 * (load + 1).min(40), pages, [].into()).await;
+        db.log(prepared).await;
+        wait(&world, 90).await;
+        written.push(world.stores.bytes_put.load(SeqCst));
+    }
+    let live = db.head().shape.file_size();
+    assert!(written[39] < 3 * live, "{} bytes were written for {live}", written[39]);
+    assert!(world.pack_bytes().await * 10 < live * 13);
+    db.check_window().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_history_gets_fresh_images_only_once_the_disk_lacks_its_packs() {
+    let (mut world, folder) = (World::new(), tempfile::tempdir().unwrap());
+    world.options.disk = Some(DiskCache::open(folder.path().into(), 64 << 20).unwrap());
+    let mut db = world.create(1).await;
+    db.history.set_retention(HOUR / 60).await.unwrap();
+    db.load(4000).await;
+    db.check(Version(1)).await;
+    let loaded = world.stores.bytes_put.load(SeqCst);
+    for round in 0..20 {
+        db.edit((1..=50).map(|page| page * 20 + round)).await;
+        wait(&world, 20).await;
+    }
+    assert!(world.stores.bytes_put.load(SeqCst) - loaded < 1000 * 512 / 2);
+
+    (world.options.disk, world.options.cache_bytes) = (None, 0);
+    db.move_to(world.server()).await;
+    wait(&world, 90).await;
+    db.check(db.head().version).await;
+    for page in 1..=1000 {
+        assert_eq!(requests_to_read(&world, &db, page, db.head().version).await, 1);
+    }
+}
