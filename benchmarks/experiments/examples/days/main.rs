@@ -8,7 +8,9 @@
 mod notes;
 mod plot;
 mod rig;
+mod server;
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -19,7 +21,7 @@ use clap::Parser;
 use fastrand::Rng;
 use pagefold_client::At;
 use pagefold_format::Timestamp;
-use pagefold_history::{Clock, Options};
+use pagefold_history::Options;
 use pagefold_tests::Sql;
 use rusqlite::Connection;
 
@@ -27,6 +29,7 @@ use crate::notes::{Notes, ROW_BYTES};
 use crate::rig::Rig;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
+const HOURS: u32 = 24;
 const WINDOW_DAYS: u32 = 30;
 const WRITERS: u64 = 4;
 const ROWS_A_COMMIT: u64 = 8;
@@ -44,9 +47,9 @@ struct Args {
     /// The pages that are written in a day, for each that the database has
     #[arg(long, default_value_t = 0.1)]
     churn: f64,
-    /// Maintenance goes by real time, so the simulation calls for it this many times a day
-    #[arg(long, default_value_t = 24, value_parser = clap::value_parser!(u32).range(1..))]
-    folds: u32,
+    /// A day takes at least this many real seconds, in which the server's background work must keep up
+    #[arg(long, default_value_t = 5)]
+    day_seconds: u64,
     /// The largest layer that a merge makes
     #[arg(long, default_value = "16GiB")]
     merge_limit: ByteSize,
@@ -65,6 +68,9 @@ struct Args {
     /// An SVG file for the space, day by day
     #[arg(long)]
     plot: Option<PathBuf>,
+    /// Be the server, with its packs in this folder
+    #[arg(long, hide = true)]
+    serve: Option<PathBuf>,
 }
 
 /// As in `pagefold serve`.
@@ -73,52 +79,57 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() {
     let args = Args::parse();
-    pagefold_sqlite::register().unwrap();
-    let (folder, may_reshape) = (tempfile::tempdir_in(&args.folder).unwrap(), !args.before_upgrade);
+    let may_reshape = !args.before_upgrade;
     let options = Options {
         cache_bytes: args.cache.as_u64(),
         merge_bytes: args.merge_limit.as_u64(),
         may_reshape: std::sync::Arc::new(move || may_reshape),
         ..Options::default()
     };
+    if let Some(folder) = &args.serve {
+        return server::serve(folder, options);
+    }
+    pagefold_sqlite::register().unwrap();
+    let folder = tempfile::tempdir_in(&args.folder).unwrap();
     let (mut rig, notes, mut rng) =
-        (Rig::start(folder.path(), options), Notes::new(args.size.as_u64()), Rng::with_seed(1));
+        (Rig::start(folder.path()), Notes::new(args.size.as_u64()), Rng::with_seed(1));
     notes.load(&open(&rig, None));
     rig.admin().collect(NAME).unwrap();
-    let (began, loaded, load_written) =
-        (rig.clock.wall().0, rig.stored(NAME).bytes as f64, rig.packs.bytes_written.load(Relaxed));
+    let (began, loaded, load_written) = (rig.now(), rig.readings().stored as f64, rig.readings().written);
     let forgotten = args.forget_reader.then(|| open(&rig, Some(began)));
     forgotten.iter().for_each(|snapshot| notes.check(snapshot, began, &mut rng));
 
     let pages = (notes.rows * ROW_BYTES / 4096) as f64;
-    let commits = (args.churn * pages / f64::from(args.folds) / (WRITERS * ROWS_A_COMMIT) as f64)
-        .round()
-        .max(1.0) as u32;
-    let (mut space, mut peak, mut most_layers) = (vec![loaded / 1e6], 0, 0);
+    let commits =
+        (args.churn * pages / f64::from(HOURS) / (WRITERS * ROWS_A_COMMIT) as f64).round().max(1.0) as u32;
+    let (mut space, mut most_layers) = (vec![loaded / 1e6], 0);
     for day in 1..=args.days {
-        for _ in 0..args.folds {
-            pass(&rig, &notes, DAY / args.folds, commits, began, &mut rng);
+        for _ in 0..HOURS {
+            let (now, end) = (rig.now(), Instant::now() + Duration::from_secs(args.day_seconds) / HOURS);
+            pass(&rig, &notes, DAY / HOURS, commits, began..now, &mut rng);
+            thread::sleep(end.saturating_duration_since(Instant::now()));
         }
-        let stored = rig.stored(NAME);
-        space.push(stored.bytes as f64 / 1e6);
-        (peak, most_layers) = (peak.max(rig.packs.take_peak()), most_layers.max(stored.layers));
+        let readings = rig.readings();
+        space.push(readings.stored as f64 / 1e6);
+        most_layers = most_layers.max(readings.layers);
         eprintln!(
-            "day {day}: {} MB in {} layers, {} MB of memory",
-            stored.bytes / 1_000_000,
-            stored.layers,
-            peak_memory_mb()
+            "day {day}: {} MB in {} layers, {} MB at most, {} MB written, {} MB of memory",
+            readings.stored / 1_000_000,
+            readings.layers,
+            readings.most_stored / 1_000_000,
+            readings.written / 1_000_000,
+            rig.peak_memory_mb()
         );
     }
     forgotten.iter().for_each(|snapshot| (0..2000).for_each(|_| notes.check(snapshot, began, &mut rng)));
     drop(forgotten);
 
-    let commits_a_day = f64::from(commits * args.folds) * WRITERS as f64;
+    let commits_a_day = f64::from(commits * HOURS) * WRITERS as f64;
     let (window, rows_a_day) = (f64::from(args.days.min(WINDOW_DAYS)), commits_a_day * ROWS_A_COMMIT as f64);
     let needed = loaded + window * (rows_a_day * loaded / notes.rows as f64 + commits_a_day * COMMIT_BYTES);
     let level = &space[window as usize..];
     let mean = 1e6 * level.iter().sum::<f64>() / level.len() as f64;
-    let (changed, written) =
-        (rows_a_day * 4096.0, (rig.packs.bytes_written.load(Relaxed) - load_written) as f64);
+    let (changed, written) = (rows_a_day * 4096.0, (rig.readings().written - load_written) as f64);
     println!(
         "{:.0} MB of pages in {:.0} MB of packs; {:.1}% written a day",
         pages * 4096e-6,
@@ -129,43 +140,44 @@ fn main() {
     println!(
         "space against that: {:.2} on average, {:.2} at the worst moment",
         mean / needed,
-        peak as f64 / needed
+        rig.readings().most_stored as f64 / needed
     );
     println!(
         "for each byte of changed pages: {:.3} kept, {:.2} written",
         (mean - loaded) / window / changed,
         written / f64::from(args.days) / changed
     );
-    println!(
-        "at most {most_layers} layers; {} MB of memory, with the clients and the record",
-        peak_memory_mb()
-    );
+    println!("at most {most_layers} layers; the server took {} MB of memory", rig.peak_memory_mb());
     if let Some(file) = args.plot {
         std::fs::write(file, plot::svg("Space in packs, with 30 days kept", &space)).unwrap();
+    }
+    // Or a rewrite's reads would be counted too.
+    let mut reads = 0;
+    while std::mem::replace(&mut reads, rig.readings().reads) != reads {
+        thread::sleep(Duration::from_secs(65));
     }
     for age in [0.0, 0.02, 0.2, 0.5, 0.97] {
         read_cold(&mut rig, &notes, DAY.mul_f64(age * window), &mut rng);
     }
-    for at in [At::Latest, At::Time(Timestamp(time_in_window(began, rig.clock.wall().0, &mut rng)))] {
+    for at in [At::Latest, At::Time(Timestamp(time_in_window(began, rig.now(), &mut rng)))] {
         println!("version {} has its checksum and its digest", rig.admin().verify(NAME, at).unwrap().version);
     }
 }
 
-/// Lets some time pass, in which each writer makes some commits, the past is read, and the last stretch is tidied up.
-fn pass(rig: &Rig, notes: &Notes, time: Duration, commits: u32, began: u64, rng: &mut Rng) {
-    let (now, is_over) = (rig.clock.wall().0, AtomicBool::new(false));
+/// Lets some time pass, in which each writer makes some commits and the past is read. The server tidies up by itself.
+fn pass(rig: &Rig, notes: &Notes, time: Duration, commits: u32, past: Range<u64>, rng: &mut Rng) {
+    let (began, now, is_over) = (past.start, past.end, AtomicBool::new(false));
     thread::scope(|scope| {
         let write = |mut rng: Rng| {
             scope.spawn(move || {
                 let db = open(rig, None);
                 for _ in 0..commits {
                     notes.rewrite(&db, ROWS_A_COMMIT, &mut rng);
-                    rig.clock.wind(time / commits / WRITERS as u32);
+                    rig.wind(time / commits / WRITERS as u32);
                 }
             })
         };
-        let mut work: Vec<_> = (0..WRITERS).map(|_| write(rng.fork())).collect();
-        work.push(scope.spawn(|| rig.admin().collect(NAME).unwrap()));
+        let work: Vec<_> = (0..WRITERS).map(|_| write(rng.fork())).collect();
         scope.spawn(|| {
             while !is_over.load(Relaxed) {
                 let at = time_in_window(began, now, rng).saturating_add(time.as_micros() as u64).min(now);
@@ -182,8 +194,7 @@ fn pass(rig: &Rig, notes: &Notes, time: Duration, commits: u32, began: u64, rng:
 
 fn open(rig: &Rig, time: Option<u64>) -> Connection {
     let time = time.map(|time| format!("&at={:.6}", jiff::Timestamp::from_microsecond(time as i64).unwrap()));
-    Connection::open(format!("file:{NAME}?vfs=pagefold&url={}{}", rig.url(), time.unwrap_or_default()))
-        .unwrap()
+    Connection::open(format!("file:{NAME}?vfs=pagefold&url={}{}", rig.url, time.unwrap_or_default())).unwrap()
 }
 
 fn time_in_window(began: u64, now: u64, rng: &mut Rng) -> u64 {
@@ -193,30 +204,27 @@ fn time_in_window(began: u64, now: u64, rng: &mut Rng) -> u64 {
 /// Opens a version under a new server, warms the indexes, and then measures reads that mostly miss every cache.
 fn read_cold(rig: &mut Rig, notes: &Notes, age: Duration, rng: &mut Rng) {
     rig.restart();
-    let (time, start) = (rig.clock.wall().0 - age.as_micros() as u64, Instant::now());
-    let counts = || [&rig.packs.reads, &rig.packs.bytes_read].map(|count| count.swap(0, Relaxed) as f64);
-    counts();
+    let (time, start) = (rig.now() - age.as_micros() as u64, Instant::now());
+    let mut last = rig.readings();
+    let mut counts = |rig: &mut Rig| {
+        let before = std::mem::replace(&mut last, rig.readings());
+        [last.reads - before.reads, last.bytes_read - before.bytes_read].map(|count| count as f64)
+    };
     let snapshot = open(rig, Some(time).filter(|_| !age.is_zero()));
     notes.check(&snapshot, time, rng);
-    let (opening, [first_reads, _]) = (start.elapsed(), counts());
+    let (opening, [first_reads, _]) = (start.elapsed(), counts(rig));
     (0..notes.rows / 1500).for_each(|_| notes.check(&snapshot, time, rng));
     let fetched = || {
         let stats: serde_json::Value = snapshot.text("PRAGMA pagefold_stats").parse().unwrap();
         ["cache_misses", "foreseen"].map(|count| stats[count].as_f64().unwrap()).iter().sum::<f64>()
     };
-    let (_, before, start) = (counts(), fetched(), Instant::now());
+    let (_, before, start) = (counts(rig), fetched(), Instant::now());
     (0..(notes.rows / 500).clamp(50, 2000)).for_each(|_| notes.check(&snapshot, time, rng));
     let (micros, pages) = (start.elapsed().as_micros() as f64, fetched() - before);
-    let [reads, bytes] = counts().map(|count| count / pages);
+    let [reads, bytes] = counts(rig).map(|count| count / pages);
     println!(
         "{:4.1} days ago: opens in {opening:.0?} with {first_reads} reads; a cold page takes {reads:.2} reads, {bytes:.0} bytes, {:.0} µs",
         age.div_duration_f64(DAY),
         micros / pages
     );
-}
-
-fn peak_memory_mb() -> u64 {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let kilobytes = status.split("VmHWM:").nth(1).and_then(|rest| rest.split_whitespace().next());
-    kilobytes.unwrap().parse::<u64>().unwrap() * 1024 / 1_000_000
 }
