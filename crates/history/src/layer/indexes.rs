@@ -4,10 +4,11 @@
 //! the indexes that lead there. A false index could make one lookup find what no other does, such as a page that is
 //! wrong at a single version. In a layer that passes this check, every lookup is a search of one sorted list.
 
-use pagefold_format::{PageSet, Version};
+use pagefold_format::{PageNo, PageSet, Version};
 
 use super::block::PageBlock;
 use super::packs::spans;
+use super::scan::children_from;
 use super::{CommitBlock, Directory, Extent, Key, Kind, Layer, Packs, Root};
 use crate::Error;
 
@@ -46,7 +47,10 @@ impl Packs {
             Kind::Staged => Version(0)..=Version(0),
         };
         let (mut last, mut replaced) = (None::<Key>, PageSet::new());
-        for (first, extent) in &root.directories {
+        // No lookup reaches the packs that a collection has cut off, and they may be gone.
+        let left = children_from(&root.directories, PageNo(layer.cut.pages.start)).len();
+        require(root.directories.is_sorted_by_key(|(first, _)| first), layer, "index of pages")?;
+        for (first, extent) in &root.directories[root.directories.len() - left..] {
             let Directory(blocks) = self.fetch(layer, &[*extent]).await?.remove(0);
             let (keys, extents): (Vec<_>, Vec<_>) = blocks.into_iter().unzip();
             require(keys.first() == Some(first) && are_in_order(&extents), layer, "index of pages")?;
@@ -68,6 +72,7 @@ impl Packs {
                 tokio::task::yield_now().await;
             }
         }
+        replaced.insert_range(..layer.cut.pages.start);
         require(root.replaced.is_subset(&replaced), layer, "index of pages")
     }
 }
@@ -87,7 +92,7 @@ fn require(is_true: bool, layer: &Layer, what: &str) -> Result<(), Error> {
 mod tests {
     use std::sync::Arc;
 
-    use pagefold_format::{DatabaseId, Delta, Epoch, PageNo, Timestamp};
+    use pagefold_format::{DatabaseId, Delta, Epoch, Timestamp};
     use pagefold_store::Objects;
     use xxhash_rust::xxh3::xxh3_64;
 

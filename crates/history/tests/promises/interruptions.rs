@@ -92,7 +92,7 @@ async fn interrupt_again_and_again(seed: u64) {
         for pin in &*pins {
             db.check_in(db.history.versions(), pin.version()).await;
         }
-        db.check(old).await;
+        db.check_in(db.history.versions(), old).await;
         db.history.verify(old).await.unwrap();
         db.history.verify_indexes().await.unwrap();
         match rng.u32(..12) {
@@ -112,7 +112,9 @@ async fn interrupt_again_and_again(seed: u64) {
             _ => {}
         }
     }
-    for (db, ..) in databases {
+    for (db, pins, _) in databases {
+        drop(pins);
+        db.history.collect_now().await.unwrap();
         db.check_window().await;
         world.server().destroy(db.id, Some(label())).await.unwrap();
     }
