@@ -33,6 +33,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Failing over in under a second](failover.md)
 - [The fault check: what it is built on, and what it found](fault-check.md)
 - [SQLite's file format, once](file-format.md)
+- [First attempts, and round trips that bring nothing](first-attempts.md)
 - [What a transaction costs in the fleet](fleet-cost.md)
 - [Runs on separate machines](fleet-runs.md)
 - [The fleet on 60 and on 1,000 machines](thousand-machines.md)
@@ -54,6 +55,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Layers for a history that fits no cache](layers-by-range.md)
 - [How history is laid out, and collected](layers.md)
 - [A leader that can't reach one of its voters](leaders.md)
+- [Lines of exact ids that do not collapse](lines-of-ids.md)
 - [Who says whether a listed file exists](listed-files.md)
 - [Waiting without thrashing](lock-manager.md)
 - [Keeping the lock through a failover](lock-recovery.md)
@@ -69,6 +71,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Saying why a connection is slow, and what would help](obstacles.md)
 - [Working with one earlier release only](one-release-back.md)
 - [An index that is built while its table is written](online-index.md)
+- [Ordered ids](ordered-ids.md)
 - [Other releases of etcd and Ceph, names and certificates](other-releases.md)
 - [Overload](overload.md)
 - [Following the program that really runs](own-instructions.md)

@@ -103,8 +103,6 @@ impl Idle {
             true => (self.view, self.read_set),
             false => (self.next_view(snapshot, headroom), ReadSet::default()),
         };
-        // Our own pages need the padding, both to move and to have numbers for new ones.
-        let validation_mode = validation_mode.filter(|_| !view.is_exact());
         Transaction::new(snapshot, view, read_set, validation_mode, self.open_spill_file)
     }
 

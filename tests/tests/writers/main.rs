@@ -2,6 +2,7 @@
 
 mod checks;
 mod exclusive;
+mod first_attempts;
 mod generality;
 mod late_commits;
 mod lone_statements;

@@ -237,10 +237,14 @@ impl Connection {
             None => lock_hints,
         };
         let lock_hints = lock_hints.filter(|_| snapshot.shape.page_count > 0 && !is_exact_by_request);
+        let validation_mode = validation_mode.filter(|_| lock_hints.is_some());
+        // It may well be a report that measures, checks or copies the file. So its rows are followed without padding.
+        let is_of_unknown_kind = self.session.process.write_predictor.is_unknown(purpose);
+        let is_mere_guess = is_of_unknown_kind && self.session.writers == Writers::Many;
+        let lock_hints = lock_hints.filter(|_| !is_mere_guess);
         let headroom = lock_hints.as_ref().map(|lock_hints| self.headroom(snapshot, lock_hints.headroom));
         let start = Start { snapshot, is_reader: purpose == Purpose::Read, headroom, validation_mode };
         let advice = TransactionAdvice::new(purpose, writer_hints, lock_hints);
-        let is_of_unknown_kind = self.session.process.write_predictor.is_unknown(purpose);
         self.activate(start, TransactionAdvice { is_exact_by_request, is_of_unknown_kind, ..advice });
         self.session.remote.pin_snapshot(Some(snapshot.version));
     }

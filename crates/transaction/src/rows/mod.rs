@@ -640,7 +640,8 @@ impl RowTransaction {
         page: &Page,
     ) -> Result<bool, Error> {
         let was_given = self.cache.given.contains(number.0);
-        let is_new = !was_given && number.0 > file.view.shape().page_count;
+        let was_free = file.view.free_pages().is_some_and(|free| free.contains(number.0));
+        let is_new = !was_given && (was_free || number.0 > file.view.shape().page_count);
         // `CREATE TABLE` may write its new page without having read any but the first.
         let may_be_playback = !is_new || self.log.generation_of(number, page).is_some();
         if !file.status.is_paged() && self.running.is_none() && !self.cache.has_pages && may_be_playback {

@@ -307,7 +307,7 @@ impl<'a> Planner<'a> {
             reads: file.read_set.reads().clone(),
             ranges: rows.ranges.iter().map(|(_, range)| range.clone()).collect(),
             changed: rows.log.changes().iter().take(MOST_NEEDS).map(as_need).collect(),
-            ceiling: WriteOverlay::ceiling(file.view.shape().page_count, &rows.log),
+            ceiling: WriteOverlay::ceiling(&file.view, &rows.log),
             losses,
         }
     }

@@ -9,7 +9,7 @@ use pagefold_format::{PageNo, PageSet};
 
 use super::change_log::ChangeLog;
 use super::source::{BasePages, Layer, OnMiss, Source};
-use crate::{Context, Error, FileState};
+use crate::{Context, Error, FileState, View};
 
 /// The last pages of the view's padding are kept for pages that we add. SQLite adds its own beyond them.
 pub const SCRATCH_PAGES: u32 = 192;
@@ -43,9 +43,10 @@ impl WriteOverlay {
         self.is_synthetic
     }
 
-    /// The longest file on which some changes could be materialized anew, in a view of this many pages. 0 if none.
-    pub fn ceiling(view: u32, log: &ChangeLog) -> u32 {
-        if log.has_freed() { 0 } else { view.saturating_sub(SCRATCH_PAGES) }
+    /// The longest file on which some changes could be materialized anew, in this view. 0 if none.
+    pub fn ceiling(view: &View, log: &ChangeLog) -> u32 {
+        let must_stay = log.has_freed() || view.is_exact();
+        if must_stay { 0 } else { view.shape().page_count.saturating_sub(SCRATCH_PAGES) }
     }
 
     /// SQLite has changed the pages, having read these stored ones.
