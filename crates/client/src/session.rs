@@ -64,7 +64,7 @@ pub struct ClientSession {
     pub process: Arc<Process>,
     pub remote: Remote,
     pub writers: Writers,
-    pub insists_on_exact_ids: bool,
+    pub is_spared_lock: bool,
     /// That of the owner which gave the last snapshot.
     pub epoch: Epoch,
     /// It lasts as long as SQLite's cache does.
@@ -99,7 +99,7 @@ impl ClientSession {
             process,
             remote,
             writers: Writers::Many,
-            insists_on_exact_ids: false,
+            is_spared_lock: false,
             epoch: Epoch::default(),
             predictor: Predictor::default(),
             statement_prefetcher: StatementPrefetcher::default(),
@@ -159,7 +159,7 @@ impl ClientSession {
     /// What the owner has said about rows, as far as this connection may make use of it.
     pub fn own_terms(&self, told: Option<ValidationMode>) -> Option<ValidationMode> {
         let told = told.filter(|_| self.writers == Writers::Many)?;
-        Some(if self.insists_on_exact_ids { ValidationMode { ids: Ids::Exact, ..told } } else { told })
+        Some(if self.is_spared_lock { ValidationMode { ids: Ids::Exact, ..told } } else { told })
     }
 
     /// What the process has learned of the statement with this fingerprint.
@@ -304,8 +304,10 @@ impl ClientSession {
     fn wait_to_begin<'a>(&self, busy_handler: &'a mut dyn BusyHandler) -> BusyWait<'a> {
         self.process.network.crowd.note_begin(self.remote.database());
         match self.writers {
-            Writers::Many => BusyWait::refusable(busy_handler, self.remote.database()),
-            Writers::One => BusyWait::new(busy_handler),
+            Writers::Many if !self.is_spared_lock => {
+                BusyWait::refusable(busy_handler, self.remote.database())
+            }
+            Writers::Many | Writers::One => BusyWait::new(busy_handler),
         }
     }
 

@@ -181,7 +181,7 @@ impl Database {
     pub(super) fn choose_writers(&mut self) {
         self.rerun.is_spared_lock = self.writer_rule.chosen() == Writers::One
             && self.host.is_some_and(|host| self.rerun.would_go_unnoticed(&host, self.machine.stepping()));
-        self.connection.insist_on_exact_ids(self.rerun.is_spared_lock);
+        self.connection.set_spared_lock(self.rerun.is_spared_lock);
         self.apply_writer_rule();
     }
 
