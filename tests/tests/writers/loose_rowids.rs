@@ -75,6 +75,20 @@ fn each_setting_loosens_the_tables_that_it_names_and_no_others() {
 }
 
 #[test]
+fn a_table_keeps_exact_rowids_though_the_same_statement_takes_loose_ones_in_another_database() {
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", "0"]);
+    for (name, key, is_loose) in [("keyed", "PRIMARY KEY", true), ("unkeyed", "UNIQUE", false)] {
+        let db = pagefold.open(name);
+        db.run(&format!("CREATE TABLE t(k TEXT {key} ON CONFLICT IGNORE)"));
+        pagefold.command(&["set", name, "ids", "declared"]);
+        db.run("BEGIN IMMEDIATE; ROLLBACK");
+        assert_eq!([add(&db, "a"), add(&db, "b")], [1, 2]);
+        leave_gap(&db);
+        assert_eq!(add(&db, "c") > 3, is_loose, "{name}");
+    }
+}
+
+#[test]
 fn by_default_a_reader_that_polls_by_rowid_misses_no_row() {
     let (_pagefold, db, other) = row_hazards::two_writers(KEYED);
     db.run("BEGIN IMMEDIATE");

@@ -77,17 +77,6 @@ impl From<VdbeOp> for Head {
     }
 }
 
-/// Whether a later reading is of the same instruction. That one may lack its table, if the schema has been dropped
-/// meanwhile. The table is the same all the same, since `Transaction` names the schema that it is from.
-fn is_same_instruction(own: &Listed, later: &Listed) -> bool {
-    match (&own.p4, &later.p4) {
-        (P4::Table(_) | P4::TableWithOtherKey, P4::Other) => {
-            (own.opcode, own.operands, own.p5) == (later.opcode, later.operands, later.p5)
-        }
-        _ => own == later,
-    }
-}
-
 /// What a statement or its triggers can call that is not part of SQLite's core.
 #[derive(Clone, Copy, Default)]
 pub struct ForeignCode {
@@ -155,7 +144,7 @@ impl Layout {
                 for ((address, own), head) in routine.iter().enumerate().zip(&mut heads) {
                     let raw = self.instruction(first, address).read();
                     let is_plainly_same = raw.p4_type == 0 && *head == raw.into();
-                    if !is_plainly_same && !is_same_instruction(own, &reader.instruction(raw)) {
+                    if !is_plainly_same && !reader.is_same(own, raw) {
                         return false;
                     }
                 }
@@ -339,6 +328,21 @@ impl Reader<'_> {
             }
         }
         Ok(routine)
+    }
+
+    /// Whether an instruction is one that has been listed. Its table can't be read once the schema has been dropped. In one
+    /// connection that is the same all the same, since `Transaction` names the schema that it is from.
+    unsafe fn is_same(&mut self, own: &Listed, raw: VdbeOp) -> bool {
+        // SAFETY: the instruction is the statement's.
+        unsafe {
+            let later = self.instruction(raw);
+            match (&own.p4, &later.p4) {
+                (P4::Table(_) | P4::TableWithOtherKey, P4::Other) if !self.is_schema_current() => {
+                    (own.opcode, own.operands, own.p5) == (later.opcode, later.operands, later.p5)
+                }
+                _ => *own == later,
+            }
+        }
     }
 
     /// An instruction as it was before it first ran. SQLite rewrites a few as it runs them.
