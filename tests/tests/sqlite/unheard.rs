@@ -41,3 +41,14 @@ fn no_image_is_begun_that_could_not_be_stopped() {
 fn exclusive_locking_that_went_unheard_leaves_no_stale_answer() {
     run("exclusive");
 }
+
+#[test]
+fn no_statement_is_used_after_it_is_freed_whatever_becomes_of_the_trace_callback() {
+    let pagefold = Pagefold::serve();
+    std::fs::write(pagefold.path("calls.c"), include_str!("random_calls.c")).unwrap();
+    output(pagefold.client("cc").args(["calls.c", "-o", "calls", "-pthread", "-lsqlite3"]));
+    let done = pagefold.client(pagefold.path("calls")).arg(extension()).output().unwrap();
+    let complaints = String::from_utf8_lossy(&done.stderr);
+    assert!(done.status.success() && !complaints.contains("panicked"), "{}: {complaints}", done.status);
+    assert!(String::from_utf8_lossy(&done.stdout).parse::<u32>().unwrap() > 4000, "few steps succeeded");
+}
