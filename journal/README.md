@@ -16,6 +16,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [What changed between 0f4ad6b and 23cab19](changes-in-23cab19.md)
 - [Classifying a request once](classifying-requests.md)
 - [What a transaction costs its client](client-path.md)
+- [A `BEGIN IMMEDIATE` without a round trip](deferred-begin.md)
 - [No name is created, and no pack store taken, on a guess](cold-starts.md)
 - [Checking what commits, instead of inferring it](commit-check.md)
 - [Where a transaction commits, and how SQLite hears of a conflict](commit-point.md)

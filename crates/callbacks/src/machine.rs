@@ -272,6 +272,11 @@ impl<H: HostView> Machine<H> {
         self.lock >= codes::LOCK_RESERVED
     }
 
+    /// Whether an earlier failure has left something for the next lock to report.
+    pub fn has_report(&self) -> bool {
+        self.abort.has_report()
+    }
+
     /// Fails with what the application has yet to hear of, until that is sure to reach it.
     pub fn report_late(&mut self, host: Option<&H>) -> Result<(), Failure> {
         let Some(failure) = self.abort.unreported(host).cloned() else { return Ok(()) };

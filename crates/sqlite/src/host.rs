@@ -169,6 +169,12 @@ impl Host {
         (may_be_profiled || stepping.is_some()) && self.prepared().any(|it| is_untold(it) && !it.is_running())
     }
 
+    /// Whether no code of the application's runs between the start and the end of a statement that calls no function.
+    pub fn is_sure_to_hear_end(&self) -> bool {
+        // SAFETY: SQLite holds the connection's mutex.
+        !self.has_own_trace() && !self.has_hook() && !unsafe { trace::may_be_profiled(self.api, self.db()) }
+    }
+
     /// Whether the application is known to have set a trace callback. Some statements may then have gone unheard.
     pub fn has_own_trace(&self) -> bool {
         // SAFETY: SQLite holds the connection's mutex.
@@ -697,6 +703,12 @@ impl Statement<'_> {
         Internals::of(self.api)
             .layout()
             .is_some_and(|it| unsafe { it.has_program(self.api, self.raw, listing) })
+    }
+
+    /// Has `BEGIN IMMEDIATE` open its databases, or leave that to the next statement. False if that can't be done.
+    pub fn set_opens_files(self, opens_them: bool) -> bool {
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        Internals::of(self.api).layout().is_some_and(|it| unsafe { it.set_opens_files(self.raw, opens_them) })
     }
 
     /// Tells that copy from any other in the process.

@@ -66,6 +66,11 @@ pub fn asks_for_lock(host: &Host, writers: Writers) -> bool {
     host.running().any(|it| it.writes() && (writers == Writers::One || is_begin_exclusive(it)))
 }
 
+/// Whether a statement that may write is `BEGIN IMMEDIATE`.
+pub fn is_begin_immediate(statement: Statement<'_>) -> bool {
+    statement.begins() && statement.sql().and_then(of_writer) == Some(Purpose::Write)
+}
+
 /// Whether a transaction that is writing this file is now doing so in bulk.
 pub fn is_bulk(host: &Host) -> bool {
     let mut running = host.running().peekable();

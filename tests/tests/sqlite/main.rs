@@ -7,6 +7,7 @@ mod bad_input;
 mod busy_handler;
 mod concurrent_writers;
 mod conflicts;
+mod deferred_begin;
 mod listed_files;
 mod loading;
 mod named;

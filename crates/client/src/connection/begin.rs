@@ -184,8 +184,9 @@ impl Connection {
         let database = self.session.remote.database();
         let needs = Box::new(opening.as_ref().map(|opening| opening.needs.clone()).unwrap_or_default());
         let is_enrolled = !needs.ids.is_empty() || needs.keys.iter().any(|need| need.lock.is_some());
-        let lookups =
-            if writer_hints.tentative && opening.is_none() { self.first_lookups(seen) } else { Vec::new() };
+        // One that is likely to be alone waits for no page, and so may as well have them now.
+        let is_unhindered = writer_hints.tentative || !self.expects_rows() && !self.was_concurrent();
+        let lookups = if is_unhindered && opening.is_none() { self.first_lookups(seen) } else { Vec::new() };
         let asked = Moment::now(database);
         let answer =
             self.await_start(&Request::BeginWriting { seen, writer_hints, lookups, needs }, busy_handler)?;
@@ -264,8 +265,13 @@ impl Connection {
         request: &Request,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Answer, Error> {
-        let was_concurrent = matches!(&self.state, State::Idle(idle, _) if !idle.view().is_exact());
+        let was_concurrent = self.was_concurrent();
         self.session.await_turn(request, was_concurrent, busy_handler)
+    }
+
+    /// Whether the last transaction ran beside other writers.
+    fn was_concurrent(&self) -> bool {
+        matches!(&self.state, State::Idle(idle, _) if !idle.view().is_exact())
     }
 
     fn first_lookups(&mut self, seen: Version) -> Vec<Lookup> {

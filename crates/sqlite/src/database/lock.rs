@@ -82,7 +82,8 @@ impl Database {
             self.connection.want_exact_view();
         }
         self.taken_for = self.writing_step();
-        if self.taken_for.is_some() {
+        let was_deferred = self.host.is_some_and(|host| self.deferral.is_due(&host));
+        if self.taken_for.is_some() || was_deferred {
             self.connection.want_newest();
         }
 
@@ -95,6 +96,9 @@ impl Database {
             self.waiter.allows(asked.elapsed());
         }
         begun.map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
+        if was_deferred {
+            self.connection.note_current();
+        }
         if self.connection.take_doubt() {
             self.machine.doubt_schema(self.host.as_ref());
         }
@@ -110,6 +114,24 @@ impl Database {
         self.is_shared = false;
         self.vouch_for_sequences(purpose);
         Ok(())
+    }
+
+    /// Whether a `BEGIN IMMEDIATE` that is starting would do no more than take this file's snapshot.
+    pub(super) fn may_defer(&self, host: &Host) -> bool {
+        let takes_no_lock = matches!(self.named, Named::Nothing | Named::Concurrent)
+            && !self.named.must_not_lose()
+            && !self.wants_exclusive
+            && self.writer_rule.writers(self.named == Named::Concurrent, Some(host)) == Writers::Many;
+        let would_fail =
+            self.connection.is_read_only() || self.guards.is_query_only || self.machine.has_report();
+        // In an empty database it makes the first page.
+        takes_no_lock
+            && !would_fail
+            && self.connection.page_count() > 0
+            && !self.machine.is_locked()
+            && host.others().next().is_none()
+            && host.only_running().is_some()
+            && host.is_sure_to_hear_end()
     }
 
     /// Holds back a write that keeps finding a new schema, for as long as the busy handler allows.
@@ -131,7 +153,7 @@ impl Database {
     /// What the transaction that is beginning is for. It begins under the lock if an earlier one could not get that later.
     fn purpose(&mut self, host: &Host) -> Purpose {
         let (guess, is_asked_for) =
-            (purpose::guess(host), purpose::asks_for_lock(host, self.connection.writers()));
+            (self.deferral.guess(host), purpose::asks_for_lock(host, self.connection.writers()));
         let is_write = host.running().any(Statement::writes);
         let takes_lock =
             std::mem::take(&mut self.wants_exclusive) && (is_write || purpose::needs_exclusive(host));

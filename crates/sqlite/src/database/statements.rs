@@ -19,7 +19,7 @@ impl Database {
     pub fn listen_again(&mut self) {
         if self.host.is_some_and(|host| host.listen_again()) {
             self.dry_runs.follows_relayed = false;
-            self.named = Named::Nothing;
+            (self.named, self.deferral) = Default::default();
             self.note_unwatched_use();
             self.note_unheard_spell();
         }
@@ -117,6 +117,7 @@ impl Database {
         self.watch_for_sequences(event, statement);
         match event {
             Event::End => {
+                self.deferral.note_end(statement);
                 self.image = None;
                 self.blank_at.take_if(|id| *id == statement.id());
                 if self.interrupted.take_if(|id| *id == statement.id()).is_some() {
@@ -135,6 +136,9 @@ impl Database {
             }
             Event::Start => {
                 self.hearing.note_start(&host, statement);
+                if self.deferral.note_start(&host, statement) && self.may_defer(&host) {
+                    self.deferral.defer(statement);
+                }
                 self.is_shared = true;
                 if self.machine.is_writing() && statement.writes() {
                     self.look_for_bulk();

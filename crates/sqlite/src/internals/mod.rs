@@ -10,6 +10,7 @@
 //! - Whether a connection has an update hook or a progress handler (`hooks`), or a pre-update hook (`preupdate`).
 //! - How many of its statements are running (`activity`), without a look at each that is prepared.
 //! - A getter for a connection's trace callback (`trace_hook`).
+//! - A way to run `BEGIN IMMEDIATE` as a plain `BEGIN` (`program`).
 //! - A way to interrupt one statement and not the cursors beside it (`interruption`).
 //!
 //! `structs` declares the fields that are read. None is believed until `proof` has held it against the public functions,

@@ -248,6 +248,25 @@ impl Layout {
             .any(|raw| raw.operands[0] as usize == index && raw.operands[1] != 0)
     }
 
+    /// Has `BEGIN IMMEDIATE` open its databases as SQLite meant it to, or else go straight on to leave autocommit, which is all
+    /// that a plain `BEGIN` does. False for any other program. The contract is that of [`Layout::listing`].
+    pub unsafe fn set_opens_files(&self, statement: *mut ffi::Stmt, opens_them: bool) -> bool {
+        const PROGRAM: [&str; 6] = ["Init", "Transaction", "Transaction", "AutoCommit", "Halt", "Goto"];
+        const AUTO_COMMIT: c_int = 3;
+        const GOTO: c_int = 5;
+        // SAFETY: the caller's promise. `Init` jumps to its second operand, after it has called the trace callback.
+        unsafe {
+            let (first, count) =
+                ((*statement.cast::<Vdbe>()).instructions, (*statement.cast::<Vdbe>()).count);
+            let name = |address| self.name((*self.instruction(first, address)).opcode);
+            let is_begin = (0..count as usize).map(name).eq(PROGRAM);
+            if is_begin {
+                (*first).operands[1] = if opens_them { GOTO } else { AUTO_COMMIT };
+            }
+            is_begin
+        }
+    }
+
     /// The instructions by which a statement opens its databases. It must outlive the result.
     unsafe fn transactions(&self, statement: *mut Vdbe) -> impl Iterator<Item = VdbeOp> {
         // SAFETY: the first instruction jumps to the prologue, which is the program's end.

@@ -1,0 +1,28 @@
+# A `BEGIN IMMEDIATE` without a round trip
+
+## The problem
+
+A write of `hot` made 4.3 round trips, and the first, for `BEGIN IMMEDIATE`, brought no page. Each costs a sleep, a wake-up with cold caches
+([client-path.md](client-path.md)), a request at the owner, and a millisecond of a lone writer's nine.
+
+## The options
+
+| option | what became of it |
+| --- | --- |
+| A lease on page 1 and on trees that are seldom written. | Not built. Promise 3 would rest on clients' clocks. |
+| Give SQLite a cached page 1, and move the snapshot at the first read. | Not built. `PRAGMA user_version` is answered from page 1 with no call to the file, so it could miss an acknowledged commit. |
+| Send the request, and wait for its answer only at the next statement. | Not built. SQLite needs page 1 at once, so it has the same fault. |
+| **Have SQLite run it as a plain `BEGIN`, and remember that the transaction will write.** | Chosen. |
+
+`BEGIN IMMEDIATE` compiles to six instructions. The first calls the trace callback, and then jumps. The callback points that jump past the two that open files, and
+puts it back as the statement ends. SQLite has then read nothing, so no promise needs a new argument: the transaction is one that began with a plain `BEGIN`, and
+its first statement already knew how to ask for a snapshot, locks and pages in one request.
+
+It is not done where `BEGIN IMMEDIATE` takes a lock or would fail, beside another open file or statement, or if code of the application's could run before the jump is put back.
+
+What changes for a program is where it waits, and where it may be told busy. A health check that runs `BEGIN IMMEDIATE; ROLLBACK` would learn nothing. So a process
+defers only after 32 transactions that have gone on to another statement, and never again after one that has not. The first such check may still pass unasked.
+
+## The figures
+
+Round trips for a commit of `hot` fell from 4.3 to 3.7. They fall by less than one since `book` begins with a price that is cached, and so had no request to share.

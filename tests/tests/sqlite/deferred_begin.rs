@@ -1,0 +1,81 @@
+//! `BEGIN IMMEDIATE` leaves its snapshot to the next statement, once a process has often gone on to one.
+
+use std::time::Duration;
+
+use pagefold_tests::{Pagefold, Sql, code, connect, is_busy};
+use rusqlite::{Connection, ffi};
+
+use crate::{count, counter};
+
+const ADD: &str = "UPDATE counter SET n = n + 1";
+
+/// As [`counter`], in a process that has the habit.
+fn practised() -> (Pagefold, Connection, Connection) {
+    let (pagefold, db, other) = counter();
+    (0..40).for_each(|_| db.run("BEGIN IMMEDIATE; SELECT * FROM counter; COMMIT"));
+    (pagefold, db, other)
+}
+
+fn round_trips(db: &Connection, sql: &str) -> u64 {
+    let before = db.stat("round_trips");
+    db.prepare_cached(sql).unwrap().execute([]).unwrap();
+    db.stat("round_trips") - before
+}
+
+#[test]
+fn a_write_takes_two_round_trips_until_its_process_begins_one_only_to_end_it() {
+    let (_pagefold, db, _) = practised();
+    assert_eq!(["BEGIN IMMEDIATE", ADD, "COMMIT"].map(|sql| round_trips(&db, sql)), [0, 1, 1]);
+    db.run("BEGIN IMMEDIATE; ROLLBACK");
+    assert_eq!(["BEGIN IMMEDIATE", ADD, "COMMIT"].map(|sql| round_trips(&db, sql)), [1, 0, 1]);
+    assert_eq!(count(&db), 2);
+}
+
+#[test]
+fn it_sees_the_header_the_schema_and_the_rows_that_another_process_has_committed() {
+    let (pagefold, db, _) = practised();
+    for (change, query) in [
+        ("PRAGMA user_version = 7", "PRAGMA user_version"),
+        ("UPDATE counter SET n = 7", "SELECT n FROM counter"),
+        ("CREATE TABLE new AS SELECT 7", "SELECT * FROM new"),
+    ] {
+        pagefold.command(&["run", "--files", "app.db=db", "--", "sqlite3", "app.db", change]);
+        assert_eq!(round_trips(&db, "BEGIN IMMEDIATE"), 0);
+        assert_eq!(db.number(query), 7, "{query}");
+        db.run("COMMIT");
+    }
+}
+
+#[test]
+fn it_waits_for_the_holder_of_the_lock_at_its_first_statement_and_loses_no_update() {
+    let (_pagefold, db, other) = practised();
+    db.busy_timeout(Duration::from_millis(50)).unwrap();
+    other.run(&format!("BEGIN EXCLUSIVE; {ADD}"));
+    db.run("BEGIN IMMEDIATE");
+    assert!(db.execute_batch("SELECT * FROM counter").is_err_and(|it| is_busy(&it)));
+    other.run("COMMIT");
+    db.run("ROLLBACK; BEGIN IMMEDIATE");
+    assert_eq!(count(&db), 1);
+    other.run(ADD);
+    assert!(db.execute_batch("UPDATE counter SET n = 10; COMMIT").is_err_and(|it| is_busy(&it)));
+    db.run("ROLLBACK");
+    assert_eq!(count(&db), 2);
+}
+
+#[test]
+fn one_that_would_take_a_lock_or_fail_still_does_so_at_once() {
+    let (pagefold, db, _) = practised();
+    let alone = connect(&format!("{}&writers=one", pagefold.uri("db"))).unwrap();
+    let locks = |db: &Connection, begin: &str| {
+        count(db);
+        assert_eq!(round_trips(db, begin), 1, "{begin}");
+        db.run(&format!("{ADD}; COMMIT"));
+    };
+    locks(&alone, "BEGIN IMMEDIATE");
+    locks(&db, "BEGIN IMMEDIATE TRANSACTION locked");
+    locks(&db, "BEGIN EXCLUSIVE");
+    db.run("PRAGMA query_only = 1");
+    assert_eq!(code(db.execute_batch("BEGIN IMMEDIATE")), ffi::SQLITE_READONLY);
+    db.run(&format!("PRAGMA query_only = 0; ATTACH '{}' AS local", pagefold.path("local.db").display()));
+    locks(&db, "BEGIN IMMEDIATE");
+}
