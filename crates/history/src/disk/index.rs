@@ -40,6 +40,10 @@ impl Index {
         Some(copy)
     }
 
+    pub fn send_to_end(&mut self, pack: &str) {
+        self.remove(pack).and_then(|copy| self.insert(pack, copy));
+    }
+
     pub fn get(&self, pack: &str) -> Option<&(Turn, PackCopy)> {
         self.copies.get(pack)
     }

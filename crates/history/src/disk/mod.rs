@@ -1,7 +1,7 @@
 //! Copies of packs, or of their blocks, on the server's own disk.
 //!
 //! While there is room to spare, a pack that is read is copied whole. After that a miss adds only the blocks that it
-//! fetched, so the cache never costs the pack store a byte more than having none. To make room, the copy that has gone
+//! fetched, unless its pack has far more than its share of the [`misses`]. To make room, the copy that has gone
 //! longest without it is *thinned out* to the blocks that were read from it meanwhile.
 //!
 //! Packs never change, and every block is checked against a hash that comes from elsewhere. So the copies need no
@@ -9,6 +9,7 @@
 
 mod copy;
 mod index;
+mod misses;
 #[cfg(test)]
 mod tests;
 mod tidy;
@@ -31,6 +32,7 @@ use tokio::time::{sleep, timeout};
 
 use self::copy::{Form, PackCopy};
 use self::index::{DISK_BLOCK, Index, Turn};
+use self::misses::Misses;
 use crate::Error;
 use crate::offload::offload;
 
@@ -70,6 +72,7 @@ pub struct DiskCache {
     arriving: Mutex<Arriving>,
     /// The packs that are being copied, or wait to be, and whether each is still wanted.
     wanted: Mutex<HashMap<String, bool>>,
+    misses: Mutex<Misses>,
     copies: Semaphore,
     keeps: Arc<Semaphore>,
 }
@@ -114,6 +117,7 @@ impl DiskCache {
             writing: Mutex::default(),
             arriving: Mutex::default(),
             wanted: Mutex::default(),
+            misses: Mutex::default(),
             copies: Semaphore::new(PARALLEL_COPIES),
             keeps: Semaphore::new(PARALLEL_KEEPS).into(),
         };
@@ -207,8 +211,9 @@ impl DiskCache {
         blocks: Vec<(u32, Bytes)>,
         store: &Arc<dyn PackStore>,
     ) {
-        if self.has_spare_room() && self.wanted.lock().len() < MOST_WAITING {
-            if let Some(wish) = self.wish_for(&pack) {
+        let is_busy = self.misses.lock().count(&pack, self.capacity());
+        if (is_busy || self.has_spare_room()) && self.wanted.lock().len() < MOST_WAITING {
+            if let Some(wish) = self.wish_for(&pack, is_busy) {
                 tokio::spawn(wish.fulfil_patiently(store.clone()));
             }
             return;
@@ -227,10 +232,10 @@ impl DiskCache {
         }
     }
 
-    /// Copies a whole pack, if there is room to spare, and waits for that.
+    /// Copies a whole pack, even if others must give way, and waits for that.
     pub(crate) async fn fetch(self: &Arc<Self>, pack: &str, store: &dyn PackStore) -> Result<(), Error> {
         loop {
-            match self.wish_for(pack) {
+            match self.wish_for(pack, true) {
                 Some(wish) => return wish.fulfil(store).await,
                 None => sleep(GATHER).await,
             }
@@ -246,11 +251,11 @@ impl DiskCache {
         .await
     }
 
-    fn wish_for(self: &Arc<Self>, pack: &str) -> Option<Wish> {
+    fn wish_for(self: &Arc<Self>, pack: &str, may_evict: bool) -> Option<Wish> {
         let mut wanted = self.wanted.lock();
         (!wanted.contains_key(pack)).then(|| {
             wanted.insert(pack.into(), true);
-            Wish { cache: self.clone(), pack: pack.into() }
+            Wish { cache: self.clone(), pack: pack.into(), may_evict }
         })
     }
 
@@ -392,6 +397,8 @@ impl DiskCache {
 struct Wish {
     cache: Arc<DiskCache>,
     pack: String,
+    /// Whether it is wanted even if there is no room to spare.
+    may_evict: bool,
 }
 
 impl Wish {
@@ -399,7 +406,10 @@ impl Wish {
         let (cache, pack) = (&self.cache, self.pack.clone());
         let _permit = cache.copies.acquire().await;
         let is_here = cache.index.lock().get(&pack).is_some_and(|(_, copy)| copy.form == Form::Whole);
-        if is_here || !cache.has_spare_room() {
+        if is_here && self.may_evict {
+            cache.index.lock().send_to_end(&pack);
+        }
+        if is_here || !(self.may_evict || cache.has_spare_room()) {
             return Ok(());
         }
         let content = match store.get(&pack).await {

@@ -62,3 +62,22 @@ fn a_torn_file_keeps_its_whole_blocks() {
     let counts = (0..=file.len()).map(|length| PackCopy::parse(&file[..length]).blocks.len());
     assert!(counts.eq((0..=file.len()).map(|length| length / 13)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_cache_takes_the_packs_of_a_follower_and_one_that_keeps_being_missed() {
+    let (folder, store) = (tempfile::tempdir().unwrap(), Arc::new(Objects::memory()) as Arc<dyn PackStore>);
+    let (cache, name) =
+        (DiskCache::open(folder.path().into(), 32 << 20).unwrap(), |it| format!("a/{it}.pack"));
+    for pack in 0..12 {
+        store.put(&name(pack), content(pack, 0).repeat(2000).into()).await.unwrap();
+    }
+    for pack in 0..11 {
+        cache.fetch(&name(pack), &*store).await.unwrap();
+        assert!(is_hit(&cache, pack, 0).await);
+    }
+    for block in 1..20 {
+        cache.offer(name(11), vec![(block * BLOCK, content(11, 0))], &store);
+        sleep(2 * GATHER).await;
+    }
+    assert!(is_hit(&cache, 11, 0).await && bytes_in(&folder) <= 32 << 20);
+}

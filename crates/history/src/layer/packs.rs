@@ -187,7 +187,7 @@ impl Packs {
         Ok(())
     }
 
-    /// Has a pack on the server's disk by the time it returns, if that has room to spare.
+    /// Has a pack on the server's disk by the time it returns.
     pub async fn copy_to_disk(&self, name: String) -> Result<(), Error> {
         let Some(disk) = &self.disk else { return Ok(()) };
         disk.fetch(&name, &*self.store).await
