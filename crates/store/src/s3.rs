@@ -30,7 +30,10 @@ pub fn open(url: &Url, expiry: Expiry) -> Result<Vec<Box<dyn ObjectStore>>, Box<
     let authority = url.query_pairs().find(|(key, _)| key == "authority").map(|(_, file)| file.into_owned());
     let tls =
         Authorities::system_and(authority.as_ref().map(AsRef::as_ref))?.client(rustls::DEFAULT_VERSIONS);
-    builder = builder.with_http_connector(Connector(tls.with_no_client_auth(), expiry));
+    let mut tls = tls.with_no_client_auth();
+    // A session that is resumed shows no certificate, and so would outlast its authority.
+    tls.resumption = rustls::client::Resumption::disabled();
+    builder = builder.with_http_connector(Connector(tls, expiry));
     // We delete one object at a time, which every store can do.
     builder = builder.with_disable_bulk_delete(true);
     let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..Default::default() };
