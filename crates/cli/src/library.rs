@@ -191,11 +191,13 @@ impl Connection<'_> {
     }
 
     /// The statements of a script, each prepared when it is asked for. They end with the first error.
-    pub fn statements(&self, script: &str) -> impl Iterator<Item = Result<Statement<'_>, Error>> {
+    /// Each comes with the offset at which the one before it ended.
+    pub fn statements(&self, script: &str) -> impl Iterator<Item = (usize, Result<Statement<'_>, Error>)> {
         let (script, mut at) = (format!("{script}\0"), Some(0));
         std::iter::from_fn(move || {
             loop {
-                let rest = &script.as_bytes()[at.take()?..];
+                let offset = at.take()?;
+                let rest = &script.as_bytes()[offset..];
                 if rest[0] == 0 {
                     return None;
                 }
@@ -205,24 +207,24 @@ impl Connection<'_> {
                     (self.library.sqlite3_prepare_v2)(self.handle, start, -1, &mut handle, &mut tail)
                 };
                 if let Err(error) = self.check(code) {
-                    return Some(Err(error));
+                    return Some((offset, Err(error)));
                 }
                 at = Some(tail.addr() - script.as_ptr().addr());
                 // A comment gives no statement.
                 if !handle.is_null() {
-                    return Some(Ok(Statement { db: self, handle }));
+                    return Some((offset, Ok(Statement { db: self, handle })));
                 }
             }
         })
     }
 
     pub fn execute(&self, script: &str) -> Result<(), Error> {
-        self.statements(script).try_for_each(|statement| statement?.finish())
+        self.statements(script).try_for_each(|(_, statement)| statement?.finish())
     }
 
     /// The first value that a statement gives.
     pub fn text(&self, sql: &str) -> Result<String, Error> {
-        match self.statements(sql).next().transpose()? {
+        match self.statements(sql).next().map(|(_, statement)| statement).transpose()? {
             Some(statement) if statement.step()? => {
                 // SAFETY: the statement has a row.
                 Ok(unsafe { text((self.library.sqlite3_column_text)(statement.handle, 0)) }

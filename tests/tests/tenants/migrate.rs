@@ -80,6 +80,7 @@ fn a_rehearsal_changes_nothing_a_canary_only_the_first_and_the_status_says_who_i
         assert_eq!(fleet.prices(), [700, 7, 7]);
     }
     fleet.assert_refused(MIGRATE, "tenants/2: failed: 10_cents.sql: nothing of it was saved: UNIQUE");
+    fleet.assert_refused(MIGRATE, "in the statement from line 2");
     assert_eq!(fleet.prices(), [700, 700, 7]);
     let status = &fleet.lines(&format!("{MIGRATE} --status"))[0];
     assert_eq!(

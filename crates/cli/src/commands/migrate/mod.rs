@@ -26,7 +26,7 @@ use crate::survey;
 pub struct Args {
     /// The databases: a name, or a pattern such as 'tenants/*'
     pattern: Pattern,
-    /// The folder, with files such as 001_start.sql. Those that end in .down.sql are left out
+    /// The folder, with files such as 001_start.sql. Those that undo a step, such as 001_start.down.sql, are left out
     dir: PathBuf,
     /// Migrate only the first N databases by name. Once those look right, run it again without this
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]

@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::rc::Rc;
 
-use anyhow::{bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 use rusqlite::ffi;
 
 use super::transactions::{Heard, Transactions};
-use super::{execute, explain};
+use super::{Passing, execute, explain};
 use crate::computed;
 use crate::each::Rows;
 use crate::library::{Connection, Statement};
@@ -64,7 +64,7 @@ impl Script {
             changes.note(action, first, second);
             if is_nested { heard.authorize(action, first, second) } else { ffi::SQLITE_OK }
         })));
-        for statement in db.statements(script) {
+        let mut run = |statement: Result<Statement, _>| {
             let statement = statement.map_err(|error| explain(db, error))?;
             let ((heard, changes), writes) = (shared.take(), statement.writes());
             if statement.is_explain() {
@@ -75,6 +75,10 @@ impl Script {
             }
             // Our own statements are heard too, and so is one that is prepared again as it runs.
             shared.take();
+            Ok(())
+        };
+        for (offset, statement) in db.statements(script) {
+            run(statement).map_err(|error| with_line(error, script, offset))?;
         }
         let is_open = nested.map_or(!db.is_autocommit(), |nested| nested.is_open());
         ensure!(!is_open, "the file ends inside a transaction, which was rolled back");
@@ -132,4 +136,12 @@ impl Script {
         }
         Ok(())
     }
+}
+
+/// Says where the statement that follows an offset begins, unless the error is the cluster's.
+fn with_line(error: anyhow::Error, script: &str, offset: usize) -> anyhow::Error {
+    let (before, rest) = script.split_at(offset);
+    let remarks = rest.lines().map(str::trim).take_while(|line| line.is_empty() || line.starts_with("--"));
+    let line = 1 + before.matches('\n').count() + remarks.count();
+    if error.is::<Passing>() { error } else { anyhow!("{error:#} (in the statement from line {line})") }
 }
