@@ -26,6 +26,14 @@ fn a_copy_of_a_template_has_its_rows_and_settings_and_nothing_of_its_past() {
          DELETE FROM t WHERE rowid = 2; BEGIN; CREATE TABLE large AS SELECT replace(hex(zeroblob(5000)), '0', 'SECRET') a;
          UPDATE large SET a = 0; UPDATE large SET a = hex(zeroblob(2040)); INSERT INTO large VALUES (zeroblob(9000)); COMMIT",
     );
+    for module in ["fts4", "fts5"] {
+        open("tenants/template").run(&format!(
+            "CREATE VIRTUAL TABLE in_{module} USING {module}(a); INSERT INTO in_{module} VALUES ('secret'), ('kept');
+             DELETE FROM in_{module} WHERE a = 'secret'"
+        ));
+    }
+    open("tenants/template")
+        .run("INSERT INTO t VALUES ('SECRET'); ANALYZE; DELETE FROM t WHERE v = 'SECRET'");
     fleet.run("set tenants/template ids loose");
     fleet.run("create tenants/a --from tenants/template");
     let copy = open("tenants/a");
@@ -35,10 +43,13 @@ fn a_copy_of_a_template_has_its_rows_and_settings_and_nothing_of_its_past() {
     );
     assert_eq!((copy.number("PRAGMA user_version"), copy.version()), (5, 1));
     copy.check();
+    assert_eq!(copy.number("SELECT count(*) FROM in_fts5('kept'), in_fts4 WHERE in_fts4 MATCH 'kept'"), 1);
     assert_eq!(fleet.lines("info tenants/a")[0]["ids"], "loose");
     let has_secret = |name: &str| {
         fleet.run(&format!("export tenants/{name} {name}"));
-        String::from_utf8_lossy(&fs::read(fleet.pagefold.path(name)).unwrap()).contains("SECRET")
+        String::from_utf8_lossy(&fs::read(fleet.pagefold.path(name)).unwrap())
+            .to_uppercase()
+            .contains("SECRET")
     };
     assert_eq!(["template", "a"].map(has_secret), [true, false]);
 
