@@ -86,6 +86,10 @@ pub fn is_printable(c: char) -> bool {
 
 /// Lines of text with all else that is not printable escaped as in JSON, so that JSON keeps its meaning.
 pub fn printable(text: &str) -> String {
+    // Without a branch for each byte, this takes many at a time.
+    if text.bytes().fold(true, |is_plain, byte| is_plain & matches!(byte, b' '..=b'~')) {
+        return text.into();
+    }
     let mut shown = String::with_capacity(text.len());
     for c in text.chars() {
         if is_printable(c) || c == '\n' {

@@ -294,7 +294,7 @@ impl Walk<'_> {
     fn parse(&mut self, text: &str, affinity: Affinity, encoding: Encoding) -> Datum {
         let digits =
             text.strip_prefix(['x', 'X']).and_then(|rest| rest.strip_prefix('\'')?.strip_suffix('\''));
-        let blob = digits.and_then(|digits| hex::decode(digits).ok()).map(Datum::Blob);
+        let blob = digits.and_then(|digits| const_hex::decode(digits).ok()).map(Datum::Blob);
         let real = || text.parse().ok().filter(|real: &f64| real.is_finite()).map(Datum::Real);
         let number = text.parse().ok().map(Datum::Integer).or_else(real);
         let as_text = |text: &str| Datum::Text(encoding.encode(text.as_bytes()));

@@ -20,5 +20,5 @@ pub mod value;
 pub use blame::{Blame, Change, blame};
 pub use diff::{Diff, RowChange, SchemaChange, Selection, Step, Steps, TableDiff, Unpacker};
 pub use error::Error;
-pub use table::{Row, Table};
+pub use table::{Row, Table, sort_order};
 pub use trees::{TreeKind, tree_kinds};

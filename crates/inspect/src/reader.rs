@@ -220,7 +220,7 @@ impl Reader {
 
     fn fetch(&mut self, chains: Vec<Chain>) -> Result<(), Error> {
         if !chains.is_empty() {
-            if self.generations[0].len() > self.batch() * (GENERATION_BYTES / BATCH_BYTES) {
+            if self.generations[0].len() > self.batch() * (self.generation_bytes / BATCH_BYTES) {
                 self.generations[1] = std::mem::take(&mut self.generations[0]);
             }
             self.generations[0].extend(self.inspector.prefetch(chains, self.version)?);

@@ -93,10 +93,20 @@ impl Table {
         self.key.is_empty()
     }
 
-    /// The names of its primary key's columns, or `rowid`.
+    /// The first of SQL's names for the rowid that no column has taken.
+    pub(crate) fn rowid_alias(&self) -> Option<&'static str> {
+        ["rowid", "_rowid_", "oid"].into_iter().find(|name| self.index_of(name).is_none())
+    }
+
+    /// What to call the rowid beside the columns.
+    pub fn rowid_name(&self) -> &'static str {
+        self.rowid_alias().unwrap_or("hidden rowid")
+    }
+
+    /// The names of its primary key's columns, or the rowid's.
     pub fn key_names(&self) -> Vec<&str> {
         let names: Vec<_> = self.key.iter().map(|key| self.columns[key.column].name.as_str()).collect();
-        if names.is_empty() { vec!["rowid"] } else { names }
+        if names.is_empty() { vec![self.rowid_name()] } else { names }
     }
 
     /// A row's values for [`key_names`](Self::key_names).
@@ -158,7 +168,10 @@ impl Table {
                         (Storage::WithoutRowid, field.get::<_, u16>(1)?.into());
                 }
                 if field.get(5)? {
-                    key.push(KeyColumn { column, sort: sort(&field.get::<_, String>(4)?, field.get(3)?) });
+                    key.push(KeyColumn {
+                        column,
+                        sort: sort_order(&field.get::<_, String>(4)?, field.get(3)?),
+                    });
                 }
             }
             if let (Storage::Rowid, Some(column)) = (storage, declared_key) {
@@ -218,8 +231,9 @@ pub(crate) fn index_order(table: &Object, index: &Object) -> rusqlite::Result<Ve
         db.execute_batch("PRAGMA writable_schema = RESET")?;
     }
     let mut fields = db.prepare("SELECT coll, desc FROM pragma_index_xinfo(?) ORDER BY seqno")?;
-    let order =
-        |field: &rusqlite::Row| Ok(sort(&field.get::<_, String>(0)?, field.get(1)?).unwrap_or_default());
+    let order = |field: &rusqlite::Row| {
+        Ok(sort_order(&field.get::<_, String>(0)?, field.get(1)?).unwrap_or_default())
+    };
     fields.query_map([&index.name], order)?.collect()
 }
 
@@ -277,7 +291,8 @@ fn number_as_written(sql: &str) -> Option<String> {
     (is_number && digits.parse::<i32>().is_err()).then(|| format!("{sign}{digits}"))
 }
 
-fn sort(collation: &str, is_descending: bool) -> Option<collation::Column> {
+/// How an index sorts a column, unless by a collation of the application's own.
+pub fn sort_order(collation: &str, is_descending: bool) -> Option<collation::Column> {
     let collation = match &*collation.to_ascii_uppercase() {
         "BINARY" => Collation::Binary,
         "NOCASE" => Collation::NoCase,

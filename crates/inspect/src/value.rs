@@ -25,9 +25,9 @@ pub fn json(value: &Datum) -> Value {
         Datum::Real(number) if number.is_finite() => json!(number),
         Datum::Real(number) => json!({"real": number.to_string()}),
         Datum::Text(text) => {
-            str::from_utf8(text).map_or_else(|_| json!({"text": hex::encode(text)}), Value::from)
+            str::from_utf8(text).map_or_else(|_| json!({"text": const_hex::encode(text)}), Value::from)
         }
-        Datum::Blob(bytes) => json!({"blob": hex::encode(bytes)}),
+        Datum::Blob(bytes) => json!({"blob": const_hex::encode(bytes)}),
     }
 }
 
@@ -43,7 +43,7 @@ pub fn text(value: &Datum) -> String {
         Datum::Integer(number) => number.to_string(),
         Datum::Real(number) => format!("{number:?}"),
         Datum::Text(text) => String::from_utf8_lossy(text).into(),
-        Datum::Blob(bytes) => format!("x'{}'", hex::encode(bytes)),
+        Datum::Blob(bytes) => format!("x'{}'", const_hex::encode(bytes)),
     }
 }
 
@@ -99,7 +99,7 @@ pub(crate) fn literal(value: &Datum, encoding: Encoding) -> String {
         Datum::Real(number) if !survives_parsing(*number) => exact_real(*number),
         Datum::Text(bytes) => match str::from_utf8(bytes) {
             Ok(text) if is_verbatim(text) => format!("'{}'", text.replace('\'', "''")),
-            _ => format!("CAST(x'{}' AS TEXT)", hex::encode(encoding.encode(bytes))),
+            _ => format!("CAST(x'{}' AS TEXT)", const_hex::encode(encoding.encode(bytes))),
         },
         _ => text(value),
     }

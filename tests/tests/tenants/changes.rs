@@ -158,3 +158,12 @@ fn a_bulk_change_is_matched_by_key_though_its_rows_have_moved_far() {
         );
     }
 }
+
+#[test]
+fn a_rowid_is_not_taken_for_a_column_and_a_forks_rows_are_nobodys_changes() {
+    let fleet = Fleet::serve();
+    fleet.open("tenants/a").run("CREATE TABLE t(RowId); INSERT INTO t VALUES (7)");
+    assert_eq!(fleet.lines("changes tenants/a --from 1")[0]["changes"][0]["key"], json!({"_rowid_": 1}));
+    fleet.run("fork tenants/a tenants/b");
+    assert_eq!(fleet.run("changes tenants/* --from 0 --subject ada"), "");
+}

@@ -261,7 +261,9 @@ impl TableDiff {
         let is_kept = |(old, new): (&KeyColumn, &KeyColumn)| {
             old.sort == new.sort && self.columns.contains(&[Some(old.column), Some(new.column)])
         };
-        if before.key.len() == after.key.len() && before.key.iter().zip(&after.key).all(is_kept) {
+        if (before.key.len(), before.rowid_name()) == (after.key.len(), after.rowid_name())
+            && before.key.iter().zip(&after.key).all(is_kept)
+        {
             return vec![self];
         }
         vec![Self::new(self.before, None, &[]), Self::new(None, self.after, &[])]

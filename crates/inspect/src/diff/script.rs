@@ -341,14 +341,13 @@ fn rowid_name(table: &Table) -> Result<String, Error> {
     if let (Storage::Rowid, [key]) = (table.storage, &table.key[..]) {
         return Ok(identifier(&table.columns[key.column].name));
     }
-    let is_free = |name: &&str| !table.column_names().any(|column| column.eq_ignore_ascii_case(name));
     let hidden = || {
         Error::Unanswerable(format!(
             "the columns of {} hide its rowids, so SQL cannot name its rows",
             table.name
         ))
     };
-    ["rowid", "_rowid_", "oid"].into_iter().find(is_free).map(String::from).ok_or_else(hidden)
+    table.rowid_alias().map(String::from).ok_or_else(hidden)
 }
 
 fn counterpart<'a>(object: &Object, others: &'a Objects) -> Option<&'a Object> {

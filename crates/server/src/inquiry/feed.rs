@@ -15,6 +15,8 @@ use crate::sight::Sight;
 /// An answer ends with the commit that takes it past either of these.
 const ANSWER_BYTES: usize = 1 << 20;
 const LONGEST_WORK: Duration = Duration::from_millis(200);
+/// It lets others have the thread this often. A request that keeps it for long has all of its tenant's wait, writers too.
+const LONGEST_STRETCH: Duration = Duration::from_micros(300);
 const MOST_COMMITS: u64 = 1000;
 /// The pages of a larger commit are only listed.
 const COMMIT_BYTES: u64 = 512 << 10;
@@ -36,6 +38,7 @@ pub async fn read(
     let first =
         gaps.iter().find(|gap| gap.after == base.version).map_or(base.version.next(), |gap| gap.resumes);
     let (mut sender, mut commits, mut previous) = (Sender::default(), Vec::new(), base);
+    let mut resumed = Instant::now();
     for Summary { commit, author, .. } in
         versions.commits(first..=head.min(Version(first.0 + MOST_COMMITS))).await?
     {
@@ -61,7 +64,10 @@ pub async fn read(
         if sender.bytes > ANSWER_BYTES || Instant::now() > deadline {
             break;
         }
-        tokio::task::consume_budget().await;
+        if resumed.elapsed() > LONGEST_STRETCH {
+            tokio::task::yield_now().await;
+            resumed = Instant::now();
+        }
     }
     if commits.is_empty() && base.version < head {
         return Err(Error::OutOfRange(format!("the commit after version {} is not kept", base.version)));

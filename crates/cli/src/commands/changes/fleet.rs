@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use indicatif::ProgressBar;
+use nix::fcntl::{FcntlArg, fcntl};
 use pagefold_client::feed::{Heads, Watch};
 use pagefold_client::{Error, Listing, Name};
 use pagefold_format::Version;
@@ -30,6 +31,8 @@ const TURNS: usize = 12;
 const CACHE_BYTES: u64 = 256 << 20;
 /// Commits gather for this long between two questions to a server, so that a busy database has few turns.
 const GATHER: Duration = Duration::from_millis(50);
+/// The consumer can work through this much while the next commits are fetched. Linux allows any user as much.
+const PIPE_BYTES: i32 = 1 << 20;
 const SAVE_EVERY: Duration = Duration::from_millis(100);
 /// Only a new database on a server that has none of the others must be found by listing, which is rare once there are many.
 const NAMES_LISTED_IN_A_SECOND: usize = 500;
@@ -77,6 +80,7 @@ struct Fleet {
 
 pub fn run(feed: Feed, names: Vec<Name>, follows: bool) -> anyhow::Result<()> {
     allow_many_files();
+    _ = fcntl(io::stdout(), FcntlArg::F_SETPIPE_SZ(PIPE_BYTES));
     let (feed, (sender, events), now) = (Arc::new(feed), mpsc::channel(), Instant::now());
     let mut fleet = Fleet {
         feed: feed.clone(),

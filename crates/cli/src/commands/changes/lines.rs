@@ -84,7 +84,7 @@ fn key<'a>(table: &'a TableDiff, change: &RowChange) -> (Vec<&'a str>, Vec<Datum
     let (mut names, mut key) = table.key(change);
     let rowid = change.after.as_ref().or(change.before.as_ref()).and_then(|row| row.rowid);
     if let Some(rowid) = rowid.filter(|_| key.contains(&Datum::Null)) {
-        names.push("rowid");
+        names.push(table.latest().rowid_name());
         key.push(Datum::Integer(rowid));
     }
     (names, key)

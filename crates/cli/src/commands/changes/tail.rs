@@ -2,7 +2,7 @@
 //!
 //! Lines are put together in a spool, and go out only when they are whole. The cursor moves after that.
 
-use std::io::{self, BufWriter, Read as _, Seek, SeekFrom, Write};
+use std::io::{self, BufReader, BufWriter, Read as _, Seek, SeekFrom, Write};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -148,7 +148,9 @@ impl Feed {
         let open = |steps: Option<Steps>, at| {
             steps.map_or_else(|| Steps::open(&tail.inspector, at, &self.selection), Ok)
         };
-        if let Some(reason) = snapshot.or((is_beginning && base.version > Version(0)).then_some("fork")) {
+        // The rows that a fork begins with are nobody's changes.
+        let is_fork = is_beginning && base.version > Version(0) && self.subject.is_none();
+        if let Some(reason) = snapshot.or(is_fork.then_some("fork")) {
             let mut heading = heading(name, base, &Author::default());
             heading["snapshot"] = reason.into();
             let opened = open(steps.take(), base)?;
@@ -221,7 +223,9 @@ impl Feed {
         file.rewind().context("cannot use a temporary file")?;
         let _printing = self.out.lock();
         let mut out = io::stdout().lock();
-        io::copy(&mut file.take(spool.length), &mut out).and_then(|_| out.flush()).map_err(output::failed)?;
+        let mut lines =
+            BufReader::with_capacity(SPOOL_BYTES.min(spool.length as usize), file.take(spool.length));
+        io::copy(&mut lines, &mut out).and_then(|_| out.flush()).map_err(output::failed)?;
         self.cursor().set(name, place);
         Ok(())
     }
