@@ -3,6 +3,8 @@
 //! The pages, the trees and the plain tables are the same for every SQLite, so a fault there is damage. The rest depends on the
 //! application's own release, functions, collations and tokenizers, so what is found there is only a doubt.
 
+mod scans;
+
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
@@ -19,7 +21,9 @@ const OF_STRUCTURE: &str = "*** in database";
 /// Fails if the file is damaged, and otherwise returns the doubts, in words.
 pub fn check(path: &Path) -> anyhow::Result<Vec<String>> {
     let db = open(path)?;
-    if finding(&db, "integrity_check(1)").is_ok_and(|it| it.is_none()) {
+    if scans::is_sound(&db, path) == Ok(true)
+        || finding(&db, "integrity_check(1)").is_ok_and(|it| it.is_none())
+    {
         return Ok(Vec::new());
     }
     check_structure(path)?;
@@ -27,12 +31,11 @@ pub fn check(path: &Path) -> anyhow::Result<Vec<String>> {
     let mut doubts = Vec::new();
     for table in tables.query_map([], |row| Ok((row.get::<_, String>(0)?, row.get::<_, bool>(1)?)))? {
         let (table, is_virtual) = table.context(DAMAGED)?;
-        let (why, is_certain) =
-            match finding(&db, &format!("integrity_check('{}')", table.replace('\'', "''"))) {
-                Ok(None) => continue,
-                Ok(Some(finding)) => (finding, true),
-                Err(error) => (error.to_string(), !lacks_code(&error)),
-            };
+        let (why, is_certain) = match finding(&db, &check_of(&table)) {
+            Ok(None) => continue,
+            Ok(Some(finding)) => (finding, true),
+            Err(error) => (error.to_string(), !lacks_code(&error)),
+        };
         if is_certain && !is_virtual && !db.prepare(&computed::query(&table))?.exists([])? {
             bail!("{DAMAGED}: {why}");
         }
@@ -48,6 +51,10 @@ fn open(path: &Path) -> rusqlite::Result<Connection> {
     let db = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
     db.execute_batch("PRAGMA ignore_check_constraints = ON")?;
     Ok(db)
+}
+
+fn check_of(table: &str) -> String {
+    format!("integrity_check('{}')", table.replace('\'', "''"))
 }
 
 /// The first thing that a check finds.
