@@ -1,17 +1,25 @@
 use std::fs::{File, Permissions};
-use std::io::Write;
+use std::io::{Seek, Write};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread;
 
 use anyhow::{Context, ensure};
 use pagefold_client::note::with_suffix;
-use pagefold_client::{At, Client, Connection, Name, Purpose, Target};
+use pagefold_client::{Admin, At, Client, Connection, Inspector, Name, Purpose, Target};
+use pagefold_format::PageNo;
+use pagefold_format::row::Chain;
+use rustix::fs::{Advice, fadvise};
 
 use crate::options::{When, busy_handler};
 use crate::output;
 use crate::source::SIDE_FILES;
 
 const CHUNK_BYTES: usize = 1 << 20;
+/// How many chunks are asked for at once. The owner unpacks each on one core.
+const FETCHERS: usize = 6;
 
 /// Copy one version of a database into an ordinary SQLite file
 ///
@@ -41,39 +49,81 @@ fn export(Args { name, file, when, force }: &Args) -> anyhow::Result<()> {
         ensure!(!has_content(&side_file), "SQLite would apply {} to it; move that away", side_file.display());
     }
 
-    let mut db = open(Client::from_env()?, name, when.at())?;
-    let length = db.size();
+    let mut source = open(Client::from_env()?, name, when.at())?;
+    let length = source.db.size();
 
     let folder = file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let mut partial =
         tempfile::Builder::new().permissions(Permissions::from_mode(0o644)).tempfile_in(folder)?;
     let progress = output::progress("exporting", length);
-    copy(&mut db, |chunk| {
-        progress.inc(chunk.len() as u64);
-        Ok(partial.write_all(chunk)?)
+    copy(&mut source, |chunk| {
+        let (offset, bytes) = (partial.stream_position()?, chunk.len() as u64);
+        partial.write_all(chunk)?;
+        // This has the disk begin now, and not at the end.
+        _ = fadvise(&partial, offset, bytes.try_into().ok(), Advice::DontNeed);
+        progress.inc(bytes);
+        Ok(())
     })?;
     partial.as_file().sync_all()?;
     partial.persist(file)?;
     File::open(folder)?.sync_all()?;
     drop(progress);
-    let (size, version, time) = (output::size(length), db.version(), output::time(db.time()));
+    let (size, version, time) = (output::size(length), source.db.version(), output::time(source.db.time()));
     output::print(format!("Exported {size}: version {version}, committed at {time}."))
 }
 
 /// One version, as a file to be read.
-pub fn open(client: Client, name: &Name, at: At) -> anyhow::Result<Connection> {
-    let mut db =
-        Connection::open(client, Target { name: name.to_string(), at, create: false, read_only: true })?;
+pub struct Export {
+    pub db: Connection,
+    /// For fetching the pages of a large one from several threads.
+    inspector: Option<Inspector>,
+}
+
+pub fn open(client: Client, name: &Name, at: At) -> anyhow::Result<Export> {
+    let target = Target { name: name.to_string(), at, create: false, read_only: true };
+    let mut db = Connection::open(client.clone(), target)?;
     db.begin(Purpose::Read, &mut busy_handler())?;
-    Ok(db)
+    let inspector = (db.size() > CHUNK_BYTES as u64).then(|| Admin::new(client).inspect(name.as_str()));
+    Ok(Export { inspector: inspector.transpose()?.filter(|it| it.info().listing.id == db.database()), db })
 }
 
 /// Gives `write` the whole file in order.
-pub fn copy(db: &mut Connection, mut write: impl FnMut(&[u8]) -> anyhow::Result<()>) -> anyhow::Result<()> {
-    let mut chunk = vec![0; CHUNK_BYTES];
-    for offset in (0..db.size()).step_by(CHUNK_BYTES) {
-        let filled = db.read(&mut chunk, offset, &mut busy_handler())?;
-        write(&chunk[..filled])?;
-    }
-    Ok(db.inspect()?)
+///
+/// Stored pages are fetched ahead, and pass no cache. The connection supplies the rest: page 1, the free list, and any page
+/// that has not come, or the reason why it can't.
+pub fn copy(
+    Export { db, inspector }: &mut Export,
+    mut write: impl FnMut(&[u8]) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (version, last) = (db.version(), db.page_count());
+    let Some(page_bytes) = db.size().checked_div(last.into()) else { return Ok(()) };
+    let length = (CHUNK_BYTES as u64 / page_bytes) as u32;
+    let chunks =
+        (1..=last).step_by(length as usize).map(|first| first..=last.min(first.saturating_add(length - 1)));
+    let free = &inspector.as_mut().map(|it| it.free_pages(version)).transpose()?.unwrap_or_default();
+    thread::scope(|scope| {
+        let start = |turn| {
+            let ((sender, fetched), mut inspector) = (mpsc::sync_channel(1), inspector.as_ref()?.duplicate());
+            let mut own = chunks.clone().skip(turn).step_by(FETCHERS);
+            let mut fetch = move |pages: RangeInclusive<u32>| {
+                let stored = pages.filter(|page| *page > 1 && !free.contains(*page));
+                inspector.prefetch(stored.map(PageNo).map(Chain::single).collect(), version)
+            };
+            scope.spawn(move || own.all(|pages| fetch(pages).is_ok_and(|pages| sender.send(pages).is_ok())));
+            Some(fetched)
+        };
+        let (fetchers, mut buffer) = (Vec::from_iter((0..FETCHERS).map(start)), vec![0; CHUNK_BYTES]);
+        for (pages, fetcher) in chunks.clone().zip(fetchers.iter().cycle()) {
+            let fetched = fetcher.as_ref().and_then(|it| it.recv().ok()).unwrap_or_default();
+            let chunk = &mut buffer[..pages.clone().count() * page_bytes as usize];
+            for (number, page) in pages.zip(chunk.chunks_mut(page_bytes as usize)) {
+                match fetched.get(&PageNo(number)).filter(|(_, stored)| stored.len() == page.len()) {
+                    Some((_, stored)) => page.copy_from_slice(stored),
+                    None => _ = db.read(page, u64::from(number - 1) * page_bytes, &mut busy_handler())?,
+                }
+            }
+            write(chunk)?;
+        }
+        Ok(db.inspect()?)
+    })
 }

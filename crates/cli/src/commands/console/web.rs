@@ -154,19 +154,19 @@ async fn download(
     let token = token.filter(|token| !token.is_empty());
     let turn = take_turn(&console.exports, token.clone()).await?;
     let client = console.client(token)?;
-    let mut db =
+    let mut source =
         spawn_blocking(move || export::open(client, &database, At::Version(Version(version)))).await??;
     // With the length known, the browser can tell a download that has failed from a whole one.
     let headers = [
         (header::CONTENT_TYPE, "application/vnd.sqlite3".into()),
         (header::CONTENT_DISPOSITION, disposition),
-        (header::CONTENT_LENGTH, db.size().to_string()),
+        (header::CONTENT_LENGTH, source.db.size().to_string()),
     ];
     let (chunks, mut received) = mpsc::channel(2);
     spawn_blocking(move || {
         let _turn = turn;
         let send = |chunk| Handle::current().block_on(chunks.send_timeout(chunk, TIMEOUT));
-        if let Err(error) = export::copy(&mut db, |chunk| Ok(send(Ok(Bytes::copy_from_slice(chunk)))?)) {
+        if let Err(error) = export::copy(&mut source, |chunk| Ok(send(Ok(Bytes::copy_from_slice(chunk)))?)) {
             _ = send(Err(error));
         }
     });
