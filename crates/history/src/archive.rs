@@ -344,6 +344,7 @@ impl Archive {
             term: log::Term::draw(),
             timeline: Mutex::new(Timeline::new(&state, self)),
             publisher: tokio::sync::Mutex::new(Publisher { stored, unsettled: None }),
+            holding: tokio::sync::Mutex::default(),
             prover: Prover::after(&state.manifest).into(),
             layer_refs: layer_refs.into(),
             maintenance: Maintenance::new(if epoch > Epoch(1) {

@@ -32,6 +32,8 @@ pub struct History {
     pub(crate) versions: Arc<Versions>,
     pub(crate) timeline: Mutex<Timeline>,
     pub(crate) publisher: tokio::sync::Mutex<Publisher>,
+    /// Locked while a hold is placed, or must not be.
+    pub(crate) holding: tokio::sync::Mutex<()>,
     pub(crate) prover: tokio::sync::Mutex<Option<Prover>>,
     pub(crate) layer_refs: Arc<LayerRefs>,
     pub(crate) maintenance: Maintenance,

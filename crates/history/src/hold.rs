@@ -22,11 +22,13 @@ impl History {
         if until <= self.archive.options.clock.wall() {
             return Err(Error::Invalid(format!("{} has passed; a hold must end later", words::time(until))));
         }
+        let holding = self.holding.lock().await;
         self.publish(|manifest| {
             self.disbelieve_the_future();
             manifest.extras.hold = manifest.extras.hold.max(Some(until));
         })
         .await?;
+        drop(holding);
         self.checkpoint().await?;
         match self.manifest().extras.hold.filter(|held| *held > until) {
             Some(held) => Err(Error::Invalid(format!(
@@ -39,7 +41,9 @@ impl History {
 
     /// Does `work` unless the database is held. No hold can be placed until it ends.
     pub async fn unless_held<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
-        let _settled = self.settled().await?;
+        let _holding = self.holding.lock().await;
+        // The work may change the manifest in other ways, as an owner does that is stopping.
+        drop(self.settled().await?);
         match self.hold() {
             Some(until) => Err(held(until)),
             None => Ok(work.await),

@@ -242,6 +242,18 @@ async fn a_clock_that_jumps_ahead_does_not_end_a_hold_and_an_idle_database_store
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_drop_keeps_out_a_hold_but_no_other_change_of_the_manifest() {
+    let world = World::new();
+    let history = create(&world).await.history;
+    let until = Timestamp(world.clock.wall().0 + DAY.as_micros() as u64);
+    let work = async {
+        assert!(tokio::time::timeout(HOUR, history.set_lock_generation(Some(1))).await.is_ok());
+        assert!(tokio::time::timeout(HOUR, history.set_hold(until)).await.is_err());
+    };
+    history.unless_held(work).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_operator_can_vouch_a_hold_away_whether_the_clock_jumped_before_it_or_after() {
     for has_jumped_before in [false, true] {
         let world = World::new();
