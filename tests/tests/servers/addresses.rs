@@ -156,8 +156,14 @@ fn an_open_transaction_is_not_saved_in_a_copy_that_has_collected_its_version() {
         db.run(work);
         tunnel.port.store(copy.port(), SeqCst);
         original.kill();
+        // A commit that went out on the old link would have an unknown outcome, since the copy can't speak for the original.
+        eventually("the old link had ended", || tunnel.is_idle());
         let refused = db.execute_batch("COMMIT").unwrap_err();
-        assert_eq!(refused.sqlite_error_code(), Some(rusqlite::ErrorCode::DatabaseBusy), "{work}");
+        assert_eq!(
+            refused.sqlite_error_code(),
+            Some(rusqlite::ErrorCode::DatabaseBusy),
+            "{work}: {refused:?}"
+        );
         other.check();
         _ = db.execute_batch("ROLLBACK");
         book(&db, "fay");

@@ -14,6 +14,8 @@ pub struct Tunnel {
     pub port: Arc<AtomicU16>,
     /// How many connections have come.
     pub dials: Arc<AtomicUsize>,
+    /// Each connection whose client has not been told of its end has a reference to this.
+    open: Arc<()>,
     /// All that clients have sent.
     pub sent: Arc<Mutex<Vec<u8>>>,
     requests: Arc<Mutex<Vec<Request>>>,
@@ -22,9 +24,10 @@ pub struct Tunnel {
 impl Tunnel {
     pub fn to(port: u16) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let (address, (dials, sent, requests)) =
+        let (address, (dials, open, sent, requests)) =
             (listener.local_addr().unwrap().to_string(), Default::default());
-        let this = Self { address, port: Arc::new(port.into()), dials, sent, requests };
+        let this = Self { address, port: Arc::new(port.into()), dials, open, sent, requests };
+        let open = Arc::downgrade(&this.open);
         let (port, dials, kept) =
             (this.port.clone(), this.dials.clone(), (this.sent.clone(), this.requests.clone()));
         thread::spawn(move || {
@@ -41,10 +44,19 @@ impl Tunnel {
                     }
                 };
                 thread::spawn(|| pass_on(client, server, keep));
-                thread::spawn(|| pass_on(back.0, back.1, |_| ()));
+                let open = open.upgrade();
+                thread::spawn(|| {
+                    pass_on(back.0, back.1, |_| ());
+                    drop(open);
+                });
             }
         });
         this
+    }
+
+    /// Whether it has passed on the end of every connection.
+    pub fn is_idle(&self) -> bool {
+        Arc::strong_count(&self.open) == 1
     }
 
     /// Those that clients have sent so far.
