@@ -87,6 +87,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Where the busiest database's time goes](quayline-profile.md)
 - [SQLite does its own `auto_vacuum`](real-auto-vacuum.md)
 - [Recovery from the pack store, and backups](recovery.md)
+- [A second region](second-region.md)
 - [Replicas that come back](rejoin.md)
 - [The replay of rows](replay-of-rows.md)
 - [Retiring a machine](retiring.md)

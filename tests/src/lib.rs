@@ -12,6 +12,7 @@
 //! ```
 
 mod built;
+mod following;
 mod mixed_load;
 mod ports;
 mod release;
@@ -21,6 +22,7 @@ mod sql;
 mod wrong_clock;
 
 pub use built::{binary, extension, repository, rust_example};
+pub use following::Following;
 pub use mixed_load::MixedLoad;
 pub use ports::Ports;
 pub use release::Release;

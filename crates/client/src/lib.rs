@@ -20,6 +20,7 @@ mod net;
 mod prefetch;
 mod process_id;
 mod recovery;
+mod region;
 mod restore;
 mod session;
 mod settings;

@@ -53,6 +53,8 @@ pub(crate) struct Extras {
     pub leaps: Option<Leaps>,
     #[serde(skip_serializing_if = "OtherCells::is_empty")]
     pub cells: OtherCells,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub mirror: Option<crate::mirror::Mirror>,
 }
 
 /// Says that some commits may be younger than collection would take them to be, so that they are kept for longer.

@@ -65,6 +65,10 @@ impl Chain {
         chain
     }
 
+    pub fn revisions(&self) -> &[(Version, Revision)] {
+        &self.0
+    }
+
     pub fn newest(&self) -> Option<Version> {
         self.0.first().map(|(version, _)| *version)
     }

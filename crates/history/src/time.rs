@@ -95,7 +95,7 @@ pub(crate) struct Timeline {
     backdated_at: Duration,
     /// The date at this owner's last commit, or else at its takeover.
     dated: Count,
-    /// The time up to which a backup answers, if that was not closed and no commit has followed.
+    /// The time up to which a backup or a mirror answers, if that was not closed and no commit has followed.
     lent: Option<Timestamp>,
     /// If this owner's last commits are all dated well ahead: the earliest that it may have made the first of them.
     first_dated_ahead: Option<Timestamp>,
@@ -104,6 +104,8 @@ pub(crate) struct Timeline {
     leaps: Leaps,
     /// The times that this owner has found to be misdated by a leap.
     doubts: Vec<Misdated>,
+    /// In a mirror, the time up to which this owner has heard that it has every commit.
+    pub mirrored_through: Timestamp,
 }
 
 impl Timeline {
@@ -138,6 +140,7 @@ impl Timeline {
             newest: head.time,
             leaps: manifest.extras.leaps.clone().unwrap_or(Leaps::none_until(manifest.believed.time)),
             doubts: Vec::new(),
+            mirrored_through: Timestamp(0),
         };
         timeline.look_for_leaps(archive.trusted_clock(), believed.time);
         timeline
@@ -177,6 +180,19 @@ impl History {
         let is_ahead = timeline.spent > after(earliest, SMALL_STEP);
         timeline.first_dated_ahead = is_ahead.then(|| timeline.first_dated_ahead.unwrap_or(earliest));
         timeline.spent
+    }
+
+    /// For a mirror's head, which its source has dated.
+    pub(crate) fn note_dated(&self, head: &Commit) {
+        let mut timeline = self.timeline.lock();
+        (timeline.spent, timeline.stamped) = (timeline.spent.max(head.time), head.version);
+    }
+
+    /// As [`Self::spend`], unless the date goes back by much before the next commit.
+    pub(crate) fn lend_time(&self, time: Timestamp) -> Version {
+        let mut timeline = self.timeline.lock();
+        timeline.lent = timeline.lent.max(Some(time));
+        timeline.stamped
     }
 
     pub(crate) fn first_dated_ahead(&self) -> Option<Timestamp> {
@@ -242,6 +258,9 @@ impl History {
     /// After a restart the date may be far from anything that has been counted, and may be wrong. It then binds the
     /// next commit only if the clock has not gone back by much.
     pub(crate) async fn close_for_loan(&self) -> Result<Timestamp, Error> {
+        if let Some(through) = self.mirrored_through() {
+            return Ok(through);
+        }
         let (date, sure) = (self.steady_date(), self.sure_time());
         if date <= after(sure, SMALL_STEP) {
             return self.close_time(date).await.map(|()| date);
@@ -272,6 +291,7 @@ impl History {
         if let Some(gap) = self.gaps().iter().find(|gap| gap.has_time(time)) {
             return Err(gap.refuse(&format!("what happened at {}", words::time(time))));
         }
+        self.unless_unmirrored(time).await?;
         self.close_time(time).await?;
         self.unless_misdated(time).await?;
         let commit = self.versions.last_commit(|_, at| at <= time).await?;

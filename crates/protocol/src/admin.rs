@@ -92,6 +92,8 @@ pub enum Cluster {
     Forget(crate::storage::Forget),
     /// Reports on those of this one server's databases that are in the token's scope, and whose names start with this.
     Usage(String),
+    /// Takes a step of following or promoting.
+    Region(crate::region::Request),
 }
 
 impl Cluster {
@@ -173,6 +175,8 @@ pub enum Manage {
     Storage(crate::storage::Request),
     /// Reports on its load, and on its statements.
     Usage,
+    /// Takes a step of following or promoting.
+    Region(crate::region::Step),
 }
 
 impl Manage {
@@ -181,6 +185,8 @@ impl Manage {
         use Manage::*;
         match self {
             Drop | Discard | Fork { .. } | Retain(_) | Set(_) | Hold(Some(_)) => true,
+            // A follower has the source to go by, however late a step comes.
+            Region(_) => false,
             // The server does these unasked too.
             Collect(_) | Storage(_) | Move(_) | Unassign | Lend | RenewLoan { .. } => false,
             Info | Log { .. } | Differences { .. } | Verify(_) | VerifyIndexes | Inquire(_) => false,
@@ -249,6 +255,8 @@ pub enum Answer {
     Usage(Vec<Usage>),
     /// For [`Manage::Usage`], after the owner's address.
     OwnUsage(String, Usage, crate::usage::Costs),
+    /// For both kinds of `Region`.
+    Region(crate::region::Answer),
 }
 
 /// Where a client should go.

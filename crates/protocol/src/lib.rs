@@ -18,6 +18,7 @@ pub mod obstacle;
 pub mod placement;
 pub mod protection;
 pub mod recovery;
+pub mod region;
 pub mod rows;
 mod settings;
 pub mod storage;

@@ -150,6 +150,9 @@ pub enum Refusal {
     /// Ask again in a moment. This is the last part of a failover, and not an outage.
     #[error("a writer may have the lock from the last owner")]
     AwaitingHolder,
+    /// Tell the user to write in the other region.
+    #[error("this cluster is read-only, since it follows another or has been replaced by its follower")]
+    ReadOnly,
 }
 
 /// What a server has too much of.

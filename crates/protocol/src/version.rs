@@ -53,6 +53,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             Self::Cluster(Cluster::RouteHolder { .. } | Cluster::Examine { .. }) => V5,
             Self::Cluster(Cluster::Watch(_)) | Self::Manage(_, Manage::Feed(_)) => V5,
             Self::Cluster(Cluster::Usage(_)) | Self::Manage(_, Manage::Usage) => V5,
+            Self::Cluster(Cluster::Region(_)) | Self::Manage(_, Manage::Region(_)) => V5,
             Self::Cluster(Cluster::Placement) | Self::Manage(_, Manage::Unassign) => V5,
             Self::Cluster(Cluster::Forget(_)) | Self::Manage(_, Manage::Storage(_)) => V5,
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
@@ -118,7 +119,7 @@ impl Answer {
                 | transaction::Answer::Locked { validation_mode: Some(mode), .. },
             ) => Setting::Ids(mode.ids).since(),
             Self::Admin(admin::Answer::Settings(settings)) => Setting::Ids(settings.ids).since(),
-            Self::Admin(admin::Answer::Heads(_) | admin::Answer::Fed(_)) => V5,
+            Self::Admin(admin::Answer::Heads(_) | admin::Answer::Fed(_) | admin::Answer::Region(_)) => V5,
             Self::Admin(admin::Answer::Usage(_) | admin::Answer::OwnUsage(..)) => V5,
             Self::Admin(admin::Answer::Recovery(recovery::Answer::Order(_))) => V5,
             _ => V4,
@@ -130,7 +131,7 @@ impl Refusal {
     /// The oldest version whose clients understand this.
     pub fn since(&self) -> ProtocolVersion {
         match self {
-            Self::NoRoom | Self::Recount(_) | Self::Crowded(..) | Self::AwaitingHolder => V5,
+            Self::NoRoom | Self::Recount(_) | Self::Crowded(..) | Self::AwaitingHolder | Self::ReadOnly => V5,
             _ => V4,
         }
     }

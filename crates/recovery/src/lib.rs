@@ -1,4 +1,4 @@
-//! Backups, and recovery from a backup or a pack store.
+//! Backups, recovery from a backup or a pack store, and a second [`region`].
 //!
 //! A backup is laid out exactly as a pack store is, so one recovery serves both. All of this runs in the `pagefold`
 //! command. So the cluster needs no key to its backups, and the command none to the cluster's stores.
@@ -10,6 +10,7 @@ mod cluster;
 mod histories;
 mod lock;
 mod recover;
+pub mod region;
 mod remembering;
 mod rescue;
 mod runs;
@@ -74,6 +75,7 @@ impl Progress {
 
     fn expect(&self, databases: usize) {
         self.databases.store(databases as u64, Relaxed);
+        self.done.store(0, Relaxed);
     }
 
     fn finish_one(&self) {

@@ -125,8 +125,7 @@ fn is_retried(refusal: &Refusal) -> bool {
     match refusal {
         NotOwner | Ailing(_) | Later(_) | Abandoned | NoRoom | Recount(_) | AwaitingHolder => true,
         Crowded(..) => false,
-        Unavailable(_) | NoDatabase | OutOfRange(_) | Invalid(_) | Denied(_) | Overloaded | Damaged(_) => {
-            false
-        }
+        Unavailable(_) | NoDatabase | ReadOnly | OutOfRange(_) | Invalid(_) | Denied(_) | Overloaded
+        | Damaged(_) => false,
     }
 }

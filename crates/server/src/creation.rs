@@ -116,7 +116,7 @@ impl Node {
 
     /// Makes the ownership record of a new id, by which all that is then stored for it can be found.
     pub async fn reserve(&self, name: &Name, group: &Group, id: DatabaseId) -> Result<Listing, Refusal> {
-        group.check_number().await?;
+        futures::try_join!(group.check_number(), self.region.admit_name())?;
         group.records.catch_up().await?;
         self.seeder.seed_if_due(id).await?;
         let listing = Listing { name: name.clone(), id, group: group.number, created: self.clock.wall() };
@@ -151,6 +151,7 @@ impl Node {
         let Some(named) = named else { return Ok(is_added) };
         if named == *listing {
             futures::join!(self.catalog.post(&listing.name, Some(listing.id)), self.seeder.outdate_copies());
+            self.region.confirm_name().await?;
         }
         Ok(Ok(named == *listing))
     }

@@ -99,6 +99,7 @@ impl Node {
             }
             recovery::Dropped::Undo { database, at: meant } => {
                 let (group, ownership) = find(database).await?;
+                self.region.admit_name().await?;
                 if let State::Dropped { at, .. } = ownership.state.as_listed()
                     && meant.is_some_and(|meant| meant != at)
                 {

@@ -43,6 +43,7 @@ mod placement;
 mod reader;
 mod recovery;
 mod refusal;
+mod region;
 mod reply;
 mod request;
 mod seeding;

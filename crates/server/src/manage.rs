@@ -32,7 +32,7 @@ const REPORTS_AT_ONCE: usize = 32;
 /// How much longer than expected a collection waits for pins to lapse.
 const PINS_LATENESS: std::time::Duration = std::time::Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-const ONLY_FOR_ALL: &str = "backup and recovery need an admin's token for all databases, *";
+const ONLY_FOR_ALL: &str = "backup, recovery and following need an admin's token for all databases, *";
 
 impl Node {
     /// Does what any server can.
@@ -126,8 +126,13 @@ impl Node {
             Cluster::Dropped(request) => {
                 admin::Answer::Recovery(self.answer_for_dropped(requester, request).await?)
             }
-            Cluster::Recovery(_) if !grant.databases.is_everything() || grant.access < Access::Admin => {
+            Cluster::Recovery(_) | Cluster::Region(_)
+                if !grant.databases.is_everything() || grant.access < Access::Admin =>
+            {
                 return Err(denied(ONLY_FOR_ALL));
+            }
+            Cluster::Region(request) => {
+                admin::Answer::Region(Box::pin(self.answer_for_region(grant, request)).await?)
             }
             Cluster::Recovery(request) => {
                 admin::Answer::Recovery(self.answer_for_recovery(grant, request).await?)
@@ -143,6 +148,9 @@ impl Node {
         request: Manage,
     ) -> Result<Answer, Refusal> {
         owner.lease().check()?;
+        if request.needs_count() {
+            self.region.admit_change(owner)?;
+        }
         let (name, counting) = (&owner.ownership().listing.name, requester.counting);
         let (mandate, _changing) = match &request {
             Manage::Fork { name: new, .. } if requester.grant.databases.covers(new.as_str()) => {
@@ -206,8 +214,13 @@ impl Node {
                 admin::Answer::Recovery(recovery::Answer::Held(history.hold())).into()
             }
             // A loan takes memory and keeps packs, and neither counts against a tenant.
-            Manage::Lend | Manage::RenewLoan { .. } if !requester.grant.databases.is_everything() => {
+            Manage::Lend | Manage::RenewLoan { .. } | Manage::Region(_)
+                if !requester.grant.databases.is_everything() =>
+            {
                 return Err(denied(ONLY_FOR_ALL));
+            }
+            Manage::Region(step) => {
+                admin::Answer::Region(Box::pin(self.take_region_step(owner, step)).await?).into()
             }
             Manage::Lend => {
                 let checkpoint = history.lend().await.map_err(refusal::of)?;
@@ -353,9 +366,10 @@ impl Node {
         // The groups that are known already can be reported on without it.
         let _ = self.groups.refresh().await;
         let groups = self.groups.all();
-        let (cells, backup, packs, server_pools, nodes) = tokio::join!(
+        let (cells, backup, region, packs, server_pools, nodes) = tokio::join!(
             self.status_of_cells(),
             self.backups.status(),
+            self.region.status(self.archive.trusted_clock().date()),
             pack_store_trouble(self.archive.pack_store(), &groups, PROBE_TIMEOUT),
             join_all(groups.iter().map(|group| members::all(group))),
             join_all(groups.iter().map(|group| health(group)))
@@ -368,7 +382,7 @@ impl Node {
         servers.sort();
         servers.dedup();
         let mut nodes = nodes.concat();
-        nodes.extend(packs.into_iter().chain(cells).chain(backup).chain(overload));
+        nodes.extend(packs.into_iter().chain(cells).chain(backup).chain(region).chain(overload));
         if let Err(detail) = self.upgrader().check().await {
             // An upgrade goes on to the next machine when all is healthy, so this must not count against that.
             nodes.push(NodeStatus { name: "upgrade".into(), role: "cluster".into(), healthy: true, detail });
@@ -428,6 +442,7 @@ fn action_of(request: &Manage, grant: &Grant, history: &History) -> Option<(&'st
         | Manage::Feed(_)
         | Manage::Usage
         | Manage::Lend
+        | Manage::Region(_)
         | Manage::RenewLoan { .. }
         | Manage::Inquire(_) => {
             return None;

@@ -156,6 +156,10 @@ async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl Into
         let help = "How long ago the last complete backup began";
         registry.register("backup_age_seconds", help, ConstGauge::new(age.as_secs_f64()));
     }
+    if let Some(lag) = node.region.lag(node.archive.trusted_clock().date()).await {
+        let help = "How far this follower is behind its source";
+        registry.register("follower_lag_seconds", help, ConstGauge::new(lag.as_secs_f64()));
+    }
     for (name, work) in [("read_backlog", Work::Reads), ("commit_backlog", Work::Commits)] {
         registry.register(
             name,

@@ -34,7 +34,8 @@ pub enum Error {
     Denied(String),
     /// The connection cannot write.
     #[error(
-        "this connection is read-only; to write, open the database without `at` or `version`, and with a token that may"
+        "this connection is read-only; to write, open the database without `at` or `version`, and with a token that may, \
+         in the region that takes writes"
     )]
     ReadOnly,
     /// The request or the settings are wrong, and repeating them will not help.
@@ -85,6 +86,7 @@ impl From<Refusal> for Error {
             Refusal::Invalid(_) => Self::Invalid(reason),
             Refusal::Damaged(_) => Self::Damaged(reason),
             Refusal::Overloaded => Self::Busy(reason),
+            Refusal::ReadOnly => Self::ReadOnly,
             _ => Self::Unavailable(reason),
         }
     }

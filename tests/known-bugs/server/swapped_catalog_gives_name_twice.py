@@ -34,5 +34,5 @@ try:
     db = connect('shop', '&url=127.0.0.1:7702&timeout=5s')
     tables = db.execute('SELECT count(*) FROM sqlite_schema').fetchone()[0]
 except sqlite3.Error as error:
-    verdict(False, 'the name was refused: %s' % (why(db) if db else error))
-verdict(tables == 0, 'shop has %d tables, and the pack store has its one' % tables)
+    verdict(False, f'the name was refused: {why(db) if db else error}')
+verdict(tables == 0, f'shop has {tables} tables, and the pack store has its one')

@@ -46,6 +46,32 @@ fn threads_that_share_a_connection_get_right_answers_over_tls() {
     output(&mut client(&pagefold, &keys, "server.pem", &bench));
 }
 
+#[test]
+fn a_region_is_followed_and_promoted_over_tls_with_each_clusters_own_token_and_no_lesser_one() {
+    let keys = [Keys::new(), Keys::new()];
+    let [source, follower] = keys.each_ref().map(|keys| serve(keys, "127.0.0.1"));
+    let between = |arguments: &str, token: &str| {
+        let mut command = client(&follower, &keys[1], "server.pem", arguments);
+        command.env("PAGEFOLD_SOURCE_TOKEN", token).env("PAGEFOLD_SOURCE_CA", keys[0].path("server.pem"));
+        command
+    };
+    let (admin, follow) = (keys[0].token("*", "admin"), format!("follow --from {}", source.url));
+    output(&mut client(&source, &keys[0], "server.pem", "create shop"));
+    fs::write(source.path("script"), "CREATE TABLE t AS SELECT 77").unwrap();
+    output(&mut client(&source, &keys[0], "server.pem", "sql shop script"));
+    for lesser in [keys[0].token("*", "write"), keys[0].token("shop", "admin"), String::new()] {
+        let complaint = attempt(&mut between(&follow, &lesser)).unwrap_err();
+        assert!(complaint.contains("the source") && complaint.contains("token"), "{complaint}");
+    }
+    Following::start_as(&mut between("follow", &admin), &source.url).catch_up();
+    let tenant = keys[1].token("shop", "admin");
+    attempt(between("promote", &admin).env("PAGEFOLD_TOKEN", tenant)).unwrap_err();
+    attempt(&mut between("promote", &keys[0].token("shop", "admin"))).unwrap_err();
+    output(&mut between("promote", &admin));
+    fs::write(follower.path("script"), "SELECT * FROM t; DELETE FROM t").unwrap();
+    assert!(output(&mut client(&follower, &keys[1], "server.pem", "sql shop script")).contains("77"));
+}
+
 /// A release build does with 32 KB. The one that is tested has larger frames.
 #[test]
 fn a_thread_with_a_small_stack_writes_over_tls_before_and_after_a_fork() {

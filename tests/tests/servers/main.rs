@@ -17,6 +17,7 @@ mod names;
 mod overload;
 mod own_etcd;
 mod rack;
+mod regions;
 mod settings;
 mod slow_packs;
 mod snapshots;

@@ -13,6 +13,7 @@ mod diff;
 mod doctor;
 mod drop;
 mod export;
+mod follow;
 mod fork;
 mod gc;
 mod hold;
@@ -26,6 +27,7 @@ mod machine_metrics;
 mod migrate;
 mod r#move;
 mod node;
+mod promote;
 mod queries;
 mod query;
 mod recover;
@@ -76,6 +78,8 @@ pub enum Command {
     Hold(hold::Args),
     Backup(backup::Args),
     Recover(recover::Args),
+    Follow(follow::Args),
+    Promote(promote::Args),
     Hot(hot::Args),
     Top(top::Args),
     Usage(usage::Args),
@@ -124,6 +128,8 @@ impl Command {
             Self::Hold(args) => hold::run(args),
             Self::Backup(args) => backup::run(args),
             Self::Recover(args) => recover::run(args),
+            Self::Follow(args) => follow::run(args),
+            Self::Promote(args) => promote::run(args),
             Self::Hot(args) => hot::run(args),
             Self::Top(args) => top::run(args),
             Self::Usage(args) => usage::run(args),

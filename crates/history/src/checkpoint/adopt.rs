@@ -11,10 +11,11 @@ use pagefold_store::{Guard, Op, Write};
 
 use super::{Checkpoint, DatabaseLabel, Folder};
 use crate::clock::after;
-use crate::extras::Backdated;
+use crate::extras::{Backdated, Extras};
 use crate::hold::held;
 use crate::keys::{self, Fence, Keys};
 use crate::manifest::Manifest;
+use crate::mirror::Mirror;
 use crate::time::Believed;
 use crate::{Archive, Commit, Dropped, Error, Gap, log};
 
@@ -149,6 +150,7 @@ impl Archive {
         manifest.extras.gaps.retain(|gap| gap.resumes <= last.version);
         // This may be another cluster, with other cells.
         manifest.extras.cells = Default::default();
+        manifest.extras.mirror = None;
         // Each commit is at least a microsecond after the last, so no version is higher than its time. A version
         // that is the present time is therefore above all that were lost, however often this checkpoint is used.
         let taken =
@@ -187,6 +189,31 @@ impl Archive {
             guards.push(Guard { key: Keys::of(*home).fence, value: None });
         }
         keys::write(&*store, Write { guards, ops }).await?;
+        self.store_checkpoint(id, label).await.map(drop)
+    }
+
+    /// Makes the unused `id` a mirror of another cluster's database, whose packs were copied to its folder. It is safe to repeat.
+    pub async fn adopt_as_mirror(&self, id: DatabaseId, mut checkpoint: Checkpoint) -> Result<(), Error> {
+        if self.trusted_clock().is_alone() {
+            self.count_on_from(&mut checkpoint);
+        }
+        let mirror = Some(Mirror { through: checkpoint.complete_through(), last: None });
+        let Checkpoint { label, mut manifest, .. } = checkpoint.moved_to(id);
+        let Extras { hold, dropped, .. } = manifest.extras;
+        manifest.extras = Extras {
+            hold,
+            dropped,
+            mirror,
+            cells: Default::default(),
+            ..manifest.extras.for_fork(manifest.folded.version)
+        };
+        manifest.lenders.clear();
+
+        let Keys { fence, manifest: key, .. } = Keys::of(id);
+        let guards = vec![Guard { key: fence.clone(), value: None }];
+        let ops =
+            vec![Op::Put(fence, keys::encode(&Fence::Owned(Epoch(1)))), Op::Put(key, manifest.encode())];
+        keys::write(&*(self.placement)(id), Write { guards, ops }).await?;
         self.store_checkpoint(id, label).await.map(drop)
     }
 

@@ -128,7 +128,12 @@ impl Checkpoint {
     /// The time up to which it is known to have every commit.
     pub fn complete_through(&self) -> Timestamp {
         // An earlier recovery's own commit may not have been folded.
-        let unfolded = self.manifest.extras.gaps.iter().find(|gap| gap.resumes > self.head().version);
+        let unfolded = self
+            .manifest
+            .extras
+            .gaps
+            .iter()
+            .find(|gap| (gap.after..gap.resumes).contains(&self.head().version));
         unfolded.map_or(self.through, |gap| gap.through)
     }
 

@@ -49,6 +49,7 @@ impl Outline {
         let mut rest =
             Manifest { sequence, closed_time, believed, folded, layers, anchor, ..manifest.clone() };
         rest.extras.lent = Loans::default();
+        rest.extras.mirror = None;
         Self {
             layers: manifest.layers.iter().filter(|it| it.inline.is_none()).map(|it| it.id).collect(),
             head: manifest.folded.version,
@@ -200,6 +201,7 @@ impl History {
     /// some moment after the call, and if every successor is given `now` or later in [`Self::go_on_after`].
     pub fn watermark(&self, now: Timestamp) -> Option<Watermark> {
         let checkpointer = self.checkpointer.as_ref().filter(|it| it.stored.lock().is_some())?;
+        let now = self.mirrored_through().map_or(now, |through| now.min(through));
         let ((time, version), now) = (*checkpointer.covered.lock(), now.min(self.sure_time()));
         let (stamped, sequence) = (self.spend(now), self.manifest().sequence);
         let state = self.versions.state.read();
@@ -242,6 +244,20 @@ impl History {
         let checkpoint = Checkpoint::new(self.id, checkpointer.label.clone(), &manifest);
         checkpointer.loans.lock().push((manifest, Instant::now() + LOAN));
         Ok(Checkpoint { through: checkpoint.through.max(now), ..checkpoint })
+    }
+
+    /// The same for a mirror, which takes the rest from the log. It has only what is folded, and nothing records it.
+    pub async fn lend_folded(&self) -> Result<Checkpoint, Error> {
+        let checkpointer = self.checkpointer.as_ref().ok_or_else(|| unnamed(self.id))?;
+        // A mirror takes only consecutive versions, and must not start a chain of digests of its own.
+        self.fold_through(self.gaps().last().map_or(Version(0), |gap| gap.resumes)).await?;
+        self.confirm_ownership().await?;
+        let manifest = self.manifest();
+        let mut checkpoint = Checkpoint::new(self.id, checkpointer.label.clone(), &manifest);
+        checkpoint.manifest.believed = self.believed();
+        checkpoint.manifest.extras.origins = self.origins().into();
+        checkpointer.loans.lock().push((manifest, Instant::now() + LOAN));
+        Ok(checkpoint)
     }
 
     /// Keeps the packs of the checkpoint with this sequence number for longer, or else lets go of them.

@@ -27,6 +27,8 @@
 //! | `secret` | the first group | what a call from a recovery must prove; see `recovery::calls` |
 //! | `suspended/<random>` | every group | databases that another cluster says it has recovered |
 //! | `backup` | the first group | where the last backup went, and when it began |
+//! | `region` | every group | the cluster's source or follower; see `region` |
+//! | `region-progress` | the first group | up to when a follower has all of its source |
 //! | `deed/<database>` | the database's group | who owns it |
 //! | `lease/<id>` | every group | a counter that each renewal raises, and its durations; see `ownership::lease` |
 //! | `release/<lease>/<database>` | the database's group | that a client can't reach its owner; see `ownership::release_requests` |

@@ -39,6 +39,7 @@ use crate::ownership::{
     keep_reading_arrivals, keep_reading_letters, keep_standbys, retire_for_shutdown,
 };
 use crate::recovery::{Backups, Borrowers, Calls, Watermarks, fold_for, keep_listening};
+use crate::region::Region;
 use crate::seeding::Seeder;
 use crate::tenant::Tenants;
 use crate::trusted_clock::Clocks;
@@ -66,6 +67,7 @@ pub struct Node {
     pub planner: Arc<Planner>,
     pub handovers: Handovers,
     pub backups: Backups,
+    pub region: Region,
     pub recent: Recent,
     pub catalog: Arc<Catalog>,
     pub seeder: Seeder,
@@ -144,6 +146,7 @@ impl Node {
             handovers: Handovers::new(planner.clone(), owners.clone(), heartbeat.clone()),
             standbys: Standbys::new(planner.clone(), owners.clone(), archive.clone()).into(),
             backups: Backups::new(groups.clone(), clock.clone()),
+            region: Region::new(groups.clone()),
             run: Run::new(address.clone(), groups.clone(), members.home.clone()),
             actions: Actions::new(groups.clone(), packs, clock.clone()),
             address,
@@ -265,6 +268,7 @@ impl Node {
             ("release_requests", keep_answering_release_requests(&self).boxed()),
             ("watermarks", watermarks.keep_raising().boxed()),
             ("recoveries", keep_listening(groups, archive, owners).boxed()),
+            ("region", self.region.keep_watching(&self.members.home).boxed()),
             ("contact", self.keep_contact().boxed()),
             ("suspensions", self.keep_to_suspensions().boxed()),
             ("space", self.keep_sampling_space().boxed()),

@@ -197,6 +197,7 @@ impl ClientSession {
             reply.throttle =
                 tenant.claims.as_ref().filter(|_| is_described).unwrap_or(tenant).throttle.clone();
         }
+        let Some((step, reply)) = self.node.region.screen(&entry.owner, step, reply) else { return };
         let (owner, share, mut limits) =
             (entry.owner.clone(), entry.share.clone(), self.authorization.limits);
         if profile.may_grow_file {

@@ -99,6 +99,7 @@ pub struct Owner {
     storing_generation: tokio::sync::Mutex<()>,
     /// Held while an admin's change is made, so that changes take effect in the order of their counts.
     pub changing: tokio::sync::Mutex<()>,
+    pub region: crate::region::OwnerPart,
     pub work_time: WorkTime,
     pub traffic: Arc<Traffic>,
 }
@@ -227,6 +228,7 @@ impl Owner {
             resubmitting: Default::default(),
             storing_generation: Default::default(),
             changing: Default::default(),
+            region: Default::default(),
             work_time: WorkTime::default(),
             traffic: Arc::default(),
         })
@@ -431,7 +433,7 @@ impl Owner {
     }
 
     /// The same for a request that reads only a few pages, and so may not have to wait at all.
-    fn promptly<F>(self: &Arc<Self>, reply: Reply, work: impl FnOnce(Arc<Self>) -> F)
+    pub fn promptly<F>(self: &Arc<Self>, reply: Reply, work: impl FnOnce(Arc<Self>) -> F)
     where
         F: Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send + 'static,
     {

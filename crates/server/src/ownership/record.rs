@@ -348,7 +348,11 @@ impl Node {
                 return Ok(false);
             }
             let watermarks = go_on_after_watermarks(group, owner.history());
-            futures::try_join!(self.heed_suspensions(group, &owner), watermarks)?;
+            let region = self.region.prepare(group, &owner);
+            if let (.., false) = futures::try_join!(self.heed_suspensions(group, &owner), watermarks, region)?
+            {
+                return Ok(false);
+            }
             if owner.history().is_dropped() {
                 // The drop has been undone.
                 owner.history().set_dropped(None).await.map_err(refusal::of)?;

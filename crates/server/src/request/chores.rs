@@ -4,7 +4,7 @@ use pagefold_access::Access;
 use pagefold_format::DatabaseId;
 use pagefold_protocol::admin::{Cluster, Manage};
 use pagefold_protocol::audit::Inquiry;
-use pagefold_protocol::{At, Name, recovery, storage};
+use pagefold_protocol::{At, Name, recovery, region, storage};
 
 use super::cost::{BROWSING_BYTES, VERIFY_BYTES, WAITING_BYTES};
 use super::{Profile, Wait};
@@ -58,6 +58,11 @@ impl Profile {
             }
             // A loan has the whole history, and so needs a token for all databases too.
             Lend | RenewLoan { .. } => ADMINISTER,
+            Region(region::Step::Read { most_bytes, .. }) => {
+                let bytes = WAITING_BYTES + 4 * region::BATCH_BYTES.min(*most_bytes) as usize;
+                Self { bytes, needs_the_present: true, ..ADMINISTER }
+            }
+            Region(_) => ADMINISTER,
         }
     }
 
@@ -75,7 +80,7 @@ impl Profile {
                     Sought::Held(*database)
                 }),
             ),
-            Examine { .. } => (CHORE, None),
+            Examine { .. } | Region(_) => (CHORE, None),
             Actions { .. } | ActionLog { .. } | DigestActionLog => {
                 (Self { bytes: actions::READING_BYTES, ..CHORE }, None)
             }

@@ -1,0 +1,116 @@
+use std::env;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use pagefold_client::{Admin, Client, Settings, TLS_SCHEME};
+use pagefold_recovery::Cluster;
+use pagefold_recovery::region::{Lag, Pair, follow};
+use serde_json::json;
+
+use crate::daemon::{allow_many_files, stop_signal};
+use crate::options::admin;
+use crate::output;
+
+const LINE_EVERY: Duration = Duration::from_secs(5);
+const JSON_EVERY: Duration = Duration::from_secs(1);
+const MOST_PROBLEMS: usize = 5;
+/// Each request that is under way takes one, and one is under way to each server of both clusters.
+const MOST_THREADS: usize = 4096;
+
+/// Keep this cluster a read-only copy of one in another region
+///
+/// The cluster at PAGEFOLD_URL must be empty at first. It gets every database with its history, and then each commit. This
+/// stays in the foreground, and shows the lag. It can be stopped and started at any time, and ends once `pagefold promote` has run.
+///
+/// From then on, a source that has been down takes no writes until this has told it that the follower was not promoted.
+///
+/// Both clusters need an admin's token for all databases. PAGEFOLD_SOURCE_TOKEN, PAGEFOLD_SOURCE_TOKEN_FILE and
+/// PAGEFOLD_SOURCE_CA are for the source, if it needs others than the follower.
+#[derive(clap::Args)]
+pub struct Args {
+    /// One or more of the source's servers
+    #[arg(long, value_name = "URL")]
+    from: String,
+    /// Copy a database afresh even if the follower has commits that the source has lost. The old copy is dropped
+    #[arg(long)]
+    replace_diverged: bool,
+    /// Print a line of JSON each second
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(Args { from, replace_diverged, json }: Args) -> Result<()> {
+    let (mut pair, own) = (pair_with(&from, Duration::MAX)?, Settings::from_env()?.url);
+    pair.replaces_diverged = replace_diverged;
+    let (mut last, every) = (None::<(Instant, _)>, if json { JSON_EVERY } else { LINE_EVERY });
+    let show_some = move |lag: Lag| {
+        let state = (lag.copying == 0, lag.problems.is_empty());
+        if last.is_none_or(|(shown, before)| shown.elapsed() >= every || before != state) {
+            last = Some((Instant::now(), state));
+            // Following matters more than showing it.
+            _ = show(lag, json);
+        }
+    };
+    block_on(async {
+        let stopped = stop_signal()?;
+        tokio::select! {
+            outcome = follow(pair, [from, own], show_some) => outcome?,
+            () = stopped => return Ok(()),
+        }
+        output::complain("the follower has been promoted, so there is nothing more to follow");
+        Ok(())
+    })
+}
+
+fn show(Lag { databases, copying, through, behind, slowest, mut problems }: Lag, json: bool) -> Result<()> {
+    let seconds = behind.as_millis() as f64 / 1000.0;
+    if let Some(more @ 1..) = problems.len().checked_sub(MOST_PROBLEMS) {
+        problems.splice(MOST_PROBLEMS.., [format!("and {more} more")]);
+    }
+    if json {
+        return output::print(json!({
+            "databases": databases,
+            "copying": copying,
+            "lag_seconds": seconds,
+            "through": output::time(through),
+            "slowest": slowest,
+            "problems": problems,
+        }));
+    }
+    output::warn(&problems);
+    let copying =
+        if copying > 0 { format!(", of which {copying} still have to be copied") } else { String::new() };
+    let slowest =
+        slowest.filter(|_| behind > LINE_EVERY).map(|name| format!(" in {name}")).unwrap_or_default();
+    output::print(format!(
+        "Following {}{copying}. The lag is {seconds:.1} s{slowest}.",
+        output::databases(databases)
+    ))
+}
+
+/// The cluster that the environment names, and a source that is waited for no longer than `timeout`.
+pub fn pair_with(url: &str, timeout: Duration) -> Result<Pair> {
+    let variable = |name| env::var(format!("PAGEFOLD_SOURCE_{name}")).ok().filter(|value| !value.is_empty());
+    let own = Settings::from_env()?;
+    let (token, token_file) = (variable("TOKEN"), variable("TOKEN_FILE").map(Into::into));
+    let mut settings = Settings { url: url.into(), timeout: own.timeout.min(timeout), ..own.clone() };
+    // A token that is meant for TLS never goes out without.
+    if token.is_some() || token_file.is_some() || own.url.contains(TLS_SCHEME) && !url.contains(TLS_SCHEME) {
+        (settings.token, settings.token_file) = (token, token_file);
+    }
+    settings.authorities = variable("CA").map(Into::into).or(own.authorities);
+    let source = Admin::new(Client::new(settings).context("cannot use the source")?);
+    Ok(Pair::new(Cluster::new(source), Cluster::new(admin()?), |warning| output::warn(&[warning])))
+}
+
+/// Does some work, and does not wait for the requests that it leaves under way to a region that is down.
+pub fn block_on(work: impl Future<Output = Result<()>>) -> Result<()> {
+    allow_many_files();
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .max_blocking_threads(MOST_THREADS)
+        .build()?;
+    let outcome = runtime.block_on(work);
+    runtime.shutdown_background();
+    outcome
+}

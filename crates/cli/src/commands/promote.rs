@@ -1,0 +1,80 @@
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use pagefold_recovery::Cluster;
+use pagefold_recovery::region::{Promoted, promote};
+use serde_json::json;
+
+use super::follow::{block_on, pair_with};
+use crate::options::admin;
+use crate::output::{self, Format};
+
+/// A source that has been paused for this long takes no writes when it wakes.
+const TO_FIND_SOURCE: Duration = Duration::from_secs(10);
+
+/// Make a follower writable, in place of its source
+///
+/// It fences the source for good and takes its last commits, so nothing is lost. If it can't reach the source it changes
+/// nothing, since that may still be taking writes. It is safe to run again, and needs the same tokens as `pagefold follow`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Your word that the source takes no writes. Its last commits may be missing, and this says up to where each database is whole
+    #[arg(long)]
+    source_is_down: bool,
+    /// Where the source is, if not where `pagefold follow` last found it
+    #[arg(long, value_name = "URL")]
+    from: Option<String>,
+    /// For a source that has been down or fenced: your word that its follower was not promoted, so that it takes writes again
+    #[arg(long, conflicts_with_all = ["source_is_down", "from", "json"])]
+    follower_was_not_promoted: bool,
+    /// The same, and the source has no follower from now on
+    #[arg(long, conflicts_with_all = ["source_is_down", "from", "json"])]
+    forget_follower: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(
+    Args { source_is_down, from, follower_was_not_promoted, forget_follower, format }: Args,
+) -> Result<()> {
+    block_on(async {
+        let cluster = Cluster::new(admin()?);
+        let ties = cluster.overview().await?.ties;
+        if follower_was_not_promoted || forget_follower {
+            cluster.resume(forget_follower).await?;
+            return output::print(match ties.follower.filter(|_| !forget_follower) {
+                Some(follower) => format!("This cluster takes writes, and is followed by {}.", follower.url),
+                None => "This cluster takes writes, and has no follower.".into(),
+            });
+        }
+        ensure!(ties.follower.is_none(), "this cluster is a source; set PAGEFOLD_URL to its follower");
+        let source = ties.source.context("this cluster follows no other; see `pagefold follow`")?;
+        let is_optional = source_is_down || ties.promotion.is_some();
+        let pair =
+            pair_with(&from.unwrap_or(source.url), if is_optional { TO_FIND_SOURCE } else { Duration::MAX })?;
+        report(output::showing("Promoting", &pair.progress, promote(&pair, source_is_down)).await?, &format)
+    })
+}
+
+fn report(Promoted { is_whole, databases, problems }: Promoted, format: &Format) -> Result<()> {
+    let rows = databases.iter().map(|(name, last, through)| {
+        json!({"name": name, "version": last.version, "time": output::time(last.time), "whole_through": output::time(*through)})
+    });
+    let count = output::databases(databases.len());
+    if format.json {
+        format.rows(rows.collect())?;
+    } else if is_whole {
+        output::print(format!("Promoted {count}, with every commit. The source is fenced."))?;
+    } else {
+        format.rows(rows.collect())?;
+        output::print(format!(
+            "Promoted {count}. Only the source has any commits after these, and can export them."
+        ))?;
+    }
+    ensure!(
+        problems.is_empty(),
+        "some are not writable yet; run this again:\n  {}",
+        output::lines(&problems)
+    );
+    Ok(())
+}

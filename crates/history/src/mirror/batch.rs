@@ -1,0 +1,132 @@
+//! What a source sends to a mirror.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagefold_format::{Author, Page, PageNo, Shape, Timestamp};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::manifest::Manifest;
+use crate::misdating::Misdated;
+use crate::offload::offload;
+use crate::{Change, Commit, Error, History, Settings, keys};
+
+/// Far more than any is asked to have, before it is compressed.
+const MOST_BYTES: usize = 32 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Batch {
+    /// The commit that it goes on from.
+    pub base: Commit,
+    /// That of the manifest from which the policy is.
+    pub sequence: u64,
+    pub policy: Policy,
+    pub content: Content,
+    /// The source has no later commit up to this time.
+    pub through: Option<Timestamp>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Content {
+    Commits(Vec<Entry>),
+    Part(Part),
+}
+
+/// A commit that fits in the log.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub commit: Commit,
+    pub author: Author,
+    pub changes: Vec<(PageNo, Change)>,
+}
+
+/// Some pages of one that does not.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Part {
+    pub commit: Commit,
+    pub author: Author,
+    /// The last page of the part before, or 0.
+    pub after: PageNo,
+    pub pages: Vec<(PageNo, Option<Page>)>,
+    pub is_last: bool,
+}
+
+/// What a mirror takes from its original's manifest, whenever that changes.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Policy {
+    retention: Duration,
+    hold: Option<Timestamp>,
+    settings: Settings,
+    misdated: Vec<Misdated>,
+}
+
+impl Batch {
+    pub async fn encode(self) -> Result<Bytes, Error> {
+        offload(move || {
+            let raw = keys::encode(&self);
+            let packed =
+                zstd::bulk::compress(&raw, 1).map_err(|error| Error::Unavailable(error.to_string()))?;
+            Ok([&(raw.len() as u32).to_le_bytes()[..], &packed].concat().into())
+        })
+        .await?
+    }
+
+    pub async fn decode(bytes: Bytes) -> Result<Self, Error> {
+        let decode = move || {
+            let (length, packed) = bytes.split_first_chunk()?;
+            let length = MOST_BYTES.min(u32::from_le_bytes(*length) as usize);
+            keys::decode(&zstd::bulk::decompress(packed, length).ok()?).ok()
+        };
+        let why = "the source's commits are unreadable, or from a later release";
+        offload(decode).await?.ok_or_else(|| Error::Invalid(why.into()))
+    }
+}
+
+impl Entry {
+    /// At least what it takes in the log.
+    pub fn weight(&self) -> usize {
+        let labels = [&self.author.subject, &self.author.note].into_iter().flatten();
+        size_of::<Commit>()
+            + labels.map(|label| label.as_str().len()).sum::<usize>()
+            + self.changes.iter().map(|(_, change)| change.weight()).sum::<usize>()
+    }
+}
+
+impl Policy {
+    pub fn of(Manifest { retention, extras, .. }: &Manifest) -> Self {
+        let (settings, misdated) = (extras.settings.clone(), extras.misdated.clone());
+        Self { retention: *retention, hold: extras.hold, settings, misdated }
+    }
+
+    /// What a mirror that has `own` makes of this. A hold only grows, and so do the times that are in doubt.
+    pub fn over(mut self, own: &Self) -> Self {
+        own.misdated.iter().for_each(|it| it.add_to(&mut self.misdated));
+        Self { hold: self.hold.max(own.hold), ..self }
+    }
+
+    pub fn put_in(self, Manifest { retention, extras, .. }: &mut Manifest) {
+        (*retention, extras.hold) = (self.retention, self.hold);
+        (extras.settings, extras.misdated) = (self.settings, self.misdated);
+    }
+}
+
+impl History {
+    /// A hash of what a mirror needs apart from commits.
+    pub fn policy_hash(&self) -> u64 {
+        xxh3_64(&keys::encode(&Policy::of(&self.manifest())))
+    }
+}
+
+/// How many pages stay in the file across a commit, unless it replaces them.
+pub(super) fn kept(before: Shape, after: Shape) -> u32 {
+    if before.page_size == after.page_size { before.page_count.min(after.page_count) } else { 0 }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn batches_keep_their_bytes() {
+        crate::keys::check_samples::<super::Batch>(5, "batch");
+    }
+}

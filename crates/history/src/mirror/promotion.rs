@@ -1,0 +1,60 @@
+//! Making a mirror an ordinary database.
+
+use pagefold_format::{CommitId, Timestamp, Version};
+use pagefold_store::{Guard, Op, Write};
+
+use super::Mirror;
+use crate::clock::after;
+use crate::keys::{self, Fence, Head};
+use crate::manifest::Manifest;
+use crate::time::SMALL_STEP;
+use crate::{Commit, Error, Gap, History, log};
+
+impl History {
+    /// Ends the mirroring, and with it this epoch. If the mirror is `whole`, that is the source's date after its last commit.
+    ///
+    /// Otherwise the source may have more. As after a recovery, those versions and times become a gap.
+    pub async fn promote(&self, whole: Option<Timestamp>) -> Result<(), Error> {
+        let _settled = self.settled().await?;
+        // Before the head, which then has every commit up to it.
+        let Some(through) = self.mirrored_through() else { return Ok(()) };
+        let (head, date) = (self.head(), self.archive.trusted_clock().date());
+        let through = through.max(head.time).max(whole.unwrap_or_default().min(after(date, SMALL_STEP)));
+        let logged = self.store.get(self.keys.head.clone()).await?;
+        let last = logged.as_deref().map(keys::decode::<Head>).transpose()?.and_then(|it| it.last);
+        if last.unwrap_or(self.inherited) != head.version {
+            return Err(Error::Deposed);
+        }
+
+        let (mut manifest, epoch) = (Manifest::clone(&self.manifest()), self.epoch.next());
+        manifest.sequence += 1;
+        manifest.closed_time = manifest.closed_time.max(through);
+        manifest.extras.mirror = Some(Mirror { through, last: Some((head.version, head.time)) });
+        let mut ops = vec![
+            Op::Put(self.keys.fence.clone(), keys::encode(&Fence::Owned(epoch))),
+            Op::Put(self.keys.head.clone(), keys::encode(&Head { epoch, last: None })),
+        ];
+        if whole.is_none() {
+            // No version is higher than its time, so this is above all that the source can have.
+            let time = date.max(Timestamp(manifest.closed_time.0.max(head.version.0) + 1));
+            let commit = Commit { version: Version(time.0), time, id: CommitId::default(), ..head };
+            manifest.extras.gaps.push(Gap {
+                after: head.version,
+                through,
+                resumes: commit.version,
+                resumed: time,
+            });
+            ops.push(log::first_write(&self.keys, commit));
+        }
+        ops.push(Op::Put(self.keys.manifest.clone(), manifest.encode()));
+        let guards =
+            vec![self.keys.owned_in(self.epoch), Guard { key: self.keys.head.clone(), value: logged }];
+        keys::write(&*self.store, Write { guards, ops }).await?.then_some(()).ok_or(Error::Deposed)
+    }
+
+    /// If this was a mirror: the version and the time of the last commit that it got, and up to when it had them all.
+    pub fn promoted_at(&self) -> Option<((Version, Timestamp), Timestamp)> {
+        let Mirror { through, last } = self.manifest().extras.mirror?;
+        Some((last?, through))
+    }
+}

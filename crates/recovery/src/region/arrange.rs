@@ -1,0 +1,161 @@
+//! Giving a database a copy, and dropping that along with it. Nothing here deletes a copy that has had a name: its drop can be
+//! undone for as long as its window says.
+
+use std::time::Duration;
+
+use pagefold_format::{DatabaseId, PageNo, Timestamp};
+use pagefold_history::{Checkpoint, Supply};
+use pagefold_protocol::admin::Listing;
+use pagefold_protocol::feed::Position;
+use pagefold_protocol::recovery::State;
+use pagefold_protocol::region::{Answer, Place, Request, Step};
+use tokio::time::sleep;
+
+use super::census::{Original, Subject};
+use super::stream::Stream;
+use super::{Pair, is_gone, unexpected};
+use crate::{Cluster, Error};
+
+/// The source keeps the commits after a loan for 8 s at least.
+const RENEW_LOAN_EVERY: Duration = Duration::from_secs(4);
+const LARGE_SEED_BYTES: u64 = 8 << 20;
+
+impl Pair {
+    /// Makes the follower's catalog match the source's for one database. If that is live, it returns the way for its commits.
+    pub(super) async fn arrange(&self, subject: &Subject) -> Result<Option<Stream>, Error> {
+        match &subject.original {
+            Original::Live(original) => {
+                let copy = self.find_copy(subject, original).await?;
+                return Stream::open(self, original.clone(), copy).await.map(Some);
+            }
+            Original::Lost => {
+                return Err(Error::Refused("the source has lost it; see `pagefold recover`".into()));
+            }
+            Original::Dropped(original, dates) => self.drop_whole(subject, original, *dates).await?,
+            Original::Gone => {
+                if let Some(copy) = subject.live_copy() {
+                    self.set_aside(copy, None).await?;
+                }
+            }
+        }
+        for (copy, _) in subject.copies.iter().filter(|(_, state)| *state == State::Recovering) {
+            self.follower.ask(Request::Abandon(copy.id)).await?;
+        }
+        Ok(None)
+    }
+
+    async fn find_copy(&self, subject: &Subject, original: &Listing) -> Result<Listing, Error> {
+        match (subject.live_copy(), last_dropped(subject)) {
+            (Some(copy), _) => Ok(copy.clone()),
+            (None, Some(copy)) => self.follower.ask(Request::Undrop(copy.id)).await.map(|_| copy.clone()),
+            (None, None) => self.seed(original, None).await,
+        }
+    }
+
+    /// Makes a new copy from the original's packs. An `old` one is served until that is ready.
+    pub(super) async fn seed(&self, original: &Listing, old: Option<&Listing>) -> Result<Listing, Error> {
+        let _turn = self.seeds.acquire().await;
+        let checkpoint = checkpoint_in(self.source.ask_owner(original, Step::Lend).await?)?;
+        let renew = async |is_needed| {
+            let (name, sequence) = (original.name.clone(), checkpoint.sequence());
+            // Without the loan, the copy may only have to be repeated.
+            _ = self.source.call(move |admin| admin.renew_loan(name.as_str(), sequence, is_needed)).await;
+        };
+        let keep_renewing = async {
+            let position = Position { version: checkpoint.head().version, time: checkpoint.head().time };
+            let pin =
+                Step::Read { after: Place { position, page: PageNo(0) }, most_bytes: 0, is_last: false };
+            loop {
+                _ = self.source.ask_owner(original, pin.clone()).await;
+                sleep(RENEW_LOAN_EVERY).await;
+                renew(true).await;
+            }
+        };
+        let seed = async {
+            let id = self.adopt(original, &checkpoint, old.map(|old| old.id)).await?;
+            if let Some(old) = old {
+                self.set_aside(old, None).await?;
+            }
+            self.follower.ask(Request::Publish(id)).await.map(|_| Listing { id, ..original.clone() })
+        };
+        let outcome = tokio::select! {
+            outcome = seed => outcome,
+            () = keep_renewing => unreachable!("renewal never ends"),
+        };
+        renew(false).await;
+        outcome
+    }
+
+    /// Copies a checkpoint's packs to the follower, and makes a database of them that has no name yet.
+    async fn adopt(
+        &self,
+        original: &Listing,
+        checkpoint: &Checkpoint,
+        unfit: Option<DatabaseId>,
+    ) -> Result<DatabaseId, Error> {
+        let reserve = Request::Reserve { original: original.clone(), unfit };
+        let Answer::Reserved(id) = self.follower.ask(reserve).await? else { return Err(unexpected()) };
+        let is_large = checkpoint.sized_layers().map(|(_, bytes)| bytes).sum::<u64>() > LARGE_SEED_BYTES;
+        let _turn = if is_large { Some(self.large_seeds.acquire().await) } else { None };
+        let copied = |bytes| self.progress.add_copied(bytes);
+        let supply = Supply { store: &self.source, checkpoints: &[checkpoint], copied: &copied };
+        let filled = checkpoint.moved_to(id).fill(&self.follower, Some(supply), &|_| false).await?;
+        if let Some(damage) = filled.damage.into_iter().find(|it| checkpoint.is_unaware_of(it)) {
+            return Err(pagefold_history::Error::Damaged(damage.reason).into());
+        }
+        self.follower.ask(Request::Adopt(id, checkpoint.encode())).await.map(|_| id)
+    }
+
+    /// Sees to it that an `undrop` after a promotion brings back every commit.
+    async fn drop_whole(
+        &self,
+        subject: &Subject,
+        original: &Listing,
+        dates: (Timestamp, Timestamp),
+    ) -> Result<(), Error> {
+        if let Some(copy) = subject.live_copy() {
+            self.set_aside(copy, Some(dates)).await?;
+        }
+        let checkpoint = last_checkpoint(&self.source, original.id).await?;
+        let mut prefix = None;
+        if let Some(copy) = subject.live_copy().or(last_dropped(subject)) {
+            let (own, whole) = (last_checkpoint(&self.follower, copy.id).await?.head(), checkpoint.head());
+            if own == whole {
+                return Ok(());
+            }
+            prefix = (own.version < whole.version && own.time < whole.time).then_some(copy.id);
+        }
+        // A dropped database has no owner to send the last commits, but all of it is in packs.
+        let _turn = self.seeds.acquire().await;
+        self.follower.ask(Request::Publish(self.adopt(original, &checkpoint, None).await?)).await?;
+        // One that the source has recovered may lack some of the old copy's commits.
+        match prefix.filter(|_| checkpoint.ancestors().is_empty()) {
+            Some(id) => Ok(self.follower.call(move |admin| admin.purge(id)).await?),
+            None => Ok(()),
+        }
+    }
+
+    async fn set_aside(&self, copy: &Listing, dates: Option<(Timestamp, Timestamp)>) -> Result<(), Error> {
+        match self.follower.ask_owner(copy, Step::SetAside(dates)).await {
+            Err(error) if !is_gone(&error) => Err(error),
+            // This completes the drop.
+            _ => last_checkpoint(&self.follower, copy.id).await.map(drop),
+        }
+    }
+}
+
+fn last_dropped(subject: &Subject) -> Option<&Listing> {
+    let dropped = subject.copies.iter().filter_map(|(listing, state)| match state {
+        State::Dropped { at, .. } => Some((at, listing)),
+        _ => None,
+    });
+    dropped.max_by_key(|(at, _)| **at).map(|(_, listing)| listing)
+}
+
+async fn last_checkpoint(cluster: &Cluster, id: DatabaseId) -> Result<Checkpoint, Error> {
+    checkpoint_in(cluster.ask(Request::LastCheckpoint(id)).await?)
+}
+
+fn checkpoint_in(answer: Answer) -> Result<Checkpoint, Error> {
+    if let Answer::Checkpoint(bytes) = answer { Ok(Checkpoint::decode(&bytes)?) } else { Err(unexpected()) }
+}

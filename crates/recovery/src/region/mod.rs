@@ -1,0 +1,101 @@
+//! A second region: [`follow`] keeps one cluster a copy of another, and [`promote`] has it take that one's place.
+//!
+//! Both take a `census` of the two clusters, `arrange` for each of the source's databases to have a copy, and `stream` the
+//! commits to that. All that lasts is in the two clusters, so either command can be killed, and both can run at once.
+//! journal/second-region.md has the design.
+
+mod arrange;
+mod census;
+mod follow;
+mod promote;
+mod stream;
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use pagefold_protocol::admin::Listing;
+use pagefold_protocol::region::{Answer, Change, Overview, Request, Step};
+use tokio::sync::Semaphore;
+
+pub use self::follow::{Lag, follow};
+pub use self::promote::{Promoted, promote};
+use crate::{Cluster, Error, Progress};
+
+/// How many databases have their packs copied at a time.
+const PARALLEL_SEEDS: usize = 64;
+const PARALLEL_LARGE_SEEDS: usize = 8;
+
+/// A source and its follower.
+pub struct Pair {
+    source: Cluster,
+    follower: Cluster,
+    /// Whether a copy makes way for a new one even if it has commits that the source has lost.
+    pub replaces_diverged: bool,
+    /// How far the work has come.
+    pub progress: Progress,
+    warn: fn(String),
+    seeds: Semaphore,
+    large_seeds: Semaphore,
+    /// For each of the source's servers, the room for the bytes that have been asked of it.
+    windows: RefCell<HashMap<String, Rc<Semaphore>>>,
+}
+
+impl Pair {
+    /// `warn` is told whatever an operator should know of, and does not end the work.
+    pub fn new(source: Cluster, follower: Cluster, warn: fn(String)) -> Self {
+        Self {
+            source,
+            follower,
+            replaces_diverged: false,
+            progress: Progress::default(),
+            warn,
+            seeds: Semaphore::new(PARALLEL_SEEDS),
+            large_seeds: Semaphore::new(PARALLEL_LARGE_SEEDS),
+            windows: RefCell::default(),
+        }
+    }
+}
+
+impl Cluster {
+    /// Who it is, and what it is to other regions.
+    pub async fn overview(&self) -> Result<Overview, Error> {
+        overview(self.ask(Request::Describe).await?)
+    }
+
+    /// Has a source take writes again on an operator's word that its follower was not promoted, and perhaps `forgets` that.
+    pub async fn resume(&self, forgets: bool) -> Result<(), Error> {
+        self.change(if forgets { Change::ForgetFollower } else { Change::Resume }).await.map(drop)
+    }
+
+    async fn change(&self, change: Change) -> Result<Overview, Error> {
+        overview(self.ask(Request::Change(change)).await?)
+    }
+
+    async fn ask(&self, request: Request) -> Result<Answer, Error> {
+        Ok(self.call(|admin| admin.ask_region(None, request)).await?)
+    }
+
+    async fn ask_server(&self, server: &str, request: Request) -> Result<Answer, Error> {
+        let server = server.to_owned();
+        Ok(self.call(move |admin| admin.ask_region(Some(&server), request)).await?)
+    }
+
+    async fn ask_owner(&self, listing: &Listing, step: Step) -> Result<Answer, Error> {
+        let Listing { name, id, .. } = listing.clone();
+        Ok(self.call(move |admin| admin.region_step(&name, id, step)).await?)
+    }
+}
+
+fn overview(answer: Answer) -> Result<Overview, Error> {
+    if let Answer::Overview(overview) = answer { Ok(overview) } else { Err(unexpected()) }
+}
+
+fn unexpected() -> Error {
+    pagefold_client::Error::unexpected_answer().into()
+}
+
+/// Whether an error says only that a database has been dropped since the census.
+fn is_gone(error: &Error) -> bool {
+    matches!(error, Error::Cluster(pagefold_client::Error::NotFound(_)))
+}

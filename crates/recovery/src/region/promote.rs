@@ -1,0 +1,181 @@
+//! Having a follower take its source's place.
+//!
+//! One write to the follower's first group decides it. Before that the source is fenced and drained, and after it each copy is
+//! made writable, as its next owner would do unasked.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use pagefold_client::Name;
+use pagefold_format::Timestamp;
+use pagefold_protocol::admin::Listing;
+use pagefold_protocol::feed::Position;
+use pagefold_protocol::recovery::State;
+use pagefold_protocol::region::{Answer, Change, Promotion, Request, Step};
+use tokio::time::timeout;
+
+use super::census::{Key, Original, Subject};
+use super::{Pair, is_gone, unexpected};
+use crate::{Error, copy_shared};
+
+const PARALLEL_DATABASES: usize = 256;
+/// A database may be dropped, or be at work under `pagefold follow`, just as it is its turn.
+const DRAINS: usize = 3;
+/// A source that is said to be down, and answers all the same, is read for no longer than this.
+const LAST_CHANCE: Duration = Duration::from_secs(20);
+const TO_COPY_ACTIONS: Duration = Duration::from_secs(10);
+
+/// What a promotion has done.
+pub struct Promoted {
+    /// Whether the source has no commit that the follower lacks.
+    pub is_whole: bool,
+    /// Each copy's last commit from the source, and up to when it is known to have them all, in order of name.
+    pub databases: Vec<(Name, Position, Timestamp)>,
+    /// Why some copies are not writable yet.
+    pub problems: Vec<String>,
+}
+
+/// Makes the follower writable. Unless the operator says that the `source_is_down`, it first takes all of that one's commits, or fails.
+///
+/// Running it again completes one that was cut short, and fences a source that could not be reached before.
+pub async fn promote(pair: &Pair, source_is_down: bool) -> Result<Promoted, Error> {
+    let own = pair.follower.overview().await?;
+    let source =
+        own.ties.source.ok_or_else(|| Error::Refused("this cluster follows no other".into()))?.identity;
+    let (promotion, is_reached) = match (own.ties.promotion, source_is_down) {
+        (Some(promotion), _) => (promotion, false),
+        (None, false) => (Promotion::Whole(pair.take_over(source, own.identity).await?), true),
+        (None, true) => match pair.source_with(source).await {
+            Ok(_) => (pair.take_what_there_is(source, own.identity).await, true),
+            Err(error) => (pair.do_without(error), false),
+        },
+    };
+    let promotion = pair.follower.change(Change::Promote(promotion)).await?.ties.promotion;
+    let mut promoted = Promoted {
+        is_whole: promotion != Some(Promotion::Partial),
+        databases: Vec::new(),
+        problems: Vec::new(),
+    };
+    pair.open_all(&mut promoted, own.ties.promotion.is_none()).await?;
+    if own.ties.promotion == Some(Promotion::Partial)
+        && let Err(error) = pair.source.change(Change::Fence(own.identity)).await
+    {
+        pair.do_without(error);
+    }
+    if is_reached
+        && !matches!(timeout(TO_COPY_ACTIONS, copy_shared(&pair.source, &pair.follower)).await, Ok(Ok(())))
+    {
+        (pair.warn)("the last entries of the source's log of actions are not copied".into());
+    }
+    Ok(promoted)
+}
+
+impl Pair {
+    /// Returns the source's date after its last commit.
+    async fn take_over(&self, source: u64, follower: u64) -> Result<Timestamp, Error> {
+        self.source_with(source).await.map_err(|error| {
+            Error::Refused(format!(
+                "nothing is promoted, since the source cannot be asked and may still be taking writes: {error}. If you are \
+                 sure that it is not, pass --source-is-down"
+            ))
+        })?;
+        // So that the source stops only for its last moments, and not at all if something stands in the way.
+        self.drain(source, false).await.map_err(|error| {
+            Error::Refused(format!("nothing is promoted, since the follower cannot catch up: {error}"))
+        })?;
+        let rest = async {
+            self.source.change(Change::Fence(follower)).await?;
+            self.drain(source, true).await
+        };
+        rest.await.map_err(|error| {
+            Error::Refused(format!(
+                "nothing is promoted, but the source may be fenced: {error}. Run this again, or go back with \
+                 `pagefold promote --follower-was-not-promoted` on the source"
+            ))
+        })
+    }
+
+    async fn take_what_there_is(&self, source: u64, follower: u64) -> Promotion {
+        let fenced =
+            self.source.change(Change::Fence(follower)).await.map_err(|error| self.do_without(error));
+        match timeout(LAST_CHANCE, self.drain(source, fenced.is_ok())).await {
+            Ok(Ok(date)) if fenced.is_ok() => return Promotion::Whole(date),
+            Ok(Err(error)) => (self.warn)(format!("the source may have more: {error}")),
+            Ok(Ok(_)) | Err(_) => {}
+        }
+        Promotion::Partial
+    }
+
+    fn do_without(&self, error: Error) -> Promotion {
+        (self.warn)(format!("the source is not fenced: {error}"));
+        Promotion::Partial
+    }
+
+    /// Brings every copy up to its original, and returns the source's date after that.
+    async fn drain(&self, source: u64, is_last: bool) -> Result<Timestamp, Error> {
+        let drain_one = async |((name, _), subject): (Key, Subject)| {
+            let drain = async {
+                let mut stream = self.arrange(&subject).await?;
+                while let Some(stream) = stream.as_mut().filter(|it| it.has_more) {
+                    stream.advance(self, is_last).await?;
+                }
+                Ok::<_, Error>(())
+            };
+            let problem = drain.await.err().map(|error| format!("{name}: {error}"));
+            self.progress.finish_one();
+            Vec::from_iter(problem)
+        };
+        let mut problems = Vec::new();
+        for _ in 0..DRAINS {
+            let (subjects, _) = self.census(source).await?;
+            self.progress.expect(subjects.len());
+            problems.clear();
+            // Those that are dropped free their names first.
+            let (live, others): (Vec<_>, Vec<_>) =
+                subjects.into_iter().partition(|(_, subject)| matches!(subject.original, Original::Live(_)));
+            for subjects in [others, live] {
+                problems.extend(
+                    stream::iter(subjects).map(drain_one).buffer_unordered(PARALLEL_DATABASES).concat().await,
+                );
+            }
+            if problems.is_empty() {
+                return Ok(self.source_with(source).await?.date);
+            }
+        }
+        let others =
+            Some(problems.len() - 1).filter(|count| *count > 0).map(|count| format!(" (and {count} more)"));
+        Err(Error::Refused(problems.swap_remove(0) + &others.unwrap_or_default()))
+    }
+
+    /// Unless the promotion `is_new`, a database that is half made may be a recovery's.
+    async fn open_all(&self, promoted: &mut Promoted, is_new: bool) -> Result<(), Error> {
+        let open = async |(copy, state): (Listing, State)| {
+            let answer = match state {
+                State::Live => self.follower.ask_owner(&copy, Step::Promote).await,
+                State::Recovering if is_new => {
+                    (self.warn)(format!("a copy of {} was not complete, and is given up", copy.name));
+                    self.follower.ask(Request::Abandon(copy.id)).await
+                }
+                State::Recovering | State::Unnamed | State::Dropped { .. } | State::Destroyed => {
+                    Ok(Answer::Done)
+                }
+            };
+            self.progress.finish_one();
+            (copy.name, answer)
+        };
+        let copies = self.follower.call(|admin| admin.inventory()?.whole()).await?;
+        self.progress.expect(copies.len());
+        let mut answers = stream::iter(copies).map(open).buffer_unordered(PARALLEL_DATABASES);
+        while let Some((name, answer)) = answers.next().await {
+            match answer {
+                Ok(Answer::Promoted(Some((last, through)))) => promoted.databases.push((name, last, through)),
+                Ok(Answer::Promoted(None) | Answer::Done) => {}
+                Ok(_) => return Err(unexpected()),
+                Err(error) if is_gone(&error) => {}
+                Err(error) => promoted.problems.push(format!("{name}: {error}")),
+            }
+        }
+        promoted.databases.sort_by(|one, other| one.0.cmp(&other.0));
+        Ok(())
+    }
+}

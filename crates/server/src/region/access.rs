@@ -1,0 +1,151 @@
+//! What a follower, a fenced source and a source in doubt refuse.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use pagefold_history::Intake;
+use pagefold_protocol::region::Promotion;
+use pagefold_protocol::transaction::Answer;
+use pagefold_protocol::{At, Refusal};
+
+use super::Region;
+use crate::groups::Group;
+use crate::owner::Owner;
+use crate::refusal;
+use crate::reply::Reply;
+use crate::request::{CommitStep, Read, Step, Turn};
+
+/// What each owner has for this.
+#[derive(Default)]
+pub struct OwnerPart {
+    /// It is set before the owner serves. If so, the sequencer is asked for no turn, and is not told of the mirror's commits.
+    is_read_only: AtomicBool,
+    pub(super) intake: tokio::sync::Mutex<Intake>,
+}
+
+impl OwnerPart {
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only.load(SeqCst)
+    }
+}
+
+impl Region {
+    /// For an owner that has raised its epoch, and is about to serve. False if the database has to be opened once more.
+    pub async fn prepare(&self, group: &Group, owner: &Owner) -> Result<bool, Refusal> {
+        if let Some(record) = self.read(group).await? {
+            owner.history().close_for_mirror(record.closed);
+        }
+        owner.region.is_read_only.store(self.is_read_only.load(SeqCst), SeqCst);
+        let is_mirror = owner.history().mirrored_through().is_some();
+        if is_mirror && self.ties().followed().is_none() {
+            return self.promote(owner).await.map(|()| false);
+        }
+        Ok(!is_mirror || owner.region.is_read_only())
+    }
+
+    /// Makes a mirror an ordinary database, for its next owner.
+    pub(super) async fn promote(&self, owner: &Owner) -> Result<(), Refusal> {
+        let whole = match self.ties().promotion {
+            Some(Promotion::Whole(date)) => Some(date),
+            Some(Promotion::Partial) => None,
+            None => {
+                return Err(Refusal::Invalid("this is a follower's copy, and has not been promoted".into()));
+            }
+        };
+        let promoted = owner.history().promote(whole).await;
+        owner.stop();
+        promoted.map_err(refusal::of)
+    }
+
+    /// Stops an owner that began under other ties.
+    pub(super) fn unless_outdated(&self, owner: &Owner) -> Result<(), Refusal> {
+        if owner.region.is_read_only() == self.is_read_only.load(SeqCst) {
+            return Ok(());
+        }
+        owner.stop();
+        Err(Refusal::NotOwner)
+    }
+
+    /// Gives back a step of a transaction as the owner is to carry it out, unless it has dealt with that itself.
+    pub fn screen(&self, owner: &Arc<Owner>, step: Step, reply: Reply) -> Option<(Step, Reply)> {
+        let refusal = match (self.unless_outdated(owner), owner.region.is_read_only(), step) {
+            (Err(refusal), ..) => refusal,
+            (_, false, Step::Commit(CommitStep::Save { .. })) if !self.guard.is_sure() => self.doubt(),
+            (_, false, step)
+            | (
+                _,
+                true,
+                step @ (Step::Read(_) | Step::Notice(_) | Step::Commit(CommitStep::Resolve { .. })),
+            ) => {
+                return Some((step, reply));
+            }
+            // Many a transaction that begins as a writer only reads.
+            (_, true, Step::Turn(Turn::Begin { seen, lookups, .. })) => {
+                return Some((Step::Read(Read::Begin { at: At::Latest, seen, lookups }), reply));
+            }
+            (_, true, Step::Turn(Turn::BeginWithRows { seen, lookups, .. })) => {
+                owner.promptly(reply, async move |owner| {
+                    owner.reader().begin(Some(seen), None, lookups).await.map(as_for_lone_writer)
+                });
+                return None;
+            }
+            (_, true, Step::Turn(_) | Step::Commit(_)) => Refusal::ReadOnly,
+        };
+        reply.refuse(refusal);
+        None
+    }
+
+    /// Fails unless an admin may change this owner's database.
+    pub fn admit_change(&self, owner: &Owner) -> Result<(), Refusal> {
+        self.unless_outdated(owner).and_then(|()| self.check_writable())
+    }
+
+    /// Fails unless a name may be given out.
+    pub async fn admit_name(&self) -> Result<(), Refusal> {
+        self.refresh().await.and_then(|_| self.check_writable())
+    }
+
+    /// The same once it has been. A promotion that began meanwhile may have missed it.
+    pub async fn confirm_name(&self) -> Result<(), Refusal> {
+        if self.ties().follower.is_some() { self.admit_name().await } else { Ok(()) }
+    }
+
+    pub(super) fn check_writable(&self) -> Result<(), Refusal> {
+        let ties = self.ties();
+        match (ties.followed(), &ties.follower) {
+            (Some(source), _) => Err(Refusal::Invalid(format!(
+                "this cluster is a read-only follower of {}; make the change there, or run `pagefold promote`",
+                source.url
+            ))),
+            (_, Some(follower)) if ties.is_fenced => Err(Refusal::Invalid(format!(
+                "this cluster is read-only, since it was fenced to promote its follower at {}",
+                follower.url
+            ))),
+            _ if self.guard.is_sure() => Ok(()),
+            _ => Err(self.doubt()),
+        }
+    }
+
+    fn doubt(&self) -> Refusal {
+        Refusal::Later(
+            "this cluster has been down, and takes no writes until it hears that its follower was not promoted; run \
+             `pagefold follow` there, or `pagefold promote --follower-was-not-promoted` here"
+                .into(),
+        )
+    }
+}
+
+fn as_for_lone_writer(answer: Answer) -> Answer {
+    let Answer::Begun { snapshot, epoch, changes, lock_hints, found: pages, .. } = answer else {
+        return answer;
+    };
+    Answer::BegunWriting {
+        snapshot,
+        epoch,
+        changes,
+        lock_hints,
+        validation_mode: None,
+        pages,
+        grant: Default::default(),
+    }
+}

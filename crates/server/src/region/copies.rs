@@ -1,0 +1,182 @@
+//! What a follower does with its copies of the source's databases.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use pagefold_access::Grant;
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_history::{Checkpoint, Dropped, Presence};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::admin::Listing;
+use pagefold_protocol::recovery::State;
+use pagefold_protocol::region::{Head, Holding, Place};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::node::Node;
+use crate::owner::Owner;
+use crate::ownership::{OwnershipRecord, OwnershipState};
+use crate::reader::snapshot_of;
+use crate::refusal;
+
+/// One request has no more idle copies than this write to their manifests. The others do so at a later one.
+const MOST_SAVED: usize = 32;
+
+impl Node {
+    /// The ids that an original's copies get are a fixed series. So all who ask get the same, and a copy that was cut short goes on.
+    pub(super) async fn reserve_copy(
+        &self,
+        original: Listing,
+        unfit: Option<DatabaseId>,
+    ) -> Result<DatabaseId, Refusal> {
+        // Forks stay with the databases whose layers they share.
+        let (all, ties) = (self.groups.all(), self.region.ties());
+        let group = &all[usize::from(original.group) % all.len()];
+        group.check_number().await?;
+        group.records.catch_up().await?;
+        self.region.update(group, |old| Ok(if old.serial == 0 { &ties } else { old }.clone())).await?;
+        let (secret, mut id) = (self.groups.identity().await?, original.id);
+        loop {
+            id = group.database_id(xxh3_64_with_seed(&id.0.to_le_bytes(), secret));
+            let (key, listing) =
+                (OwnershipRecord::key(group, id), Listing { id, group: group.number, ..original.clone() });
+            let is_fit = match key.get().await? {
+                Some(found) => {
+                    found.listing == listing
+                        && matches!(found.state.as_listed(), State::Recovering | State::Live)
+                }
+                None if self.archive.presence(id).await.map_err(refusal::of)? == Presence::Unused => {
+                    key.swap(None, Some(&OwnershipRecord { listing, state: OwnershipState::Recovering }))
+                        .await?;
+                    true
+                }
+                None => false,
+            };
+            if is_fit && unfit != Some(id) {
+                return Ok(id);
+            }
+        }
+    }
+
+    async fn record_of(&self, database: DatabaseId) -> Result<OwnershipRecord, Refusal> {
+        OwnershipRecord::of(&self.groups, database).await?.ok_or(Refusal::NoDatabase)
+    }
+
+    pub(super) async fn adopt_copy(
+        &self,
+        grant: &Grant,
+        id: DatabaseId,
+        checkpoint: &[u8],
+    ) -> Result<(), Refusal> {
+        let checkpoint = Checkpoint::decode(checkpoint).map_err(|it| Refusal::Invalid(it.to_string()))?;
+        let OwnershipRecord { listing, state: OwnershipState::Recovering } = self.record_of(id).await? else {
+            return Ok(());
+        };
+        let detail = format!("the source's id {}, from version {}", checkpoint.id, checkpoint.head().version);
+        let adopt = async { self.archive.adopt_as_mirror(id, checkpoint).await.map_err(refusal::of) };
+        self.actions.record(grant, &listing.name, "follow", detail, adopt).await?;
+        // A hold may have set it back, which a restart must not undo.
+        self.clocks.keep_tally().await
+    }
+
+    pub(super) async fn publish_copy(&self, id: DatabaseId) -> Result<(), Refusal> {
+        let ownership = self.record_of(id).await?;
+        let checkpoint = self.archive.current_checkpoint(id, ownership.label()).await.map_err(refusal::of)?;
+        if checkpoint.dropped().is_none() {
+            self.unless_taken(&ownership.listing).await?;
+        }
+        self.publish(id).await.map(drop)
+    }
+
+    pub(super) async fn undrop_copy(&self, id: DatabaseId) -> Result<(), Refusal> {
+        let ownership = self.settle_drop(&*self.groups.of(id).await?, self.record_of(id).await?).await?;
+        if let OwnershipState::Discarded(_) = ownership.state {
+            self.unless_taken(&ownership.listing).await?;
+            self.catalog.register_again(&ownership.listing, &None).await?;
+        }
+        // Looking the name up completes it.
+        self.unless_taken(&ownership.listing).await
+    }
+
+    async fn unless_taken(&self, Listing { name, id, .. }: &Listing) -> Result<(), Refusal> {
+        match self.look_up(name).await? {
+            Some(other) if other != *id => {
+                Err(Refusal::Later(format!("an earlier {name} has yet to be dropped")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub(super) async fn abandon_copy(&self, id: DatabaseId) -> Result<(), Refusal> {
+        let (group, old) = (self.groups.of(id).await?, self.record_of(id).await?);
+        let (key, new) = (OwnershipRecord::key(&group, id), old.with(OwnershipState::Dropping));
+        if old.state == OwnershipState::Recovering && key.swap(Some(&old), Some(&new)).await? {
+            self.finish_drop(&old.listing).await?;
+        }
+        Ok(())
+    }
+
+    /// The checkpoint of a dropped database, which has all of its commits.
+    pub(super) async fn last_checkpoint(&self, id: DatabaseId) -> Result<Bytes, Refusal> {
+        let ownership = self.settle_drop(&*self.groups.of(id).await?, self.record_of(id).await?).await?;
+        let OwnershipState::Discarded(dropped) = ownership.state else { return Err(Refusal::NoDatabase) };
+        let mut checkpoint =
+            self.archive.current_checkpoint(id, ownership.label()).await.map_err(refusal::of)?;
+        if self.archive.has_unfolded_writes(id).await.map_err(refusal::of)? {
+            return Err(Refusal::Unavailable("it was dropped with commits that are in no pack".into()));
+        }
+        checkpoint.set_dropped(Some(dropped));
+        checkpoint.through = checkpoint.through.max(dropped.at);
+        Ok(checkpoint.encode())
+    }
+
+    /// A hold does not prevent this, since a copy has to make way if its original has been recovered. It stays for that long.
+    pub(super) async fn set_aside(
+        &self,
+        owner: &Arc<Owner>,
+        dates: Option<(Timestamp, Timestamp)>,
+    ) -> Result<(), Refusal> {
+        let history = owner.history();
+        let mut dropped = dates.map_or(history.drop_now(), |(at, until)| Dropped { at, until: Some(until) });
+        dropped.until = dropped.until.max(history.hold());
+        let dropped = self.catalog.with_unused_date(owner.ownership().listing.id, dropped).await?;
+        let released = self.handovers.release(owner, OwnershipState::Discarding(dropped)).await;
+        released.map_err(|_| Refusal::Abandoned)?.then_some(()).ok_or(Refusal::NotOwner)
+    }
+
+    pub(super) async fn append(&self, owner: &Owner, batch: Option<Bytes>) -> Result<Holding, Refusal> {
+        let (history, mut intake) = (owner.history(), owner.region.intake.lock().await);
+        let through = || {
+            let through = history.mirrored_through().filter(|_| self.region.ties().followed().is_some());
+            through.ok_or_else(|| Refusal::Invalid("this database is no copy of the source's".into()))
+        };
+        through()?;
+        owner.is_serving().then_some(()).ok_or(Refusal::NotOwner)?;
+        if let Some(batch) = batch {
+            let announce =
+                |records: &[_], images: &[_]| owner.reader().invalidations.extend(records.iter().zip(images));
+            let received = history.receive(&mut intake, batch, &announce).await;
+            // Before the next batch is let in.
+            received.map_err(|error| owner.reader().refusal(error)).inspect_err(|it| owner.heed(it))?;
+        }
+        let place = Place { position: snapshot_of(&history.head()).into(), page: intake.page() };
+        Ok(Holding { place, through: through()?, owner: self.address.clone() })
+    }
+
+    /// Returns the copies that this server does not own.
+    pub(super) async fn vouch(&self, heads: Vec<Head>) -> Vec<DatabaseId> {
+        let (mut unowned, mut unsaved) = (Vec::new(), Vec::new());
+        for Head { database, position, through, .. } in heads {
+            let Some(owner) = self.owner(database) else {
+                unowned.push(database);
+                continue;
+            };
+            // An owner that has been replaced finds that out by its lease.
+            owner.lease().note_watcher();
+            owner.history().note_mirrored((position.version, position.time), through);
+            unsaved.extend(owner.history().has_unsaved_mirroring().then_some(owner));
+        }
+        join_all(unsaved.iter().take(MOST_SAVED).map(|owner| owner.history().save_mirrored())).await;
+        unowned
+    }
+}

@@ -1,0 +1,105 @@
+//! Keeping a source that has been down from taking writes, since its follower may have been promoted meanwhile.
+//!
+//! A server is *sure* once `pagefold follow` or an operator has said that it was not, and for as long as it then keeps reaching
+//! the commit store. Those that are sure keep raising a *pulse* there. So one that restarts among them becomes sure too, with no
+//! word from the follower. When all have been stopped, paused or without their store, none is sure and the pulse stands still.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::{Record, Region, key};
+use crate::groups::Group;
+
+/// A server stays sure for this long after it last reached the commit store, in microseconds. `promote --source-is-down` tries
+/// to reach the source for as long.
+const SURE_FOR: u64 = 10_000_000;
+const PULSE_EVERY: Duration = Duration::from_millis(400);
+const LISTEN_EVERY: Duration = Duration::from_millis(150);
+/// One rise may be a write that was on its way when everything was paused.
+const RISES: u64 = 2;
+const FOR_EVER: u64 = u64::MAX;
+
+/// Times are microseconds of uptime.
+pub struct Guard {
+    uptime: fn() -> Duration,
+    sure_until: AtomicU64,
+}
+
+impl Guard {
+    pub fn new(uptime: fn() -> Duration) -> Self {
+        Self { uptime, sure_until: FOR_EVER.into() }
+    }
+
+    pub fn now(&self) -> u64 {
+        (self.uptime)().as_micros() as u64
+    }
+
+    pub fn is_sure(&self) -> bool {
+        let until = self.sure_until.load(SeqCst);
+        until == FOR_EVER || self.now() < until
+    }
+
+    /// For a server that has just learned of a follower.
+    pub fn raise(&self, is_sure: bool) {
+        self.sure_until.store(if is_sure { self.now() + SURE_FOR } else { 0 }, SeqCst);
+    }
+
+    pub fn take_down(&self) {
+        self.sure_until.store(FOR_EVER, SeqCst);
+    }
+
+    /// Takes note that the source had not been replaced at some moment since `since`.
+    pub fn reassure(&self, since: u64) {
+        self.sure_until.fetch_max(since.min(self.now()) + SURE_FOR, SeqCst);
+    }
+}
+
+/// For each group, a pulse that a server in doubt has seen, and a time before it did.
+type Pulses = HashMap<u16, (u64, u64)>;
+
+impl Region {
+    /// Follows the ties and keeps the pulse, until it is cancelled. Without another region it reads each group once.
+    pub async fn keep_watching(&self, home: &Group) {
+        join_all(self.groups.all().iter().map(|group| self.read(group))).await;
+        let mut pulses = Pulses::new();
+        for round in 0.. {
+            self.pins.end_old();
+            let ties = self.ties();
+            if ties.follower.is_none() && ties.followed().is_none() {
+                self.pins.end_all();
+                self.has_changed.notified().await;
+            }
+            if !self.look(home, &mut pulses).await || !self.guard.is_sure() {
+                let groups = self.groups.all();
+                self.look(&groups[round % groups.len()], &mut pulses).await;
+            }
+            sleep(if self.guard.is_sure() { PULSE_EVERY } else { LISTEN_EVERY }).await;
+        }
+    }
+
+    /// Says whether the group has answered.
+    async fn look(&self, group: &Group, pulses: &mut Pulses) -> bool {
+        let asked = self.guard.now();
+        let Ok(stored) = self.read(group).await else { return false };
+        let (ties, old) = (self.ties(), stored.clone().unwrap_or_default());
+        let (last, seen) = *pulses.entry(group.number).or_insert((old.pulse, asked));
+        if self.guard.is_sure() {
+            self.guard.reassure(asked);
+            // Unless another has just done so. A group that was added later gets the ties this way.
+            let is_due = ties.follower.is_some() && old.pulse == last || old.ties != ties;
+            let new = Record { ties, pulse: old.pulse + 1, closed: old.closed };
+            let is_raised = is_due && key(group).swap(stored.as_ref(), Some(&new)).await == Ok(true);
+            pulses.insert(group.number, (old.pulse + u64::from(is_raised), asked));
+        } else if old.pulse >= last + RISES || asked > seen + SURE_FOR / 2 && old.pulse == last {
+            if old.pulse > last {
+                self.guard.reassure(seen);
+            }
+            pulses.insert(group.number, (old.pulse, asked));
+        }
+        true
+    }
+}

@@ -1,0 +1,163 @@
+//! A server's part in a pair of regions. `pagefold-recovery` decides what to do, and docs/second-region.md says why.
+//!
+//! Every group has a record of the cluster's [`Ties`], and an owner reads its group's after it has raised the epoch. If the
+//! cluster is a follower or is fenced, that owner is read-only for good. When the ties change, it stops and the next reads them again.
+
+mod access;
+mod copies;
+mod guard;
+mod requests;
+mod source;
+mod ties;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagefold_format::Timestamp;
+use pagefold_protocol::Refusal;
+use pagefold_protocol::admin::NodeStatus;
+use pagefold_protocol::region::{Change, Ties};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+pub use self::access::OwnerPart;
+use self::guard::Guard;
+use self::source::Pins;
+use crate::groups::{Group, Groups};
+use crate::keys::Key;
+
+/// What a group knows of the regions. A cluster that has never had another has no record.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Record {
+    /// The first group's are changed first, and the others follow.
+    ties: Ties,
+    /// It rises for as long as a source is sure that it has not been replaced. See [`guard`].
+    pulse: u64,
+    /// The follower may have been told that the group's databases get no commit with this time or an earlier one.
+    closed: Timestamp,
+}
+
+fn key(group: &Group) -> Key<'_, Record> {
+    Key::new(&group.records, "region".into())
+}
+
+/// Up to when a follower has all of every database.
+fn progress(first: &Group) -> Key<'_, Timestamp> {
+    Key::new(&first.records, "region-progress".into())
+}
+
+/// What one server knows of its cluster's ties.
+pub struct Region {
+    groups: Arc<Groups>,
+    /// The newest that any group has shown.
+    ties: Mutex<Ties>,
+    has_changed: Notify,
+    /// Every request asks this, so it takes no lock.
+    is_read_only: AtomicBool,
+    /// Whether the first group has said, since this server started, that there was no follower.
+    was_alone: AtomicBool,
+    guard: Guard,
+    pins: Pins,
+}
+
+impl Region {
+    pub fn new(groups: Arc<Groups>) -> Self {
+        let (ties, has_changed, is_read_only, was_alone, pins) = Default::default();
+        Self {
+            guard: Guard::new(groups.host().uptime),
+            groups,
+            ties,
+            has_changed,
+            is_read_only,
+            was_alone,
+            pins,
+        }
+    }
+
+    fn ties(&self) -> Ties {
+        self.ties.lock().clone()
+    }
+
+    /// Reads a group's record, and learns from it.
+    async fn read(&self, group: &Group) -> Result<Option<Record>, Refusal> {
+        let record = key(group).get().await?;
+        record.iter().for_each(|record| self.learn(&record.ties));
+        if group.number == 0 && self.ties.lock().follower.is_none() {
+            self.was_alone.store(true, SeqCst);
+        }
+        Ok(record)
+    }
+
+    /// The ties as they are now.
+    async fn refresh(&self) -> Result<Ties, Refusal> {
+        self.read(&self.groups.first()).await.map(|_| self.ties())
+    }
+
+    fn learn(&self, new: &Ties) {
+        let mut known = self.ties.lock();
+        if new.serial > known.serial {
+            match (&known.follower, &new.follower) {
+                (None, Some(_)) => self.guard.raise(self.was_alone.load(SeqCst)),
+                (_, None) => self.guard.take_down(),
+                (Some(_), Some(_)) => {}
+            }
+            self.is_read_only.store(new.is_fenced || new.followed().is_some(), SeqCst);
+            *known = new.clone();
+            self.has_changed.notify_one();
+        }
+    }
+
+    /// Changes the ties. It succeeds only once every group has them, but tells all that it can in any case.
+    async fn change(&self, change: &Change) -> Result<(), Refusal> {
+        let asked = self.guard.now();
+        self.groups.every_store().await?;
+        self.update(&self.groups.first(), |ties| ties::after(ties, change)).await?;
+        let (ties, groups) = (self.ties(), self.groups.all());
+        let newer = |old: &Ties| Ok(if old.serial < ties.serial { &ties } else { old }.clone());
+        let spread = join_all(groups.iter().map(|group| self.update(group, newer))).await;
+        if let Change::Resume = change {
+            self.guard.reassure(asked);
+        }
+        spread.into_iter().collect()
+    }
+
+    async fn update(
+        &self,
+        group: &Group,
+        change: impl Fn(&Ties) -> Result<Ties, Refusal>,
+    ) -> Result<(), Refusal> {
+        loop {
+            let stored = self.read(group).await?;
+            let old = stored.clone().unwrap_or_default();
+            let new = Record { ties: change(&old.ties)?, ..old.clone() };
+            if new.ties == old.ties || key(group).swap(stored.as_ref(), Some(&new)).await? {
+                self.learn(&new.ties);
+                return Ok(());
+            }
+        }
+    }
+
+    /// How far a follower is behind at `date`, if this is one and the first group can say.
+    pub async fn lag(&self, date: Timestamp) -> Option<Duration> {
+        self.ties().followed()?;
+        let through = progress(&self.groups.first()).get().await.ok()??;
+        Some(Duration::from_micros(date.0.saturating_sub(through.0)))
+    }
+
+    /// A line of the status. Only the operator knows how much lag is too much.
+    pub async fn status(&self, date: Timestamp) -> Option<NodeStatus> {
+        let ties = self.refresh().await.unwrap_or_else(|_| self.ties());
+        let (healthy, detail) = match (ties.followed(), self.lag(date).await, self.check_writable()) {
+            (Some(source), Some(lag), _) => {
+                (true, format!("follows {}, with a lag of {:.1} s", source.url, lag.as_secs_f64()))
+            }
+            (Some(source), None, _) => (true, format!("follows {}, and has yet to copy it", source.url)),
+            (None, _, Err(refusal)) => (false, refusal.to_string()),
+            (None, _, Ok(())) => (true, format!("is followed by {}", ties.follower?.url)),
+        };
+        Some(NodeStatus { name: "region".into(), role: "region".into(), healthy, detail })
+    }
+}

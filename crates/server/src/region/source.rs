@@ -1,0 +1,125 @@
+//! What a source tells `pagefold follow`: its heads, and the commits after a copy's.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_history::{Error, Pin, Shipment};
+use pagefold_protocol::Refusal;
+use pagefold_protocol::region::{Answer, BATCH_BYTES, Doubt, Head, Place, Sent};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::{Record, key};
+use crate::groups::Group;
+use crate::node::Node;
+use crate::owner::Owner;
+use crate::reader::snapshot_of;
+
+/// A group's time is closed no more often than this, in microseconds.
+const CLOSE_EVERY: u64 = 200_000;
+/// A closed time that is further ahead than this, in microseconds, came from a wrong date, and no owner heeds it.
+const FURTHEST_AHEAD: u64 = 300_000_000;
+const PIN_LASTS: Duration = Duration::from_secs(30);
+
+/// Keeps the commits that copies have yet to get, so that one which is behind can catch up however short the window is.
+#[derive(Default)]
+pub struct Pins(Mutex<HashMap<DatabaseId, (Pin, Instant)>>);
+
+impl Pins {
+    pub fn end_old(&self) {
+        self.0.lock().retain(|_, (_, made)| made.elapsed() < PIN_LASTS);
+    }
+
+    pub fn end_all(&self) {
+        self.0.lock().clear();
+    }
+}
+
+impl Node {
+    /// A group that is down leaves its databases out.
+    pub(super) async fn heads(&self) -> Answer {
+        let heads = join_all(self.groups.all().iter().map(|group| self.heads_in(group))).await;
+        let guard = &self.region.guard;
+        let doubt = (!guard.is_sure()).then(|| Doubt { run: self.run.number(), uptime: guard.now() });
+        Answer::Heads(heads.into_iter().flatten().flatten().collect(), doubt)
+    }
+
+    async fn heads_in(&self, group: &Group) -> Result<Vec<Head>, Refusal> {
+        let Some(lease) = group.leases.own() else { return Ok(Vec::new()) };
+        // First, so that whoever succeeds an owner that is still here afterwards finds it.
+        let closed = self.close_time(group).await?;
+        let head = |owner: &Owner| {
+            let (database, history) = (owner.ownership().listing.id, owner.history());
+            let (head, through) = history.close_for_mirror(closed);
+            let (position, policy) = (snapshot_of(&head).into(), history.policy_hash());
+            let is_current = owner.is_serving() && history.unless_superseded().is_ok();
+            is_current.then_some(Head { database, position, through, policy })
+        };
+        let owners = self.owners.serving();
+        let heads = owners.iter().filter(|it| it.lease().id == lease.id).filter_map(|it| head(it)).collect();
+        Ok(if group.leases.is_over(lease.id).await? { Vec::new() } else { heads })
+    }
+
+    /// A recent time that the group's record has closed.
+    async fn close_time(&self, group: &Group) -> Result<Timestamp, Refusal> {
+        let Some(old) = self.region.read(group).await? else { return Ok(Timestamp(0)) };
+        let date = self.archive.trusted_clock().date();
+        let is_recent = (date.0.saturating_sub(CLOSE_EVERY)..date.0 + FURTHEST_AHEAD).contains(&old.closed.0);
+        let new = Record { closed: date, ..old.clone() };
+        Ok(if !is_recent && key(group).swap(Some(&old), Some(&new)).await? { date } else { old.closed })
+    }
+
+    pub(super) async fn read_for_follower(
+        &self,
+        owner: &Owner,
+        after: Place,
+        most_bytes: u32,
+        is_last: bool,
+    ) -> Result<Answer, Refusal> {
+        let (history, refuse) = (owner.history(), |error| owner.reader().refusal(error));
+        if is_last {
+            if !self.region.ties().is_fenced && !self.region.refresh().await?.is_fenced {
+                return Err(Refusal::Invalid("an operator has lifted the source's fence".into()));
+            }
+            self.region.unless_outdated(owner)?;
+            // Any later owner then raises its epoch after the fence was set, and so is read-only too.
+            history.logged().await.map_err(refuse)?;
+        }
+        // This keeps what comes after the answer, until the next is asked for.
+        owner.reader().pin_head()?;
+        let through = is_last.then(|| self.archive.trusted_clock().date());
+        self.ship(owner, after, most_bytes.min(BATCH_BYTES), through).await.map_err(refuse)
+    }
+
+    async fn ship(
+        &self,
+        owner: &Owner,
+        Place { position, page }: Place,
+        most_bytes: u32,
+        through: Option<Timestamp>,
+    ) -> Result<Answer, Error> {
+        let (history, version) = (owner.history(), position.version);
+        let is_lost = history.gaps().iter().any(|gap| gap.after < version && version < gap.resumes);
+        let pin = history.versions().pin(version);
+        let (pin, base) = match (pin, history.versions().commit_up_to(version).await?) {
+            (Err(_), _) | (_, None) if !is_lost => return Ok(Answer::Expired),
+            (Ok(pin), Some(base)) if position == snapshot_of(&base).into() => (pin, base),
+            // An owner that has been deposed lacks commits too, and this fails for it.
+            _ => return history.logged().await.map(|_| Answer::Diverged),
+        };
+        let policy = history.policy_hash();
+        let Some(Shipment { batch, bytes, head, has_more }) =
+            history.ship(base, page, most_bytes as usize, through).await?
+        else {
+            return Ok(Answer::Expired);
+        };
+        let (mut pins, database) = (self.region.pins.0.lock(), owner.ownership().listing.id);
+        match has_more {
+            true => pins.insert(database, (pin, Instant::now())),
+            false => pins.remove(&database),
+        };
+        Ok(Answer::Sent(Sent { batch, bytes: bytes as u32, head, policy, owner: self.address.clone() }))
+    }
+}

@@ -1,0 +1,71 @@
+//! A source that has been down takes no writes until it hears that its follower was not promoted.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use pagefold_tests::{Following, Pagefold, Sql, retry};
+
+use super::{assert_fails, assert_in_doubt, is_rerun_with_short_timeout, open, run};
+use crate::rack::Rack;
+
+fn write(url: &str) {
+    let db = open(url, "shop");
+    retry(&db, || db.execute_batch("CREATE TABLE IF NOT EXISTS t(a); INSERT INTO t VALUES (1)"));
+}
+
+#[test]
+fn a_source_that_restarts_goes_on_at_the_word_of_follow_or_of_an_operator() {
+    if is_rerun_with_short_timeout() {
+        return;
+    }
+    let [mut source, follower] = [(); 2].map(|()| Pagefold::serve());
+    let (url, following) = (source.url.clone(), Following::start(&source.url, &follower.url));
+    let mut restart = || {
+        source.kill();
+        source.start();
+    };
+    following.catch_up();
+    restart();
+    write(&url);
+    following.catch_up();
+    drop(following);
+
+    restart();
+    assert_in_doubt(&url, "shop");
+    assert_fails(&url, "promote", "is a source");
+    run(&url, "promote --follower-was-not-promoted");
+    write(&url);
+    run(&url, "promote --forget-follower");
+    restart();
+    write(&url);
+
+    // A follower that has been forgotten can be promoted for a drill, and the source goes on.
+    assert_fails(&follower.url, "promote", "forget this follower");
+    run(&follower.url, "promote --source-is-down");
+    [&url, &follower.url].into_iter().for_each(|url| write(url));
+}
+
+#[test]
+fn a_source_needs_no_word_while_any_of_its_servers_has_stayed_up_with_its_store() {
+    if is_rerun_with_short_timeout() {
+        return;
+    }
+    let (mut source, follower) = (Rack::of(1), Rack::of(1));
+    write(source.address(0));
+    Following::start(source.address(0), follower.address(0)).catch_up();
+    for _ in 0..2 {
+        source.add();
+        crate::eventually("the new server had heard the other", || {
+            let nodes = crate::admin(source.address(1)).status().unwrap().nodes;
+            nodes.iter().any(|node| node.role == "region" && node.healthy)
+        });
+        source.servers.remove(0);
+        write(source.address(0));
+    }
+    assert_eq!(open(source.address(0), "shop").number("SELECT count(*) FROM t"), 3);
+
+    source.cable(0).cut.store(true, SeqCst);
+    std::thread::sleep(Duration::from_secs(10));
+    source.cable(0).cut.store(false, SeqCst);
+    assert_in_doubt(source.address(0), "shop");
+}
