@@ -349,3 +349,26 @@ fn ids_that_were_taken_as_rows_are_merged_once_the_transaction_is_large() {
     large.run("COMMIT");
     assert_eq!(other.text(SEQUENCES), "big=4001,small=2");
 }
+
+#[test]
+fn an_insert_of_no_rows_gives_its_table_no_second_sequence() {
+    let (_pagefold, large, other) = shop();
+    large.run(&format!("BEGIN; {}", fill()));
+    other.run(PING);
+    assert_busy(&large, "INSERT INTO small(body) SELECT name FROM steps; COMMIT");
+    assert_eq!(other.text(SEQUENCES), "small=1");
+}
+
+/// It began with nobody beside it, so its snapshot can't move to a longer file.
+#[test]
+fn a_large_transaction_that_is_given_an_id_which_others_have_used_never_commits() {
+    for cleanup in ["", "DELETE FROM small"] {
+        let (_pagefold, large, other) = shop();
+        large.run(&format!("BEGIN IMMEDIATE; {}", fill()));
+        (0..20).for_each(|_| other.run(PING));
+        other.run(cleanup);
+        assert_eq!(large.number("INSERT INTO small(body) VALUES (1) RETURNING id"), 1);
+        assert_busy(&large, "COMMIT");
+        assert_eq!(other.text(SEQUENCES), "small=20");
+    }
+}

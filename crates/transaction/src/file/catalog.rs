@@ -3,6 +3,8 @@
 //! SQLite itself uses only the rows of that table whose own tables it inserts into, drops or renames. If nothing else can have
 //! looked at it, a commit depends on those rows alone, and other tables' ids may rise meanwhile.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use pagefold_format::row::Value;
 use pagefold_format::schema_table::{self, SchemaRow};
@@ -115,8 +117,11 @@ impl SequenceTable {
         // A table that has got or lost a name would have had a row changed, had there been one.
         let tables = counted_tables(&schema);
         let old = self.tables.iter().filter(|it| reads.contains(it.1.0) || !tables.contains(it));
-        let sought: Vec<_> =
-            old.chain(tables.iter().filter(|it| !self.tables.contains(it))).map(|(name, _)| name).collect();
+        let new = tables.iter().filter(|it| !self.tables.contains(it));
+        // An insert of no rows leaves its table unread, and still adds that table's row if it is missing.
+        let written = own.rows.iter().filter(|(rowid, row)| stored.row(*rowid) != Some(row));
+        let sought: BTreeSet<_> =
+            old.chain(new).map(|(name, _)| name).chain(written.map(|(_, (name, _))| name)).collect();
         let mut rows = Vec::new();
         for (rowid, row @ (name, value)) in &stored.rows {
             let after = own.row(*rowid);
