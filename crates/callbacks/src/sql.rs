@@ -70,6 +70,12 @@ pub fn is_any(token: &[u8], words: &[&str]) -> bool {
     words.iter().any(|word| token.eq_ignore_ascii_case(word.as_bytes()))
 }
 
+/// Whether it is a `CREATE INDEX`.
+pub fn creates_index(sql: &[u8]) -> bool {
+    let mut words = tokens(sql).filter(|word| !is_any(word, &["unique"]));
+    ["create", "index"].iter().all(|wanted| words.next().is_some_and(|word| is_any(word, &[wanted])))
+}
+
 /// The savepoint's name in a `ROLLBACK TO`, as it is written, with whatever follows it.
 pub fn savepoint(sql: &[u8]) -> Option<&[u8]> {
     let after = |piece: &[u8]| &sql[piece.as_ptr_range().end.addr() - sql.as_ptr().addr()..];

@@ -49,7 +49,9 @@ pub use pagefold_protocol::protection::TreeSet;
 pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::{Snapshot, TreeReport};
 pub use pagefold_protocol::{At, DatabaseSettings, Handle, Ids, Name, ProtocolVersion, Setting, Validation};
-pub use pagefold_transaction::{Error, FallbackReason, IndexRecipe, StatementInfo, may_show_sequences};
+pub use pagefold_transaction::{
+    Error, FallbackReason, IndexKey, IndexRecipe, StatementInfo, may_show_sequences,
+};
 pub use process_id::{keep_process_id_in, process_id};
 pub use recovery::{DroppedDatabase, Partial};
 pub use session::Writers;

@@ -69,6 +69,17 @@ pub struct Protection {
     pub ceiling: u32,
     /// Whether it has done so much that it is not about to finish.
     pub is_large: bool,
+    /// Present if it builds indexes that can catch up with other commits.
+    pub indexing: Option<Indexing>,
+}
+
+/// How far such a transaction has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Indexing {
+    /// Others may have the exclusive lock meanwhile.
+    CatchingUp,
+    /// It waits for whoever has that, and nobody else is to get it.
+    Finishing,
 }
 
 /// A request for the numbers of a commit's new pages.

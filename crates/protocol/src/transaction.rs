@@ -168,8 +168,8 @@ pub enum Request {
     Changed(Version, Version),
     /// As [`Request::Stage`], for pages that are all new. They rest on no snapshot, and the commit may discard some.
     StageNew(Batch),
-    /// As [`Request::Commit`] after such batches, of which it leaves these pages free.
-    CommitDiscarding(Commit, PageSet),
+    /// As [`Request::CommitSequences`] after such batches, of which it leaves these pages free.
+    CommitDiscarding(Commit, Box<PageSet>, Rows, Option<Box<SequenceUse>>),
     /// Tells what the connection's statements have cost. It needs no answer.
     ReportCosts(crate::usage::Costs),
 }

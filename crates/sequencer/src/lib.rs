@@ -21,9 +21,9 @@ pub use pagefold_protocol::transaction::Position;
 use pagefold_protocol::transaction::{AbortReason, AdvisoryLock, LockHints, TreeReport, Want, WriterHints};
 
 pub use self::acquisition::Acquisition;
-pub use self::scheduling::Gauges;
 use self::scheduling::tuning::exclusive::FEW_READS;
 use self::scheduling::{Class, Interference, Prospect, Scheduler};
+pub use self::scheduling::{DatabaseLock, Gauges};
 pub use pagefold_validator::{
     Effects, LONGEST_GAP, MOST_EDITED_BYTES, Past, Precheck, Proposal, RESERVATION_TIMEOUT, Rejection,
     Repairs, Rewrite, Validator, WriterId, check_ranges,
@@ -629,6 +629,11 @@ impl<T, C> Sequencer<T, C> {
     /// The waits and conflicts of each tree so far.
     pub fn report(&self) -> Vec<TreeReport> {
         self.scheduler.report()
+    }
+
+    /// The locks on the whole database that have ended since the last call.
+    pub fn take_database_locks(&mut self) -> impl Iterator<Item = DatabaseLock> {
+        self.scheduler.take_database_locks()
     }
 
     /// What the scheduler is doing now.

@@ -100,6 +100,7 @@ impl<T, C> Sequencer<T, C> {
             return Ok(None);
         }
         self.scheduler.protect_trees(id, trees, now);
+        self.scheduler.note_indexing(id, wanted.indexing, now);
         if wanted.is_large {
             self.scheduler.stop_being_alone(id, now);
         }

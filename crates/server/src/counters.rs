@@ -10,6 +10,10 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 pub static LOG_WRITES: LazyLock<Histogram> =
     LazyLock::new(|| Histogram::new(exponential_buckets(0.00025, 2.0, 16)));
 
+/// For how long one writer had a whole database, in seconds: alone by advice, and under the exclusive lock.
+pub static DATABASE_LOCKS: LazyLock<[Histogram; 2]> =
+    LazyLock::new(|| [(); 2].map(|()| Histogram::new(exponential_buckets(0.001, 4.0, 10))));
+
 /// Transactions that had to wait before they could begin, and requests that were refused as too much.
 pub static HELD_IN_QUEUE: LazyLock<Counter> = LazyLock::new(Counter::default);
 pub static REFUSED: LazyLock<Counter> = LazyLock::new(Counter::default);

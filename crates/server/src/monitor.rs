@@ -26,7 +26,8 @@ use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
 use crate::counters::{
-    FAILED_TAKEOVERS, HELD_IN_QUEUE, LOG_WRITES, LONG_REQUESTS, OVERDUE_COMMIT_TRIES, REFUSED, REPAIRS,
+    DATABASE_LOCKS, FAILED_TAKEOVERS, HELD_IN_QUEUE, LOG_WRITES, LONG_REQUESTS, OVERDUE_COMMIT_TRIES,
+    REFUSED, REPAIRS,
 };
 use crate::node::Node;
 use crate::overload::Work;
@@ -196,6 +197,13 @@ async fn metrics(State(node): State<Arc<Node>>, addition: Addition) -> impl Into
         ConstGauge::new(node.groups.conditions().lag.worst().as_secs_f64()),
     );
     registry.register("log_write_seconds", "Durable writes to the commit store", LOG_WRITES.clone());
+    let [alone, exclusive] = DATABASE_LOCKS.clone();
+    registry.register(
+        "alone_seconds",
+        "Writers that had a whole database without having asked for its lock",
+        alone,
+    );
+    registry.register("exclusive_lock_seconds", "Writers that had a database's exclusive lock", exclusive);
     for (name, help, counter) in REPAIRS.iter() {
         registry.register(*name, *help, counter.clone());
     }

@@ -14,6 +14,8 @@ pub struct Api(NonNull<*const c_void>);
 
 // SAFETY: the table is a constant of SQLite's.
 unsafe impl Send for Api {}
+// SAFETY: the same.
+unsafe impl Sync for Api {}
 
 macro_rules! routines {
     ($($slot:literal fn $name:ident($($argument:ident: $type:ty),*) -> $result:ty;)*) => {

@@ -207,6 +207,11 @@ impl Host {
         known.is_some_and(|(layout, index)| unsafe { layout.writes_database(statement.raw, index) })
     }
 
+    /// What it takes to build the same index as a statement does in this file, if that can be done.
+    pub fn recipe_of(&self, statement: Statement<'_>) -> Option<IndexRecipe> {
+        crate::index_build::recipe(self.api, statement, self.index()?, self.autocommit())
+    }
+
     /// This file's place among the connection's databases.
     fn index(&self) -> Option<usize> {
         let own = self.schema()?;
@@ -476,8 +481,7 @@ impl Statements for Host {
     }
 
     fn index_recipe(&self) -> Option<IndexRecipe> {
-        let statement = self.only_running()?;
-        crate::index_build::recipe(self.api, self, statement, &statement.listing().ok()?)
+        self.recipe_of(self.only_running()?)
     }
 
     fn values(&self) -> Option<Key> {

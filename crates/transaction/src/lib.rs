@@ -27,11 +27,11 @@ mod view;
 mod write_set;
 
 pub use blocks::{OpenSpillFile, SpillFile};
-pub use commit::{Conversion, EntryMaker, IndexBuild, IndexRecipe, Parcel, Plan, Saved};
+pub use commit::{Conversion, EntryMaker, IndexBuild, IndexCommit, Parcel, Plan, Saved};
 pub use error::Error;
 pub use file::{
-    Advisor, Catalog, Context, Event, FileState, Footing, Movable, PageSource, SequenceTable,
-    may_show_sequences,
+    Advisor, Catalog, Context, Event, FileState, Footing, IndexKey, IndexRecipe, Movable, PageSource,
+    SequenceTable, may_show_sequences,
 };
 pub use read_set::ReadSet;
 pub use rows::{

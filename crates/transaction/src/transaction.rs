@@ -1,6 +1,7 @@
 //! A transaction from its first read to its end.
 
 use pagefold_format::{Page, PageNo, PageSet, Version};
+use pagefold_protocol::protection::TreeSet;
 use pagefold_protocol::rows::{PredicateLock, ValidationMode};
 use pagefold_protocol::transaction::{AbortReason, Position, Snapshot};
 
@@ -153,6 +154,7 @@ impl Transaction {
                 catalog: None,
                 hides_sequences: false,
                 has_savepoint: false,
+                spared: None,
                 is_settled: false,
             },
             phase,
@@ -312,6 +314,9 @@ impl Transaction {
         if let Some((rows, _)) = self.rows_of(number) {
             rows.note_read(number);
         }
+        if let Some(spared) = &mut self.file.spared {
+            spared.note_read(number);
+        }
         block
     }
 
@@ -451,10 +456,25 @@ impl Transaction {
     pub fn roll_back(&mut self) {
         self.file.write_set.take(self.file.view.shape());
         self.file.status.roll_back();
-        (self.file.can_move, self.file.is_settled) = (false, true);
+        (self.file.can_move, self.file.is_settled, self.file.spared) = (false, true, None);
         if let Some((rows, _)) = self.rows_mut() {
             rows.roll_back();
         }
+    }
+}
+
+/// A transaction of several statements may spare tables only for as long as it is told of each.
+impl Transaction {
+    /// A statement is starting, perhaps inside another. It uses these trees, if that is known.
+    pub fn note_start(&mut self, trees: Option<TreeSet>, is_nested: bool) {
+        self.file.note_start(trees, is_nested);
+    }
+
+    /// One has ended. If it has spared a table, `release` must have SQLite forget that, and say whose index it has built.
+    ///
+    /// It may have been prepared again since it was looked at.
+    pub fn note_end(&mut self, release: impl FnOnce() -> Option<PageNo>) {
+        self.file.note_end(release);
     }
 }
 

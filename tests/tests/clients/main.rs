@@ -190,6 +190,12 @@ fn under_pythons_middleware_everything_runs_once_and_nothing_loses() {
 }
 
 #[test]
+fn djangos_migrations_build_their_indexes_beside_writers() {
+    let pagefold = Pagefold::serve();
+    output(install_wheel(&pagefold)().arg(suite("python/migrations.py")));
+}
+
+#[test]
 fn a_stalled_database_keeps_only_a_few_of_pythons_threads() {
     let pagefold = Pagefold::serve();
     output(install_wheel(&pagefold)().arg(suite("python/stalled.py")).arg(pagefold.pid().to_string()));

@@ -3,12 +3,14 @@
 //! Pages are of 512 bytes, so that a transaction of one megabyte is large and is staged. All tables have the same columns, and
 //! so can take any of the statements.
 
+use std::ops::Range;
+use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
 use fastrand::Rng;
-use pagefold_tests::{Pagefold, Sql, connect, is_busy, is_rerun_with};
+use pagefold_tests::{Pagefold, Sql, connect, is_busy};
 use rusqlite::{Connection, ErrorCode};
 
 use crate::play_rounds;
@@ -38,33 +40,63 @@ const LARGE_ACTS: usize = 12;
 
 #[test]
 fn large_transactions_and_migrations_beside_writers_match_a_serial_run() {
-    if is_rerun_with("PAGEFOLD_ONLINE_INDEX", "1") {
-        return;
-    }
     play(&[], 400..403).assert_some(&["locked_trees", "online_indexes", "row_commits", "snapshot_moves"]);
 }
 
 #[test]
 fn the_protection_of_trees_is_only_advice() {
-    if is_rerun_with("PAGEFOLD_ONLINE_INDEX", "1") {
-        return;
-    }
     play(&["--turn-lease=0"], 500..502).assert_some(&["locked_trees", "conflicts"]);
     play(&["--schedule-at-random"], 600..602).assert_some(&["locked_trees", "conflicts"]);
 }
 
-fn play(options: &[&str], seeds: std::ops::Range<u64>) -> Counts {
-    let pagefold = Pagefold::serve_with(options);
-    let total = play_rounds(seeds, |seed| play_round(&pagefold, seed));
+#[test]
+fn unusual_migrations_match_a_serial_run_through_crashes() {
+    let (pagefold, is_over) = (RwLock::new(Pagefold::serve()), AtomicBool::new(false));
+    let total = thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_over.load(Relaxed) {
+                thread::sleep(Duration::from_millis(fastrand::u64(4000..8000)));
+                let mut pagefold = pagefold.write().unwrap();
+                pagefold.kill();
+                pagefold.start();
+            }
+        });
+        let total = scope.spawn(|| play_rounds(700..702, |seed| play_round(&pagefold, seed, unusual))).join();
+        is_over.store(true, Relaxed);
+        total.unwrap()
+    });
+    println!("{total}");
+    total.assert_some(&["locked_trees", "online_indexes"]);
+}
+
+#[test]
+fn unusual_migrations_beside_writers_match_a_serial_run() {
+    play_with(&[], 800..802, unusual).assert_some(&["locked_trees", "online_indexes"]);
+}
+
+fn play(options: &[&str], seeds: Range<u64>) -> Counts {
+    play_with(options, seeds, large)
+}
+
+fn play_with(options: &[&str], seeds: Range<u64>, large: Scripts) -> Counts {
+    let pagefold = RwLock::new(Pagefold::serve_with(options));
+    let total = play_rounds(seeds, |seed| play_round(&pagefold, seed, large));
     println!("{total}");
     total
 }
 
-fn play_round(pagefold: &Pagefold, seed: u64) -> Counts {
+/// Draws the statements of a large transaction.
+type Scripts = fn(&mut Rng) -> Vec<String>;
+
+fn play_round(pagefold: &RwLock<Pagefold>, seed: u64, large: Scripts) -> Counts {
+    let pagefold = || pagefold.read().unwrap();
     let (mut rng, name) = (Rng::with_seed(seed), format!("round-{seed}"));
     let setup =
         TABLES.map(|(table, ..)| format!("{}; {}", create(table, table), fill(table, 0, 1500))).join(";");
-    let db = pagefold.open(&name);
+    let (db, uri) = {
+        let pagefold = pagefold();
+        (pagefold.open(&name), pagefold.uri(&name))
+    };
     db.run(&format!("PRAGMA page_size = 512; BEGIN; {setup}; COMMIT"));
     let (first, is_over) = (db.version(), &AtomicBool::new(false));
 
@@ -72,8 +104,8 @@ fn play_round(pagefold: &Pagefold, seed: u64) -> Counts {
     thread::scope(|scope| {
         let mut start = |is_large: bool| {
             // Each spelling of the address gets a cache of its own, as another process would.
-            let (uri, rng) = (pagefold.uri(&name) + &"/".repeat(rng.usize(..3)), rng.fork());
-            scope.spawn(move || act(&connect(&uri).unwrap(), is_large, is_over, rng))
+            let (uri, rng) = (uri.clone() + &"/".repeat(rng.usize(..3)), rng.fork());
+            scope.spawn(move || act(&connect(&uri).unwrap(), is_large.then_some(large), is_over, rng))
         };
         let (small, large) = ([false; SMALL_WRITERS].map(&mut start), [true; LARGE_WRITERS].map(&mut start));
         let large = large.map(|thread| thread.join());
@@ -100,22 +132,27 @@ fn play_round(pagefold: &Pagefold, seed: u64) -> Counts {
     for version in first..=db.version() {
         serial.replay(version);
         if has_new_index(version) || version == db.version() {
-            serial
-                .compare(&connect(&format!("{}&version={version}", pagefold.uri(&name))).unwrap(), &contents);
+            serial.compare(&connect(&format!("{uri}&version={version}")).unwrap(), &contents);
         }
     }
     serial.finish();
-    pagefold.command(&["verify", &name]);
+    pagefold().command(&["verify", &name]);
     counts
 }
 
 /// Returns the transactions that it has committed.
-fn act(db: &Connection, is_large: bool, is_over: &AtomicBool, mut rng: Rng) -> (Vec<Attempt>, Counts) {
+fn act(
+    db: &Connection,
+    large: Option<Scripts>,
+    is_over: &AtomicBool,
+    mut rng: Rng,
+) -> (Vec<Attempt>, Counts) {
+    let is_large = large.is_some();
     db.busy_timeout(Duration::from_secs(30)).unwrap();
     let (mut attempts, mut counts) = (Vec::new(), Counts::default());
     let favourite = pick(&mut rng, &TABLES).0;
     for _ in (0..if is_large { LARGE_ACTS } else { usize::MAX }).take_while(|_| !is_over.load(Relaxed)) {
-        let script = if is_large {
+        let script = if let Some(large) = large {
             large(&mut rng)
         } else {
             (0..rng.u8(1..4)).map(|_| small(favourite, &mut rng)).collect()
@@ -229,5 +266,41 @@ fn large(rng: &mut Rng) -> Vec<String> {
         }
     }
     script.extend((rng.u8(..8) == 0).then(|| "SELECT * FROM sqlite_sequence".into()));
+    script
+}
+
+/// Savepoints, statements that fail or do nothing, tables that trade names, and indexes that are built online among all that.
+fn unusual(rng: &mut Rng) -> Vec<String> {
+    let mut script = Vec::new();
+    let is_online = rng.bool();
+    for _ in 0..rng.u8(1..5) {
+        let (table, n) = (pick(rng, &TABLES).0, rng.u32(..1_000_000));
+        let index =
+            format!("CREATE {}", pick(rng, &INDEXES).replace("i_@", &format!("i{n}")).replace('@', table));
+        let piece = match rng.u8(..if is_online { 30 } else { 12 }) {
+            0 => large(rng),
+            1 => vec![fill(table, n % 3000, 2500)],
+            2 => vec![format!("INSERT INTO {table}(id, n) SELECT 1, 1 WHERE 0")],
+            3 => vec![format!("UPDATE {table} SET n = n + 1, id = iif(id < 1400, id, 1400)")],
+            4 => ["a RENAME TO new", "b RENAME TO a", "new RENAME TO b"]
+                .map(|it| format!("ALTER TABLE {it}"))
+                .into(),
+            5 => vec![format!("DROP TABLE {table}"), create(table, table)],
+            6 => vec![format!("CREATE TABLE t{n}(a UNIQUE, b UNIQUE /*{}*/)", "x".repeat(rng.usize(..1200)))],
+            7 => vec![
+                format!("ALTER TABLE {table} ADD c{n} DEFAULT {n}"),
+                format!("CREATE INDEX i{n} ON {table}(c{n}, n)"),
+            ],
+            8..11 => vec![small(table, rng)],
+            _ => vec![index],
+        };
+        match rng.u8(..10) {
+            0 => script.extend([vec!["SAVEPOINT s".into()], piece, vec!["ROLLBACK TO s".into()]].concat()),
+            1 => script.extend([vec!["SAVEPOINT s".into()], piece, vec!["RELEASE s".into()]].concat()),
+            _ => script.extend(piece),
+        }
+    }
+    // It also keeps the script from being taken for a lone statement.
+    script.insert(0, (if is_online { "PRAGMA pagefold_online_indexes" } else { "SELECT 1" }).into());
     script
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
-use pagefold_tests::{Pagefold, Sql, is_busy, is_rerun_with, retry};
+use pagefold_tests::{Pagefold, Sql, connect, is_busy, retry};
 use rusqlite::functions::FunctionFlags;
 use rusqlite::{Connection, ErrorCode, Result};
 
@@ -43,9 +43,6 @@ fn beside(
 
 #[test]
 fn every_kind_of_index_catches_up_with_every_kind_of_change() {
-    if is_rerun_with("PAGEFOLD_ONLINE_INDEX", "1") {
-        return;
-    }
     let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE]);
     // The first changes only overflow pages, and the second has two rows trade their unique keys.
     let changes = "UPDATE t SET last = last + 1 WHERE id IN (400, 800);
@@ -75,9 +72,6 @@ fn every_kind_of_index_catches_up_with_every_kind_of_change() {
 
 #[test]
 fn a_row_that_sqlite_would_have_refused_gives_its_own_error() {
-    if is_rerun_with("PAGEFOLD_ONLINE_INDEX", "1") {
-        return;
-    }
     let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE]);
     let mut db = table(&pagefold, "db", "");
     let cases = [
@@ -97,9 +91,6 @@ fn a_row_that_sqlite_would_have_refused_gives_its_own_error() {
 
 #[test]
 fn an_index_that_could_come_out_otherwise_is_built_under_the_lock_of_its_table() {
-    if is_rerun_with("PAGEFOLD_ONLINE_INDEX", "1") {
-        return;
-    }
     let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE]);
     let mut db = table(&pagefold, "db", "");
     db.create_scalar_function("lower", 1, FunctionFlags::SQLITE_DETERMINISTIC, |_| Ok(7)).unwrap();
@@ -112,9 +103,6 @@ fn an_index_that_could_come_out_otherwise_is_built_under_the_lock_of_its_table()
 
 #[test]
 fn the_pages_that_an_index_has_staged_in_vain_are_free_in_every_copy_of_the_history() {
-    if is_rerun_with("PAGEFOLD_ONLINE_INDEX", "1") {
-        return;
-    }
     let mut pagefold = Pagefold::serve();
     let (db, is_over) = (table(&pagefold, "db", ""), &AtomicBool::new(false));
     thread::scope(|scope| {
@@ -140,4 +128,180 @@ fn the_pages_that_an_index_has_staged_in_vain_are_free_in_every_copy_of_the_hist
     }
     pagefold.command(&["fork", "db", "copy"]);
     pagefold.open("copy").check();
+}
+
+const ONLINE: &str = "PRAGMA pagefold_online_indexes";
+const CHANGE: &str = "UPDATE t SET a = hex(randomblob(9)), last = last + 1 WHERE id IN (1, 400, 3001)";
+
+#[test]
+fn a_migration_that_says_so_builds_its_indexes_while_their_table_is_written() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE]);
+    let mut db = table(&pagefold, "db", "");
+    db.run(
+        "CREATE TABLE steps(id INTEGER PRIMARY KEY AUTOINCREMENT); CREATE TABLE visits(id INTEGER PRIMARY KEY AUTOINCREMENT);
+         CREATE TABLE old AS SELECT zeroblob(9000)",
+    );
+    let migrations = [
+        "BEGIN; @; CREATE INDEX i1 ON t(last); CREATE UNIQUE INDEX j1 ON t(a); INSERT INTO steps VALUES (NULL)",
+        "BEGIN IMMEDIATE; SELECT * FROM steps; ALTER TABLE t ADD new DEFAULT 3; @; CREATE INDEX i2 ON t(new, last)",
+        "BEGIN; INSERT INTO steps VALUES (NULL); @; CREATE INDEX i3 ON t(last + new); ALTER TABLE t RENAME new TO newer",
+        "BEGIN; DROP TABLE old; @; CREATE INDEX i4 ON t(a, last); CREATE TABLE more(n UNIQUE)",
+    ];
+    for migration in migrations {
+        let build = migration.replace('@', ONLINE) + "; COMMIT";
+        let changes = format!("{CHANGE}; INSERT INTO visits VALUES (NULL)");
+        assert_eq!(beside(&pagefold, "db", &mut db, &build, &changes), [Ok(()), Ok(())], "{migration}");
+        db.check();
+    }
+    assert_eq!((db.stat("online_indexes"), db.stat("conflicts")), (5, 0));
+    assert_eq!(db.text("SELECT group_concat(name || seq) FROM sqlite_sequence"), "visits4,steps2");
+}
+
+#[test]
+fn a_migration_that_learns_anything_else_of_the_table_depends_on_it() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE]);
+    let uses: [fn(&Connection); 6] = [
+        |db| db.run("SELECT a FROM t WHERE id = 1"),
+        |db| db.run("SELECT max(last) FROM t"),
+        |db| db.run("UPDATE t SET r = 0 WHERE id = 1"),
+        |db| drop(db.blob_open("main", "t", "a", 1, true).unwrap()),
+        |db| drop(db.execute_batch("CREATE UNIQUE INDEX j ON t(last) WHERE id < 3").unwrap_err()),
+        |db| {
+            db.clear_trace_callback();
+            db.run("SELECT max(last) FROM t")
+        },
+    ];
+    for (number, look) in uses.into_iter().enumerate() {
+        let name = format!("db{number}");
+        let (db, other) = (table(&pagefold, &name, ""), pagefold.open(&name));
+        db.run(&format!(
+            "ALTER TABLE t DROP g; PRAGMA cache_size = 99999; BEGIN; {ONLINE}; CREATE INDEX i ON t(last, pad)"
+        ));
+        other.run(CHANGE);
+        look(&db);
+        assert!(is_busy(&db.execute_batch("COMMIT").unwrap_err()), "{number}");
+    }
+}
+
+#[test]
+fn writers_that_take_the_lock_go_on_beside_an_index_which_waits_for_the_last_of_them() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE]);
+    let (db, other) = (table(&pagefold, "db", ""), pagefold.open("db"));
+    db.run(&format!("BEGIN; {ONLINE}; CREATE INDEX i ON t(a, last)"));
+    other.run(&format!("BEGIN EXCLUSIVE; {CHANGE}; COMMIT; BEGIN EXCLUSIVE; {CHANGE}"));
+    thread::scope(|scope| {
+        scope.spawn(move || {
+            thread::sleep(Duration::from_millis(500));
+            other.run("COMMIT");
+        });
+        db.run("COMMIT");
+    });
+    db.check();
+}
+
+/// Runs `work` while three connections change the table and take new pages.
+fn beside_writers(uri: &str, work: impl FnOnce() + Send) {
+    let is_over = &AtomicBool::new(false);
+    thread::scope(|scope| {
+        for other in [(); 3].map(|()| connect(uri).unwrap()) {
+            scope.spawn(move || {
+                while !is_over.load(Relaxed) {
+                    let change = format!(
+                        "UPDATE t SET a = hex(randomblob(9)), pad = zeroblob(length(pad) + 900) WHERE id = {}",
+                        fastrand::u32(1..4000)
+                    );
+                    retry(&other, || other.execute_batch(&change));
+                    thread::sleep(Duration::from_millis(2));
+                }
+            });
+        }
+        let outcome = scope.spawn(work).join();
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
+    });
+}
+
+#[test]
+fn a_lone_index_does_without_the_lock_of_one_writer() {
+    let pagefold = Pagefold::serve();
+    table(&pagefold, "db", "");
+    let uri = pagefold.uri("db") + "&writers=one";
+    beside_writers(&uri, || {
+        let db = connect(&uri).unwrap();
+        db.busy_timeout(Duration::from_secs(60)).unwrap();
+        (0..3).for_each(|n| db.run(&format!("CREATE INDEX i{n} ON t(a, pad)")));
+        assert!(db.stat("online_indexes") > 0);
+        db.check();
+    });
+}
+
+/// With no lease, what is set aside for a writer lapses at once.
+#[test]
+fn an_index_whose_pages_others_have_taken_finds_new_ones() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease=0"]);
+    let db = table(&pagefold, "db", "");
+    beside_writers(&pagefold.uri("db"), move || {
+        for n in 0..3 {
+            let built = db.execute_batch(&format!("BEGIN; {ONLINE}; CREATE INDEX i{n} ON t(a, pad); COMMIT"));
+            assert!(
+                built.as_ref().err().is_none_or(is_busy),
+                "{built:?}: {}",
+                db.text("PRAGMA pagefold_error")
+            );
+            _ = db.execute_batch("ROLLBACK");
+        }
+        db.check();
+    });
+}
+
+#[test]
+fn an_index_goes_on_catching_up_under_the_next_owner() {
+    let mut pagefold = Pagefold::serve();
+    let (db, uri, pagefold) = (table(&pagefold, "db", ""), pagefold.uri("db"), &mut pagefold);
+    let server = &mut *pagefold;
+    beside_writers(&uri, move || {
+        let mut usual = Duration::ZERO;
+        for quarter in 0..5 {
+            db.run(&format!("DROP INDEX IF EXISTS i; BEGIN; {ONLINE}; CREATE UNIQUE INDEX i ON t(a, pad)"));
+            let began = std::time::Instant::now();
+            thread::scope(|scope| {
+                (quarter > 0).then(|| {
+                    scope.spawn(|| {
+                        thread::sleep(usual * (2 * quarter - 1) / 8);
+                        server.kill();
+                        server.start();
+                    })
+                });
+                db.run("COMMIT");
+            });
+            usual = if quarter == 0 { began.elapsed() } else { usual };
+            db.check();
+        }
+        assert_eq!(db.stat("online_indexes"), 5);
+    });
+    pagefold.command(&["verify", "db"]);
+}
+
+#[test]
+fn the_commands_build_an_index_without_the_lock() {
+    let pagefold = Pagefold::serve_with(&["--metrics=+1"]);
+    let (db, folder) = (table(&pagefold, "db", ""), pagefold.path("steps"));
+    std::fs::create_dir(&folder).unwrap();
+    let file = folder.join("1.sql");
+    let has_counted =
+        |locks| pagefold.monitor("/metrics").contains(&format!("exclusive_lock_seconds_count {locks}\n"));
+    beside_writers(&pagefold.uri("db"), || {
+        for (command, path) in [("sql", &file), ("migrate", &folder)] {
+            let script = format!(
+                "BEGIN; ALTER TABLE t ADD {command}; CREATE INDEX by_{command} ON t({command}, a); COMMIT"
+            );
+            std::fs::write(&file, script).unwrap();
+            pagefold.command(&[command, "db", path.to_str().unwrap()]);
+        }
+    });
+    db.check();
+    assert_eq!(db.number("SELECT count(*) FROM pragma_index_list('t')"), 2);
+    assert!(has_counted(0));
+    db.run("BEGIN EXCLUSIVE; DELETE FROM t WHERE id = 1; COMMIT; DELETE FROM t WHERE id = 2");
+    assert!(has_counted(1));
 }

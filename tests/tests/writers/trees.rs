@@ -31,7 +31,11 @@ fn in_both_views(test: impl Fn(&mut Pagefold, &Connection, &Connection)) {
 }
 
 fn shop() -> (Pagefold, Connection, Connection) {
-    let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE]);
+    shop_with(&[])
+}
+
+fn shop_with(options: &[&str]) -> (Pagefold, Connection, Connection) {
+    let pagefold = Pagefold::serve_with(&[&["--turn-lease", LONG_LEASE], options].concat());
     let (large, other) = (pagefold.open("db"), pagefold.open("db"));
     large.run(
         "CREATE TABLE big(id INTEGER PRIMARY KEY AUTOINCREMENT, body);
@@ -290,8 +294,8 @@ fn an_owner_that_has_just_started_can_delete_a_long_row() {
 #[test]
 fn a_migration_follows_the_ids_that_others_have_taken_in_a_table_that_it_comes_to_later() {
     for begin in ["BEGIN IMMEDIATE", "BEGIN; CREATE TABLE more(n)"] {
-        let (pagefold, large, other) = shop();
-        overlap(&large, &other);
+        // An owner forgets an overlap after 2 s, which on a busy machine can pass between two statements.
+        let (pagefold, large, other) = shop_with(&["--force-rows"]);
         large.run(&format!("{begin}; {}", fill()));
         (0..20).for_each(|_| other.run(PING));
         other.run("DELETE FROM small WHERE id > 10");

@@ -11,7 +11,7 @@ use pagefold_format::btree::{Kind, Node};
 use pagefold_format::{Page, PageNo, Version};
 use pagefold_protocol::protection::TreeSet;
 use pagefold_protocol::transaction::{LockHints, RENEW_AFTER, Request, WriterHints};
-use pagefold_transaction::{EntryMaker, FileState};
+use pagefold_transaction::FileState;
 
 /// A writer that has read or written this many pages has too much to lose.
 const LARGE: usize = 1024;
@@ -31,12 +31,14 @@ pub struct Protection {
     pub is_whole: bool,
     /// The statement for which it asks before it is known to be large.
     pub suspect: Option<u64>,
-    /// The fingerprint of a statement that builds an index, and the root of its table, which it leaves to others meanwhile.
-    pub spared: Option<(u64, PageNo)>,
+    /// Whether the application has said that it will not use the tables that it goes on to index.
+    pub may_spare: bool,
+    /// Whether it does not all the same, since one of its indexes could not catch up in the last attempt.
+    pub keeps_tables: bool,
+    /// The fingerprints of the statements that have left the tables of their indexes to others.
+    pub sparing: Vec<u64>,
     /// Whether others have taken the pages that were set aside for it.
     pub has_lost_places: bool,
-    /// What it needs to catch up with them, until its commit takes that.
-    pub entry_maker: Option<Box<EntryMaker>>,
 }
 
 /// Where a transaction stands with the owner's scheduler.

@@ -2,6 +2,7 @@
 
 mod begin;
 mod exclusive;
+mod sparing;
 mod statements;
 
 use std::time::Duration;

@@ -125,6 +125,7 @@ impl Advisor for TransactionContext<'_> {
             Event::Answered { statement, was_alone } => {
                 session.prediction(statement, |it| it.learn_conduct(was_alone))
             }
+            Event::AtWork => self.renew_turn(),
             Event::Moved(version) => {
                 session.remote.pin_snapshot(Some(version));
                 session.stats.snapshot_moves += 1;

@@ -146,11 +146,14 @@ impl TransactionContext<'_> {
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Option<Saved>, Error> {
         self.advice.turn.is_committing = true;
-        let maker = self.advice.turn.protection.entry_maker.take().filter(|_| !self.reservation.is_held);
+        let makers = match self.reservation.is_held {
+            true => Vec::new(),
+            false => plan.online_indexes(transaction.file(), self)?,
+        };
         // Which pages an index has is settled only as it catches up.
-        let pack = |plan: &mut Plan, transaction: &mut Transaction, this: &mut Self| match maker {
-            Some(_) => Ok(Some(Parcel::default())),
-            None => plan.pack(transaction, this),
+        let pack = |plan: &mut Plan, transaction: &mut Transaction, this: &mut Self| match makers.is_empty() {
+            true => plan.pack(transaction, this),
+            false => Ok(Some(Parcel::default())),
         };
         let Some(mut parcel) = pack(plan, transaction, self)? else { return Ok(None) };
         // The clock starts at the first failure, since a large commit can take any time.
@@ -161,7 +164,7 @@ impl TransactionContext<'_> {
         let (mut wait_for_room, mut holders_wait) = (WaitForRoom::default(), None);
         loop {
             let outcome =
-                self.attempt(transaction, plan, &parcel, maker.as_deref(), &mut wait_for_room, busy_handler)?;
+                self.attempt(transaction, plan, &parcel, &makers, &mut wait_for_room, busy_handler)?;
             let was_cut_off = matches!(
                 outcome,
                 Outcome::Answered(Answer::NotSaved(_)) | Outcome::Again(Retry::Outage(_)) | Outcome::Lost(_)
@@ -169,7 +172,7 @@ impl TransactionContext<'_> {
             let may_retry = match outcome {
                 Outcome::Answered(Answer::Saved { snapshot, changes, altered, read_no_stale_page }) => {
                     self.session.stats.commits += 1;
-                    self.session.stats.online_indexes += u64::from(maker.is_some());
+                    self.session.stats.online_indexes += makers.len() as u64;
                     self.session.stats.count_changes(&plan.rows().changes);
                     cache::count_commit(self.session.remote.database());
                     self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
@@ -180,7 +183,7 @@ impl TransactionContext<'_> {
                 }
                 Outcome::Answered(Answer::NotSaved(epoch)) => {
                     // A new owner says so only after the whole upload, which was no time without service.
-                    if epoch > self.session.epoch && (!parcel.staged.is_empty() || maker.is_some()) {
+                    if epoch > self.session.epoch && (!parcel.staged.is_empty() || !makers.is_empty()) {
                         retries.iter_mut().for_each(Deadline::skip);
                     }
                     self.session.epoch = epoch;
@@ -218,7 +221,7 @@ impl TransactionContext<'_> {
         transaction: &mut Transaction,
         plan: &mut Plan,
         parcel: &Parcel,
-        maker: Option<&EntryMaker>,
+        makers: &[EntryMaker],
         wait_for_room: &mut WaitForRoom,
         busy_handler: &mut dyn BusyHandler,
     ) -> Result<Outcome, Error> {
@@ -231,14 +234,20 @@ impl TransactionContext<'_> {
         }
         let id = self.session.process.commit_id();
         let began = Instant::now();
-        let staged = match maker {
-            Some(maker) => {
-                let mut build = IndexBuild::new(maker, plan, transaction, self)?;
-                let batches = self.stage_index(&mut build, maker.table(), id, wait_for_room.has_paused);
-                let (footprint, Parcel { inline, staged }) = build.finish()?;
-                batches.map(|batches| (batches, Some(staged - &footprint.allocated), footprint, inline))
+        let mut sequences = plan.sequences().cloned();
+        let staged = match makers.is_empty() {
+            false => {
+                let mut build = IndexBuild::new(makers, plan, transaction, self)?;
+                match self.stage_index(&mut build, id, wait_for_room.has_paused) {
+                    Ok(batches) => {
+                        let rest = build.finish(self)?;
+                        sequences = rest.sequences;
+                        Ok((batches, Some(rest.discarded), rest.footprint, rest.writes))
+                    }
+                    Err(interruption) => Err(interruption),
+                }
             }
-            None => {
+            true => {
                 let (file, footprint) = (transaction.file(), plan.footprint().clone());
                 let mut upload = Upload::new(
                     Request::Stage,
@@ -260,12 +269,14 @@ impl TransactionContext<'_> {
         let commit = Commit { id, epoch, seen, footprint, writes, batches };
         let Rows { ranges, max_rowids, changes } = plan.rows();
         let request = match ranges.is_empty() && max_rowids.is_empty() && changes.is_empty() {
-            _ if let Some(pages) = discarded => Request::CommitDiscarding(commit, pages),
+            _ if let Some(pages) = discarded => {
+                Request::CommitDiscarding(commit, pages.into(), plan.rows().clone(), sequences.map(Box::new))
+            }
             _ if self.reservation.is_insisted_on => Request::CommitLocked(commit, plan.rows().clone()),
             _ if let Some(used) =
-                plan.sequences().filter(|_| self.session.remote.version() >= ProtocolVersion::V5) =>
+                sequences.filter(|_| self.session.remote.version() >= ProtocolVersion::V5) =>
             {
-                Request::CommitSequences(commit, plan.rows().clone(), used.clone().into())
+                Request::CommitSequences(commit, plan.rows().clone(), used.into())
             }
             true => Request::Commit(commit),
             false => Request::CommitRows(commit, plan.rows().clone()),
@@ -337,9 +348,11 @@ impl TransactionContext<'_> {
                 session.lost_reads.extend(ranges.map(|(_, read)| read.tree.root.0));
             }
             // An index that could not catch up is next built under its table's lock, which is all that it needs.
-            let spared = advice.turn.protection.spared;
-            spared.inspect(|(statement, _)| session.prediction(*statement, |it| it.needs_its_table = true));
-            session.retry_state.lost(purpose, advice.turn.is_large && spared.is_none());
+            let sparing = &advice.turn.protection.sparing;
+            sparing
+                .iter()
+                .for_each(|statement| session.prediction(*statement, |it| it.needs_its_table = true));
+            session.retry_state.lost(purpose, advice.turn.is_large && sparing.is_empty());
         }
     }
 }

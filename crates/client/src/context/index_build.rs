@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use pagefold_format::{CommitId, PageNo, PageSet};
-use pagefold_protocol::protection::Protection;
+use pagefold_protocol::protection::{Indexing, Protection};
 use pagefold_protocol::transaction::{AbortReason, Answer, Request};
-use pagefold_transaction::{EntryMaker, FileState, IndexBuild};
+use pagefold_transaction::{IndexBuild, Movable};
 
 use super::TransactionContext;
 use super::upload::Upload;
@@ -16,32 +16,39 @@ use crate::net::Outcome;
 const SHORT_ROUND: Duration = Duration::from_millis(40);
 /// So it has after this many rounds that were hardly shorter than the one before, since the writers are then as fast as it is.
 const MOST_SLOW_ROUNDS: u32 = 3;
-/// How long it waits for commits that have been promised in the table. It may lose if it goes on without.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 impl TransactionContext<'_> {
     /// Leaves its table to others, if the running statement builds an index that can catch up with them.
-    pub(super) fn spare_table(&mut self, file: &FileState) -> Result<(), Error> {
+    pub(super) fn spare_table(&mut self, file: &mut Movable<'_>) -> Result<(), Error> {
+        let turn = &self.advice.turn;
+        let may_be_lone = turn.is_alone && turn.protection.asked.is_none();
         let statements = self.session.statement_prefetcher.statements();
-        let Some((recipe, statement)) = statements.and_then(|it| it.index_recipe().zip(it.fingerprint()))
+        let Some((recipe, statement)) = statements
+            .filter(|_| !turn.is_committing && (may_be_lone || turn.protection.may_spare))
+            .and_then(|it| it.index_recipe().zip(it.fingerprint()))
         else {
             return Ok(());
         };
-        if !self.session.prediction(statement, |it| std::mem::take(&mut it.needs_its_table))
-            && let Some(maker) = EntryMaker::new(recipe, file, self)?
+        let protection = &mut self.advice.turn.protection;
+        protection.keeps_tables |=
+            self.session.prediction(statement, |it| std::mem::take(&mut it.needs_its_table));
+        if (if recipe.is_lone { may_be_lone } else { protection.may_spare })
+            && !protection.keeps_tables
+            && file.could_spare(recipe.table)
+            && !protection.trees.used.contains(recipe.table.0)
+            && !file.trees_of_rows().used.contains(recipe.table.0)
+            && recipe.is_promising(file, self)?
         {
-            let protection = &mut self.advice.turn.protection;
-            (protection.spared, protection.entry_maker) =
-                (Some((statement, maker.table())), Some(maker.into()));
+            self.advice.turn.protection.sparing.push(statement);
+            file.spare(recipe);
         }
         Ok(())
     }
 
-    /// Stages an index until it is that of the newest version, and nobody else can change its table. Returns the number of batches.
+    /// Stages indexes until they are those of the newest version, and nobody else can change their tables. Returns the number of batches.
     pub(super) fn stage_index(
         &mut self,
         build: &mut IndexBuild<'_>,
-        table: PageNo,
         attempt: CommitId,
         was_full: bool,
     ) -> Result<u32, Box<Outcome>> {
@@ -51,7 +58,7 @@ impl TransactionContext<'_> {
         let (mut last_round, mut slow_rounds, mut is_last) = (Duration::MAX, 0, false);
         loop {
             let began = Instant::now();
-            self.catch_up(build, is_last.then_some(table)).map_err(|error| {
+            self.catch_up(build, is_last).map_err(|error| {
                 match std::mem::take(&mut self.advice.turn.protection.has_lost_places) {
                     true => {
                         Outcome::Lost("the pages that were set aside for an index have been taken".into())
@@ -77,14 +84,24 @@ impl TransactionContext<'_> {
         }
     }
 
-    fn catch_up(&mut self, build: &mut IndexBuild<'_>, table: Option<PageNo>) -> Result<(), Error> {
+    fn catch_up(&mut self, build: &mut IndexBuild<'_>, is_last: bool) -> Result<(), Error> {
         let (mut trees, from, file) =
             (self.advice.turn.protection.trees.clone(), build.snapshot().version, build.file());
-        trees.used.extend(table.map(|root| root.0));
+        trees.used.extend(file.sparing_statements().filter(|_| is_last).map(|it| it.table.0));
         let (seen, reads, anchors) = (self.session.seen(), PageSet::from([PageNo::FIRST.0]), PageSet::new());
-        let wanted =
-            Protection { trees, snapshot: from, seen, reads, anchors, ceiling: u32::MAX, is_large: true };
-        let mut allowed = Some(LONGEST_WAIT);
+        let indexing = Some(if is_last { Indexing::Finishing } else { Indexing::CatchingUp });
+        let wanted = Protection {
+            trees,
+            snapshot: from,
+            seen,
+            reads,
+            anchors,
+            ceiling: u32::MAX,
+            is_large: true,
+            indexing,
+        };
+        // It waits for the commits that have been promised in its tables, and would lose if it went on without.
+        let mut allowed = Some(self.session.process.network.timeout);
         let newest = match self.await_turn(file, &Request::Protect(wanted.into()), &mut || allowed.take())? {
             Answer::Granted { moved: Some((newest, changes)), .. } => {
                 self.session.advance(&changes);

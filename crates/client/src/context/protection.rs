@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_format::{PageNo, PageSet};
 use pagefold_protocol::ProtocolVersion;
-use pagefold_protocol::protection::{PagesWanted, Protection, TreeSet};
+use pagefold_protocol::protection::{Indexing, PagesWanted, Protection, TreeSet};
 use pagefold_protocol::transaction::{AbortReason, Answer, Request, Snapshot, Want};
 use pagefold_transaction::{FileState, Footing, Movable, PageSource, Transaction};
 
@@ -151,9 +151,7 @@ impl TransactionContext<'_> {
         {
             return Ok(None);
         }
-        if !has_trees && self.advice.turn.is_alone && !self.advice.turn.is_committing {
-            self.spare_table(file)?;
-        }
+        self.spare_table(file)?;
         let mut trees = running.unwrap_or_default();
         trees.extend(&self.advice.turn.protection.trees);
         trees.extend(&self.advice.turn.protection.foreseen);
@@ -167,8 +165,8 @@ impl TransactionContext<'_> {
             trees.used.remove(sequences.root().0);
             trees.written.remove(sequences.root().0);
         }
-        if let Some((_, table)) = self.advice.turn.protection.spared {
-            trees.used.remove(table.0);
+        for recipe in file.sparing_statements() {
+            trees.used.remove(recipe.table.0);
         }
         Ok(Some(trees))
     }
@@ -191,8 +189,17 @@ impl TransactionContext<'_> {
         let (snapshot, seen) = (file.snapshot().version, self.session.seen());
         let (reads, anchors) = (PageSet::from([PageNo::FIRST.0]), PageSet::new());
         let is_large = self.advice.turn.has_done_much();
-        let mut wanted =
-            Protection { trees: trees.clone(), snapshot, seen, reads, anchors, ceiling: 0, is_large };
+        let indexing = file.sparing_statements().next().map(|_| Indexing::CatchingUp);
+        let mut wanted = Protection {
+            trees: trees.clone(),
+            snapshot,
+            seen,
+            reads,
+            anchors,
+            ceiling: 0,
+            is_large,
+            indexing,
+        };
         if asked.is_none() {
             Footing { reads: wanted.reads, anchors: wanted.anchors, ceiling: wanted.ceiling } =
                 file.footing(self)?;

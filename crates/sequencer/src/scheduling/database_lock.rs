@@ -32,7 +32,19 @@ pub enum Entry {
     Lock,
 }
 
+/// One writer's having had the whole database.
+pub struct DatabaseLock {
+    /// Whether that was the exclusive lock. Otherwise the writer was only alone.
+    pub is_exclusive: bool,
+    /// For how long.
+    pub held: Duration,
+}
+
 impl Scheduler {
+    pub fn take_database_locks(&mut self) -> impl Iterator<Item = DatabaseLock> {
+        self.ended_locks.drain(..)
+    }
+
     /// A transaction that means to write is beginning.
     pub fn begin(&mut self, id: WriterId, WriterHints { alone, losses, .. }: WriterHints, now: Instant) {
         // With no leases, losing earns nothing. But a client before version 4 has no other way to ask for the lock.
@@ -66,7 +78,7 @@ impl Scheduler {
         self.end(old, now);
         self.note_reservation(new, now);
         if has_lock {
-            (self.sole, self.is_sole_for_lock) = (Some(new), true);
+            (self.sole, self.sole_since, self.is_sole_for_lock) = (Some(new), Some(now), true);
             self.locks.grant(new, &ALONE);
         }
     }
@@ -91,7 +103,7 @@ impl Scheduler {
             Entry::Lock => true,
             Entry::Shared | Entry::Upgrade => false,
         };
-        if minds_protected && !self.is_queued(id) && !self.has_outwaited_protected(id, now) {
+        if minds_protected && !self.has_outwaited_protected(id, now) {
             return false;
         }
         let locks = if is_alone { &ALONE } else { &BESIDE_OTHERS };
@@ -110,7 +122,8 @@ impl Scheduler {
                 .entry(id)
                 .and_modify(|writer| (writer.entry, writer.let_in) = (None, was_queued.then_some(now)));
             if is_alone && self.sole.is_none() {
-                (self.sole, self.is_sole_for_lock) = (Some(id), entry == Entry::Lock);
+                (self.sole, self.sole_since, self.is_sole_for_lock) =
+                    (Some(id), Some(now), entry == Entry::Lock);
                 if !self.is_sole_for_lock {
                     self.exclusive_budget.begin_turn(now);
                 }
@@ -162,7 +175,7 @@ impl Scheduler {
         self.enrol(id, losses, now);
         let is_free = self.sole.is_none() && self.reserved.is_empty();
         if is_free && !self.lease.is_zero() && self.exclusive_budget.permits(now) {
-            self.sole = Some(id);
+            (self.sole, self.sole_since) = (Some(id), Some(now));
             self.locks.grant(id, &ALONE);
         }
     }
@@ -207,7 +220,7 @@ impl Scheduler {
         if self.reserved.is_empty() && self.exclusive_budget.permits(now) {
             self.writer(id, 0, now);
             self.renew(id, now);
-            self.sole = Some(id);
+            (self.sole, self.sole_since) = (Some(id), Some(now));
             self.locks.grant(id, &ALONE);
             self.exclusive_budget.begin_turn(now);
         }
@@ -243,7 +256,9 @@ impl Scheduler {
     /// Ends a writer's being alone, if it is.
     pub(super) fn leave_database(&mut self, id: WriterId, now: Instant) {
         if self.sole.take_if(|sole| *sole == id).is_some() {
-            self.is_sole_for_lock = false;
+            let is_exclusive = std::mem::take(&mut self.is_sole_for_lock);
+            let held = self.sole_since.take().map(|since| now.saturating_duration_since(since));
+            self.ended_locks.extend(held.map(|held| DatabaseLock { is_exclusive, held }));
             self.exclusive_budget.end_turn(now);
             self.exclusive_budget.stop_spending(now);
         }

@@ -40,6 +40,7 @@ use pagefold_protocol::transaction::{LockHints, TreeReport};
 pub use self::concurrency_limit::Class;
 use self::concurrency_limit::{ConcurrencyLimit, LossRate, Outcome};
 use self::database_lock::BESIDE_OTHERS;
+pub use self::database_lock::DatabaseLock;
 use self::escalation::EscalatedLocks;
 use self::exclusive_budget::ExclusiveBudget;
 pub use self::lock_table::Lock;
@@ -91,6 +92,9 @@ pub struct Scheduler {
     locks: LockTable,
     /// Who has the lock on the database to itself.
     sole: Option<WriterId>,
+    sole_since: Option<Instant>,
+    /// Those that have ended, until the owner counts them.
+    ended_locks: Vec<DatabaseLock>,
     /// Whether the one who is alone came for the lock, and so is not bound by the budget.
     is_sole_for_lock: bool,
     exclusive_budget: ExclusiveBudget,

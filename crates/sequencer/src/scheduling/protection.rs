@@ -10,10 +10,10 @@
 use std::time::Instant;
 
 use pagefold_format::{PageNo, PageSet, Version};
-use pagefold_protocol::protection::TreeSet;
+use pagefold_protocol::protection::{Indexing, TreeSet};
 
 use super::concurrency_limit::Outcome;
-use super::database_lock::BESIDE_OTHERS;
+use super::database_lock::{BESIDE_OTHERS, Entry};
 use super::lock_table::Resource;
 use super::tuning::exclusive::{DRAIN, FREE};
 use super::writer::Wait;
@@ -36,6 +36,7 @@ struct Holder {
     /// The last commit before it got its latest tree.
     granted_at: Version,
     awaits_reserved: bool,
+    indexing: Option<Indexing>,
     /// Until when it may stay alone, if it has been let be so for a change of the schema.
     alone_until: Option<Instant>,
 }
@@ -51,6 +52,12 @@ impl Protected {
 
     fn get(&self, id: WriterId) -> Option<&Holder> {
         self.0.iter().find(|holder| holder.id == id)
+    }
+}
+
+impl Holder {
+    fn is_finishing(&self) -> bool {
+        self.indexing == Some(Indexing::Finishing)
     }
 }
 
@@ -109,12 +116,22 @@ impl Scheduler {
                     since: now,
                     granted_at,
                     awaits_reserved: false,
+                    indexing: None,
                     alone_until,
                 });
                 // Its trees are all that it needs. The leaf of `sqlite_sequence`, for one, it must not keep.
                 self.leave_class(id, Outcome::Ended, now);
                 self.release_parts(id, |it| matches!(it, Resource::Page(_) | Resource::Tree(_)), now);
             }
+        }
+    }
+
+    /// Notes whether a protected writer could follow the commits of those who have the exclusive lock.
+    pub fn note_indexing(&mut self, id: WriterId, indexing: Option<Indexing>, now: Instant) {
+        let holder = self.protected.0.iter_mut().find(|it| it.id == id && it.indexing != indexing);
+        if let Some(holder) = holder {
+            holder.indexing = indexing;
+            self.wake_followers(id, |wait| matches!(wait, Wait::Protected(_) | Wait::Database), now);
         }
     }
 
@@ -153,7 +170,8 @@ impl Scheduler {
     /// Whether a writer's commit under a reservation, which waits for nobody, could make a protected one lose.
     pub(super) fn could_undo(&self, id: WriterId, holder: WriterId) -> bool {
         self.writers.get(&id).zip(self.protected.get(holder)).is_some_and(|(writer, holder)| {
-            writer.foretold.is_empty()
+            let may_pass = writer.entry == Some(Entry::Lock) && holder.indexing == Some(Indexing::CatchingUp);
+            writer.foretold.is_empty() && !may_pass
                 || writer.foretold.iter().any(|root| holder.trees.used.contains(root.0))
         })
     }
@@ -161,8 +179,12 @@ impl Scheduler {
     /// Whether those have committed who had been promised that they could, in a protected writer's trees. If not, it has been
     /// made to wait.
     pub fn has_outwaited_reserved(&mut self, id: WriterId, now: Instant) -> bool {
-        let promised =
-            self.find(|other, it| it.is_reserved && !it.foretold.is_empty() && self.could_undo(other, id));
+        let is_finishing = self.protected.get(id).is_some_and(Holder::is_finishing);
+        let promised = self.find(|other, it| {
+            let has_lock = self.is_sole(other) && self.is_sole_for_lock;
+            (it.is_reserved && !it.foretold.is_empty() || has_lock && is_finishing)
+                && self.could_undo(other, id)
+        });
         let has_to_wait =
             promised.first().is_some_and(|other| self.follow(id, *other, Wait::Reservation, now));
         for holder in self.protected.0.iter_mut().filter(|holder| holder.id == id) {
@@ -177,10 +199,10 @@ impl Scheduler {
     ///
     /// One who wants the whole database does so before it closes the entry queue, or everybody would wait with it.
     pub(super) fn has_outwaited_protected(&mut self, id: WriterId, now: Instant) -> bool {
-        let arrived = self.writers.get(&id).map(|writer| writer.arrived);
+        let arrived = self.writers.get(&id).filter(|_| !self.is_queued(id)).map(|writer| writer.arrived);
         let holder = self
             .rivals(id)
-            .find(|holder| Some(holder.since) <= arrived && self.could_undo(id, holder.id))
+            .find(|it| (Some(it.since) <= arrived || it.is_finishing()) && self.could_undo(id, it.id))
             .map(|holder| holder.id);
         !holder.is_some_and(|holder| self.wait_for_holder(id, holder, PageNo::FIRST, now))
     }
@@ -222,7 +244,10 @@ impl Scheduler {
         let drains_since = self.writers.get(&id).and_then(|writer| writer.drains_since);
         // Those that begin as readers do not pass the entry queue, so there might be no end to them.
         let is_late = |since| self.writers.get(&other).is_some_and(|it| it.arrived > since + FREE);
-        let is_long = self.protected.get(other).is_some_and(|holder| now > holder.since + DRAIN);
+        let is_long = self
+            .protected
+            .get(other)
+            .is_some_and(|it| now > it.since + DRAIN || it.indexing == Some(Indexing::CatchingUp));
         !(drains_since.is_some_and(is_late) || is_long || self.is_held_up_by_protected(other))
     }
 

@@ -15,6 +15,7 @@ use super::turns::{InMemory, log_is_full, moving, now};
 use super::waiter::{Cargo, Waiter, WaitingStatement};
 use super::{Owner, State};
 use crate::authorization::allow_reservation;
+use crate::counters::DATABASE_LOCKS;
 use crate::limits::too_large;
 use crate::log::Urgency;
 use crate::reader::GrantedTurn;
@@ -61,6 +62,9 @@ impl Decided {
                 let seen = owner.cache_progress.since(waiter.caller, waiter.seen);
                 self.due.push((Waiter { seen, ..waiter }, due));
             }
+        }
+        for lock in state.sequencer.take_database_locks() {
+            DATABASE_LOCKS[usize::from(lock.is_exclusive)].observe(lock.held.as_secs_f64());
         }
         // The simulation comes here at each of its steps.
         if cfg!(test) && !state.sequencer.is_behind() {

@@ -232,9 +232,9 @@ impl Step {
                 Conditions { rows, sequences: Some(used), ..Conditions::default() },
                 prices,
             ),
-            Request::CommitDiscarding(commit, pages) => Self::save(
+            Request::CommitDiscarding(commit, pages, rows, sequences) => Self::save(
                 commit,
-                Conditions { discarded: Some(pages.into()), ..Conditions::default() },
+                Conditions { rows, sequences, discarded: Some(pages), ..Conditions::default() },
                 prices,
             ),
             Request::Changed(from, to) => {

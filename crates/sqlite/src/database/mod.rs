@@ -96,6 +96,8 @@ pub struct Database {
     may_reach_sequences: bool,
     /// Whether a savepoint has been opened since the connection was last outside a transaction.
     has_savepoint: bool,
+    /// Whether `PRAGMA pagefold_online_indexes` has been run since then.
+    pub spares_tables: bool,
     rerun: Rerun,
     /// What the open transaction has asked for.
     pub named: Named,
@@ -144,6 +146,7 @@ impl Database {
             reads: None,
             may_reach_sequences: false,
             has_savepoint: false,
+            spares_tables: false,
             rerun: Rerun::default(),
             backoff: Backoff::default(),
             unanswered: None,

@@ -1,7 +1,7 @@
 //! What the trace callback tells of each statement, and what is done when it tells nothing.
 
 use pagefold_callbacks::{During, Event, FORBID_WRITES, Failure, HostView, Recovery, StatementView};
-use pagefold_client::{Error, Obstacle, Purpose, Writers, may_show_sequences};
+use pagefold_client::{Error, Obstacle, Purpose, Statements, Writers, may_show_sequences};
 
 use super::Database;
 use crate::attached::PADDED;
@@ -82,10 +82,27 @@ impl Database {
             if self.has_savepoint {
                 self.connection.note_savepoint();
             }
+            if self.spares_tables {
+                self.connection.allow_sparing();
+            }
         }
     }
 
-    /// Takes that back for a statement that is starting, if need be.
+    /// Tells a transaction that may spare tables which trees each statement uses.
+    fn watch_for_spared(&mut self, host: &Host, event: Event, statement: Statement<'_>) {
+        match event {
+            Event::Start | Event::NestedStart => {
+                self.connection.note_start(host.trees(), event != Event::Start)
+            }
+            Event::End => self.connection.note_end(|| {
+                host.release_memory();
+                host.recipe_of(statement).map(|recipe| recipe.table)
+            }),
+            Event::Row => {}
+        }
+    }
+
+    /// Takes back what [`Self::vouch_for_sequences`] has said, for a statement that is starting, if need be.
     fn watch_for_sequences(&mut self, event: Event, statement: Statement<'_>) {
         let is_new = event == Event::Start
             || event == Event::NestedStart && self.machine.stepping() != Some(statement.id());
@@ -107,7 +124,7 @@ impl Database {
         let host = self.host?;
         if event == Event::Start && host.autocommit() {
             self.named = Named::by(statement);
-            self.has_savepoint = false;
+            (self.has_savepoint, self.spares_tables) = (false, false);
             if self.writer_rule.chosen() == Writers::One && !self.machine.is_locked() {
                 self.choose_writers();
             }
@@ -115,6 +132,9 @@ impl Database {
         self.backoff.hear(event, statement);
         self.costs.hear(event, statement, &mut self.connection);
         self.watch_for_sequences(event, statement);
+        if self.spares_tables {
+            self.watch_for_spared(&host, event, statement);
+        }
         match event {
             Event::End => {
                 self.deferral.note_end(statement);

@@ -13,7 +13,7 @@ use pagefold_protocol::rows::Rows;
 use pagefold_protocol::transaction::{BATCH_BYTES, BATCH_PAGES, Footprint, MOST_CELLS, Snapshot};
 
 pub use self::conversion::Conversion;
-pub use self::index_build::{EntryMaker, IndexBuild, IndexRecipe};
+pub use self::index_build::{EntryMaker, IndexBuild, IndexCommit};
 pub use self::plan::Plan;
 use crate::post_commit::PostCommitCursor;
 use crate::status::Mode;
@@ -209,7 +209,7 @@ impl Plan {
 
     /// Leaves things right for a cursor that stays open, and so keeps SQLite's cache. Returns the writes.
     fn carry_on(self, Transaction { file, phase }: &mut Transaction) -> WriteSet {
-        (*phase, file.can_move, file.catalog) = (Phase::Pages, false, None);
+        (*phase, file.can_move, file.catalog, file.spared) = (Phase::Pages, false, None, None);
         file.status.degrade(Mode::Pages);
         file.view.keep(&self.header, self.first_page, self.free_list);
         file.read_set.keep(self.footprint.reads | self.written);

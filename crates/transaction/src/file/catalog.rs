@@ -116,7 +116,9 @@ impl SequenceTable {
 
         // A table that has got or lost a name would have had a row changed, had there been one.
         let tables = counted_tables(&schema);
-        let old = self.tables.iter().filter(|it| reads.contains(it.1.0) || !tables.contains(it));
+        let is_used =
+            |root: PageNo| reads.contains(root.0) && file.sparing_statements().all(|it| it.table != root);
+        let old = self.tables.iter().filter(|it| is_used(it.1) || !tables.contains(it));
         let new = tables.iter().filter(|it| !self.tables.contains(it));
         // An insert of no rows leaves its table unread, and still adds that table's row if it is missing.
         let written = own.rows.iter().filter(|(rowid, row)| stored.row(*rowid) != Some(row));
@@ -146,14 +148,22 @@ impl SequenceTable {
         context: &mut dyn Context,
     ) -> Result<Option<Renewal>, Error> {
         let Some(used) = self.used_by(file, file.read_set.reads(), context)? else { return Ok(None) };
+        let rebased = self.rebase(&used, later, context)?;
+        Ok(rebased.map(|(pages, edits)| Renewal { pages: pages | used.pages, edits }))
+    }
+
+    /// Its pages in a later snapshot, and what a transaction's changes make of them. `None` as for [`Self::renewal`].
+    pub(crate) fn rebase(
+        &self,
+        used: &SequenceUse,
+        later: Snapshot,
+        context: &mut dyn Context,
+    ) -> Result<Option<(PageSet, Edits)>, Error> {
         read_trees(
             |number| context.page_of(later, number),
             |read| {
-                let pages = self.content(&mut *read)?.pages | &used.pages;
-                Ok(Renewal {
-                    pages,
-                    edits: used.edits(WorkBudget::UNLIMITED.on(read), later.shape.page_size)?,
-                })
+                let pages = self.content(&mut *read)?.pages;
+                Ok((pages, used.edits(WorkBudget::UNLIMITED.on(read), later.shape.page_size)?))
             },
         )
     }

@@ -7,8 +7,8 @@ use pagefold_protocol::protection::TreeSet;
 use pagefold_protocol::transaction::{AbortReason, Snapshot};
 
 use super::{Catalog, FileState};
-use crate::Error;
 use crate::status::Mode;
+use crate::{Error, IndexRecipe};
 
 /// Where stored pages come from. Its answers must be true. Each page comes with the version that wrote it.
 pub trait PageSource {
@@ -108,6 +108,8 @@ pub enum Event<'a> {
         /// Whether it had.
         was_alone: bool,
     },
+    /// It is still at work, though it has no page to ask for.
+    AtWork,
     /// The snapshot has moved forward to this version.
     Moved(Version),
     /// The transaction has lost, in the tree with this root if it was to another's commit.
@@ -208,6 +210,11 @@ impl Movable<'_> {
         Ok(self.file.catalog.is_some())
     }
 
+    /// Leaves its table to others, since the running statement only builds an index of it. See [`FileState::could_spare`].
+    pub fn spare(&mut self, recipe: IndexRecipe) {
+        self.file.spare(recipe);
+    }
+
     /// The trees that it has used as rows.
     pub fn trees_of_rows(&self) -> TreeSet {
         self.rows.as_ref().map(|rows| rows.trees()).unwrap_or_default()
@@ -231,7 +238,8 @@ impl Movable<'_> {
             true => anchors -= &sequences,
             false => anchors |= &sequences & read_set.reads(),
         }
-        Ok(Footing { reads: read_set.reads() - sequences, anchors, ceiling })
+        let spared = self.spared_pages(|_| true);
+        Ok(Footing { reads: read_set.reads() - sequences - &spared, anchors: anchors | spared, ceiling })
     }
 
     /// Goes on from a later version in which the owner has found its footing to be the same, if its rows are too.

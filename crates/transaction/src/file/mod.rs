@@ -2,6 +2,7 @@
 
 mod catalog;
 mod context;
+mod spared;
 
 use std::sync::Arc;
 
@@ -11,6 +12,8 @@ use pagefold_protocol::transaction::{AbortReason, Snapshot};
 pub use self::catalog::{Catalog, SequenceTable, may_show_sequences};
 pub(crate) use self::context::RowReads;
 pub use self::context::{Advisor, Context, Event, Footing, Movable, PageSource};
+pub(crate) use self::spared::RunInScratch;
+pub use self::spared::{IndexKey, IndexRecipe};
 use crate::write_set::WriteSet;
 use crate::{Error, ReadSet, Status, View};
 
@@ -30,6 +33,8 @@ pub struct FileState {
     pub(crate) hides_sequences: bool,
     /// Whether one of those has opened a savepoint.
     pub(crate) has_savepoint: bool,
+    /// Present once it has spared a table, or has said that it may.
+    pub(crate) spared: Option<Box<spared::Spared>>,
     /// Whether its commit has been planned, or it has been rolled back.
     pub(crate) is_settled: bool,
 }

@@ -8,7 +8,7 @@ use pagefold_client::{At, Name};
 use pagefold_format::Label;
 
 use super::folder::Step;
-use crate::commands::sql::{self, Engine, Passing};
+use crate::commands::sql::{self, Engine, Passing, online};
 use crate::each::{Done, Rows};
 use crate::library::Library;
 use crate::read_only;
@@ -63,7 +63,12 @@ fn ensure_unchanged(Step { name, hash, .. }: &Step, applied: &str) -> anyhow::Re
 pub fn apply(engine: &Engine, database: &str, steps: &str) -> anyhow::Result<Done> {
     let (library, mut applied, mut rows) = (engine.start(database, steps)?, Vec::new(), Rows::default());
     for step in serde_json::from_str::<Vec<Step>>(steps)? {
-        let mut tries = (1..=TRIES).map(|number| (number, apply_step(engine, &library, database, &step)));
+        let begin = |number| match number == 1 && online::is_worth_trying(&step.sql) {
+            true => online::BEGIN,
+            false => "BEGIN IMMEDIATE",
+        };
+        let mut tries =
+            (1..=TRIES).map(|number| (number, apply_step(engine, &library, database, &step, begin(number))));
         let may_pass =
             |outcome: &anyhow::Result<_>| outcome.as_ref().is_err_and(|error| error.is::<Passing>());
         let (_, outcome) =
@@ -85,10 +90,11 @@ fn apply_step(
     library: &Library,
     database: &str,
     step: &Step,
+    begin: &str,
 ) -> anyhow::Result<Option<Rows>> {
     let mut db = sql::open(library, database, &Label::truncated(&format!("pagefold migrate {}", step.name)))?;
     let name = step.name.replace('\'', "''");
-    sql::execute(&db, &format!("BEGIN IMMEDIATE; {TABLE}"))?;
+    sql::execute(&db, &format!("{begin}; {TABLE}"))?;
     let applied = db.text(&format!("SELECT hash FROM main.pagefold_migrations WHERE name = '{name}'"));
     let applied = applied.map_err(|error| sql::explain(&db, error))?;
     if !applied.is_empty() {

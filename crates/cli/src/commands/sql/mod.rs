@@ -1,3 +1,4 @@
+pub mod online;
 pub mod process;
 mod statements;
 mod transactions;
@@ -25,9 +26,10 @@ const NOT_ALLOWED: &str = "ROLLBACK needs --no-transaction, and ATTACH a path th
 
 /// Apply a file of SQL to many databases, and say how each went
 ///
-/// Each database gets all of it or none, in one transaction under the exclusive lock. The file's own
-/// BEGIN and COMMIT are left out, and it may set foreign_keys. Rows that it returns are shown under their
-/// database. If integrity_check, quick_check or foreign_key_check finds anything, that database fails.
+/// Each database gets all of it or none, in one transaction. That has the exclusive lock, unless the file only adds
+/// indexes, columns and tables. The file's own BEGIN and COMMIT are left out, and it may set foreign_keys.
+/// Rows that it returns are shown under their database. If integrity_check, quick_check or foreign_key_check
+/// finds anything, that database fails.
 ///
 /// After Ctrl-C it finishes the databases that it has begun, and says where it stopped.
 #[derive(clap::Args)]
@@ -121,9 +123,21 @@ fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<Done> {
         process::announce_saving()?;
         run(&mut db).context("what it had committed before is kept")?
     } else {
-        execute(&db, "BEGIN IMMEDIATE")?;
-        let rows = run(&mut db).context("nothing was changed")?;
-        commit(&db).map(|()| rows)?
+        let attempt = |db: &mut Connection, begin| {
+            execute(db, begin)?;
+            let rows = run(db).context("nothing was changed")?;
+            commit(db).map(|()| rows)
+        };
+        let has_lost = |error: &anyhow::Error| error.is::<Passing>() && !error.is::<UnknownOutcome>();
+        let first = online::is_worth_trying(script).then(|| attempt(&mut db, online::BEGIN));
+        match first {
+            None => attempt(&mut db, "BEGIN IMMEDIATE")?,
+            Some(Err(error)) if has_lost(&error) => {
+                db = open(&library, name, &note)?;
+                attempt(&mut db, "BEGIN IMMEDIATE")?
+            }
+            Some(outcome) => outcome?,
+        }
     };
     // It is saved, so nothing may fail any more.
     let version = version(&db).map(|version| format!(", now at version {version}")).unwrap_or_default();

@@ -12,36 +12,23 @@ use pagefold_format::tree::{
 };
 use pagefold_format::{Page, PageNo, PageSize, Shape, record};
 
-use crate::{Context, Error, FileState};
+use crate::file::RunInScratch;
+use crate::{Context, Error, FileState, IndexKey, IndexRecipe, Plan};
 
 /// In a larger file, the links in a page might not be told from its other bytes.
 const MOST_PAGES: u32 = 1 << 24;
 
-/// Runs one statement on a copy of a database's file, which may be empty, and returns the file that this leaves.
-pub type RunInScratch = Box<dyn Fn(&[u8], &[u8]) -> Option<Vec<u8>> + Send>;
-
-/// A `CREATE INDEX` that is a transaction of its own, and uses nothing of the application's.
-pub struct IndexRecipe {
-    /// Its text.
-    pub sql: Vec<u8>,
-    /// The root of its table.
-    pub table: PageNo,
-    /// How the index is sorted.
-    pub order: Order,
-    /// If it is UNIQUE, in how many columns.
-    pub unique_columns: Option<usize>,
-    /// The same SQLite that runs it.
-    pub run: RunInScratch,
-}
-
-/// A recipe that has been seen to work.
+/// An index that has been seen to be built in a scratch database.
 pub struct EntryMaker {
-    pub(super) recipe: IndexRecipe,
+    run: RunInScratch,
+    sql: Vec<u8>,
     /// A database with only the table, which is empty, and that table's root there.
     empty: Image,
     root: PageNo,
-    /// The index's name.
-    name: Vec<u8>,
+    /// The table's real root.
+    pub(super) table: PageNo,
+    pub(super) name: Vec<u8>,
+    pub(super) key: IndexKey,
 }
 
 /// A whole database.
@@ -50,45 +37,77 @@ struct Image {
     page_size: PageSize,
 }
 
-impl EntryMaker {
-    /// `None` if the index can't be built in a scratch database, or might come out otherwise there.
-    pub fn new(
-        recipe: IndexRecipe,
-        file: &FileState,
-        context: &mut dyn Context,
-    ) -> Result<Option<Self>, Error> {
+impl IndexRecipe {
+    /// False if its table is new, or if the index can't be built in a scratch database, or might come out otherwise there.
+    pub fn is_promising(&self, file: &FileState, context: &mut dyn Context) -> Result<bool, Error> {
         let (first, shape) = (file.stored_page(PageNo::FIRST, context)?, file.snapshot.shape);
         if !first.is_some_and(|first| is_usual(&first)) || shape.page_count > MOST_PAGES {
-            return Ok(None);
+            return Ok(false);
         }
         let schema = file.read_stored(context, |read| schema_table::rows(shape.page_size, read))?;
-        let table = schema.into_iter().flatten().find(|row| row.root() == Some(recipe.table));
-        Ok(table.and_then(|table| {
-            let empty = Image::new((recipe.run)(&[], table.sql())?)?;
-            let root = empty.root_of(table.name())?;
-            let (before, mut after) =
-                (empty.schema()?, Image::new((recipe.run)(&empty.bytes, &recipe.sql)?)?.schema()?);
-            let name = after.pop().filter(|_| after == before)?.name().to_vec();
-            Some(Self { recipe, empty, root, name })
+        let table = schema.into_iter().flatten().find(|row| row.root() == Some(self.table));
+        Ok(table.is_some_and(|table| match self.is_lone {
+            true => EntryMaker::new(&self.run, &table, &self.sql).is_some(),
+            // The transaction may have added a column, which SQLite writes to the file only as it commits.
+            false => (self.run)(&[], table.sql()).is_some(),
         }))
     }
+}
 
-    /// The root of the table.
-    pub fn table(&self) -> PageNo {
-        self.recipe.table
+impl Plan {
+    /// Its new indexes of spared tables. There are none if they could not catch up, and it must go like any other commit.
+    pub fn online_indexes(
+        &self,
+        file: &FileState,
+        context: &mut dyn Context,
+    ) -> Result<Vec<EntryMaker>, Error> {
+        let Some(IndexRecipe { run, .. }) = file.sparing_statements().next() else { return Ok(Vec::new()) };
+        let page_size = self.header.page_size;
+        let stored = file.read_stored(context, |read| schema_table::rows(page_size, read))?;
+        let own = file.read_own(context, |read| schema_table::rows(page_size, read))?;
+        let (Some(stored), Some(own), Some(spared)) = (stored, own, file.spared()) else {
+            return Ok(Vec::new());
+        };
+        let mut tables: Vec<_> = file.sparing_statements().map(|recipe| recipe.table).collect();
+        if !self.may_discard(tables.len()) {
+            return Ok(Vec::new());
+        }
+        let mut makers = Vec::new();
+        for index in own.iter().filter(|row| row.kind() == b"index" && !stored.contains(row)) {
+            let table = own.iter().find(|row| row.kind() == b"table" && row.name() == index.table());
+            let is_spared =
+                |it: &&SchemaRow| file.sparing_statements().any(|recipe| Some(recipe.table) == it.root());
+            // An older index gets another row when one of its columns is renamed, but keeps its pages.
+            let root = index.root().filter(|root| file.write_set.blocks.numbers().contains(root.0));
+            let Some((table, root)) = table.filter(is_spared).zip(root) else { continue };
+            let statement = tables.iter().position(|root| Some(*root) == table.root());
+            match statement.zip(EntryMaker::new(run, table, index.sql())) {
+                Some((statement, maker)) if !spared.is_used_otherwise(root) => {
+                    tables.swap_remove(statement);
+                    makers.push(maker);
+                }
+                _ => return Ok(Vec::new()),
+            }
+        }
+        // A statement that has left no index may have failed, and so has told the application something of the rows.
+        Ok(if tables.is_empty() { makers } else { Vec::new() })
     }
+}
 
-    pub(super) fn name(&self) -> &[u8] {
-        &self.name
+impl EntryMaker {
+    fn new(run: &RunInScratch, table: &SchemaRow, sql: &[u8]) -> Option<Self> {
+        let empty = Image::new(run(&[], table.sql())?.0)?;
+        let (root, (built, key)) = (empty.root_of(table.name())?, run(&empty.bytes, sql)?);
+        let (before, mut after) = (empty.schema()?, Image::new(built)?.schema()?);
+        let name = after.pop().filter(|_| after == before)?.name().to_vec();
+        Some(Self { run: run.clone(), sql: sql.to_vec(), empty, root, table: table.root()?, name, key: key? })
     }
 
     /// The entries of some rows of one version, each given by its rowid, if it has one, and its record. `None` if SQLite refuses.
     pub(super) fn entries(&self, rows: &[(i64, Bytes)]) -> Option<Vec<Bytes>> {
-        let built = Image::new((self.recipe.run)(&self.table_of(rows)?, &self.recipe.sql)?)?;
-        let (index, pages) = (
-            BTree { root: built.root_of(&self.name)?, order: self.recipe.order.clone() },
-            &mut built.pages(),
-        );
+        let built = Image::new((self.run)(&self.table_of(rows)?, &self.sql)?.0)?;
+        let (index, pages) =
+            (BTree { root: built.root_of(&self.name)?, order: self.key.order.clone() }, &mut built.pages());
         let (mut scan, mut entries) =
             (index.scan(&Bound::START, Direction::Forward, pages).ok()?, Vec::new());
         while let Some(entry) = scan.next(pages).ok()? {
