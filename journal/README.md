@@ -143,8 +143,8 @@ It is marked "since closed" if a later change of design, among the decisions abo
 - [An insert of a row of over 4 MB was busy at once beside other writers](bugs/long-row-with-early-id-is-busy.md)
 - [Beside other writers, a transaction could not delete a row of over 4 MiB](bugs/long-row-cannot-be-deleted.md)
 - [A lone insert whose row was left out of a partial unique index was busy at once](bugs/partial-index-insert-is-busy.md)
-- [After `ROLLBACK TO` of a large statement, the next write is busy (open)](bugs/large-rollback-to-is-busy.md)
-- [After a move or a restart, a large transaction that is alone can be busy (open)](bugs/cold-owner-refuses-transaction.md)
+- [After `ROLLBACK TO` of a large statement, the next write is busy](bugs/large-rollback-to-is-busy.md)
+- [After a move or a restart, a large transaction that is alone can be busy](bugs/cold-owner-refuses-transaction.md)
 - [The one writer's new table is busy in a file that is mostly free pages (open)](bugs/holder-is-busy-in-hollow-file.md)
 - [Large commits still undid each other if their writers held locks](bugs/holders-large-commits-undo-each-other.md)
 - [After a restore, an open connection kept a setting of FTS5 that had been undone](bugs/restore-leaves-stale-fts5-setting.md)

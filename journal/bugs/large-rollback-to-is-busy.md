@@ -11,6 +11,9 @@ and `ROLLBACK TO` does not undo that. Its insert into a table that others write 
 **Likely cause,** read from the code and not bisected. A statement that keeps over 8,192 pages goes as pages, and some are dropped to bound its memory (35f2d60).
 `note_write` then does not know the pages that SQLite plays back from its journal, and fails the transaction.
 
-**Still open.** No fix was tried. That check is what keeps a stale page from being committed, so a mistake in loosening it would turn a false error into a corrupt database.
+**Fix.** The pages of the statement that ends the going by rows count as given to SQLite. A first try did that only for an abandoned statement, and cured nothing: with `secure_delete`, as in Debian's SQLite,
+the statement ends in good order and is then found too large. That check is what keeps a stale page from being committed. It still does, since an image from before a move of the snapshot is found in the log first.
 
-**Test.** `backups/large_rollback_to_is_busy`, which is expected to fail.
+The neighbour stays. It is an ordinary conflict of a transaction that goes as pages.
+
+**Test.** `a_transaction_goes_on_after_it_has_rolled_back_the_deletion_of_a_long_row`.

@@ -376,3 +376,37 @@ fn a_large_transaction_that_is_given_an_id_which_others_have_used_never_commits(
         assert_eq!(other.text(SEQUENCES), "small=20");
     }
 }
+
+#[test]
+fn a_transaction_goes_on_after_it_has_rolled_back_the_deletion_of_a_long_row() {
+    for secure_delete in [false, true] {
+        let pagefold = Pagefold::serve_with(&["--force-rows"]);
+        pagefold.open("db").run(
+            "CREATE TABLE files(id INTEGER PRIMARY KEY, body); INSERT INTO files VALUES (1, zeroblob(20e6))",
+        );
+        let db = pagefold.open("db");
+        db.run(&format!(
+            "PRAGMA secure_delete = {secure_delete}; INSERT INTO files VALUES (2, 2);
+             BEGIN; SAVEPOINT s; DELETE FROM files WHERE id = 1; ROLLBACK TO s; INSERT INTO files VALUES (NULL, 3); COMMIT"
+        ));
+        assert_eq!(db.number("SELECT sum(length(body)) FROM files"), 20_000_002);
+        db.check();
+    }
+}
+
+#[test]
+fn an_owner_that_has_just_started_can_check_rows_on_many_pages() {
+    let mut pagefold = Pagefold::serve_with(&["--force-rows"]);
+    let db = pagefold.open("db");
+    db.run(&format!(
+        "CREATE TABLE files(id INTEGER PRIMARY KEY, n, body); INSERT INTO files {} SELECT i, 2, randomblob(2100) FROM n",
+        up_to(700)
+    ));
+    assert_eq!(db.number("SELECT sum(n) FROM files"), 1400);
+    pagefold.command(&["gc", "db"]);
+    pagefold.stop();
+    pagefold.start();
+    db.run("UPDATE files SET n = 4 WHERE id = 1; BEGIN");
+    (1..=700).for_each(|id| db.run(&format!("UPDATE files SET n = 3 WHERE id = {id}")));
+    db.run("COMMIT");
+}

@@ -1,8 +1,8 @@
 """Building a migration's indexes while others write their tables.
 
-A transaction may do that only if it uses those tables for nothing else. So the indexes are held back while the migration only adds
-columns and tables. If it does no more, they are built last, and Django's check of all foreign keys is left out, since it can have
-broken none. Any other statement has them built at once, under their tables' locks.
+A transaction may do that only if it uses those tables for nothing else. So the indexes are held back while the migration only
+adds columns and tables. If it does no more, they are built last, and Django's check of all foreign keys is left out, since it
+can have broken none. Any other statement has them built at once, under their tables' locks.
 """
 
 import re
@@ -15,7 +15,7 @@ from django.db.backends.sqlite3 import schema
 
 _INDEX = re.compile(r"\s*CREATE (UNIQUE )?INDEX ", re.IGNORECASE)
 _OF_COLUMNS = re.compile(r' ON "[^"]+" \(("[^"]+"( ASC| DESC)?(, )?)+\)$')
-_ADDITION = re.compile(r'CREATE TABLE "[^"]+" \(|ALTER TABLE "[^"]+" ADD COLUMN (?!.*(DEFAULT|CHECK))', re.DOTALL | re.IGNORECASE)
+_ADDITION = re.compile(r'(?is)CREATE TABLE "[^"]+" \(|ALTER TABLE "[^"]+" ADD COLUMN (?!.*(DEFAULT|CHECK))')
 _RECORD = 'INSERT INTO "django_migrations"'
 
 
@@ -42,18 +42,23 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
     def __exit__(self, exc_type: Any, exc_value: Any, traceback: Any) -> None:
         self._watch.close()
         held, self._held = self._held, None
-        if exc_type or held is None:
-            return super().__exit__(exc_type, exc_value, traceback)
-        self.deferred_sql[:0] = held
-        are_indexes = all(_INDEX.match(str(sql)) for sql in self.deferred_sql)
-        if not are_indexes or not (self.deferred_sql or self._has_built):
-            return super().__exit__(None, None, None)
-        with ExitStack() as stack:
-            stack.callback(self.connection.enable_constraint_checking)
-            stack.push(lambda *outcome: BaseDatabaseSchemaEditor.__exit__(self, *outcome))
-            indexes, self.deferred_sql = list(map(str, self.deferred_sql)), []
-            self._build_online(indexes)
-        return None
+        self.deferred_sql[:0] = held or []
+        indexes = list(map(str, self.deferred_sql))
+        only_adds = held is not None and all(map(_INDEX.match, indexes)) and (indexes or self._has_built)
+        # An index that has failed as the migration was being recorded leaves a transaction in which nothing may be checked.
+        if not (only_adds or self.connection.needs_rollback):
+            super().__exit__(exc_type, exc_value, traceback)
+            return
+        try:
+            if not exc_type:
+                self.deferred_sql = []
+                self._build_online(indexes)
+        except BaseException as error:
+            exc_type, exc_value, traceback = type(error), error, error.__traceback__
+            raise
+        finally:
+            BaseDatabaseSchemaEditor.__exit__(self, exc_type, exc_value, traceback)
+            self.connection.enable_constraint_checking()
 
     def _before_statement(self, execute: Callable[..., Any], sql: str, *rest: Any) -> Any:
         if self._held is not None and not _ADDITION.match(sql):

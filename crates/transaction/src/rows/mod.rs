@@ -89,6 +89,13 @@ struct SqliteCache {
     given: PageSet,
 }
 
+impl SqliteCache {
+    /// A statement ends the going by rows, and the log lacks its pages as they were. SQLite's journal may bring those back.
+    fn note_journaled(&mut self, scope: &StatementScope) {
+        self.given.extend(scope.pages.all().iter().map(|number| number.0));
+    }
+}
+
 /// A transaction that keeps more pages than this for its rows, or one statement of which writes more, goes as pages.
 const MOST_KEPT_PAGES: usize = 8192;
 const MOST_KEPT_BYTES: usize = 32 << 20;
@@ -421,6 +428,9 @@ impl RowTransaction {
         }
         scope.visited.extend(effect.involved.iter().map(|number| number.0));
         self.validate_unvisited(file, context, &scope);
+        if is_oversized {
+            self.cache.note_journaled(&scope);
+        }
 
         let StatementScope { fingerprint, ranges, mut cleanup, pages, generation, .. } = *scope;
         self.ranges.extend(ranges.into_iter().chain(late_ranges).map(|range| (fingerprint, range)));
@@ -558,6 +568,7 @@ impl RowTransaction {
         }
         self.depend_on_sources(file);
         if scope.pages.has_writes() {
+            self.cache.note_journaled(&scope);
             self.go_as_pages(file, context);
         }
         // The mark for a rowid allocation is still there, where the next statement could see it.
