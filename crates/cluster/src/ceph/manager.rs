@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::gateway::{DATA_POOL, bucket_url};
 use super::keys::daemon_keyring;
-use super::{ASK_LIMIT, ask, daemon};
+use super::{ASK_LIMIT, daemon, poll};
 use crate::erasure::Failures;
 use crate::node::{Node, Service};
 
@@ -32,7 +32,10 @@ impl Service for Manager {
     }
 
     async fn check(&self, node: &Node) -> Result<()> {
-        ensure!(ask::<Value>(node, "mgr stat").await?["available"] == true, "no manager is active yet");
+        ensure!(
+            poll::monitors::<Value>(node, "mgr stat").await?["available"] == true,
+            "no manager is active yet"
+        );
         Ok(())
     }
 
@@ -49,7 +52,7 @@ impl Service for Manager {
 
 /// Tells the servers how full the cell is, unless that has hardly changed.
 async fn report(node: &Node, reported: &mut Option<Space>) -> Result<()> {
-    let space = space_in(&ask(node, "df").await?).context("there is no pool for packs yet")?;
+    let space = space_in(&poll::monitors(node, "df").await?).context("there is no pool for packs yet")?;
     if reported.is_none_or(|last| last.free.abs_diff(space.free) > space.size / 10_000) {
         let bucket = bucket_url(node.cell(), node.me.machine).context("there is no gateway")?;
         timeout(ASK_LIMIT, report_space(&Objects::open(&bucket)?, space)).await??;

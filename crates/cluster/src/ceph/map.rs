@@ -7,7 +7,7 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::ask;
+use super::poll;
 use super::query::CephQuery;
 use crate::node::Node;
 use crate::plan::{NodePlan, Plan};
@@ -97,7 +97,7 @@ pub async fn report_counts(node: &Node) -> Result<BTreeMap<OsdId, u64>> {
         osd: OsdId,
         seq: u64,
     }
-    let reports: Reports = ask(node, "pg dump osds").await?;
+    let reports: Reports = poll::dump(node, "osds").await?;
     Ok(reports.osd_stats.into_iter().map(|report| (report.osd, report.seq)).collect())
 }
 
@@ -107,7 +107,7 @@ pub async fn warnings(node: &Node) -> Result<Vec<String>> {
     struct Health {
         checks: BTreeMap<String, IgnoredAny>,
     }
-    Ok(ask::<Health>(node, "health").await?.checks.into_keys().collect())
+    Ok(poll::monitors::<Health>(node, "health").await?.checks.into_keys().collect())
 }
 
 impl OsdMap {
@@ -117,7 +117,7 @@ impl OsdMap {
     }
 
     pub async fn look(node: &Node) -> Result<Self> {
-        ask(node, "osd dump").await
+        poll::monitors(node, "osd dump").await
     }
 
     /// Whether an OSD keeps its share however long it is down.
@@ -175,7 +175,7 @@ impl Placement {
     }
 
     pub async fn look(node: &Node) -> Result<Self> {
-        let placement: Self = ask(node, "pg dump pgs").await?;
+        let placement: Self = poll::dump(node, "pgs").await?;
         ensure!(placement.pg_ready, "the manager has not heard from the OSDs yet");
         Ok(placement)
     }

@@ -11,6 +11,7 @@ mod map;
 mod monitor;
 mod osd;
 mod outages;
+mod poll;
 mod query;
 mod racks;
 pub mod release;

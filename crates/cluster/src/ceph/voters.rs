@@ -6,7 +6,7 @@
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use super::{ask, tell};
+use super::{poll, tell};
 use crate::node::Node;
 use crate::plan::{Role, VOTERS};
 
@@ -31,7 +31,7 @@ struct Entry {
 
 impl Quorum {
     pub async fn look(node: &Node) -> Result<Self> {
-        ask(node, "quorum_status").await
+        poll::monitors(node, "quorum_status").await
     }
 
     pub fn has(&self, monitor: &str) -> bool {

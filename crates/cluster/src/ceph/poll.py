@@ -1,0 +1,14 @@
+"""Sends one command, as JSON, to Ceph's monitors or its manager, and prints the answer."""
+
+import os
+import sys
+
+import rados
+
+daemon, command = sys.argv[1:]
+cluster = rados.Rados(conffile=os.environ["CEPH_CONF"])
+cluster.connect()
+status, answer, reason = (cluster.mgr_command if daemon == "mgr" else cluster.mon_command)(command, b"")
+if status:
+    sys.exit(reason or os.strerror(-status))
+sys.stdout.buffer.write(answer)
