@@ -31,3 +31,43 @@ Every step is a command of [scripts/fleet](../scripts/fleet). The rehearsal has 
 | if time is left: no skew, and more load | 3 for each rate |
 
 If the cluster is not healthy after five minutes, or a run collapses, gather the logs, check the databases and stop.
+
+## The machines
+
+They are virtual, with 4 GiB of memory for each core and 8 GiB of disk for data. Their speed differs by up to a factor of two, and a host
+sometimes takes a fifth to a half of a machine's time for other tenants. A round trip takes about 2 ms, through a tunnel that runs on the
+machine's own cores. On a busy owner the tunnel costs 1.3 times as much as the server. Each figure here is from one run.
+
+## The first rehearsal, on 6369f391
+
+There were 43 storage machines, seven of them with four cores, and 20 with one core for applications. They had 240 databases and 29 GB of files.
+The cluster was healthy after 26 s, the load took 158 s, and the check 130 s.
+
+| run | served a second | aborts | p99 of reads; writes, ms | longest, s |
+| --- | --- | --- | --- | --- |
+| 5,000 a second for 150 s, with disk caches of 2 GB | 5,008 | 0.17% | 55; 178 | 3.2 |
+| the busiest database alone, at 5,900 a second | 5,565 | 0.16% | **21,000** | 23 |
+| 5,000 a second, and a rack is off for 40 s | 5,000 | 0.42% | 1,600; 1,900 | 9.0 |
+| 5,000 a second after a power cut of all, with caches of 3 to 6 GB | 4,994 | 0.11% | 35; 119 | 0.9 |
+
+The limits at this round trip are 48 and 190 ms. **Nothing collapsed,** and there was no I/O error. The cluster was healthy 25 s after the rack's
+return, and 37 s after the power cut. Every database passed its check after the third run. The fourth came after the check, so only its answers were
+checked. The report added its commits to the ledger all the same and called them missing, so a run now discards an earlier check.
+
+Nearly every bad second outside the fault was the planner's doing. Its simulation had none of these causes:
+
+- **It moved the busiest databases to small machines to relieve a full cache.** Large machines had been given four times the databases, on the
+  same disk. While the load was still rising, ranks 1 to 5 looked small enough for one core, and came back after stalls of 3 s.
+- **It did not count what the network costs.** The busiest database's owner showed "1.1 of 1.3 cores" on a machine with four, and was just keeping up.
+  An equal machine that was idle looked twice as large. The database went there, cold, and stayed overloaded to the end. The one large machine without
+  etcd was never used.
+- **A standby that was called warm was cold.** A disk cache that was three quarters full silently copied nothing. One move held up the writers for 18 s.
+- **It gathered busy databases on etcd's leader** to save writes, until that machine was two thirds busy.
+
+Other findings:
+
+- A write to the log took 10 to 16 ms from other machines, and 4 to 6 beside the leader. A leader used 0.3 cores when its cell was idle.
+- Takeovers took 1 s in one cell and 3 s in the other. The first guess was that calls waited for the lost etcd follower. In fact the host was taking 60% of the leader's time.
+- Each `status` made the busiest owner refuse requests for a second. Its machine had a monitor, whose supervisor ran `ceph` several times, at 0.39 s of
+  processor time each. The same question through Ceph's Python library takes 0.09 s, so the frequent ones now go that way.
+- Running OSDs and gateways at a nice value of 8 for a minute gained nothing that could be seen: a second's p99 of reads was 19 to 38 ms in the median, and 22 to 56 without.

@@ -15,7 +15,7 @@ BUCKET = 10
 MOST_ENTRIES, LONGEST_LINE = 1000, 250
 TIME = re.compile(r"(\d{4}[-/]\d\d[-/]\d\d[T ]\d\d:\d\d:\d\d)[\d.+Z]*\W*")
 # Of Ceph's lines, only its errors and the cluster's events are kept.
-CEPHS, NOTABLE = re.compile(r"-(osd\d*|mon|mgr|gateway)\.log"), re.compile(r" -1 |\(cluster\) log \[(INF|WRN|ERR)\]")
+CEPHS, NOTABLE = re.compile(r"-(osd\d*|mon|mgr|gateway)\.log"), re.compile(r"^\S+ \S+ -1 |\(cluster\) log \[(INF|WRN|ERR)\]")
 NUMBER = re.compile(r"[0-9a-f]*\d[0-9a-f.]*(µs|ms|s\b)?")
 
 
