@@ -65,6 +65,7 @@ impl Dial {
     /// The link, connected afresh if need be, unless a try has failed in the last `rest`. It waits only a moment.
     pub fn poll(&self, name: &str, network: &Network, rest: Duration) -> Poll<Result<Arc<Link>, Failure>> {
         let asked = Instant::now();
+        self.link().inspect(|link| link.retire_if_stalled());
         let known = || {
             let failure = || lock(&self.state).failure.clone().filter(|(at, _)| *at + rest > asked);
             self.link().map(Ok).or_else(|| Some(Err(failure()?.1))).map_or(Poll::Pending, Poll::Ready)

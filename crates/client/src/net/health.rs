@@ -18,6 +18,7 @@ const PAUSES: [Duration; 3] = [Duration::from_millis(50), Duration::from_millis(
 const SUSPECT_OWNER_AFTER: Duration = Duration::from_millis(110);
 /// The same for a server that has been asked something which another could answer.
 const SUSPECT_AFTER: Duration = Duration::from_millis(250);
+const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// A server that has been slow gets this many times as long as it took.
 const MARGIN: u32 = 3;
 /// One that was silent for longer than this and then answered was not slow, but stopped.
@@ -140,7 +141,12 @@ impl Health {
         self.silent_since.map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
     }
 
-    /// Whether that is longer than its recent answers explain.
+    /// Whether a probe has gone unanswered for so long that TCP now repeats it only rarely.
+    pub fn has_stalled(&self, now: Instant) -> bool {
+        self.probe.as_ref().is_some_and(|probe| now > probe.sent + STALLED_AFTER)
+    }
+
+    /// Whether the silence is longer than its recent answers explain.
     pub fn is_silent(&self, is_owner: bool, now: Instant) -> bool {
         let least = if is_owner { SUSPECT_OWNER_AFTER } else { SUSPECT_AFTER };
         self.silence(now) > least.max(MARGIN * self.slowness(now))

@@ -280,6 +280,18 @@ impl Link {
         }
     }
 
+    /// The same, if it was left unanswered. After a partition it would carry nothing for as long again as that has lasted.
+    pub fn retire_if_stalled(&self) {
+        let has_stalled = || {
+            let state = lock(&self.state);
+            state.calls.is_empty() && state.health.has_stalled(Instant::now())
+        };
+        if has_stalled() {
+            self.read_pending();
+            has_stalled().then(|| self.retire());
+        }
+    }
+
     /// The same, if it has shown an earlier edition of the token. Says whether it has.
     pub fn retire_if_older(&self, token: u64) -> bool {
         (self.token < token).then(|| self.retire()).is_some()

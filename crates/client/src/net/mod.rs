@@ -26,6 +26,7 @@ mod lineage;
 mod link;
 mod meeting;
 mod names;
+mod neighbours;
 mod network;
 mod outage;
 mod pace;

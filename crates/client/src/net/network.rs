@@ -19,6 +19,7 @@ use super::heartbeat::Heartbeat;
 use super::link::Link;
 use super::meeting::Meeting;
 use super::names::Names;
+use super::neighbours::Neighbours;
 use super::outage::{Outage, Try};
 use super::pins::OpenSnapshots;
 use super::pool::{self, Pool};
@@ -50,6 +51,7 @@ pub struct Network {
     pub(super) heartbeat: Heartbeat,
     pub(super) credentials: Credentials,
     pub(super) names: Names,
+    pub(super) neighbours: Neighbours,
     pub(super) pool: Mutex<Pool>,
     acquaintance: Mutex<Acquaintance>,
     servers: Mutex<Servers>,
@@ -76,6 +78,7 @@ impl Network {
             heartbeat: Heartbeat::default(),
             credentials,
             names: Names::default(),
+            neighbours: Neighbours::default(),
             pool: Mutex::default(),
             contact: Contact::with(&seeds),
             acquaintance: Mutex::new(Acquaintance::new(seeds.clone())),
@@ -275,6 +278,7 @@ impl Network {
             lock(&self.pool).start_afresh(address);
             lock(&self.servers).forget_learned();
             lock(&self.groups).clear();
+            self.neighbours.forget_all();
         }
         Ok(admission.is_some())
     }
@@ -287,6 +291,11 @@ impl Network {
     /// The same among those that `link` does not lead to.
     pub(super) fn other_server(&self, link: &Link) -> Option<String> {
         lock(&self.servers).best_first().find(|server| !link.leads_to(server)).cloned()
+    }
+
+    /// The best server to ask what has become of an owner in a group, if the process uses another there.
+    pub(super) fn neighbour_of(&self, owner: &str, group: u16) -> Option<String> {
+        self.neighbours.choose(group, owner, |address| !lock(&self.servers).has_just_failed(address))
     }
 
     pub(super) fn has_other_server(&self, address: &str) -> bool {

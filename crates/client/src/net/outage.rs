@@ -87,6 +87,11 @@ impl Outage {
         self.is_on().then(|| self.stuck_at(Instant::now()))?
     }
 
+    /// Whether somebody is seeing it go on.
+    pub fn has_fresh_sign(&self) -> bool {
+        self.is_on() && lock(&self.state).as_ref().is_some_and(|it| it.last_sign.elapsed() < LONGEST_GAP)
+    }
+
     /// The last failure, if there has been one.
     pub fn reason(&self) -> Option<String> {
         self.current(Instant::now()).as_ref()?.reason.clone()

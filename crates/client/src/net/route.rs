@@ -68,6 +68,8 @@ struct Search {
     /// Those of them that the cluster is asked to pass over.
     hopeless: Vec<String>,
     last_owner: Option<String>,
+    /// The same, whether or not it was reached.
+    last_dialled: Option<String>,
 }
 
 /// What has come of asking about an owner that seems unwell.
@@ -188,9 +190,10 @@ impl Route {
         }
         if search.question.is_none() {
             network.note_failure(&link.address, Fault::Server);
-            let is_due =
-                || link.may_inquire() && (!search.has_failed || self.outages[1].take_turn(Try::Search));
-            let Some(server) = network.other_server(link).filter(|_| is_due()) else { return Inquiry::Over };
+            let is_due = link.may_inquire() && (!search.has_failed || self.outages[1].take_turn(Try::Search));
+            let choose =
+                || network.neighbour_of(&link.address, self.group()).or_else(|| network.other_server(link));
+            let Some(server) = is_due.then(choose).flatten() else { return Inquiry::Over };
             search.question = Some((Question::to(server), Instant::now()));
         }
         if !does_not_read && self.stuck().is_none() {
@@ -237,6 +240,9 @@ impl Route {
         search.has_failed = false;
         search.drop_left_question();
         let step = lock(&self.step).clone();
+        if let Step::Follow(Destination::Owner(owner)) = &step {
+            search.last_dialled = Some(owner.clone());
+        }
         let next = match step {
             Step::LookUp => return Err(Error::no_database(&self.name)),
             Step::Use(_, address) => {
@@ -256,6 +262,7 @@ impl Route {
                     {
                         self.gate.note_new_owner();
                     }
+                    network.neighbours.add(self.group(), &link);
                     Step::Use(Arc::downgrade(&link), link.address.clone())
                 }
                 Poll::Ready(Err(reason)) => {
@@ -298,7 +305,9 @@ impl Route {
             Step::Ask(server) => (server.as_ref(), None, None),
             _ => (None, None, None),
         };
-        let new = || (Question::to(server.cloned().unwrap_or_else(|| network.any_server())), Instant::now());
+        let neighbour = || network.neighbour_of(search.last_dialled.as_ref()?, self.group());
+        let choose = || server.cloned().or_else(neighbour).unwrap_or_else(|| network.any_server());
+        let new = || (Question::to(choose()), Instant::now());
         let is_older =
             search.question.get_or_insert_with(new).0.sent().is_some_and(|it| it < deadline.began());
         let hopeless = search.hopeless.clone();

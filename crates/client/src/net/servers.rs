@@ -77,6 +77,10 @@ impl Servers {
         self.failures.get(address).filter(|(at, _)| at.elapsed() < SHUN_FOR).map(|(_, fault)| *fault)
     }
 
+    pub fn has_just_failed(&self, address: &str) -> bool {
+        self.failures.get(address).is_some_and(|(at, _)| at.elapsed() < SUSPECT_FOR)
+    }
+
     pub fn have_all_seeds_failed(&self) -> bool {
         self.seeds.iter().all(|seed| self.failures.contains_key(seed))
     }

@@ -266,7 +266,13 @@ impl Remote {
 
     /// What the transaction that is beginning is waiting for, if it is more than a failover or other writers.
     pub fn hindrance(&self) -> Option<Hindrance> {
-        let stuck = self.route.stuck().or_else(|| self.is_read_stuck.then(|| STUCK_READS.into()));
+        // Otherwise the outage may be over, or be that of another database in the group.
+        let is_borne_out = || self.has_met_outage || self.route.outages[0].has_fresh_sign();
+        let stuck = self
+            .route
+            .stuck()
+            .filter(|_| is_borne_out())
+            .or_else(|| self.is_read_stuck.then(|| STUCK_READS.into()));
         stuck.map(Hindrance::Stuck).or(match self.place {
             Some((_, Some(Cause::Overload))) => Some(Hindrance::Overload { is_lasting: false }),
             Some((_, Some(Cause::LastingOverload))) => Some(Hindrance::Overload { is_lasting: true }),
@@ -409,7 +415,7 @@ mod tests {
     use std::net::TcpListener;
     use std::thread;
 
-    use pagefold_protocol::admin::Destination;
+    use pagefold_protocol::admin::{self, Destination, Directions};
     use pagefold_protocol::{Refusal, Response};
 
     use super::*;
@@ -472,6 +478,57 @@ mod tests {
             scope.spawn(|| wait(&welcome()));
             wait(&warning);
         });
+    }
+
+    fn link_of(remote: &Remote) -> Arc<Link> {
+        remote.route.link(&remote.network, &mut remote.network.deadline()).unwrap()
+    }
+
+    #[test]
+    fn a_silent_owner_is_looked_into_by_another_owner_of_its_group_and_not_by_a_server_of_the_url() {
+        let shows = |owner: &str| {
+            let directions = Directions { destination: Destination::Owner(owner.into()), others: Vec::new() };
+            serve(welcome(), Some(Ok(Answer::Admin(admin::Answer::Routed(directions)))))
+        };
+        let [successor, decoy] = [(); 2].map(|()| serve(welcome(), None));
+        let mut remote = line_among(vec![serve(welcome(), None), shows(&decoy)]);
+        let (network, neighbour) = (remote.network.clone(), Destination::Owner(shows(&successor)));
+        let other = Route::new(&network, "blog".parse().unwrap(), DatabaseId(2), true, neighbour);
+        other.link(&network, &mut network.deadline()).unwrap();
+        assert!(matches!(
+            remote.ask_once(&transaction::Request::Renew, &mut network.deadline()),
+            Outcome::Lost(_)
+        ));
+        assert_eq!(link_of(&remote).address, successor);
+    }
+
+    #[test]
+    fn a_link_that_was_left_unanswered_is_not_taken_up_again() {
+        for (response, is_kept) in [(Some(Ok(Answer::Done)), true), (None, false)] {
+            let remote = line_among(vec![serve(welcome(), response)]);
+            let link = link_of(&remote);
+            link.look_after(None, std::time::Instant::now() - Duration::from_secs(1));
+            thread::sleep(Duration::from_millis(1100));
+            while is_kept && link.suspicion(None).is_some() {}
+            _ = remote.network.poll_link(&link.address);
+            assert_eq!(link.is_broken(), !is_kept);
+        }
+    }
+
+    #[test]
+    fn a_database_is_stuck_with_its_group_only_while_it_shows_signs_of_that_itself() {
+        let remote = line_to(&welcome());
+        let [own, group] = &remote.route.outages;
+        while group.stuck().is_none() {
+            group.note_waiting();
+            thread::sleep(SLICE);
+        }
+        assert!(remote.hindrance().is_none(), "the outage was another database's");
+        while remote.hindrance().is_none() {
+            own.note_waiting();
+        }
+        thread::sleep(Duration::from_millis(600));
+        assert!(remote.hindrance().is_none(), "it may have ended meanwhile");
     }
 
     #[test]
