@@ -256,13 +256,15 @@ impl Archive {
     /// The same, starting from what a follower has read already.
     pub async fn take_over_from(
         self: &Arc<Self>,
-        follower: Follower,
+        mut follower: Follower,
         label: Option<DatabaseLabel>,
     ) -> Result<Arc<History>, Error> {
         let (store, keys) = ((self.placement)(follower.id), Keys::of(follower.id));
-        // First, since raising the fence overwrites the head.
-        log::check_end(&*store, &keys).await?;
-        let epoch = self.raise_fence(&*store, &keys).await?;
+        let crate::Approach { fence } = match follower.approach.take() {
+            Some(approach) => approach,
+            None => crate::Approach::to(self, follower.id).await?,
+        };
+        let epoch = self.replace_fence(&*store, &keys, fence).await?;
         let opened = self.open(store.clone(), follower, epoch, label).await;
         // A successor may have folded, trimmed and swept while this owner was reading.
         if keys::get(&*store, &keys.fence).await? != Some(Fence::Owned(epoch)) {
@@ -286,7 +288,15 @@ impl Archive {
 
     /// An unknown outcome is an error: two rivals that each assumed success would share an epoch.
     pub(crate) async fn raise_fence(&self, store: &dyn CommitStore, keys: &Keys) -> Result<Epoch, Error> {
-        let fence = store.get(keys.fence.clone()).await?;
+        self.replace_fence(store, keys, store.get(keys.fence.clone()).await?).await
+    }
+
+    async fn replace_fence(
+        &self,
+        store: &dyn CommitStore,
+        keys: &Keys,
+        fence: Option<bytes::Bytes>,
+    ) -> Result<Epoch, Error> {
         let epoch = match fence.as_deref().map(keys::decode).transpose()? {
             Some(Fence::Dropped) => return Err(Error::Dropped),
             Some(Fence::Owned(epoch)) => epoch.next(),
@@ -309,13 +319,13 @@ impl Archive {
     async fn open(
         self: &Arc<Self>,
         store: Arc<dyn CommitStore>,
-        Follower { id, mut replayed, was_served_lately, .. }: Follower,
+        Follower { id, mut replayed, was_served_lately, furthest, .. }: Follower,
         epoch: Epoch,
         label: Option<DatabaseLabel>,
     ) -> Result<History, Error> {
         let keys = Keys::of(id);
         // The successor of an owner that was at work a moment ago does not wait for the pack store.
-        let folder = match &label {
+        let mut folder = match &label {
             Some(label) if replayed.is_none() => {
                 let listing = self.checkpoints_to_go_on_from(id, epoch, label);
                 match was_served_lately {
@@ -327,6 +337,9 @@ impl Archive {
         };
         Replayed::catch_up(&mut replayed, self, &*store, &keys, Log::Fenced).await?;
         let Replayed { stored, layer_refs, versions } = replayed.expect("it has caught up");
+        if let Some(label) = label.as_ref().filter(|_| furthest.is_beyond(&versions)) {
+            folder = self.checkpoints_to_go_on_from(id, epoch, label).await?;
+        }
         let origins = crate::origins::find(self, &*store, &versions.manifest(), label.as_ref()).await;
         let state = versions.state.read();
         let checkpointer = label.map(|label| Checkpointer::new(label, folder, &state.manifest));

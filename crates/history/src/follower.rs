@@ -7,9 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, PageNo, Version};
 use pagefold_store::{CommitStore, Op, Write};
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::keys::{self, Keys, only};
 use crate::layer::{Layer, LayerId, since_base};
-use crate::log::Log;
+use crate::log::{self, Log};
 use crate::replayed::Replayed;
 use crate::{Archive, Error, History, Versions};
 
@@ -47,9 +48,48 @@ pub struct Follower {
     keys: Keys,
     pub(crate) replayed: Option<Replayed>,
     pub(crate) was_served_lately: bool,
+    /// The furthest that it has seen the database get.
+    pub(crate) furthest: Progress,
+    pub(crate) approach: Option<Approach>,
     copies: Copies,
     /// The pages that were written up to this version have been brought into the cache.
     built_through: Version,
+}
+
+/// How far a database has got. Neither number falls, unless the commit store is put back from a copy.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Progress {
+    sequence: u64,
+    head: Version,
+}
+
+impl Progress {
+    fn of(versions: &Versions) -> Self {
+        Self { sequence: versions.manifest().sequence, head: versions.head().version }
+    }
+
+    fn max(self, other: Self) -> Self {
+        Self { sequence: self.sequence.max(other.sequence), head: self.head.max(other.head) }
+    }
+
+    pub fn is_beyond(self, versions: &Versions) -> bool {
+        self.max(Self::of(versions)) != Self::of(versions)
+    }
+}
+
+/// The reads that a takeover makes before its first write. They can be made before the database has been won.
+pub struct Approach {
+    pub(crate) fence: Option<Bytes>,
+}
+
+impl Approach {
+    /// Fails if the end of the log is lost, which can't be seen any more once the fence has been raised.
+    pub async fn to(archive: &Archive, id: DatabaseId) -> Result<Self, Error> {
+        let (store, keys) = ((archive.placement)(id), Keys::of(id));
+        let (end, fence) = futures::join!(log::check_end(&*store, &keys), store.get(keys.fence.clone()));
+        end?;
+        Ok(Self { fence: fence? })
+    }
 }
 
 /// The layers that are on their way to the disk, or have arrived.
@@ -63,33 +103,60 @@ struct Copies {
     pace: Arc<Pace>,
 }
 
-/// How much of its server one follower may take. By default it copies at full speed, and may fill half of the disk.
+/// How much of its server one follower takes. By default it copies at full speed, and may fill half of the disk.
 #[derive(Default)]
 pub struct Pace {
-    /// Held for as long as one pack's bytes take at the leisurely rate.
-    turn: Arc<tokio::sync::Mutex<()>>,
-    /// How many followers share that rate and half of the disk, or 0 if this one is in a hurry.
-    sharers: AtomicU64,
+    shared: Arc<Leisure>,
+    is_leisurely: AtomicBool,
+    /// Its part of [`Leisure::claimed`].
+    claim: AtomicU64,
+}
+
+/// What a server's followers that are in no hurry share: one rate, and half of the disk.
+#[derive(Default)]
+struct Leisure {
+    /// Held for as long as one pack's bytes take at that rate.
+    turn: tokio::sync::Mutex<()>,
+    claimed: parking_lot::Mutex<u64>,
+}
+
+impl Drop for Pace {
+    fn drop(&mut self) {
+        *self.shared.claimed.lock() -= *self.claim.get_mut();
+    }
 }
 
 impl Pace {
     /// One for another follower on the same server.
     pub fn sibling(&self) -> Self {
-        Self { turn: self.turn.clone(), sharers: AtomicU64::new(0) }
+        Self { shared: self.shared.clone(), is_leisurely: false.into(), claim: 0.into() }
     }
 
-    /// Makes it one of so many that are in no hurry, or with `None` has it hurry.
-    pub fn share_among(&self, followers: Option<usize>) {
-        self.sharers.store(followers.unwrap_or(0) as u64, Relaxed);
+    /// Says whether it is one of those that are in no hurry.
+    pub fn set_leisurely(&self, is_leisurely: bool) {
+        self.is_leisurely.store(is_leisurely, Relaxed);
+    }
+
+    /// Takes room for as many of these sizes as it can, in place of what it had. Says for each whether it fits.
+    fn claim(&self, room: u64, sizes: impl Iterator<Item = u64>) -> Vec<bool> {
+        let (mut claimed, is_leisurely) = (self.shared.claimed.lock(), self.is_leisurely.load(Relaxed));
+        *claimed -= self.claim.load(Relaxed);
+        let room = if is_leisurely { room.saturating_sub(*claimed) } else { room };
+        let mut left = room;
+        let fit = sizes.map(|size| left.checked_sub(size).inspect(|rest| left = *rest).is_some()).collect();
+        self.claim.store(if is_leisurely { room - left } else { 0 }, Relaxed);
+        *claimed += self.claim.load(Relaxed);
+        fit
     }
 
     async fn wait_to_copy(&self, bytes: u64) {
         let wait = async {
-            let _turn = self.turn.lock().await;
+            let _turn = self.shared.turn.lock().await;
             sleep(Duration::from_secs_f64(bytes as f64 / LEISURELY_RATE)).await;
         };
         let mut wait = std::pin::pin!(wait);
-        while self.sharers.load(Relaxed) > 0 && timeout(COPY_WAIT, &mut wait).await.is_err() {}
+        let is_leisurely = || self.is_leisurely.load(Relaxed);
+        while is_leisurely() && timeout(COPY_WAIT, &mut wait).await.is_err() {}
     }
 }
 
@@ -103,6 +170,8 @@ impl Follower {
             keys: Keys::of(id),
             replayed: None,
             was_served_lately: false,
+            furthest: Progress::default(),
+            approach: None,
             copies: Copies::default(),
             built_through: Version(0),
         }
@@ -118,6 +187,16 @@ impl Follower {
     /// compared the two stores, so a takeover need not wait long for the pack store to do the same.
     pub fn served_lately(self, was_served_lately: bool) -> Self {
         Self { was_served_lately, ..self }
+    }
+
+    /// Spares its takeover these reads, if they have just been made.
+    pub fn after(self, approach: Option<Approach>) -> Self {
+        Self { approach, ..self }
+    }
+
+    /// Has the next step copy again whatever the disk has dropped since.
+    pub fn check_copies(&mut self) {
+        self.copies.layers.retain(|_, task| task.is_some());
     }
 
     /// Whether the owner is waiting for a step. Asking costs a third of what a step does.
@@ -139,6 +218,7 @@ impl Follower {
         let announced = announced.collect::<Result<Vec<_>, _>>()?;
         Replayed::catch_up(&mut self.replayed, &self.archive, &*self.store, &self.keys, Log::Live).await?;
         let versions = self.versions().expect("it has caught up").clone();
+        self.furthest = self.furthest.max(Progress::of(&versions));
 
         let layers = since_base(&versions.state.read().layers(), Version(u64::MAX)).to_vec();
         self.copies.start(&self.archive, layers, &announced);
@@ -178,17 +258,14 @@ impl Copies {
             archive.packs.forget_copy(gone);
         }
         // The newest layers are read most. One database may not push the server's own off the disk.
-        let mut room = archive.options.disk.as_ref().map_or(0, |disk| disk.capacity() / 2);
-        room /= self.pace.sharers.load(Relaxed).max(1);
-        // The owner waits for later layers, which come no faster than it writes them.
-        let pace =
-            if self.layers.is_empty() && announced.is_empty() { self.pace.clone() } else { Arc::default() };
-        for layer in published.iter().rev().chain(announced) {
-            let fits = room.checked_sub(layer.bytes).inspect(|left| room = *left).is_some();
+        let room = archive.options.disk.as_ref().map_or(0, |disk| disk.capacity() / 2);
+        let layers = || announced.iter().chain(published.iter().rev());
+        let (fit, is_first) = (self.pace.claim(room, layers().map(|it| it.bytes)), self.layers.is_empty());
+        for (at, (layer, fits)) in layers().zip(fit).enumerate() {
+            // The owner waits for later layers, which come no faster than it writes them.
+            let pace = if is_first && at >= announced.len() { self.pace.clone() } else { Arc::default() };
             self.layers.entry(layer.id).or_insert_with(|| {
-                Some(
-                    self.tasks.spawn(copy_patiently(archive.clone(), layer.clone(), fits, pace.clone())).id(),
-                )
+                Some(self.tasks.spawn(copy_patiently(archive.clone(), layer.clone(), fits, pace)).id())
             });
         }
         self.published = published;

@@ -76,7 +76,7 @@ pub use clock::{Clock, SystemClock, TrustedClock};
 pub use disk::DiskCache;
 pub use error::Error;
 pub use extras::{Dropped, Gap, Settings};
-pub use follower::{Follower, Pace};
+pub use follower::{Approach, Follower, Pace};
 pub use history::{History, Usage};
 pub use lapses::{IdLock, LapseRecord};
 pub use logs::first_log_entries;

@@ -1,5 +1,6 @@
 //! What placement keeps about one database while this server owns it.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pagefold_format::Version;
@@ -14,6 +15,8 @@ const SECONDS_UNTIL_IN_USE: u32 = 4;
 /// After so many easy seconds in a row, a later strain is not of the database's making.
 const SECONDS_UNTIL_CLEARED: u8 = 20;
 const LONGEST_BLAME: Duration = Duration::from_secs(600);
+/// What is left of a peak after a second. Half is gone in two minutes.
+const PEAK_KEPT: f32 = 0.994;
 
 pub struct Tracker {
     pub arrival: Arrival,
@@ -25,21 +28,25 @@ pub struct Tracker {
     requests: u64,
     worked: Duration,
     version: Version,
+    /// Those of requests, and of answers.
+    bytes: [u64; 2],
     /// The rates, smoothed.
     load: Option<f32>,
     cores: Option<f32>,
     commits: Option<f32>,
+    traffic: Option<f32>,
+    peak: f32,
     /// A bit for each second that had a request, the latest lowest.
     active: u64,
     is_in_use: bool,
-    /// See [`Demand::brought_strain`].
-    blamed_until: Option<Instant>,
+    /// [`Demand::has_strained`], and until when.
+    blame: Option<(f32, Instant)>,
     easy_seconds: u8,
 }
 
 impl Tracker {
-    /// For a database that has just come. It `may_bring_strain` if it was handed to a server that had none.
-    pub fn new(owner: &Owner, arrival: Arrival, may_bring_strain: bool) -> Self {
+    /// For a database that has just come, with the server's `supply` if it was handed to one that had no strain.
+    pub fn new(owner: &Owner, arrival: Arrival, supply: Option<f32>) -> Self {
         Self {
             arrival,
             standby: None,
@@ -51,9 +58,12 @@ impl Tracker {
             load: None,
             cores: None,
             commits: None,
+            bytes: [0; 2],
+            traffic: None,
+            peak: 0.0,
             active: 0,
             is_in_use: false,
-            blamed_until: may_bring_strain.then(|| Instant::now() + LONGEST_BLAME),
+            blame: supply.map(|supply| (supply, Instant::now() + LONGEST_BLAME)),
             easy_seconds: 0,
         }
     }
@@ -61,6 +71,12 @@ impl Tracker {
     /// The owner's work since the last call of [`Self::weigh`].
     pub fn new_work(&self, owner: &Owner) -> Duration {
         owner.work_time.total() - self.worked
+    }
+
+    /// The same for its bytes, in the busier direction.
+    pub fn new_bytes(&self, owner: &Owner) -> u64 {
+        let [received, sent] = bytes_of(owner);
+        (received - self.bytes[0]).max(sent - self.bytes[1])
     }
 
     /// The same for its requests, of which there have been so many in all.
@@ -72,16 +88,20 @@ impl Tracker {
     pub fn weigh(&mut self, owner: &Owner, requests: u64, period: Duration, overhead: f32, is_at_ease: bool) {
         let (work, version) = (self.new_work(owner), owner.history().head().version);
         smooth(&mut self.load, (requests - self.requests) as f32 / period.as_secs_f32());
-        smooth(&mut self.cores, work.div_duration_f32(period) * overhead);
+        self.peak =
+            smooth(&mut self.cores, work.div_duration_f32(period) * overhead).max(self.peak * PEAK_KEPT);
         smooth(&mut self.commits, version.0.saturating_sub(self.version.0) as f32 / period.as_secs_f32());
+        let traffic = self.new_bytes(owner) as f32 / period.as_secs_f32();
+        smooth(&mut self.traffic, traffic);
+        self.bytes = bytes_of(owner);
         self.active = self.active << 1 | u64::from(requests > self.requests);
         (self.requests, self.worked, self.version) = (requests, self.worked + work, version);
 
         self.is_in_use =
             self.is_in_use && self.active != 0 || (self.active as u8).count_ones() >= SECONDS_UNTIL_IN_USE;
         self.easy_seconds = if is_at_ease { self.easy_seconds.saturating_add(1) } else { 0 };
-        self.blamed_until
-            .take_if(|until| self.easy_seconds >= SECONDS_UNTIL_CLEARED || *until < Instant::now());
+        self.blame
+            .take_if(|(_, until)| self.easy_seconds >= SECONDS_UNTIL_CLEARED || *until < Instant::now());
     }
 
     /// Requests a second.
@@ -114,15 +134,21 @@ impl Tracker {
             id: owner.ownership().listing.id,
             group,
             cores: self.cores(),
+            peak: self.peak,
+            traffic: self.traffic.unwrap_or_default(),
             bytes: owner.history().head().shape.file_size(),
             commits: self.commits.unwrap_or_default(),
             is_in_use: self.is_in_use,
             is_current: owner.lease().is_in_term() && owner.history().unless_superseded().is_ok(),
             stay: stay.try_into().unwrap_or(u16::MAX),
-            brought_strain: self.blamed_until.is_some() && self.arrival.assigned.is_none(),
+            has_strained: self.blame.filter(|_| self.arrival.assigned.is_none()).map(|(supply, _)| supply),
             standby: self.standby.as_ref().map(|it| it.server.key()),
             moving_to: self.moving_to,
             assigned: self.arrival.assigned,
         }
     }
+}
+
+fn bytes_of(owner: &Owner) -> [u64; 2] {
+    [&owner.traffic.request_bytes, &owner.traffic.answer_bytes].map(|it| it.load(Relaxed))
 }

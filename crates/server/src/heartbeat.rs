@@ -65,9 +65,10 @@ impl Heartbeat {
         self.assessment.lock().1.map_or(Strain::Calm, |it| it.strain)
     }
 
-    /// Whether the last second gave no sign of strain.
-    pub fn is_at_ease(&self) -> bool {
-        self.assessment.lock().0.is_at_ease()
+    /// What other programs leave it, if the last second gave no sign of strain.
+    pub fn supply_if_at_ease(&self) -> Option<f32> {
+        let (assessor, headroom) = &*self.assessment.lock();
+        assessor.is_at_ease().then(|| headroom.map_or(0.0, |it| it.supply))
     }
 
     /// This server as it would report itself now, less what it follows.
@@ -80,6 +81,7 @@ impl Heartbeat {
         );
         databases.sort_by(|one, other| other.cores.total_cmp(&one.cores));
         let load = databases.iter().fold(0.0, |sum, it| sum + it.cores);
+        let traffic = databases.iter().fold(0.0, |sum, it| sum + it.traffic);
         let bytes = databases.iter().filter(|it| it.is_in_use).map(|it| it.bytes).sum();
         let key = ServerKey::new(self.members.home.number, &self.address);
         // However idle they are, the planner must hear of those that belong elsewhere.
@@ -91,6 +93,7 @@ impl Heartbeat {
             rack: self.rack.lock().clone(),
             headroom: self.assessment.lock().1,
             load,
+            traffic,
             bytes,
             cache_bytes: self.cache_bytes,
             leads: leads.iter().map(|group| group.number).collect(),
@@ -143,14 +146,16 @@ impl Heartbeat {
         let (usage, entries) = (self.gauge.lock()(), self.owners.serving_entries());
         let worked: Duration = entries.iter().map(|entry| entry.tracker.lock().new_work(&entry.owner)).sum();
         let worked = worked.div_duration_f32(period);
-        let overhead = usage.map_or(1.0, |usage| usage.overhead(worked));
+        let bytes: u64 = entries.iter().map(|entry| entry.tracker.lock().new_bytes(&entry.owner)).sum();
+        let traffic = bytes as f32 / period.as_secs_f32();
+        let overhead = usage.map_or(1.0, |usage| usage.overhead(worked, traffic));
         let was_late = self.groups.conditions().lag.take_punctual_time() < period * 2 / 3;
         let (before, after) = {
             let (assessor, headroom) = &mut *self.assessment.lock();
-            let new = usage.map(|usage| assessor.assess(usage, worked * overhead, was_late));
+            let new = usage.map(|usage| assessor.assess(usage, worked * overhead, traffic, was_late));
             (std::mem::replace(headroom, new).map(|it| it.strain), new.map(|it| it.strain))
         };
-        let is_at_ease = self.is_at_ease();
+        let is_at_ease = self.assessment.lock().0.is_at_ease();
         entries.iter().for_each(|entry| entry.weigh(period, overhead, is_at_ease));
 
         let [was_strained, is_strained] = [before, after].map(|strain| strain > Some(Strain::Calm));

@@ -113,7 +113,7 @@ impl Server {
         let packs = marked.clone().map_or(packs, |marked| marked as _);
         let node = Node::new(address, supervisor, groups, home, packs, options, turns);
 
-        *node.heartbeat.gauge.lock() = gauge::of_this_process();
+        *node.heartbeat.gauge.lock() = gauge::of_this_process(node.supervisor.is_some(), None);
         node.clocks.compare().await;
         let began = Instant::now();
         let place = format!("{} ({})", host_name(), listener.local_addr().map_err(cannot_listen)?);
@@ -174,6 +174,12 @@ impl Server {
     /// Names the rack that this server's machine is in, so that its databases get standbys in others.
     pub fn set_rack(&self, rack: String) {
         *self.node.heartbeat.rack.lock() = Some(rack);
+    }
+
+    /// Says how many bytes a second the machine's link carries, where its network card does not.
+    pub fn set_link_speed(&self, bytes: u64) {
+        *self.node.heartbeat.gauge.lock() =
+            gauge::of_this_process(self.node.supervisor.is_some(), Some(bytes.max(1) as f32));
     }
 
     /// For tests: has placement go by this, which is asked every second, and not by what Linux says of the process.

@@ -47,7 +47,7 @@ mod verify;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Demo(demo::Args),
-    Serve(serve::Args),
+    Serve(Box<serve::Args>),
     Cluster(cluster::Args),
     Node(node::Args),
     Status(status::Args),
@@ -97,7 +97,7 @@ impl Command {
         }
         match self {
             Self::Demo(args) => demo::run(args),
-            Self::Serve(args) => serve::run(args),
+            Self::Serve(args) => serve::run(*args),
             Self::Cluster(args) => cluster::run(args),
             Self::Node(args) => node::run(args),
             Self::Status(args) => status::run(args),

@@ -43,6 +43,9 @@ pub struct Args {
     /// The rack of this machine. Standbys are put in other racks than their owners
     #[arg(long, value_name = "NAME", env = "PAGEFOLD_RACK")]
     rack: Option<String>,
+    /// What this machine's network carries each way in a second, such as 125MB [default: the speed of its card, if that is known]
+    #[arg(long, value_name = "SIZE", env = "PAGEFOLD_LINK_SPEED")]
+    link_speed: Option<ByteSize>,
     /// Where to keep packs, which all servers must share; or a line for each etcd group [default: DIR/packs]
     #[arg(long, value_name = "PATH|s3://BUCKET", env = "PAGEFOLD_PACKS", hide_env_values = true)]
     packs: Option<String>,
@@ -116,7 +119,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         let scheme = args.security.scheme();
         let metrics = args.metrics_address().context("cannot use --metrics")?;
         let probe_socket = args.probe_socket.clone();
-        let rack = args.rack.clone();
+        let (rack, link_speed) = (args.rack.clone(), args.link_speed);
         let surroundings = args.surroundings();
         let unchecked = args.etcd.get(usize::from(args.home)).filter(|_| !args.etcd_is_supervised).cloned();
         let (own_disk, config) = (args.supervisor.is_none().then(|| args.data.clone()), args.config()?);
@@ -136,6 +139,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         server.examine_with(examiner(surroundings, server.address().into(), warning));
         metrics.map(|address| server.monitor(address, add_metrics)).transpose()?;
         rack.into_iter().for_each(|rack| server.set_rack(rack));
+        link_speed.into_iter().for_each(|speed| server.set_link_speed(speed.as_u64()));
         if let Some(socket) = probe_socket {
             server.answer_probes(&socket).context("cannot listen for the supervisor's probes")?;
         }

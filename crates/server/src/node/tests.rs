@@ -33,13 +33,21 @@ struct Stores {
     made: Instant,
     /// The date, if it has been set to stand still.
     date: parking_lot::Mutex<Option<Timestamp>>,
+    /// Where the servers have their disk caches, if they have any.
+    disks: OnceLock<tempfile::TempDir>,
 }
 
 impl Stores {
     fn new() -> Arc<Self> {
         let (is_hung, hung_folder, refuses_reads) = Default::default();
         let packs = Packs { objects: Objects::memory(), is_hung, hung_folder, refuses_reads }.into();
-        Arc::new(Self { commits: Arc::default(), packs, made: Instant::now(), date: None.into() })
+        Arc::new(Self {
+            commits: Arc::default(),
+            packs,
+            made: Instant::now(),
+            date: None.into(),
+            disks: OnceLock::new(),
+        })
     }
 }
 
@@ -142,8 +150,12 @@ fn at_home_in(
     let groups = Groups::new(CommitStores::Given(groups), Default::default(), host).unwrap();
     let turns =
         TurnSettings { lease: Duration::from_secs(60), forces_rows: false, schedules_at_random: false };
+    let disk = stores
+        .disks
+        .get()
+        .map(|it| pagefold_history::DiskCache::open(it.path().join(address), 1 << 30).unwrap());
     let (home, options) =
-        (groups.numbered(home).unwrap(), Options { clock: stores.clone(), ..Options::default() });
+        (groups.numbered(home).unwrap(), Options { clock: stores.clone(), disk, ..Options::default() });
     Node::new(address.into(), None, groups, home, stores.packs.clone(), options, turns)
 }
 

@@ -78,17 +78,15 @@ async fn review(handovers: &Handovers, entry: &OwnerEntry, duty: Option<Duty>) -
     if let Some(Appointment { server, duty: given, made }) = &current {
         let pool = planner.members.servers(&server.home, LONGEST_BEAT).await;
         let report = pool.iter().find(|it| it.address == server.address).map(|it| &it.report);
-        let follows = report.and_then(|it| it.follows.iter().find(|(id, _)| *id == entry.id()));
-        let mut is_warm = follows.map(|(_, is_warm)| *is_warm);
+        let mut is_following = report.is_some_and(|it| it.follows.iter().any(|(id, _)| *id == entry.id()));
         if report.is_some_and(|it| it.cache_bytes == 0) {
             // Version 4 says so only in the record.
-            let record = Standby::key(&*planner.groups.of(entry.id()).await?, entry.id()).get().await?;
-            is_warm = record.map(|it| it.is_warm);
+            is_following =
+                Standby::key(&*planner.groups.of(entry.id()).await?, entry.id()).get().await?.is_some();
         }
-        entry.owner.history().set_followed(is_warm == Some(true));
         // After an outage of the commit store nobody has reported lately, and that says nothing of the standby.
         let is_excused = made.elapsed() < STALE && report.is_some() || !planner.members.is_in_touch();
-        if is_warm.is_some() || is_excused {
+        if is_following || is_excused {
             return if *given == duty { Ok(()) } else { handovers.invite(entry, server, duty).await };
         }
     }
@@ -127,13 +125,14 @@ impl Handovers {
         let group = self.planner.groups.of(entry.id()).await?;
         let nonce = entry.owner.ownership().nonce().ok_or(Refusal::NotOwner)?;
         let record = Standby { server: server.address.clone(), nonce, beats: 0, is_warm: false };
-        entry.owner.history().set_followed(false);
         Standby::replace(&group, entry.owner.ownership(), Some(&record)).await?;
         self.invite(entry, server, duty).await
     }
 
     async fn invite(&self, entry: &OwnerEntry, server: &Successor, duty: Duty) -> Result<(), Refusal> {
         inbox::send(server, entry.id(), Subject::Invitation(duty)).await?;
+        // Not only once it is known to be warm, or it would lack the layers of the seconds in between.
+        entry.owner.history().set_followed(true);
         entry.tracker.lock().standby =
             Some(Appointment { server: server.clone(), duty, made: Instant::now() });
         Ok(())

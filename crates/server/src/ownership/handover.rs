@@ -27,8 +27,9 @@ const HOLDERS_TIMEOUT: Duration = Duration::from_secs(5);
 const PLANNED_HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(10);
 /// How long such a move lets the new owner warm up. An urgent one then goes ahead, and any other is left for later.
-const URGENT_TIMEOUT: Duration = Duration::from_secs(3);
-const LEISURELY_TIMEOUT: Duration = Duration::from_secs(8);
+const PLANNED_TIMEOUT: Duration = Duration::from_secs(8);
+/// Even a cold owner does better than a starved one.
+const STARVED_TIMEOUT: Duration = Duration::from_secs(3);
 const MOVE_POLL: Duration = Duration::from_millis(50);
 /// How long `pagefold move` lets the new owner warm up.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -106,7 +107,7 @@ impl Handovers {
         let outcome = match task {
             Task::Move(reason) => self.hand_over(&entry, &other, reason).await,
             Task::AppointStandby => {
-                let Ok(_appointing) = timeout(URGENT_TIMEOUT, entry.appointing.lock()).await else { return };
+                let Ok(_appointing) = timeout(STARVED_TIMEOUT, entry.appointing.lock()).await else { return };
                 self.replace_standby(&entry, &other).await
             }
         };
@@ -162,7 +163,7 @@ impl Handovers {
             entry.tracker.lock().settle_after(rest);
             Err(Refusal::Unavailable(why.into()))
         };
-        let time_limit = if reason.is_urgent() { URGENT_TIMEOUT } else { LEISURELY_TIMEOUT };
+        let time_limit = if reason == Reason::Starvation { STARVED_TIMEOUT } else { PLANNED_TIMEOUT };
         if !self.warm_up(entry, successor, time_limit).await? && !reason.is_urgent() {
             return give_up("the other server is still warming up", Duration::ZERO);
         }

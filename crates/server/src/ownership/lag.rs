@@ -14,6 +14,9 @@ const DECAY: f64 = 0.995;
 /// A longer delay is a pause, which says nothing of the time after it. A starved server has shorter ones too.
 const LONGEST_REMEMBERED: Duration = Duration::from_millis(600);
 
+/// What a server that is crowded out expects until it has seen worse. One beside a busy etcd always is, and may die like any other.
+const EXPECTED: Duration = Duration::from_millis(175);
+
 /// The delays that have been seen.
 pub struct Lag {
     uptime: fn() -> Duration,
@@ -42,7 +45,7 @@ impl Lag {
 
     /// Says whether the server lacks the time to keep up. Its first long delay would then come before it could warn of any.
     pub fn expect_delays(&self, is_crowded_out: bool) {
-        self.state.lock().expected = if is_crowded_out { LONGEST_REMEMBERED } else { Duration::ZERO };
+        self.state.lock().expected = if is_crowded_out { EXPECTED } else { Duration::ZERO };
     }
 
     /// How much of the time since the last call was not spent in delays.

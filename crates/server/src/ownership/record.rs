@@ -2,13 +2,15 @@
 //! that an owner is unwell, and the commit store settles who comes next.
 
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::{OptionFuture, maybe_done};
 use pagefold_access::Access;
 use pagefold_format::{DatabaseId, PageSet, Timestamp};
-use pagefold_history::{DatabaseLabel, Dropped, Error, Folder, Follower, History};
+use pagefold_history::{Approach, DatabaseLabel, Dropped, Error, Folder, Follower, History};
 use pagefold_protocol::admin::{Destination, Listing, Manage};
 use pagefold_protocol::recovery::State;
 use pagefold_protocol::{Answer, Refusal};
@@ -25,7 +27,7 @@ use crate::groups::{Group, Groups};
 use crate::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
-use crate::recovery::go_on_after_watermarks;
+use crate::recovery::end_of_watermarks;
 use crate::refusal;
 use crate::request::Profile;
 
@@ -175,7 +177,11 @@ impl Node {
                             "the database's owner, {server}, is starting again"
                         )));
                     }
-                    match self.judge(&group, *lease, server, &suspects).await? {
+                    let mut standby = pin!(maybe_done(Standby::of(&group, database, *nonce)));
+                    let early = OptionFuture::from(
+                        (!chosen && suspects.contains(server)).then_some(standby.as_mut()),
+                    );
+                    match futures::join!(self.judge(&group, *lease, server, &suspects), early).0? {
                         Verdict::Over => {}
                         Verdict::Unused
                             if self.could_another_open(&group, database, *nonce).await?
@@ -192,7 +198,8 @@ impl Node {
                         }
                         Verdict::Unused | Verdict::InUse => return Ok(Destination::Owner(server.clone())),
                     }
-                    let standby = if chosen { None } else { Standby::of(&group, database, *nonce).await? };
+                    OptionFuture::from((!chosen).then_some(standby.as_mut())).await;
+                    let standby = standby.take_output().transpose()?.flatten();
                     let is_back = self.is_back(*home, server, database, suspects.contains(server)).await;
                     suspects.push(server.clone());
                     // After a restart of both, the standby has followed nothing.
@@ -309,13 +316,16 @@ impl Node {
         if let OwnershipState::Held { lease: last, .. } = old.state {
             swaps.extend((last != lease.id).then(|| group.leases.if_over(last)));
         }
-        if !group.records.swap_all(&swaps).await? {
+        let approach = timeout(SLOW_TAKEOVER, Approach::to(&self.archive, database));
+        let (is_won, approach) = futures::join!(group.records.swap_all(&swaps), approach);
+        if !is_won? {
             return Ok(false);
         }
         // Not before the swap: `old` may have been read just before another takeover of ours succeeded.
         let remembered = self.owners.evict(database);
         let began = Instant::now();
-        let (history, free) = match self.open_history(&ownership, &old.state).await? {
+        let approach = approach.ok().and_then(Result::ok);
+        let (history, free) = match self.open_history(&ownership, &old.state, approach).await? {
             Ok(opened) => opened,
             Err(refusal) => {
                 self.quarantine.add(ownership, lease, refusal, began);
@@ -342,15 +352,18 @@ impl Node {
                     ownership.listing.name
                 )));
             }
+            let (current, (), marked) = futures::try_join!(
+                key.get(),
+                self.heed_suspensions(group, &owner),
+                end_of_watermarks(group)
+            )?;
             // Had we been paused since the swap, our epoch could be newer than the rightful owner's. We
             // would then commit behind its back while it answered reads under a good lease.
-            if key.get().await?.as_ref() != Some(&ownership) {
+            if current.as_ref() != Some(&ownership) {
                 return Ok(false);
             }
-            let watermarks = go_on_after_watermarks(group, owner.history());
-            let region = self.region.prepare(group, &owner);
-            if let (.., false) = futures::try_join!(self.heed_suspensions(group, &owner), watermarks, region)?
-            {
+            let watermarks = async { owner.history().go_on_after(marked).await.map_err(refusal::of) };
+            if let ((), false) = futures::try_join!(watermarks, self.region.prepare(group, &owner))? {
                 return Ok(false);
             }
             if owner.history().is_dropped() {
@@ -358,7 +371,8 @@ impl Node {
                 owner.history().set_dropped(None).await.map_err(refusal::of)?;
             }
             let arrival = Arrival::after(&old.state, &self.address, epoch, self.clock.wall());
-            let tracker = Tracker::new(&owner, arrival, was_handed_over && self.heartbeat.is_at_ease());
+            let tracker =
+                Tracker::new(&owner, arrival, self.heartbeat.supply_if_at_ease().filter(|_| was_handed_over));
             Ok(self.owners.install(owner.clone(), tracker))
         };
         let result = confirm.await;
@@ -376,6 +390,7 @@ impl Node {
         &self,
         ownership: &OwnershipRecord,
         old: &OwnershipState,
+        approach: Option<Approach>,
     ) -> Result<Result<(Arc<History>, Arc<PageSet>), Refusal>, Refusal> {
         let open = async {
             let database = ownership.listing.id;
@@ -385,7 +400,8 @@ impl Node {
                     .served_lately(self.members.has_seen_serving(*home, server, database).await),
                 _ => Follower::new(&self.archive, database),
             };
-            let history = self.archive.take_over_from(follower, Some(ownership.label())).await?;
+            let history =
+                self.archive.take_over_from(follower.after(approach), Some(ownership.label())).await?;
             let free = history
                 .versions()
                 .free_pages(history.head().version)

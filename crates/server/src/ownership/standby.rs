@@ -110,6 +110,8 @@ struct Followed {
     duty: watch::Sender<Duty>,
     /// Whether it has caught up since its last invitation.
     is_warm: AtomicBool,
+    /// Set by an invitation to succeed, until it begins to check its copies.
+    is_summoned: AtomicBool,
     promoted: Notify,
     /// Has the standby beat at once.
     news: Notify,
@@ -198,10 +200,20 @@ impl Standbys {
     fn accept(&self, database: DatabaseId, duty: Duty) -> Option<(Arc<Followed>, watch::Receiver<Duty>)> {
         let mut all = self.followed.lock();
         let followed = all.entry(database).or_insert_with(|| {
-            let (pace, (is_warm, promoted, news)) = (Arc::new(self.pace.sibling()), Default::default());
+            let (pace, (is_warm, is_summoned, promoted, news)) =
+                (Arc::new(self.pace.sibling()), Default::default());
             let follower = Some(Follower::new(&self.archive, database).at_pace(pace.clone())).into();
-            Arc::new(Followed { follower, pace, duty: watch::Sender::new(duty), is_warm, promoted, news })
+            Arc::new(Followed {
+                follower,
+                pace,
+                duty: watch::Sender::new(duty),
+                is_warm,
+                is_summoned,
+                promoted,
+                news,
+            })
         });
+        followed.is_summoned.fetch_or(duty == Duty::Succeed, Relaxed);
         followed.is_warm.fetch_and(duty != Duty::Succeed, Relaxed);
         followed.duty.send_replace(duty);
         followed.news.notify_one();
@@ -213,8 +225,12 @@ impl Standbys {
         let mut closely_until = Instant::now();
         while let Some(follower) = follower.as_mut() {
             let duty = *duties.borrow_and_update();
-            followed.pace.share_among((duty == Duty::Light).then(|| self.followed.lock().len()));
+            followed.pace.set_leisurely(duty == Duty::Light);
+            if followed.is_summoned.swap(false, Relaxed) {
+                follower.check_copies();
+            }
             match follower.step().await {
+                Ok(_) if followed.is_summoned.load(Relaxed) => {}
                 Ok(true) if !followed.is_warm.swap(true, Relaxed) => {
                     closely_until = Instant::now() + FOLLOW_CLOSELY_FOR;
                     followed.news.notify_one();

@@ -7,9 +7,13 @@ use super::{Headroom, Strain};
 
 /// How much of a smoothed figure comes from the last second.
 const LATEST_WEIGHT: f32 = 0.4;
+/// The same for one that is to ride out a neighbour's bursts.
+const LATEST_WEIGHT_IN_USUAL: f32 = 0.08;
 /// A request takes at most this many times its owner's own work, with its socket, its log and its fold. The rest of the
 /// server's time is not for requests, and would not move with them.
 const MOST_OVERHEAD: f32 = 5.0;
+/// The most seconds that a byte has been seen to take outside the server, which was in a tunnel.
+const DEAREST_BYTE: f32 = 25e-9;
 const NEARLY_FULL: f32 = 0.85;
 /// These say for what part of the time the busiest reactor is running or waiting for a core.
 const IN_DEMAND: f32 = 0.3;
@@ -36,15 +40,32 @@ pub struct Usage {
     pub running: f32,
     /// How much that one has waited for a core.
     pub waiting: f32,
+    /// The bytes a second that the machine's link can carry each way, or infinity if that is not known.
+    pub link_speed: f32,
+    /// Those that it has carried for all programs, in the busier direction.
+    pub carried: f32,
+    /// What the kernel and programs other than the cluster's have used.
+    pub foreign: f32,
 }
 
 impl Usage {
     /// That of a machine of one core with nothing to do.
-    pub const IDLE: Self = Self { cores: 1.0, used: 0.0, idle: 1.0, running: 0.0, waiting: 0.0 };
+    pub const IDLE: Self = Self {
+        cores: 1.0,
+        used: 0.0,
+        idle: 1.0,
+        running: 0.0,
+        waiting: 0.0,
+        link_speed: f32::INFINITY,
+        carried: 0.0,
+        foreign: 0.0,
+    };
 
-    /// The cores that a database uses for each core of its own work, if all databases' work was `worked`.
-    pub fn overhead(self, worked: f32) -> f32 {
-        (self.used / worked.max(f32::EPSILON)).min(MOST_OVERHEAD)
+    /// The cores that a database uses for each core of its own work, if all databases' work was `worked`, with this `traffic`.
+    /// That includes what the machine spends on their packets, which moves with them.
+    pub fn overhead(self, worked: f32, traffic: f32) -> f32 {
+        let on_packets = traffic.min(self.carried) * (self.foreign / self.carried.max(1.0)).min(DEAREST_BYTE);
+        (self.used.min(MOST_OVERHEAD * worked) + on_packets) / worked.max(f32::EPSILON)
     }
 }
 
@@ -52,7 +73,9 @@ impl Usage {
 #[derive(Clone, Default)]
 pub struct Assessor {
     supply: Option<f32>,
+    usual_supply: Option<f32>,
     capacity: Option<f32>,
+    others_traffic: Option<f32>,
     /// A bit for each second, the latest lowest.
     nearly_full: u16,
     never_resting: u16,
@@ -66,16 +89,23 @@ pub fn smooth(average: &mut Option<f32>, latest: f32) -> f32 {
 }
 
 impl Assessor {
-    /// Takes in a second in which the databases have used `load`, and the threads were or were not often late.
-    pub fn assess(&mut self, usage: Usage, load: f32, was_late: bool) -> Headroom {
+    /// Takes in a second in which the databases have had this `load` and `traffic`, and the threads were or were not often late.
+    pub fn assess(&mut self, usage: Usage, load: f32, traffic: f32, was_late: bool) -> Headroom {
         let busy = usage.running + usage.waiting;
         let mut supply = load + usage.idle.min(usage.cores - usage.used).max(0.0);
-        let capacity = if busy >= LIMITING { supply.min(load / busy.min(1.0)) } else { supply };
+        let mut capacity = if busy >= LIMITING { supply.min(load / busy.min(1.0)) } else { supply };
         if usage.waiting > usage.running {
             // As under a quota, where cores are idle and yet not to be had.
             supply = capacity;
         }
-        let is_in_demand = busy >= IN_DEMAND || load >= usage.cores / 2.0;
+        let others = smooth(&mut self.others_traffic, (usage.carried - traffic).max(0.0));
+        // Clients on the same machine, or behind another card, take nothing of the link.
+        let bandwidth = (usage.link_speed - others + (traffic - usage.carried).max(0.0)).max(traffic);
+        let fills_link = traffic.min(usage.carried) >= IN_DEMAND * usage.link_speed;
+        if fills_link {
+            [supply, capacity] = [supply, capacity].map(|cores| cores.min(load * bandwidth / traffic));
+        }
+        let is_in_demand = busy >= IN_DEMAND || load >= usage.cores / 2.0 || fills_link;
         self.nearly_full = self.nearly_full << 1 | u16::from(is_in_demand && load >= NEARLY_FULL * capacity);
         self.never_resting = self.never_resting << 1 | u16::from(busy >= NEVER_RESTING);
         self.crowded_out = self.crowded_out << 1 | u8::from(usage.waiting >= MOSTLY_WAITING);
@@ -84,8 +114,12 @@ impl Assessor {
         self.late_seconds = self.late_seconds.saturating_add_signed(change).min(MOST_LATE_SECONDS);
 
         let most = if self.late_seconds >= SECONDS_UNTIL_SHUNNED { load } else { f32::MAX };
+        let usual = self.usual_supply.get_or_insert(supply);
+        *usual += (supply - *usual) * LATEST_WEIGHT_IN_USUAL;
         Headroom {
             cores: usage.cores,
+            usual_supply: usual.min(most),
+            bandwidth,
             supply: smooth(&mut self.supply, supply).min(most),
             capacity: smooth(&mut self.capacity, capacity).min(most),
             strain: self.strain(),

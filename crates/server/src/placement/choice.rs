@@ -1,7 +1,7 @@
 //! Choosing an owner or a standby for one database.
 //!
 //! A standby is the plan for a failover and for a shutdown. So it is in another rack, and has room for the database along with
-//! all else that it would get if the owner's rack were lost.
+//! all else that it would get if the owner's rack were lost. Its cache has room for all that it follows.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use pagefold_format::DatabaseId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::round::{BARELY_FITS, UNTIL_MEASURED, cheapest};
-use super::{Demand, Server, ServerKey, Step, Task, host};
+use super::{Demand, Report, Server, ServerKey, Step, Task, host};
 
 /// A database that uses fewer cores than this fits anywhere.
 const LIGHT: f32 = 0.05;
@@ -32,13 +32,19 @@ pub fn owner_for<'a>(
         let cost = |it| fullness(it).unwrap_or(BARELY_FITS) + ALIKE * lot(database, it);
         return cheapest(servers.into_iter().map(|it| (it, cost(it))));
     }
-    // Each server comes first with a chance in proportion to its cores.
-    let rank = |it: &Server| -lot(database, it).ln() / it.cores();
+    // A server gets more only as far as it has both more cores and a larger cache.
     let are_measured = servers.iter().all(|it| it.report.headroom.is_some());
-    let rank = |it: &Server| if are_measured { rank(it) } else { lot(database, it) };
+    let cache = |it: &Server| it.report.cache_bytes.max(1) as f32;
+    let [fewest_cores, least_cache] =
+        [Server::cores, cache].map(|size| servers.iter().map(|it| size(it)).fold(f32::MAX, f32::min));
+    let weight = |it: &Server| {
+        if are_measured { (it.cores() / fewest_cores).min(cache(it) / least_cache) } else { 1.0 }
+    };
+    let rank =
+        |it: &Server| if are_measured { -lot(database, it).ln() / weight(it) } else { lot(database, it) };
     servers.sort_by(|one, other| rank(one).total_cmp(&rank(other)));
     let [first, second, ..] = servers[..] else { return servers.pop() };
-    let crowding = |it: &Server| it.count as f32 / if are_measured { it.cores() } else { 1.0 };
+    let crowding = |it: &Server| it.count as f32 / weight(it);
     let prefers_second = match fullness(first).zip(fullness(second)) {
         Some((one, other)) if (one - other).abs() >= ALIKE => other < one,
         _ => crowding(second) * 1.0625 < crowding(first),
@@ -67,14 +73,12 @@ pub(super) fn better_standbys(
     let steps = all.into_iter().filter(|(it, _)| it.stay >= UNTIL_MEASURED && may_change(it.id)).filter_map(
         |(demand, owner)| {
             let current = by_key.get(&demand.standby?)?;
-            let flaws = Flaws::of(demand, owner, current, pledges.fullness(owner, current, 0.0) > OVERFULL);
-            let (other, fewer) =
-                (flaws > Flaws::default()).then(|| pledges.best(demand, owner, servers))??;
-            (fewer < flaws && other.key != current.key).then(|| {
-                pledges.add(owner, current.key, -demand.cores);
-                pledges.add(owner, other.key, demand.cores);
-                Step { database: demand.id, owner, other, task: Task::AppointStandby }
-            })
+            pledges.add(owner, current.key, demand, -1.0);
+            let flaws = pledges.flaws(demand, owner, current, OVERFULL);
+            let best = (flaws > Flaws::default()).then(|| pledges.best(demand, owner, servers)).flatten();
+            let other = best.filter(|(_, fewer)| *fewer < flaws).map(|(other, _)| other);
+            pledges.add(owner, other.unwrap_or(current).key, demand, 1.0);
+            Some(Step { database: demand.id, owner, other: other?, task: Task::AppointStandby })
         },
     );
     steps.take(most).collect()
@@ -87,41 +91,55 @@ struct Flaws {
     shares_machine: bool,
     is_too_small: bool,
     shares_rack: bool,
+    lacks_cache: bool,
 }
 
-impl Flaws {
-    fn of(demand: &Demand, owner: &Server, standby: &Server, would_be_full: bool) -> Self {
-        Self {
-            is_starved: standby.is_starved,
-            shares_machine: host(&owner.address) == host(&standby.address),
-            is_too_small: demand.cores >= LIGHT && would_be_full,
-            shares_rack: owner.fault_domain() == standby.fault_domain(),
-        }
-    }
+/// What the standbys have taken on.
+#[derive(Default)]
+struct Pledges<'a> {
+    /// The cores and the traffic that each would have to find room for if a fault domain were lost.
+    loads: BTreeMap<(ServerKey, &'a str), (f32, f32)>,
+    /// The size of all that each follows.
+    bytes: BTreeMap<ServerKey, f32>,
 }
-
-/// The cores that each standby would have to find if a fault domain were lost.
-struct Pledges<'a>(BTreeMap<(ServerKey, &'a str), f32>);
 
 impl<'a> Pledges<'a> {
     fn of(servers: &'a [Server]) -> Self {
-        let mut pledges = Self(BTreeMap::new());
+        let mut pledges = Self::default();
         for owner in servers {
             for demand in &owner.report.databases {
-                demand.standby.into_iter().for_each(|standby| pledges.add(owner, standby, demand.cores));
+                demand.standby.into_iter().for_each(|standby| pledges.add(owner, standby, demand, 1.0));
             }
         }
         pledges
     }
 
-    fn add(&mut self, owner: &'a Server, standby: ServerKey, cores: f32) {
-        *self.0.entry((standby, owner.fault_domain())).or_default() += cores;
+    /// With a `sign` of -1 it takes the pledge back.
+    fn add(&mut self, owner: &'a Server, standby: ServerKey, demand: &Demand, sign: f32) {
+        let (cores, traffic) = self.loads.entry((standby, owner.fault_domain())).or_default();
+        (*cores, *traffic) = (*cores + sign * demand.cores, *traffic + sign * demand.traffic);
+        *self.bytes.entry(standby).or_default() += sign * demand.bytes as f32;
     }
 
-    /// How full a standby would be after the loss of an owner's fault domain, with so many cores besides.
-    fn fullness(&self, owner: &Server, standby: &Server, cores: f32) -> f32 {
-        let pledged = self.0.get(&(standby.key, owner.fault_domain())).copied().unwrap_or_default();
-        standby.fullness(standby.report.load + pledged + cores)
+    /// How full a standby would be after the loss of an owner's fault domain, with one more database.
+    fn fullness(&self, demand: &Demand, owner: &Server, standby: &Server) -> f32 {
+        let (cores, traffic) =
+            self.loads.get(&(standby.key, owner.fault_domain())).copied().unwrap_or_default();
+        let of_link = standby.link_fullness(standby.report.traffic + traffic + demand.traffic);
+        standby.fullness(standby.report.load + cores + demand.cores).max(of_link)
+    }
+
+    /// Those of a standby that may be so full.
+    fn flaws(&self, demand: &Demand, owner: &Server, standby: &Server, limit: f32) -> Flaws {
+        let followed = self.bytes.get(&standby.key).unwrap_or(&0.0) + demand.bytes as f32;
+        let Report { bytes, cache_bytes, .. } = *standby.report;
+        Flaws {
+            is_starved: standby.is_starved,
+            shares_machine: host(&owner.address) == host(&standby.address),
+            is_too_small: demand.cores >= LIGHT && self.fullness(demand, owner, standby) > limit,
+            shares_rack: owner.fault_domain() == standby.fault_domain(),
+            lacks_cache: followed > limit * cache_bytes.saturating_sub(bytes).min(cache_bytes / 2) as f32,
+        }
     }
 
     fn best<'s>(
@@ -131,8 +149,10 @@ impl<'a> Pledges<'a> {
         servers: &'s [Server],
     ) -> Option<(&'s Server, Flaws)> {
         let judge = |standby: &'s Server| {
-            let fullness = self.fullness(owner, standby, demand.cores);
-            let flaws = Flaws::of(demand, owner, standby, fullness > BARELY_FITS);
+            // Hundreds of quiet databases may choose from the same reports, and a server copies only so fast.
+            let least = if demand.cores < LIGHT { 2.0 * ALIKE } else { 0.0 };
+            let fullness = self.fullness(demand, owner, standby).max(least);
+            let flaws = self.flaws(demand, owner, standby, BARELY_FITS);
             (standby, (flaws, standby.key.home != demand.group), fullness + ALIKE * lot(demand.id, standby))
         };
         let others = servers.iter().filter(|it| it.address != owner.address).map(judge);

@@ -7,6 +7,7 @@
 
 mod assessment;
 pub mod choice;
+mod growth;
 mod plan;
 mod relief;
 mod report;

@@ -32,6 +32,7 @@ pub enum Reason {
     BesideLeader,
     FullCache,
     FewerWrites,
+    Growing,
 }
 
 impl Reason {
@@ -40,7 +41,9 @@ impl Reason {
         use Reason::*;
         match self {
             Shutdown | Overload | Starvation | Outgrown | MakingRoom => true,
-            Operator | BackToAssigned | BackToCell | BesideLeader | FullCache | FewerWrites => false,
+            Operator | BackToAssigned | BackToCell | BesideLeader | FullCache | FewerWrites | Growing => {
+                false
+            }
         }
     }
 
@@ -58,6 +61,7 @@ impl Reason {
             Self::BesideLeader => "it commits sooner beside etcd's leader",
             Self::FullCache => "that server's cache was too small for its databases",
             Self::FewerWrites => "fewer owners cost etcd fewer writes",
+            Self::Growing => "that machine was filling up",
         }
     }
 }
@@ -86,7 +90,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    /// Whether the last round has left a server overloaded, so that other pools' servers might help.
+    /// Whether the last round has left a server overloaded or a large one filling up, so that other pools' servers might help.
     pub fn needs_loan(&self) -> bool {
         self.needs_loan
     }
@@ -107,7 +111,8 @@ impl Plan {
     pub fn next_steps<'a>(&mut self, now: Duration, home: u16, servers: &'a [Server]) -> Vec<Step<'a>> {
         self.follow_moves(now, servers);
         let mut round = Round::new(home, servers, self.moves.values().map(|(each, _)| *each));
-        self.needs_loan = !round.relieve_all(self.needs_loan);
+        let is_relieved = round.relieve_all(self.needs_loan);
+        self.needs_loan = !round.make_way_for_growth() || !is_relieved;
         round.tidy();
         let mut steps = Vec::new();
         for (each, step) in round.into_moves() {
@@ -135,7 +140,7 @@ impl Plan {
         for server in servers {
             for demand in &server.report.databases {
                 if let Some(to) = demand.moving_to {
-                    let reported = Move::of(demand, server.key, to, demand.cores);
+                    let reported = Move::of(demand, server.key, to, 1.0);
                     self.moves.entry(demand.id).or_insert((reported, now)).1 = now + UNTIL_REPORTED;
                 }
             }

@@ -13,6 +13,8 @@ const RELIEVED: f32 = 0.6;
 const UNMET_DEMAND: f32 = 2.0;
 /// A larger machine has this many times as much to give.
 const LARGER: f32 = 1.5;
+/// A database that has filled a calm server moves on only to one with this many times what that one had.
+const ROOMIER: f32 = 1.2;
 /// A server as full as this has no room at all.
 const BRIMFUL: f32 = 0.95;
 /// What counts for and against a server, each as if it were so much fuller.
@@ -45,21 +47,18 @@ impl<'a> Round<'a> {
         let (is_brimful, is_assigned) =
             (self.is_brimful(from), |it: &&Demand| it.assigned == Some(server.key));
         for demand in outgrown.into_iter().filter(|it| is_brimful || !is_assigned(it)) {
-            let wanted = demand.cores * growth;
             if let Some(to) =
-                self.larger_for(demand, from, wanted, has_asked).filter(|_| self.has_budget(from))
+                self.larger_for(demand, from, growth, has_asked).filter(|_| self.has_budget(from))
             {
-                self.order(demand, from, to, wanted, Reason::Outgrown);
+                self.order(demand, from, to, growth, Reason::Outgrown);
                 // A server that is lent is left to its own planner.
-                if self.accounts[to].server.key.home == self.home
-                    && self.accounts[to].fullness_with(0.0) > FITS
-                {
+                if self.accounts[to].server.key.home == self.home && self.accounts[to].fullness() > FITS {
                     let smaller = self.making_way_for(demand, to).collect();
                     self.shed(to, smaller, 1.0, Reason::MakingRoom);
                 }
             }
         }
-        rest.retain(|it| if reason == Reason::Starvation { !it.brought_strain } else { it.is_in_use });
+        rest.retain(|it| if reason == Reason::Starvation { it.has_strained.is_none() } else { it.is_in_use });
         let (assigned, free) = rest.into_iter().partition(is_assigned);
         self.shed(from, free, growth, reason)
             || is_brimful && self.accounts[from].leaving == 0 && self.shed(from, assigned, growth, reason)
@@ -90,28 +89,27 @@ impl<'a> Round<'a> {
                 return false;
             };
             let demand = databases.remove(at);
-            self.order(demand, from, to, demand.cores * growth, reason);
+            self.order(demand, from, to, growth, reason);
         }
         true
     }
 
     fn taker_for(&self, demand: &Demand, from: usize, growth: f32, limit: f32) -> Option<usize> {
-        let fit = self.takers(from).filter(|(_, it)| it.fullness_with(demand.cores) <= limit);
-        cheapest(fit.map(|(at, it)| (at, cost(it, demand, demand.cores * growth))))
+        let fit = self.takers(from).filter(|(_, it)| it.fullness_with(demand, 1.0) <= limit);
+        cheapest(fit.map(|(at, it)| (at, cost(it, demand, growth))))
     }
 
     /// A server that can give a database much more than it has now, once smaller ones have left.
-    fn larger_for(&self, demand: &Demand, from: usize, wanted: f32, settles: bool) -> Option<usize> {
+    fn larger_for(&self, demand: &Demand, from: usize, growth: f32, settles: bool) -> Option<usize> {
         let present = self.accounts[from].server.report.headroom?;
         let offer = |(at, account): (usize, &Account<'_>)| {
-            let headroom = account.server.report.headroom?;
-            let staying = account.load - self.making_way_for(demand, at).map(|it| it.cores).sum::<f32>();
+            let (headroom, mut cleared) = (account.server.report.headroom?, account.clone());
+            self.making_way_for(demand, at).for_each(|it| cleared.remove(it));
             let is_larger = headroom.supply >= LARGER * present.supply
-                && headroom.capacity - staying >= LARGER * demand.cores
-                && (!demand.brought_strain || headroom.cores > present.cores);
-            let fits =
-                account.server.fullness(staying + if settles { demand.cores } else { wanted }) <= BARELY_FITS;
-            (is_larger && fits).then(|| (at, cost(account, demand, wanted)))
+                && headroom.capacity - cleared.load >= LARGER * demand.cores
+                && demand.has_strained.is_none_or(|supply| headroom.supply >= ROOMIER * supply);
+            let fits = cleared.fullness_with(demand, if settles { 1.0 } else { growth }) <= BARELY_FITS;
+            (is_larger && fits).then(|| (at, cost(account, demand, growth)))
         };
         cheapest(self.takers(from).filter_map(offer))
     }
@@ -122,13 +120,13 @@ impl<'a> Round<'a> {
     }
 }
 
-/// How bad a place a server is for a database that wants so many cores.
-pub fn cost(account: &Account<'_>, demand: &Demand, wanted: f32) -> f32 {
+/// How bad a place a server is for a database whose demand grows so many times.
+pub fn cost(account: &Account<'_>, demand: &Demand, growth: f32) -> f32 {
     let circumstances = [
         (demand.standby == Some(account.server.key), IS_WARM),
         (demand.commits >= WRITES_OFTEN && account.is_beside_leader_of(demand), IS_BESIDE_LEADER),
         (demand.group != account.server.key.home, IS_IN_OTHER_CELL),
         (!account.has_cache_for(demand), LACKS_CACHE),
     ];
-    account.fullness_with(wanted) + circumstances.iter().filter(|it| it.0).map(|it| it.1).sum::<f32>()
+    account.fullness_with(demand, growth) + circumstances.iter().filter(|it| it.0).map(|it| it.1).sum::<f32>()
 }

@@ -1,4 +1,5 @@
 //! What a server says of itself and of its databases. Processor time is in cores: 0.5 is half a second in each second.
+//! Traffic is in bytes a second, in the busier direction.
 
 use pagefold_format::DatabaseId;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,8 @@ pub struct Report {
     pub headroom: Option<Headroom>,
     /// The cores that all of its databases use.
     pub load: f32,
+    /// Their traffic with clients.
+    pub traffic: f32,
     /// The size of those that are in use.
     pub bytes: u64,
     /// The room in its cache.
@@ -55,8 +58,12 @@ pub struct Headroom {
     pub cores: f32,
     /// What other programs leave of those.
     pub supply: f32,
-    /// What its databases could use of that. It is less if one thread is the limit.
+    /// The same over the last dozen seconds or so.
+    pub usual_supply: f32,
+    /// What its databases could use of that. It is less if one thread or the network is the limit.
     pub capacity: f32,
+    /// The traffic that other programs leave room for. It is infinite where the link's speed is not known.
+    pub bandwidth: f32,
     pub strain: Strain,
 }
 
@@ -77,6 +84,9 @@ pub struct Demand {
     pub id: DatabaseId,
     pub group: u16,
     pub cores: f32,
+    /// The most that it has used in the last few minutes.
+    pub peak: f32,
+    pub traffic: f32,
     /// The size of its newest version.
     pub bytes: u64,
     /// Commits a second.
@@ -86,8 +96,9 @@ pub struct Demand {
     pub is_current: bool,
     /// Seconds since it came, or 0 for a while after it could not be moved.
     pub stay: u16,
-    /// Whether its owner was calm until this was handed to it, and has not been since. Then it may strain the next one too.
-    pub brought_strain: bool,
+    /// If its owner was calm until this was handed to it, and has not been since: the supply that it had then. This may strain any
+    /// server that has no more, since some of what it costs a machine is spent outside the server, as on its packets.
+    pub has_strained: Option<f32>,
     pub standby: Option<ServerKey>,
     pub moving_to: Option<ServerKey>,
     /// Where an operator has put it.
@@ -108,6 +119,11 @@ impl Server {
         // One that has nothing to spare is full even with no load.
         const SLIVER: f32 = 0.01;
         (load + SLIVER) / (self.capacity() + SLIVER)
+    }
+
+    /// The part of its link that some traffic would take.
+    pub fn link_fullness(&self, traffic: f32) -> f32 {
+        self.report.headroom.map_or(0.0, |it| traffic / it.bandwidth.max(1.0))
     }
 
     /// What it may be lost along with: its rack, or else its machine.

@@ -22,19 +22,23 @@ pub struct Move {
     pub to: ServerKey,
     /// What it is expected to take there.
     cores: f32,
+    traffic: f32,
     bytes: u64,
 }
 
 impl Move {
-    pub fn of(demand: &Demand, from: ServerKey, to: ServerKey, cores: f32) -> Self {
-        Self { database: demand.id, from, to, cores, bytes: demand.bytes }
+    pub fn of(demand: &Demand, from: ServerKey, to: ServerKey, growth: f32) -> Self {
+        let (cores, traffic) = (demand.cores * growth, demand.traffic * growth);
+        Self { database: demand.id, from, to, cores, traffic, bytes: demand.bytes }
     }
 }
 
 /// One server's account.
+#[derive(Clone)]
 pub struct Account<'a> {
     pub server: &'a Server,
     pub load: f32,
+    pub traffic: f32,
     pub bytes: u64,
     /// How many databases are on their way from it.
     pub leaving: usize,
@@ -45,9 +49,34 @@ impl Account<'_> {
         self.server.report.headroom.map(|it| it.strain)
     }
 
-    /// How full it would be with so many more cores to find.
-    pub fn fullness_with(&self, cores: f32) -> f32 {
-        self.server.fullness(self.load + cores)
+    /// How full its processors or its link are, whichever is fuller.
+    pub fn fullness(&self) -> f32 {
+        self.fullness_at(self.load, self.traffic)
+    }
+
+    /// The same with one more database, whose demand grows so many times.
+    pub fn fullness_with(&self, demand: &Demand, growth: f32) -> f32 {
+        self.fullness_at(self.load + demand.cores * growth, self.traffic + demand.traffic * growth)
+    }
+
+    fn fullness_at(&self, load: f32, traffic: f32) -> f32 {
+        self.server.fullness(load).max(self.server.link_fullness(traffic))
+    }
+
+    /// The cores that other programs usually leave it.
+    pub fn supply(&self) -> f32 {
+        self.server.report.headroom.map_or(0.0, |it| it.usual_supply)
+    }
+
+    /// Those of them that are to spare.
+    pub fn room(&self) -> f32 {
+        self.supply() - self.load
+    }
+
+    pub fn remove(&mut self, demand: &Demand) {
+        self.load -= demand.cores;
+        self.traffic -= demand.traffic;
+        self.bytes = self.bytes.saturating_sub(demand.bytes);
     }
 
     /// Half of a cache is left for standbys and for history.
@@ -73,6 +102,7 @@ impl<'a> Round<'a> {
         let open = |server: &'a Server| Account {
             server,
             load: server.report.load,
+            traffic: server.report.traffic,
             bytes: server.report.bytes,
             leaving: 0,
         };
@@ -111,10 +141,10 @@ impl<'a> Round<'a> {
         self.accounts[from].leaving < MOVES_FROM_A_SERVER && self.moves_under_way() < MOVES_IN_A_POOL
     }
 
-    /// Orders a move of a database that is expected to take `cores` afterwards.
-    pub fn order(&mut self, demand: &Demand, from: usize, to: usize, cores: f32, reason: Reason) {
+    /// Orders a move of a database whose demand is expected to grow so many times afterwards.
+    pub fn order(&mut self, demand: &Demand, from: usize, to: usize, growth: f32, reason: Reason) {
         let (owner, other) = (self.accounts[from].server, self.accounts[to].server);
-        let each = Move::of(demand, owner.key, other.key, cores);
+        let each = Move::of(demand, owner.key, other.key, growth);
         self.book(each);
         self.new.push((each, Step { database: demand.id, owner, other, task: Task::Move(reason) }));
     }
@@ -122,14 +152,12 @@ impl<'a> Round<'a> {
     fn book(&mut self, each: Move) {
         self.moving.insert(each.database);
         for account in self.accounts.iter_mut().filter(|it| [each.from, each.to].contains(&it.server.key)) {
-            if let Some(reported) = account.server.demand(each.database) {
-                account.load -= reported.cores;
-                account.bytes = account.bytes.saturating_sub(reported.bytes);
-            }
+            account.server.demand(each.database).inspect(|reported| account.remove(reported));
             if account.server.key == each.from {
                 account.leaving += 1;
             } else {
                 account.load += each.cores;
+                account.traffic += each.traffic;
                 account.bytes += each.bytes;
             }
         }

@@ -123,9 +123,15 @@ impl Fleet {
         let (wanted, supply) = (offered * cost, machine.cores - machine.others);
         let (used, busy) = (wanted.min(supply), (wanted / supply).min(1.0));
         let running = used / machine.cores;
-        let usage =
-            Usage { cores: machine.cores, used, idle: supply - used, running, waiting: busy - running };
-        let headroom = machine.assessor.assess(usage, used, false);
+        let usage = Usage {
+            cores: machine.cores,
+            used,
+            idle: supply - used,
+            running,
+            waiting: busy - running,
+            ..Usage::IDLE
+        };
+        let headroom = machine.assessor.assess(usage, used, 0.0, false);
         for database in &mut machine.databases {
             let served = rate(database) * used / wanted;
             database.demand.cores = smooth(&mut database.cores, served * cost);

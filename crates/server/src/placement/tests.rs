@@ -14,12 +14,14 @@ pub fn demand(cores: f32) -> Demand {
         id: DatabaseId((cores * 100.0).round() as u64),
         group: 0,
         cores,
+        peak: 0.0,
+        traffic: 0.0,
         bytes: 0,
         commits: 0.0,
         is_in_use: true,
         is_current: true,
         stay: 100,
-        brought_strain: false,
+        has_strained: None,
         standby: None,
         moving_to: None,
         assigned: None,
@@ -31,7 +33,14 @@ pub fn server(address: &str, capacity: f32, databases: &[f32]) -> Server {
     let load = databases.iter().sum();
     let strain = if load >= 0.85 * capacity && load > 0.0 { Strain::Overloaded } else { Strain::Calm };
     let report = Report {
-        headroom: Some(Headroom { cores: capacity.ceil().max(1.0), supply: capacity, capacity, strain }),
+        headroom: Some(Headroom {
+            cores: capacity.ceil().max(1.0),
+            supply: capacity,
+            usual_supply: capacity,
+            capacity,
+            bandwidth: f32::INFINITY,
+            strain,
+        }),
         load,
         cache_bytes: 10 * GB,
         databases: databases.iter().copied().map(demand).collect(),
@@ -81,9 +90,51 @@ const NONE: [&str; 0] = [];
 
 #[test]
 fn nothing_moves_from_a_server_that_copes_or_to_one_that_has_no_room() {
-    assert_eq!(steps(&[server("a", 1.0, &[0.4, 0.2, 0.1]), server("idle", 4.0, &[])]), NONE);
+    assert_eq!(steps(&[server("a", 1.0, &[0.24, 0.23, 0.22]), server("idle", 4.0, &[])]), NONE);
+    assert_eq!(steps(&[server("a", 0.8, &[0.4, 0.2]), server("idle", 1.0, &[])]), NONE);
     assert_eq!(steps(&[server("a", 1.0, &[0.5, 0.3, 0.15]), server("small", 0.16, &[])]), NONE);
     assert_eq!(steps(&[server("a", 1.0, &[0.5, 0.4]), server("b", 1.0, &[0.45])]), NONE);
+}
+
+#[test]
+fn a_database_that_takes_much_of_its_machine_goes_to_a_roomier_one_before_that_is_overloaded() {
+    let large = |name, supply, databases: &[f32]| {
+        server(name, supply, databases).with(|it| it.headroom.as_mut().unwrap().cores = 4.0)
+    };
+    let [voter, free] = [large("voter", 2.8, &[]), large("free", 3.6, &[]).in_pool(1)];
+    assert_eq!(
+        steps(&[server("a", 1.0, &[0.3, 0.1]), voter.clone(), free.clone()]),
+        ["30 to voter: Growing"]
+    );
+    assert_eq!(steps(&[large("a", 2.7, &[1.5]), voter]), NONE);
+    assert_eq!(steps(&[large("a", 2.7, &[1.5]), free]), ["150 to free: Growing"]);
+
+    let leads = |supply| large("a", supply, &[0.5]).with(|it| it.leads.push(0));
+    assert_eq!([2.5, 1.8].map(|supply| steps(&[leads(supply), large("b", 3.6, &[])]).len()), [0, 1]);
+
+    let leader = large("leader", 3.0, &[]).with(|it| it.leads.push(0));
+    let ebbing = |peak| large("a", 3.6, &[0.3]).with_each(|it| (it.commits, it.peak) = (150.0, peak));
+    assert_eq!([3.0, 0.3].map(|peak| steps(&[ebbing(peak), leader.clone()]).len()), [0, 1]);
+}
+
+#[test]
+fn demand_includes_what_the_machine_spends_on_the_packets_and_no_more_of_a_neighbours_time() {
+    let demand =
+        |foreign, carried| 0.5 * Usage { used: 1.0, foreign, carried, ..Usage::IDLE }.overhead(0.5, 80e6);
+    let cores = [demand(0.0, 100e6), demand(1.5, 100e6), demand(20.0, 100e6), demand(20.0, 0.0)];
+    assert_eq!(cores.map(|it| (it * 10.0).round()), [10.0, 22.0, 30.0, 10.0]);
+}
+
+#[test]
+fn a_machine_with_more_cores_gets_more_new_databases_only_if_its_cache_is_larger_too() {
+    let share = |cache| {
+        let mut pool = Vec::from_iter((0..20).map(|n| server(&format!("s{n}"), 1.0, &[])));
+        pool.push(server("large", 4.0, &[]).with(|it| it.cache_bytes = cache));
+        (0..2100)
+            .filter(|id| choice::owner_for(DatabaseId(*id), 0.0, pool.iter()).unwrap().cores() > 1.0)
+            .count()
+    };
+    assert!(share(10 * GB) < 140 && share(40 * GB) > 280);
 }
 
 #[test]
@@ -108,10 +159,47 @@ fn a_database_that_would_fill_any_machine_stays_and_its_neighbours_leave() {
 }
 
 #[test]
-fn a_database_that_has_brought_its_strain_along_moves_on_only_to_more_cores() {
-    let full = server("a", 0.3, &[0.3]).with_each(|it| it.brought_strain = true);
+fn a_database_that_has_brought_its_strain_along_moves_on_only_to_more_than_its_server_had() {
+    let full = server("a", 0.3, &[0.3]).with_each(|it| it.has_strained = Some(1.0));
     assert_eq!(steps(&[full.clone(), server("b", 1.0, &[])]), NONE);
     assert_eq!(steps(&[full, server("b", 2.0, &[])]), ["30 to b: Outgrown"]);
+    let beside_etcd = server("a", 1.5, &[1.5]).with(|it| it.headroom.as_mut().unwrap().cores = 4.0);
+    let beside_etcd = beside_etcd.with_each(|it| it.has_strained = Some(2.5));
+    assert_eq!(steps(&[beside_etcd, server("b", 3.8, &[])]), ["150 to b: Outgrown"]);
+}
+
+#[test]
+fn a_full_link_overloads_a_server_and_its_databases_go_only_where_their_traffic_fits() {
+    let on_link = |name, link_speed, databases: &[f32], is_remote: bool| {
+        let server = server(name, 4.0, databases).with_each(|it| it.traffic = it.cores * 200e6);
+        server.with(|it| {
+            let (mut assessor, used, traffic) = (Assessor::default(), it.load, it.load * 200e6);
+            let carried = if is_remote { traffic } else { 0.0 };
+            let usage = Usage { cores: 4.0, used, idle: 4.0 - used, link_speed, carried, ..Usage::IDLE };
+            (0..10).for_each(|_| it.headroom = Some(assessor.assess(usage, used, traffic, false)));
+            it.traffic = traffic;
+        })
+    };
+    let [full, narrow] = [on_link("a", 125e6, &[0.35, 0.25], true), on_link("narrow", 12e6, &[], true)];
+    let small = server("small", 1.0, &[]);
+    assert_eq!(steps(&[full.clone(), narrow.clone()]), NONE);
+    assert_eq!(steps(&[full.clone(), narrow.clone(), small.clone()]), ["25 to small: Overload"]);
+    assert_eq!(steps(&[on_link("a", 125e6, &[0.35, 0.25], false), small.clone()]), NONE);
+    let pool = [narrow, small];
+    assert_eq!(choice::standby_for(&full.report.databases[0], &full, &pool).unwrap().address, "small");
+}
+
+#[test]
+fn quiet_databases_spread_their_standbys_evenly_and_leave_one_whose_cache_is_full() {
+    let pool =
+        Vec::from_iter((0..10).map(|n| server(&format!("s{n}"), if n == 1 { 4.0 } else { 1.0 }, &[0.2])));
+    let standby = |id| choice::standby_for(&Demand { id: DatabaseId(id), ..demand(0.01) }, &pool[0], &pool);
+    assert!((0..900).filter(|id| standby(*id).unwrap().address == "s1").count() < 150);
+
+    let follow = |it: &mut Demand| (it.bytes, it.standby) = (3 * GB, Some(ServerKey::new(0, "x")));
+    let pool =
+        [server("a", 1.0, &[0.02, 0.01]).with_each(follow), server("x", 1.0, &[]), server("y", 1.0, &[])];
+    assert_eq!(steps(&pool), ["2 followed by y"]);
 }
 
 #[test]
@@ -181,7 +269,7 @@ fn a_starved_server_loses_even_its_idle_databases_unless_all_are_starved() {
 fn a_database_that_commits_often_goes_beside_etcds_leader_if_that_has_ample_room() {
     let with = |commits, room| {
         steps(&[
-            server("a", 1.0, &[0.4]).with_each(|it| it.commits = commits),
+            server("a", 2.0, &[0.4]).with_each(|it| it.commits = commits),
             server("b", room, &[]).with(|it| it.leads.push(0)),
         ])
     };
@@ -203,7 +291,9 @@ fn a_group_that_takes_many_writes_gets_fewer_owners() {
 #[test]
 fn databases_that_overfill_a_cache_go_where_there_is_room_for_them() {
     let sized = |server: Server, each| {
-        server.with_each(|it| it.bytes = each).with(|it| it.bytes = each * it.databases.len() as u64)
+        server
+            .with_each(|it| (it.bytes, it.commits) = (each, it.cores))
+            .with(|it| it.bytes = each * it.databases.len() as u64)
     };
     let with = |each| {
         steps(&[
@@ -212,7 +302,7 @@ fn databases_that_overfill_a_cache_go_where_there_is_room_for_them() {
             server("c", 1.0, &[]),
         ])
     };
-    assert_eq!([with(3 * GB), with(4 * GB), with(20 * GB)].concat(), ["3 to c: FullCache"]);
+    assert_eq!([with(3 * GB), with(4 * GB), with(20 * GB)].concat(), ["1 to c: FullCache"]);
 }
 
 #[test]
@@ -263,7 +353,7 @@ fn assess(seconds: &[(usize, [f32; 3])]) -> Headroom {
     let mut assessor = Assessor::default();
     let all = seconds.iter().flat_map(|(count, second)| std::iter::repeat_n(*second, *count));
     let assess = |[used, waiting, idle]: [f32; 3]| {
-        assessor.assess(Usage { cores: 1.0, used, idle, running: used, waiting }, used, false)
+        assessor.assess(Usage { used, idle, running: used, waiting, ..Usage::IDLE }, used, 0.0, false)
     };
     Vec::from_iter(all.map(assess)).pop().unwrap()
 }

@@ -5,11 +5,15 @@ use super::relief::cost;
 use super::round::{Account, FITS, Round, UNTIL_MEASURED, cheapest};
 use super::{Demand, Reason, Strain};
 
-const ROOMY: f32 = 0.5;
+pub const ROOMY: f32 = 0.5;
+/// A database goes only where it has lately needed less than this part of the cores, so that it won't soon be too large there.
+const SMALL: f32 = 0.15;
+/// A move that only saves etcd some work leaves at least this part of the machine idle.
+const LEFT_IDLE: f32 = 0.6;
 /// Where moves are under way already, these wait.
 const MOST_UNDER_WAY: usize = 2;
 /// The seconds that a database stays on a server before it is moved for such a reason.
-const SHORTEST_STAY: u16 = 30;
+pub const SHORTEST_STAY: u16 = 30;
 /// The commits a second from which a database is worth a place beside etcd's leader.
 pub const WRITES_OFTEN: f32 = 100.0;
 /// An owner puts the commits of about so many seconds into one write.
@@ -32,46 +36,66 @@ impl Round<'_> {
         all.sort_by(|one, other| other.0.commits.total_cmp(&one.0.commits));
         let writes: f32 = self.pool().map(|at| writes_for(commits_to(self.home, &self.accounts[at]))).sum();
         let better = |(demand, from)| Some((demand, from, self.better_place(demand, from, writes)?));
-        if let Some((demand, from, (to, reason))) = all.into_iter().find_map(better) {
-            self.order(demand, from, to, demand.cores, reason);
+        // The quietest make room in a cache, since they need a large machine least.
+        let cached =
+            |(demand, from)| Some((demand, from, (self.cache_for(demand, from)?, Reason::FullCache)));
+        let due = all.iter().copied().find_map(better).or_else(|| all.iter().copied().rev().find_map(cached));
+        if let Some((demand, from, (to, reason))) = due {
+            self.order(demand, from, to, 1.0, reason);
         }
+    }
+
+    /// The servers that a database may go to for such a reason.
+    fn roomy(&self, demand: &Demand, from: usize) -> impl Iterator<Item = (usize, &Account<'_>)> {
+        let may_leave =
+            demand.assigned.is_none() && demand.stay >= SHORTEST_STAY && self.accounts[from].leaving == 0;
+        self.takers(from).filter(move |(_, it)| {
+            may_leave
+                && it.fullness_with(demand, 1.0) <= ROOMY
+                && demand.cores.max(demand.peak) < SMALL * it.server.cores()
+        })
+    }
+
+    fn cache_for(&self, demand: &Demand, from: usize) -> Option<usize> {
+        let here = &self.accounts[from];
+        // It would take many small ones to make a difference.
+        (here.bytes > here.server.report.cache_bytes && demand.bytes >= here.bytes / 32).then_some(())?;
+        let fit = self
+            .roomy(demand, from)
+            .filter(|(_, it)| it.server.key.home == self.home && it.has_cache_for(demand));
+        cheapest(fit.map(|(at, it)| (at, cost(it, demand, 1.0))))
     }
 
     fn better_place(&self, demand: &Demand, from: usize, writes: f32) -> Option<(usize, Reason)> {
         if let Some(assigned) = demand.assigned {
             let (to, account) = self.takers(from).find(|(_, it)| it.server.key == assigned)?;
-            let fits = demand.cores < TRIFLE || account.fullness_with(demand.cores) <= FITS;
+            let fits = demand.cores < TRIFLE || account.fullness_with(demand, 1.0) <= FITS;
             return fits.then_some((to, Reason::BackToAssigned));
         }
         let here = &self.accounts[from];
-        if demand.stay < SHORTEST_STAY || here.leaving > 0 {
-            return None;
-        }
-        let roomy = || self.takers(from).filter(|(_, it)| it.fullness_with(demand.cores) <= ROOMY);
+        let roomy = || self.roomy(demand, from);
         let best = |reason, suits: &dyn Fn(&Account<'_>) -> bool| {
-            let costs =
-                roomy().filter(|(_, it)| suits(it)).map(|(at, it)| (at, cost(it, demand, demand.cores)));
+            let costs = roomy().filter(|(_, it)| suits(it)).map(|(at, it)| (at, cost(it, demand, 1.0)));
             cheapest(costs).map(|to| (to, reason))
         };
         let has_cache = |it: &Account<'_>| it.server.key.home == self.home && it.has_cache_for(demand);
+        let stays_idle = |it: &Account<'_>| it.room() - demand.cores >= LEFT_IDLE * it.server.cores();
 
         let mut place = None;
         if demand.commits >= WRITES_OFTEN && !here.is_beside_leader_of(demand) {
-            place = best(Reason::BesideLeader, &|it| it.is_beside_leader_of(demand));
+            place = best(Reason::BesideLeader, &|it| it.is_beside_leader_of(demand) && stays_idle(it));
         } else if demand.commits >= WRITES_OFTEN / 2.0 && here.is_beside_leader_of(demand) {
             return None;
         }
         if place.is_none() && demand.group != self.home {
             place = best(Reason::BackToCell, &|it| it.server.key.home == demand.group);
         }
-        if place.is_none() && here.bytes > here.server.report.cache_bytes {
-            // It would take many small ones to make a difference.
-            place = best(Reason::FullCache, &has_cache).filter(|_| demand.bytes >= here.bytes / 32);
-        }
         if place.is_none() && writes >= MANY_WRITES && demand.group == self.home {
             let added_to = |others: f32| writes_for(others + demand.commits) - writes_for(others);
             let most = added_to(commits_to(self.home, here) - demand.commits) - FEWEST_WRITES_SAVED;
-            let costs = roomy().filter(|(_, it)| most > 0.0 && it.leaving == 0 && has_cache(it));
+            let costs =
+                roomy().filter(|(_, it)| most > 0.0 && it.leaving == 0 && has_cache(it) && stays_idle(it));
+            let costs = costs.filter(|(_, it)| !it.is_beside_leader_of(demand));
             let costs = costs.map(|(at, it)| (at, added_to(commits_to(self.home, it))));
             place = cheapest(costs.filter(|(_, added)| *added <= most)).map(|to| (to, Reason::FewerWrites));
         }

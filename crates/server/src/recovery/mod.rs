@@ -26,7 +26,7 @@ use self::lock::Lock;
 #[cfg(test)]
 pub use self::suspensions::Suspension;
 pub use self::watch::{Watermarks, fold_for, keep_listening, superseded};
-pub use self::watch::{announce, go_on_after_watermarks};
+pub use self::watch::{announce, end_of_watermarks};
 use crate::groups::{Group, Groups};
 use crate::keys::{Key, Swap};
 use crate::node::Node;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use pagefold_format::Timestamp;
-use pagefold_history::{Archive, Clock, Error, History, Watermark};
+use pagefold_history::{Archive, Clock, Error, Watermark};
 use pagefold_protocol::Refusal;
 use pagefold_store::{ANNOUNCEMENTS, PackStore};
 use tokio::time::{Instant, sleep, timeout};
@@ -40,9 +40,9 @@ fn marked(group: &Group) -> Key<'_, Timestamp> {
     Key::new(&group.records, "marked".into())
 }
 
-/// Makes sure that no watermark covers a new owner's commits. It must have the ownership record already.
-pub async fn go_on_after_watermarks(group: &Group, history: &History) -> Result<(), Refusal> {
-    history.go_on_after(marked(group).get().await?.unwrap_or_default()).await.map_err(refusal::of)
+/// The time after which a new owner must go on, so that no watermark covers its commits. It must have the ownership record already.
+pub async fn end_of_watermarks(group: &Group) -> Result<Timestamp, Refusal> {
+    Ok(marked(group).get().await?.unwrap_or_default())
 }
 
 async fn raise_marked(group: &Group, time: Timestamp) -> Result<(), Refusal> {

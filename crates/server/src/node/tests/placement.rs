@@ -72,7 +72,7 @@ async fn an_operators_move_lasts_through_a_failover_until_its_server_has_nothing
     assert!(b.0.placement().databases[0].is_assigned);
 
     *b.0.heartbeat.gauge.lock() =
-        Box::new(|| Some(Usage { used: 0.1, idle: 0.0, running: 0.1, waiting: 0.9, cores: 1.0 }));
+        Box::new(|| Some(Usage { used: 0.1, idle: 0.0, running: 0.1, waiting: 0.9, ..Usage::IDLE }));
     use_for(30, &b, database).await;
     *b.0.heartbeat.gauge.lock() = Box::new(|| Some(Usage::IDLE));
     sleep(Duration::from_secs(60)).await;
@@ -160,4 +160,53 @@ async fn an_owner_that_has_no_requests_keeps_its_database_while_nobody_else_coul
     assert_eq!(timeout(Duration::from_secs(60), ask()).await.unwrap(), "a");
     stores.packs.is_hung.store(false, Relaxed);
     assert_ne!(ask().await, "a");
+}
+
+async fn commit_and_fold(Running(node, _): &Running, database: DatabaseId, before: u8) {
+    let commit = rewrite(before.into(), 1, &[1], before, before + 1);
+    Client::connect(node, Arc::default()).commit(database, commit).await;
+    node.owner(database).unwrap().history().fold().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_has_followed_the_commit_store_back_to_an_old_copy_does_not_serve_that() {
+    let (stores, all) = (Stores::new(), Bytes::from("a")..Bytes::from("z"));
+    let ([a, b, c], database) = three(&stores).await;
+    use_for(20, &a, database).await;
+    let copy = stores.commits.scan(all.clone(), usize::MAX).await.unwrap();
+    commit_and_fold(&a, database, 1).await;
+    a.0.owner(database).unwrap().history().checkpoint().await.unwrap();
+    use_for(20, &a, database).await;
+
+    drop(a);
+    for ops in [vec![Op::Delete(all)], copy.into_iter().map(|(key, value)| Op::Put(key, value)).collect()] {
+        stores.commits.write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
+    }
+    sleep(Duration::from_secs(6)).await;
+    find(database, &[&b, &c], "a").await.unwrap();
+    assert!(b.0.owner(database).or(c.0.owner(database)).is_none(), "it serves version 1 again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_has_the_layer_that_is_made_just_after_it_has_become_warm() {
+    let stores = Stores::new();
+    stores.disks.set(tempfile::tempdir().unwrap()).unwrap();
+    let ([a, b, c], database) = three(&stores).await;
+    while ![&b, &c].iter().any(|it| it.0.standbys.follows() == [(database, true)]) {
+        a.0.owners.entry(database).unwrap().count_request();
+        sleep(Duration::from_millis(10)).await;
+    }
+    let mut grow = resize(1, 200);
+    for page in 2..=200 {
+        grow.footprint.allocated.insert(page);
+        grow.writes.push((PageNo(page), Delta::image(&[(); 4096].map(|()| fastrand::u8(..)))));
+    }
+    Client::connect(&a.0, Arc::default()).commit(database, grow).await;
+    a.0.owner(database).unwrap().history().fold().await.unwrap();
+    stores.packs.is_hung.store(true, Relaxed);
+    drop(a);
+    timeout(Duration::from_secs(60), find(database, &[&b, &c], "a")).await.unwrap().unwrap();
+    let owner = b.0.owner(database).or(c.0.owner(database)).unwrap();
+    let read = owner.history().versions().read(PageNo(100), Version(2));
+    timeout(Duration::from_secs(60), read).await.expect("it lacks the layer").unwrap();
 }
