@@ -69,9 +69,34 @@ and neither has the gain beside the leader.
   overloaded server kept its databases. Now the planner asks once for a round, and a failed delete is tried again.
 - The scan for orphans took a database in the moment between its handover and its successor's takeover. It now waits two seconds.
 
+## What separate machines showed
+
+On 43 storage machines, most with one core and seven with four, nearly every bad second outside a fault was the planner's own doing.
+
+| seen | cause | now |
+| --- | --- | --- |
+| The databases of ranks 1 to 7 were moved to machines of one core while the load rose, and came back after stalls of 3 s. | Large machines got four times the databases on the same disk, so only their caches overflowed. And the list from which one was picked had the busiest first. | New databases are weighed by the lesser of cores and cache. The quietest leaves. |
+| The busiest database was just being carried at "1.1 of 1.3 cores". It was moved to an equal machine that looked twice as large, and was overloaded there for 60 s. | The tunnel spent 1.3 times the server's own time on its packets. That counted as a neighbour, but moves with the database. | It is part of the demand. |
+| A machine of one core stalled for 1 to 2 s at 60% busy, long before it was overloaded, while large ones idled. | Relief came only after seven full seconds. | A database that takes a quarter of its machine goes to a larger one unasked. |
+| Four busy databases were piled onto the machine of etcd's leader, which slowed its whole cell. The busiest went back there as soon as the load ebbed. | The limit was half of the server's capacity, by the last seconds' demand. | 60% of the machine must stay idle, and a database's peak is remembered for minutes. |
+| A "warm" move stalled its writers for 18 s. | A disk cache that was 75% full copied nothing for a standby, which said all the same that it was warm. | A successor goes through its copies again first. |
+
+How much of the machine's other time is for packets can't be read anywhere.
+
+| option | outcome |
+| --- | --- |
+| the kernel's time in soft interrupts | Not built. It misses a tunnel that is a process. |
+| all that the supervisor's children don't use | Not built. Any busy neighbour would be counted as demand, and its victims would then fit nowhere. |
+| **the same, by the clients' share of the machine's bytes, and at most 25 ns a byte** | Chosen. The tunnel took 18 to 30 ns. Traffic inside one machine counts for nothing. |
+
+In case that is wrong, a database that has filled a calm server moves on only to one with a fifth more than that one had *before* it came. The rule had been "only to
+more cores", which kept the busiest database beside etcd's leader while an equal machine stood idle.
+
+An independent check also found, by reading, that quiet databases chose the emptiest standby. All choose within seconds, from the same reports, so by our estimate half would
+have gone to a cell's three large machines, which copy no faster than small ones. Below 60% fullness now makes no difference to them, and the size of the cache does.
+
 ## Left open
 
 - A server that has died in the last five seconds can still be chosen. The move then fails after 4 s, and is planned again.
 - Two cells can borrow the same machine in the same second. Its own planner then relieves it.
-- Bytes on the network are not counted, only bytes in the cache. Nor is memory, where there is a disk cache.
-- None of this has run on separate machines.
+- Memory is not counted where there is a disk cache. Nor is a link whose speed is unknown.
