@@ -111,6 +111,8 @@ enum Question {
     Examine,
     /// What that finds on every machine. It needs no MAC.
     ExamineAll,
+    /// See [`etcd::steal::measure`].
+    StolenTime,
 }
 
 /// How one node is doing.
@@ -229,6 +231,11 @@ pub async fn is_settled(links: &Links, node: &NodePlan) -> Result<bool> {
 /// Has an etcd member's supervisor confirm that it has applied all that its group has committed by now.
 pub async fn confirm_current(links: &Links, member: &NodePlan) -> Result<()> {
     ask_any_way(links, member.machine, Question::Current(member.name.clone()), MACHINE_LIMIT).await
+}
+
+/// See [`etcd::steal::measure`].
+pub async fn stolen_time(plan: &Plan, member: &NodePlan) -> Result<f32> {
+    ask(plan, member.machine, Question::StolenTime, MACHINE_LIMIT).await
 }
 
 /// Asks an etcd member's supervisor for the index of its latest snapshot.
@@ -413,6 +420,7 @@ impl Reporter {
                 call.answer(async { etcd::kept::search_again(&*self.node(&name)?).await }.await).await
             }
             Question::Machine => call.answer(Ok(self.own_health().await)).await,
+            Question::StolenTime => call.answer(etcd::steal::measure().await).await,
             Question::View => call.answer(Ok(self.links.view())).await,
             Question::Snapshot(name) => {
                 call.answer(self.node(&name).and_then(|it| Ok(etcd::snapshot_index(&it.folder())?))).await

@@ -13,6 +13,7 @@ pub mod refill;
 mod release;
 mod salvage;
 mod snapshots;
+pub mod steal;
 mod store;
 mod structure;
 mod wal;
@@ -164,7 +165,12 @@ impl Service for Member {
     }
 
     async fn maintain(&self, node: &Node) -> Infallible {
-        tokio::join!(leadership::keep_group_whole(node, self), snapshots::keep_log_short(node)).0
+        tokio::join!(
+            leadership::keep_group_whole(node, self),
+            snapshots::keep_log_short(node),
+            steal::keep_lead_on_a_quick_machine(node)
+        )
+        .0
     }
 
     async fn tend(&self, node: &Node) -> Infallible {
