@@ -56,3 +56,10 @@ the same date, so chance is all that can differ between them. Refusing such a da
 - From reading alone: the count does not say which history it belongs to. If a group is swapped within 15 s, under running servers, for a copy with a higher count, witnesses did not notice. That is fixed above.
 - The test that idle databases cost no traffic failed, since it took the witnesses' count for a database's key. It now leaves that one key out, as it does the servers' reports.
   The scan for suspensions did make idle databases cost traffic, and now stops while a lease is idle.
+
+## A second independent check
+
+- What is left above now has a script, `swapped_catalog_gives_name_twice`. The copy need not be under 2 s old: a witness that is paused reads nothing, and stays one for 15 s.
+- By reading, `look` refuses nothing in restarts or power cuts that it should not. Many servers that all create names can push over 64 looks into 2 s. An idle witness then resigns without clearing the record, and is one again as soon as it sees the count rise.
+- The two tests of missing mounts now commit before the restart, since a server on a bare mount point opens no database. They still show that nothing is folded there and that every row is back. The one still commits without the mount where there is no restart,
+  and still checks that no name is created. That such a server takes no commit has a test of its own.

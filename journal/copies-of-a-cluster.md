@@ -50,3 +50,13 @@ A frozen machine likewise looks like one that is off, and a server of version 4 
 | An original that wakes from a freeze keeps out. | The packs are gone by then, and the one that stops would be production. |
 
 A copy whose etcd has the original's URLs, and that can't call the original, sees what the original sees after a restart. Its clients could refuse all but their URL's addresses, which is the second option in the first table.
+
+## An independent check
+
+This was by reading, and found no loss beyond the known issues.
+
+- `forget_moved` deletes the runs in every group, even if only one cell's etcd has new URLs. Other servers note theirs again in their homes within 8 s, and until then a new link to one of them may be refused.
+  A server that starts while its home is down skips that step, so a copy that starts so keeps the original's runs until it restarts.
+- The test of a copy of a running cluster now copies the pack store too, since a server opens nothing on an empty one. It asserts all that it did.
+- `an_open_transaction_is_not_saved_in_a_copy_that_has_collected_its_version` once got an I/O error for busy. Its tunnel had not yet passed on the original's death, so the commit went out on the old link. A copy can't say what became of that, and
+  `SQLITE_IOERR_FSYNC` was the true answer. A delay of 300 ms in the tunnel gave that error at the first try. The test now waits for the link to end, and asserts the same.

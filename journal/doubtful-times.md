@@ -55,3 +55,5 @@ Instead a server keeps one more fact: its date at its start, counted on by the s
 five minutes of the oldest part until two other machines overrule it or it is put right, since that looks just like downtime. Nothing is deleted.
 
 The tests are the last nine in `crates/history/tests/promises/time.rs`.
+
+An independent check read `leaps.rs`, and found no restart or change of owner that puts a time in doubt while the dates are right. It has one cost: while a lone server's date leads by its downtimes, each manifest differs in its last look, so a fold stores both copies of its checkpoint.
