@@ -17,12 +17,17 @@ impl Admin {
         of_region(response.map_err(Error::Unavailable)??)
     }
 
-    /// Asks the owner of a database, if that still has this name.
-    pub fn region_step(&self, name: &Name, database: DatabaseId, step: Step) -> Result<Answer, Error> {
+    /// Asks the owner of a database, if that still has this name. Without an id, it asks whichever has.
+    pub fn region_step(
+        &self,
+        name: &Name,
+        database: Option<DatabaseId>,
+        step: Step,
+    ) -> Result<Answer, Error> {
         let network = &self.client.process()?.network;
         Remote::open(network, name, false, |mut remote, _| {
             let mut retries = network.deadline();
-            while remote.database() == database {
+            while database.is_none_or(|id| id == remote.database()) {
                 match remote.manage(Manage::Region(step.clone()), &mut None, &mut retries, network.deadline())
                 {
                     Outcome::Answered(answer) => return of_region(answer),

@@ -12,6 +12,16 @@ impl History {
     ///
     /// The child must be placed in this database's commit store. If this fails, destroy the child.
     pub async fn fork(&self, version: Version, child: DatabaseId) -> Result<Commit, Error> {
+        self.fork_with(version, child, |_| ()).await
+    }
+
+    /// The same, with a last change to the child's manifest.
+    pub(crate) async fn fork_with(
+        &self,
+        version: Version,
+        child: DatabaseId,
+        change: impl FnOnce(&mut Manifest),
+    ) -> Result<Commit, Error> {
         self.unless_superseded()?;
         let _pin = self.versions.pin(version)?;
         // One that is kept only for its readers is not in the layers that a fork gets.
@@ -36,6 +46,7 @@ impl History {
         manifest.extras.origins = self.origins_for_fork(&commit);
         self.save_backdating(&mut manifest);
         self.save_leaps(&mut manifest);
+        change(&mut manifest);
         let mut ops = manifest.borrow_layers(child);
 
         // In one write, so that no reference can outlive a child that was dropped half made. The second guard is

@@ -124,6 +124,8 @@ pub enum Step {
     SetAside(Option<(Timestamp, Timestamp)>),
     /// In a follower that has been promoted: makes a copy writable.
     Promote,
+    /// In a follower: as [`Request::Adopt`] for a fork of this database, whose packs then need not be uploaded.
+    Fork(DatabaseId, Bytes),
 }
 
 /// What those requests return.
@@ -163,6 +165,8 @@ pub struct Overview {
     pub ties: Ties,
     /// Its date.
     pub date: Timestamp,
+    /// In a follower, the last time that [`Request::NoteProgress`] has brought.
+    pub progress: Option<Timestamp>,
     /// The address of the server that has answered.
     pub server: String,
 }

@@ -220,7 +220,8 @@ impl Node {
                 return Err(denied(ONLY_FOR_ALL));
             }
             Manage::Region(step) => {
-                admin::Answer::Region(Box::pin(self.take_region_step(owner, step)).await?).into()
+                admin::Answer::Region(Box::pin(self.take_region_step(&requester.grant, owner, step)).await?)
+                    .into()
             }
             Manage::Lend => {
                 let checkpoint = history.lend().await.map_err(refusal::of)?;

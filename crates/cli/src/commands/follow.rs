@@ -62,7 +62,10 @@ pub fn run(Args { from, replace_diverged, json }: Args) -> Result<()> {
     })
 }
 
-fn show(Lag { databases, copying, through, behind, slowest, mut problems }: Lag, json: bool) -> Result<()> {
+fn show(
+    Lag { databases, copying, copied, through, behind, slowest, mut problems }: Lag,
+    json: bool,
+) -> Result<()> {
     let seconds = behind.as_millis() as f64 / 1000.0;
     if let Some(more @ 1..) = problems.len().checked_sub(MOST_PROBLEMS) {
         problems.splice(MOST_PROBLEMS.., [format!("and {more} more")]);
@@ -72,14 +75,18 @@ fn show(Lag { databases, copying, through, behind, slowest, mut problems }: Lag,
             "databases": databases,
             "copying": copying,
             "lag_seconds": seconds,
+            "bytes_copied": copied,
             "through": output::time(through),
             "slowest": slowest,
             "problems": problems,
         }));
     }
     output::warn(&problems);
-    let copying =
-        if copying > 0 { format!(", of which {copying} still have to be copied") } else { String::new() };
+    let copying = if copying > 0 {
+        format!(", of which {copying} still have to be copied ({} so far)", output::size(copied))
+    } else {
+        String::new()
+    };
     let slowest =
         slowest.filter(|_| behind > LINE_EVERY).map(|name| format!(" in {name}")).unwrap_or_default();
     output::print(format!(

@@ -56,7 +56,10 @@ pub fn run(
     })
 }
 
-fn report(Promoted { is_whole, databases, problems }: Promoted, format: &Format) -> Result<()> {
+fn report(
+    Promoted { is_whole, has_all_before, databases, problems }: Promoted,
+    format: &Format,
+) -> Result<()> {
     let rows = databases.iter().map(|(name, last, through)| {
         json!({"name": name, "version": last.version, "time": output::time(last.time), "whole_through": output::time(*through)})
     });
@@ -67,8 +70,10 @@ fn report(Promoted { is_whole, databases, problems }: Promoted, format: &Format)
         output::print(format!("Promoted {count}, with every commit. The source is fenced."))?;
     } else {
         format.rows(rows.collect())?;
+        let since = has_all_before.map(|time| format!(" that was created from {} on", output::time(time)));
         output::print(format!(
-            "Promoted {count}. Only the source has any commits after these, and can export them."
+            "Promoted {count}. Any later commit, and any other database{}, can be exported from the source.",
+            since.unwrap_or_default()
         ))?;
     }
     ensure!(

@@ -64,7 +64,7 @@ pub struct Checkpoint {
     pub through: Timestamp,
     /// In a backup: its source has gone on without it.
     pub retired: Option<Retired>,
-    manifest: Manifest,
+    pub(crate) manifest: Manifest,
     protection: Protection,
 }
 

@@ -5,6 +5,7 @@
 //! time only once the source has said that no other commit will get an earlier one.
 
 mod batch;
+mod fork;
 mod promotion;
 mod receive;
 mod send;

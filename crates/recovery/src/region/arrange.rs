@@ -95,6 +95,16 @@ impl Pair {
     ) -> Result<DatabaseId, Error> {
         let reserve = Request::Reserve { original: original.clone(), unfit };
         let Answer::Reserved(id) = self.follower.ask(reserve).await? else { return Err(unexpected()) };
+        // Its later commits then come as any others do, which those of a dropped one can't.
+        if let Some(parent) = checkpoint.young_fork().and_then(|it| it.name.as_ref()?.parse().ok())
+            && unfit.is_none()
+            && checkpoint.dropped().is_none()
+        {
+            let fork = Step::Fork(id, checkpoint.encode());
+            if self.follower.call(move |admin| admin.region_step(&parent, None, fork)).await.is_ok() {
+                return Ok(id);
+            }
+        }
         let is_large = checkpoint.sized_layers().map(|(_, bytes)| bytes).sum::<u64>() > LARGE_SEED_BYTES;
         let _turn = if is_large { Some(self.large_seeds.acquire().await) } else { None };
         let copied = |bytes| self.progress.add_copied(bytes);

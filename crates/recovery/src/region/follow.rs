@@ -29,7 +29,7 @@ const COUNTING_FOR_EACH: Duration = Duration::from_micros(100);
 /// A database of which no server has reported for so many of those questions is asked itself.
 const MISSED_REPORTS: u32 = 5;
 const SHOW_EVERY: Duration = Duration::from_millis(500);
-const COPY_ACTIONS_EVERY: Duration = Duration::from_secs(60);
+const CHORES_EVERY: Duration = Duration::from_secs(60);
 /// How many batches are under way for databases that are known to have commits, and how many for the others. Those may be waiting for
 /// a cell that is down.
 const DUE_TURNS: usize = 256;
@@ -41,6 +41,8 @@ pub struct Lag {
     pub databases: usize,
     /// How many of those have no copy yet.
     pub copying: usize,
+    /// The bytes of packs that this command has copied.
+    pub copied: u64,
     /// The follower has every commit up to this time, of every database.
     pub through: Timestamp,
     /// How long ago that is, by the source's clock.
@@ -90,11 +92,16 @@ struct Following {
 /// follower's. It returns once the follower has been promoted and the source is fenced.
 pub async fn follow(pair: Pair, [from, to]: [String; 2], show: impl FnMut(Lag)) -> Result<(), Error> {
     let follower = pair.follower.overview().await?;
-    let source = pair
-        .source
-        .overview()
-        .await
-        .map_err(|why| Error::Refused(format!("cannot ask the source: {why}")))?;
+    let source = loop {
+        let is_known = follower.ties.followed().is_some_and(|it| it.url == from);
+        match pair.source.overview().await {
+            Err(Error::Cluster(pagefold_client::Error::Unavailable(why))) if is_known => {
+                (pair.warn)(format!("waiting for the source: {why}"));
+                sleep(COUNT_EVERY).await;
+            }
+            source => break source.map_err(|why| Error::Refused(format!("cannot ask the source: {why}")))?,
+        }
+    };
     check_pairing(&source, &follower)?;
     pair.follower.change(Change::Follow(Peer { identity: source.identity, url: from })).await?;
     pair.source.change(Change::AddFollower(Peer { identity: follower.identity, url: to })).await?;
@@ -117,7 +124,7 @@ pub async fn follow(pair: Pair, [from, to]: [String; 2], show: impl FnMut(Lag)) 
         tokio::select! {
             promotion = this.until_promoted() => Ok(promotion),
             error = this.keep_counting(source.identity) => Err(error),
-            _ = async { tokio::join!(this.keep_showing(show), this.keep_noting(), this.keep_copying_actions()) } => {
+            _ = async { tokio::join!(this.keep_showing(show), this.keep_noting(), this.keep_doing_chores()) } => {
                 unreachable!("these never end")
             }
         }
@@ -339,6 +346,7 @@ impl Following {
         Some(Lag {
             databases: live.clone().count(),
             copying: live.filter(|(_, entry)| !entry.has_copy).count(),
+            copied: self.pair.progress.copied(),
             through,
             behind: counted.elapsed() + Duration::from_micros(date.0 - through.0),
             slowest: slowest.map(|((name, _), _)| name.clone()),
@@ -363,9 +371,12 @@ impl Following {
         }
     }
 
-    async fn keep_copying_actions(&self) {
+    async fn keep_doing_chores(self: &Rc<Self>) {
         loop {
-            sleep(COPY_ACTIONS_EVERY).await;
+            // A server that owns nothing must hear of the follower too, so that it can speak for the source when others restart.
+            let servers = self.pair.source.call(|admin| admin.servers()).await;
+            servers.into_iter().flatten().for_each(|server| self.watch(server));
+            sleep(CHORES_EVERY).await;
             if let Err(error) = copy_shared(&self.pair.source, &self.pair.follower).await {
                 (self.pair.warn)(format!("the source's log of actions is not copied yet: {error}"));
             }

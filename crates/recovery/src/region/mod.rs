@@ -83,7 +83,7 @@ impl Cluster {
 
     async fn ask_owner(&self, listing: &Listing, step: Step) -> Result<Answer, Error> {
         let Listing { name, id, .. } = listing.clone();
-        Ok(self.call(move |admin| admin.region_step(&name, id, step)).await?)
+        Ok(self.call(move |admin| admin.region_step(&name, Some(id), step)).await?)
     }
 }
 

@@ -29,6 +29,8 @@ const TO_COPY_ACTIONS: Duration = Duration::from_secs(10);
 pub struct Promoted {
     /// Whether the source has no commit that the follower lacks.
     pub is_whole: bool,
+    /// Otherwise, a database is known to have a copy only if it was created before this.
+    pub has_all_before: Option<Timestamp>,
     /// Each copy's last commit from the source, and up to when it is known to have them all, in order of name.
     pub databases: Vec<(Name, Position, Timestamp)>,
     /// Why some copies are not writable yet.
@@ -53,6 +55,7 @@ pub async fn promote(pair: &Pair, source_is_down: bool) -> Result<Promoted, Erro
     let promotion = pair.follower.change(Change::Promote(promotion)).await?.ties.promotion;
     let mut promoted = Promoted {
         is_whole: promotion != Some(Promotion::Partial),
+        has_all_before: own.progress,
         databases: Vec::new(),
         problems: Vec::new(),
     };

@@ -62,18 +62,29 @@ impl Node {
         OwnershipRecord::of(&self.groups, database).await?.ok_or(Refusal::NoDatabase)
     }
 
+    /// With a `parent`, the copy is made as a fork of that.
     pub(super) async fn adopt_copy(
         &self,
         grant: &Grant,
         id: DatabaseId,
         checkpoint: &[u8],
+        parent: Option<&Owner>,
     ) -> Result<(), Refusal> {
         let checkpoint = Checkpoint::decode(checkpoint).map_err(|it| Refusal::Invalid(it.to_string()))?;
         let OwnershipRecord { listing, state: OwnershipState::Recovering } = self.record_of(id).await? else {
             return Ok(());
         };
         let detail = format!("the source's id {}, from version {}", checkpoint.id, checkpoint.head().version);
-        let adopt = async { self.archive.adopt_as_mirror(id, checkpoint).await.map_err(refusal::of) };
+        if parent.is_some_and(|parent| parent.ownership().listing.group != listing.group) {
+            return Err(Refusal::Invalid("a fork must be in its parent's group".into()));
+        }
+        let adopt = async {
+            match parent {
+                Some(parent) => parent.history().fork_as_mirror(id, &checkpoint).await,
+                None => self.archive.adopt_as_mirror(id, checkpoint).await,
+            }
+            .map_err(refusal::of)
+        };
         self.actions.record(grant, &listing.name, "follow", detail, adopt).await?;
         // A hold may have set it back, which a restart must not undo.
         self.clocks.keep_tally().await

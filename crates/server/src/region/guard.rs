@@ -43,9 +43,9 @@ impl Guard {
         until == FOR_EVER || self.now() < until
     }
 
-    /// For a server that has just learned of a follower.
-    pub fn raise(&self, is_sure: bool) {
-        self.sure_until.store(if is_sure { self.now() + SURE_FOR } else { 0 }, SeqCst);
+    /// For a server that has just learned of a follower, and may know of a moment at which there was none.
+    pub fn raise(&self, was_alone: Option<u64>) {
+        self.sure_until.store(was_alone.map_or(0, |since| since + SURE_FOR), SeqCst);
     }
 
     pub fn take_down(&self) {

@@ -57,8 +57,8 @@ pub struct Region {
     has_changed: Notify,
     /// Every request asks this, so it takes no lock.
     is_read_only: AtomicBool,
-    /// Whether the first group has said, since this server started, that there was no follower.
-    was_alone: AtomicBool,
+    /// The uptime at which the first group last said that there was no follower.
+    was_alone: Mutex<Option<u64>>,
     guard: Guard,
     pins: Pins,
 }
@@ -83,10 +83,11 @@ impl Region {
 
     /// Reads a group's record, and learns from it.
     async fn read(&self, group: &Group) -> Result<Option<Record>, Refusal> {
+        let asked = self.guard.now();
         let record = key(group).get().await?;
         record.iter().for_each(|record| self.learn(&record.ties));
         if group.number == 0 && self.ties.lock().follower.is_none() {
-            self.was_alone.store(true, SeqCst);
+            *self.was_alone.lock() = Some(asked);
         }
         Ok(record)
     }
@@ -100,7 +101,7 @@ impl Region {
         let mut known = self.ties.lock();
         if new.serial > known.serial {
             match (&known.follower, &new.follower) {
-                (None, Some(_)) => self.guard.raise(self.was_alone.load(SeqCst)),
+                (None, Some(_)) => self.guard.raise(*self.was_alone.lock()),
                 (_, None) => self.guard.take_down(),
                 (Some(_), Some(_)) => {}
             }

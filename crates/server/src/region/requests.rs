@@ -43,7 +43,7 @@ impl Node {
             Request::Reserve { original, unfit } => {
                 return self.reserve_copy(original, unfit).await.map(Answer::Reserved);
             }
-            Request::Adopt(id, checkpoint) => self.adopt_copy(grant, id, &checkpoint).await?,
+            Request::Adopt(id, checkpoint) => self.adopt_copy(grant, id, &checkpoint, None).await?,
             Request::Publish(id) => self.publish_copy(id).await?,
             Request::Undrop(id) => self.undrop_copy(id).await?,
             Request::Abandon(id) => self.abandon_copy(id).await?,
@@ -53,7 +53,12 @@ impl Node {
         Ok(Answer::Done)
     }
 
-    pub async fn take_region_step(&self, owner: &Arc<Owner>, step: Step) -> Result<Answer, Refusal> {
+    pub async fn take_region_step(
+        &self,
+        grant: &Grant,
+        owner: &Arc<Owner>,
+        step: Step,
+    ) -> Result<Answer, Refusal> {
         let history = owner.history();
         match step {
             Step::Lend => Ok(Answer::Checkpoint(history.lend_folded().await.map_err(refusal::of)?.encode())),
@@ -65,6 +70,10 @@ impl Node {
             }
             Step::Append(batch) => {
                 owner.work_time.count_task(pin!(self.append(owner, batch))).await.map(Answer::Holding)
+            }
+            Step::Fork(id, checkpoint) => {
+                self.region.require_following().await?;
+                self.adopt_copy(grant, id, &checkpoint, Some(owner)).await.map(|()| Answer::Done)
             }
             Step::SetAside(dates) => {
                 self.region.require_following().await?;
@@ -85,10 +94,11 @@ impl Node {
 
     async fn overview(&self) -> Result<Answer, Refusal> {
         let (secret, ties) = futures::try_join!(self.groups.identity(), self.region.refresh())?;
+        let progress = if ties.source.is_some() { progress(&self.groups.first()).get().await? } else { None };
         let hash = blake3::derive_key("pagefold region", &secret.to_le_bytes());
         let identity = u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
         let (date, server) = (self.archive.trusted_clock().date(), self.address.clone());
-        Ok(Answer::Overview(Overview { identity, ties, date, server }))
+        Ok(Answer::Overview(Overview { identity, ties, date, progress, server }))
     }
 
     /// A follower drops whatever its source lacks.

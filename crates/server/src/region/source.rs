@@ -40,6 +40,9 @@ impl Pins {
 impl Node {
     /// A group that is down leaves its databases out.
     pub(super) async fn heads(&self) -> Answer {
+        if self.region.ties().follower.is_none() {
+            _ = self.region.read(&self.members.home).await;
+        }
         let heads = join_all(self.groups.all().iter().map(|group| self.heads_in(group))).await;
         let guard = &self.region.guard;
         let doubt = (!guard.is_sure()).then(|| Doubt { run: self.run.number(), uptime: guard.now() });
@@ -116,7 +119,7 @@ impl Node {
             return Ok(Answer::Expired);
         };
         let (mut pins, database) = (self.region.pins.0.lock(), owner.ownership().listing.id);
-        match has_more {
+        match has_more && self.region.ties().follower.is_some() {
             true => pins.insert(database, (pin, Instant::now())),
             false => pins.remove(&database),
         };

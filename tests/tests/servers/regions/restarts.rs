@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use pagefold_protocol::region::{Answer, Request};
 use pagefold_tests::{Following, Pagefold, Sql, retry};
 
 use super::{assert_fails, assert_in_doubt, is_rerun_with_short_timeout, open, run};
@@ -52,16 +53,22 @@ fn a_source_needs_no_word_while_any_of_its_servers_has_stayed_up_with_its_store(
     }
     let (mut source, follower) = (Rack::of(1), Rack::of(1));
     write(source.address(0));
+    // This one owns nothing, and is not in the URL.
+    source.add();
     Following::start(source.address(0), follower.address(0)).catch_up();
-    for _ in 0..2 {
-        source.add();
-        crate::eventually("the new server had heard the other", || {
-            let nodes = crate::admin(source.address(1)).status().unwrap().nodes;
-            nodes.iter().any(|node| node.role == "region" && node.healthy)
-        });
-        source.servers.remove(0);
-        write(source.address(0));
-    }
+    source.servers.remove(0);
+    write(source.address(0));
+
+    source.add();
+    crate::eventually("the new server had heard the other", || {
+        let Ok(Answer::Heads(_, doubt)) = crate::admin(source.address(1)).ask_region(None, Request::Heads)
+        else {
+            return false;
+        };
+        doubt.is_none()
+    });
+    source.servers.remove(0);
+    write(source.address(0));
     assert_eq!(open(source.address(0), "shop").number("SELECT count(*) FROM t"), 3);
 
     source.cable(0).cut.store(true, SeqCst);
