@@ -76,8 +76,9 @@ impl<'a> Attempt<'a> {
             let mut commits = self.exchanges.iter().filter(|exchange| self.commits_in(exchange));
             return if commits.any(is_in_doubt) { Outcome::Unknown } else { Outcome::NotSaved };
         }
-        let made_version = match earlier.last() {
-            Some(previous) => previous.version() != last.version(),
+        // A connection that has never reached the cluster names no version. Once it can, it names the newest.
+        let made_version = match earlier.last().and_then(Exchange::version) {
+            Some(previous) => Some(previous) != last.version(),
             None => last.seemed_to_write(),
         };
         match last.version() {
