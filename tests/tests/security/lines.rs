@@ -255,6 +255,11 @@ fn a_writer_that_finds_no_memory_to_wait_in_is_busy_when_its_own_timeout_says() 
 #[test]
 fn commits_that_wait_for_ids_keep_no_room_in_the_log() {
     let (server, token) = start_with_metrics();
+    let db = server.open("ours/shop", &token).unwrap();
+    let side_tables = [0, 1, 2, 3, 4].map(|number| {
+        db.run(&format!("CREATE TABLE side{number}(x)"));
+        PageNo(db.value(&format!("SELECT rootpage FROM sqlite_schema WHERE name = 'side{number}'")))
+    });
     let [mut holder, mut line] = [(); 2].map(|()| Writers::connect(&server, &token));
     let take_an_id = holder.acquire(next_id(AllocationKind::InOrder), Vec::new());
     holder.ask(take_an_id.clone()).unwrap();
@@ -262,9 +267,14 @@ fn commits_that_wait_for_ids_keep_no_room_in_the_log() {
     let large = [200, 100, 32, 16, 8, 4, 2].map(|megabytes| megabytes << 20);
     let sizes: Vec<u32> =
         [&large[..], &[1400 << 10; 24], &[256 << 10; 8], &[8 << 10; 64], &[512; 32]].concat();
-    for writer in 1..=sizes.len() as u32 {
-        line.send(writer, take_an_id.clone());
-        line.receive().unwrap();
+    for (writer, table) in (1..=sizes.len() as u32).zip(side_tables.into_iter().cycle()) {
+        // A table's window holds back only those who have no ids yet.
+        let mut elsewhere = next_id(AllocationKind::InOrder);
+        elsewhere.ids[0].counter.table = table;
+        for step in [line.acquire(elsewhere, Vec::new()), take_an_id.clone()] {
+            line.send(writer, step);
+            line.receive().unwrap();
+        }
     }
     for (writer, size) in (1..).zip(sizes) {
         let mut commit = line.commit(writer);
