@@ -1,5 +1,6 @@
 //! Granting what a statement needs: its range locks, and then its rowid allocations.
 
+use std::cmp::Reverse;
 use std::time::Instant;
 
 use pagefold_format::tree::ColumnSet;
@@ -47,7 +48,9 @@ impl Acquisition {
             .collect();
         let is_short =
             |request: &&IdRequest| request.counter.sequence.as_ref().is_none_or(Sequence::is_short);
-        let ids = needs.ids.iter().take(MOST_COUNTERS).filter(is_short).rev().cloned().collect();
+        let mut ids = Vec::from_iter(needs.ids.iter().take(MOST_COUNTERS).filter(is_short).cloned());
+        // A dry run that lacks pages may come to a statement's tables in another order than one that has them.
+        ids.sort_by_key(|request| Reverse(request.counter.table));
         let class = needs.keys.first().map(|need| need.tree.root);
         Self {
             locks,

@@ -62,6 +62,10 @@ impl Scheduler {
             if let Some(escalation) = it.escalation() {
                 escalation.note_trees(writer.leaves.iter().map(|(_, tree)| *tree));
             }
+            // Those who came in without asking say nothing of the limit.
+            if writer.was_jammed && has_permit {
+                it.note_jam();
+            }
             it.leave(has_permit, outcome, &mut self.losses, now)
         });
         while let Some(next) = self.concurrency_limits.get_mut(&class).and_then(ConcurrencyLimit::admit_next)

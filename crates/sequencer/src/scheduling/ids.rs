@@ -9,7 +9,7 @@ use super::lock_table::{Lock, Obstacles, Resource};
 use super::rowid_allocations::Obstacle;
 use super::tuning::LONG_HEAD_START;
 use super::tuning::ids::{LONGEST_VACANCY, SHORTEST_VACANCY, VACANCY_TRANSACTIONS};
-use super::writer::{Place, State, Wait};
+use super::writer::{Place, State, Wait, Writer};
 use super::{Scheduler, WriterId};
 
 impl Scheduler {
@@ -30,7 +30,8 @@ impl Scheduler {
         }
         let queue = self.allocations.queue_for(table);
         let (locks, was_queued) = ([Lock::NextId(queue)], self.is_queued(id));
-        let urgency = self.writers.get(&id).map_or(0, |it| it.losses.into()) + u32::from(has_ids);
+        let stakes = |it: &Writer| u32::from(it.losses) + u32::from(it.has_locked_reads);
+        let urgency = self.writers.get(&id).map_or(0, stakes) + u32::from(has_ids);
         let rank = self.rank(id, LONG_HEAD_START * urgency, now);
         let mut obstacles = Obstacles::default();
         if !self.allocations.would_fill_vacancy(id, request) {

@@ -248,6 +248,9 @@ impl Scheduler {
 
     /// A writer has made its next request.
     pub fn note_request(&mut self, id: WriterId, now: Instant) {
+        self.writers
+            .entry(id)
+            .and_modify(|it| it.has_locked_reads = self.locks.trees_of(id).next().is_some());
         if let Some(State::Running { heard }) = self.state_of(id) {
             let silence = now.saturating_duration_since(heard).min(self.lease);
             self.usual_silence = (self.usual_silence * (SILENCE_MEMORY - 1) + silence) / SILENCE_MEMORY;

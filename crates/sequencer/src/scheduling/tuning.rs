@@ -189,6 +189,8 @@ pub mod row_concurrency {
     /// The limit grows quickly after this many commits in a row.
     pub const CALM: u32 = 24;
     pub const QUICK_GROWTH: f32 = 2.0;
+    /// A class that has thrashed needs this many such runs first.
+    pub const CALM_ROUNDS: u8 = 2;
     /// Otherwise it is adjusted after this many attempts. It grows cautiously unless too many of those were lost.
     pub const ROUND: u32 = 48;
     pub const TOO_MANY_LOSSES: u32 = 6;
@@ -197,6 +199,8 @@ pub mod row_concurrency {
     pub const PERMITS_FOR_EACH_AT_WORK: f32 = 2.5;
     /// But one round leaves at least this share of the permits that are in use.
     pub const DEEPEST_CUT: f32 = 0.5;
+    /// The limit settles where this many of a round's attempts are in a jam. See journal/jams.md.
+    pub const JAMS_ALLOWED: f32 = 14.0;
 }
 
 /// The limit on how many transactions of one class, validated by pages, may be under way.

@@ -1,8 +1,9 @@
 //! Who waits for whom, whatever for.
 //!
 //! A writer waits behind one other at a time, and asks again when that one has moved on. So the graph is a forest, and a
-//! deadlock shows as it is about to form. One of the cycle then goes on without its lock, and it is left to validation
-//! which of them loses. Those in line for a permit are not in the graph. They hold nothing, so nobody waits for them.
+//! deadlock shows as it is about to form. If one of the cycle only stands in a queue, it passes those before it. Otherwise one goes on
+//! without its lock, and it is left to validation which of them loses.
+//! Those in line for a permit are not in the graph. They hold nothing, so nobody waits for them.
 
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
@@ -67,15 +68,34 @@ impl Scheduler {
         obstacles: Obstacles<'_>,
         now: Instant,
     ) -> Option<Wait> {
-        let others = obstacles.waiter.into_iter().chain(obstacles.holders.into_iter().rev());
+        if let Some((other, lock)) = obstacles.waiter
+            && !self.waits_for(other, id)
+            && self.is_worth_following(id, other, Wait::of(lock))
+        {
+            self.stand_behind(id, other, Wait::of(lock), true, now);
+            return Some(Wait::of(lock));
+        }
         let mut tried = HashSet::default();
-        let distinct = others.filter(|(other, _)| tried.insert(*other));
+        let distinct = obstacles.holders.into_iter().rev().filter(|(other, _)| tried.insert(*other));
         let mut waits = distinct.take(MOST_TRIES).map(|(other, lock)| (other, Wait::of(lock)));
         waits.find(|(other, wait)| self.follow(id, *other, *wait, now)).map(|(_, wait)| wait)
     }
 
-    /// Has one writer wait behind another, unless that would be a deadlock.
+    /// Has one writer wait for what another holds, unless that would be a deadlock.
     pub(super) fn follow(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) -> bool {
+        if !self.is_worth_following(id, other, wait) {
+            return false;
+        }
+        if self.waits_for(other, id) {
+            let Some(breaker) = self.other_to_break_cycle(id, other, wait) else { return false };
+            // It will find the cycle when it asks again.
+            self.wake(breaker, now);
+        }
+        self.wait_behind(id, other, wait, now);
+        true
+    }
+
+    fn is_worth_following(&mut self, id: WriterId, other: WriterId, wait: Wait) -> bool {
         // Whoever it waited for could not commit before it has.
         if self.is_sole(id) || !self.writers.contains_key(&other) || self.random.ignores_obstacle() {
             return false;
@@ -84,41 +104,63 @@ impl Scheduler {
             return false;
         }
         // The other will keep its lock until this one has committed, and all behind them would wait meanwhile.
-        if matches!(wait, Wait::Lock(_))
+        !(matches!(wait, Wait::Lock(_))
             && self.allocations.is_holder(id)
-            && self.allocations.is_ahead(id, other)
-        {
-            return false;
+            && self.allocations.is_ahead(id, other))
+    }
+
+    /// Who is to stop waiting, in the cycle that a writer is about to close. `None` if that is the writer itself.
+    fn other_to_break_cycle(&mut self, id: WriterId, other: WriterId, wait: Wait) -> Option<WriterId> {
+        let others = self.chain_from(other).take_while(|it| *it != id);
+        let cycle: Vec<_> = others.filter_map(|it| Some((it, self.awaited_by(it)?.1))).collect();
+        // To pass one who only waits costs nobody an attempt.
+        let may_pass = |(it, wait): &&(WriterId, Wait)| {
+            self.writers[it].is_behind_waiter && matches!(wait, Wait::Lock(_) | Wait::RowidAllocation(_))
+        };
+        if let Some((passer, _)) = cycle.iter().find(may_pass) {
+            return Some(*passer);
         }
-        if self.waits_for(other, id) {
-            if matches!(wait, Wait::PageLock { .. }) {
-                self.teach_class(id, TreeEscalation::note_deadlock);
-                self.teach_class(other, TreeEscalation::note_deadlock);
-            }
-            // Whoever goes on without its lock is likely to commit first. So that is the one who has lost most often.
-            let claim = |it: WriterId, wait: Wait| wait.may_be_skipped().then(|| self.writers[&it].losses);
-            let others = self.chain_from(other).take_while(|it| *it != id);
-            let others = others.filter_map(|it| Some((it, claim(it, self.awaited_by(it)?.1))));
-            let strongest = others.min_by_key(|(_, claim)| Reverse(*claim));
-            let Some((strongest, _)) = strongest.filter(|(_, theirs)| *theirs > claim(id, wait)) else {
-                self.note_deadlock_of_lines(id, other, wait);
-                return false;
-            };
-            // It will find the cycle when it asks again.
-            self.wake(strongest, now);
+        if matches!(wait, Wait::PageLock { .. }) {
+            self.teach_class(id, TreeEscalation::note_deadlock);
+            self.teach_class(other, TreeEscalation::note_deadlock);
         }
-        self.wait_behind(id, other, wait, now);
-        true
+        // Whoever goes on without its lock is likely to commit first. So that is the one who has lost most often.
+        let claim = |it: WriterId, wait: Wait| wait.may_be_skipped().then(|| self.writers[&it].losses);
+        let claims = cycle.into_iter().map(|(it, wait)| (it, claim(it, wait)));
+        let strongest = claims.min_by_key(|(_, claim)| Reverse(*claim));
+        let strongest = strongest.filter(|(_, theirs)| *theirs > claim(id, wait));
+        if strongest.is_none() {
+            self.note_deadlock_of_lines(id, other, wait);
+        }
+        strongest.map(|(it, _)| it)
     }
 
     pub(super) fn wait_behind(&mut self, id: WriterId, other: WriterId, wait: Wait, now: Instant) {
+        self.stand_behind(id, other, wait, false, now);
+    }
+
+    fn stand_behind(&mut self, id: WriterId, other: WriterId, wait: Wait, is_waiter: bool, now: Instant) {
         self.writers.entry(other).and_modify(|leader| leader.followers.push(id));
+        self.writers.entry(id).and_modify(|writer| writer.is_behind_waiter = is_waiter);
         self.wait(id, Place::Behind(other, wait), now);
         if matches!(wait, Wait::Lock(_)) {
-            let impatient: Vec<_> =
-                self.followers(id).filter(|(it, wait)| self.is_impatient(*it, *wait)).collect();
-            impatient.into_iter().for_each(|(follower, _)| self.wake(follower, now));
+            if self.is_blocked(other) {
+                self.note_jam(id);
+            }
+            for (follower, wait) in Vec::from_iter(self.followers(id)) {
+                if matches!(wait, Wait::Lock(_)) {
+                    self.note_jam(follower);
+                }
+                if self.is_impatient(follower, wait) {
+                    self.wake(follower, now);
+                }
+            }
         }
+    }
+
+    /// A writer waits for a range behind one who is blocked. In a plain queue that is no jam.
+    fn note_jam(&mut self, id: WriterId) {
+        self.writers.entry(id).and_modify(|writer| writer.was_jammed |= !writer.is_behind_waiter);
     }
 
     /// Has those ask again who wait behind a writer for some things.

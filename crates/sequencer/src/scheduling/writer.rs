@@ -31,6 +31,12 @@ pub struct Writer {
     pub let_in: Option<Instant>,
     /// Present while it has a request in the lock table that has not been granted.
     pub queued: Option<Queued>,
+    /// Whether the one that it waits behind has no more than an earlier place in the same queue.
+    pub is_behind_waiter: bool,
+    /// Whether it has waited for a range whose holder was itself waiting for one.
+    pub was_jammed: bool,
+    /// Whether it came to its latest request with range locks. Those ahead of it in a line for ids may have to pass them.
+    pub has_locked_reads: bool,
     /// The roots of the trees that it has yet to lock, once that has been decided.
     pub trees_to_lock: Option<Vec<PageNo>>,
     /// Whether it has let the commits that were due go first, since it last asked for its trees.
@@ -154,6 +160,9 @@ impl Writer {
             entry: None,
             let_in: None,
             queued: None,
+            is_behind_waiter: false,
+            was_jammed: false,
+            has_locked_reads: false,
             trees_to_lock: None,
             has_yielded: false,
             leaves: Vec::new(),

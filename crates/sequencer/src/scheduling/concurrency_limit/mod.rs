@@ -137,6 +137,13 @@ impl ConcurrencyLimit {
         next
     }
 
+    /// Notes that the attempt which is ending has waited for a range whose holder was itself waiting for one.
+    pub fn note_jam(&mut self) {
+        if let Steering::Rows(steering) = &mut self.steering {
+            steering.note_jam();
+        }
+    }
+
     /// Adjusts the limit for an attempt that has just ended, and takes its permit back if it had one.
     pub fn leave(&mut self, had_permit: bool, outcome: Outcome, overall: &mut LossRate, now: Instant) {
         match &mut self.steering {

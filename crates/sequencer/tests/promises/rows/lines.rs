@@ -56,3 +56,27 @@ fn writers_that_come_to_two_tables_in_different_orders_soon_stop_losing() {
     assert_eq!(db.commit(1, both(insert(ORDERS, 0), insert(ITEMS, 0))), Committed);
     assert_eq!([db.outcome(2), take(&mut db, 2, ORDERS)], [After(1); 2]);
 }
+
+#[test]
+fn statements_take_their_tables_ids_in_one_order() {
+    let mut db = Database::with(1..=3);
+    let both_tables = |tables: [PageNo; 2]| {
+        let request =
+            |table| IdRequest { counter: Counter { table, sequence: None }, count: None, kind: InOrder };
+        Needs { ids: tables.map(request).into(), ..Needs::default() }
+    };
+    assert_eq!(db.allocation(1, ORDERS, InOrder, None), After(0));
+    assert_eq!(db.acquire(2, &both_tables([ORDERS, ITEMS])), Waiting);
+    assert_eq!(db.acquire(3, &both_tables([ITEMS, ORDERS])), Waiting);
+    assert_eq!(db.allocation(1, ITEMS, InOrder, None), After(0));
+}
+
+#[test]
+fn one_who_has_locked_its_reads_goes_first_in_the_line_for_ids() {
+    let mut db = Database::with(1..=3);
+    assert_eq!(db.lock(3, 1..=1, LockMode::Exclusive), Granted);
+    let asked = [1, 2, 3].map(|writer| db.allocation(writer, ORDERS, InOrder, None));
+    assert_eq!(asked, [After(0), Waiting, Waiting]);
+    assert_eq!(db.commit(1, insert(ORDERS, 0)), Committed);
+    assert_eq!([2, 3].map(|writer| db.outcome(writer)), [Waiting, After(1)]);
+}

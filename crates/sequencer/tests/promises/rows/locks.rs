@@ -160,3 +160,13 @@ fn a_commit_goes_before_a_line_of_waiters_but_a_stream_of_commits_does_not() {
     assert_eq!(db.commit(2, db.increment(2)), Committed);
     assert_eq!([3, 5].map(|writer| db.outcome(writer)), [Waiting, Committed]);
 }
+
+#[test]
+fn a_cycle_through_a_queue_is_broken_by_passing_a_waiter_and_costs_nobody_a_lock() {
+    let mut db = Database::with(1..=3);
+    assert_eq!([db.lock(1, 1..=1, Shared), db.lock(3, 2..=2, Exclusive)], [Granted; 2]);
+    assert_eq!(db.lock(2, 1..=1, Exclusive), Waiting);
+    db.pass(LEASE);
+    assert_eq!([db.lock(3, 1..=1, Shared), db.lock(1, 2..=2, Exclusive)], [Waiting; 2]);
+    assert_eq!(db.outcome(3), Granted);
+}
