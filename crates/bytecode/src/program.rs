@@ -130,6 +130,13 @@ impl Program {
         })
     }
 
+    /// Whether a loop may end before its keys do, as with `LIMIT`, `EXISTS` and `min`.
+    pub fn may_stop_early(&self) -> bool {
+        let has = |opcode| self.instructions().any(|instruction| instruction.opcode == opcode);
+        (has(Opcode::Next) || has(Opcode::Prev))
+            && (has(Opcode::DecrJumpZero) || self.functions().any(|name| matches!(name, "min" | "max")))
+    }
+
     /// Whether it has triggers, or foreign keys' actions.
     pub fn has_routines(&self) -> bool {
         self.routines.len() > 1

@@ -6,12 +6,14 @@ use std::sync::Mutex;
 use foldhash::HashMap;
 use pagefold_format::{DatabaseId, PageNo};
 
+use crate::advice::ReadUse;
 use crate::lock;
 
 const MOST_STATEMENTS: usize = 4096;
 /// A read is locked if the transaction goes on to write its rows this often. Each run counts for one part in so many.
 const OFTEN_WRITTEN: f32 = 0.2;
 const WRITE_MEMORY: f32 = 8.0;
+const MOST_WRITTEN_SHARES: usize = 64;
 /// For this many transactions after a wait, or a loss, its cause is taken to be still there.
 const CONTENTION_MEMORY: u16 = 256;
 /// A transaction is first thought to take only its first statement's ids. Once that has proved wrong, a number is
@@ -44,6 +46,8 @@ pub struct Prediction {
     /// Whether it builds an index, and has lost when it left its table to others.
     pub needs_its_table: bool,
     trees: Vec<(PageNo, TreeStats)>,
+    /// The one that was last used comes last.
+    written_shares: Vec<WrittenShare>,
     counters: Vec<(PageNo, IdStats)>,
     /// For a statement that begins transactions: how many in a row have gone as pages, and how many more should.
     failures: u8,
@@ -54,14 +58,24 @@ pub struct Prediction {
     has_misbehaved: bool,
 }
 
+/// How often one kind of transaction goes on to change what a statement has read in one tree. A query that many kinds share,
+/// as an ORM's do, may be followed by a write in only one of them.
+#[derive(Clone, Copy)]
+struct WrittenShare {
+    kind: u64,
+    root: PageNo,
+    share: f32,
+}
+
 /// How a statement's reads of one tree have turned out.
 #[derive(Clone, Copy)]
 pub struct TreeStats {
-    written_share: Option<f32>,
     contended_for: u16,
     /// Until a wait or a loss, that is only a guess.
     has_met_others: bool,
     blamed_for: u16,
+    /// For a statement that writes the tree: what its last complete dry run made of the rows that it wrote.
+    pub last_write: Option<ReadUse>,
 }
 
 /// How many ids a transaction takes in one table, from this statement on.
@@ -95,12 +109,29 @@ impl Prediction {
             &mut self.trees,
             root,
             TreeStats {
-                written_share: None,
                 contended_for: CONTENTION_MEMORY,
                 has_met_others: false,
                 blamed_for: 0,
+                last_write: None,
             },
         )
+    }
+
+    /// Whether a kind of transaction is likely to change rows that the statement reads in a tree, if anything is known of that.
+    /// A kind that is new to the statement is taken to be like the last.
+    pub fn leads_to_write(&self, kind: u64, root: PageNo) -> Option<bool> {
+        let in_tree = self.written_shares.iter().filter(|it| it.root == root);
+        in_tree.max_by_key(|it| it.kind == kind).map(|it| it.share >= OFTEN_WRITTEN)
+    }
+
+    /// A transaction of a kind has run to its end, after the statement had read rows of a tree.
+    pub fn learn_of_read(&mut self, kind: u64, root: PageNo, was_written: bool) {
+        let (sample, shares) = (f32::from(was_written), &mut self.written_shares);
+        let place = shares.iter().position(|it| (it.kind, it.root) == (kind, root));
+        let before = place.map_or(sample, |place| shares.remove(place).share);
+        shares.push(WrittenShare { kind, root, share: before + (sample - before) / WRITE_MEMORY });
+        shares.drain(..shares.len().saturating_sub(MOST_WRITTEN_SHARES));
+        self.tree(root).committed();
     }
 
     pub fn ids(&mut self, table: PageNo) -> &mut IdStats {
@@ -166,11 +197,6 @@ fn entry<T>(list: &mut Vec<(PageNo, T)>, root: PageNo, first: T) -> &mut T {
 }
 
 impl TreeStats {
-    /// Whether the transaction is likely to change rows that the statement reads here, if anything is known of that.
-    pub fn leads_to_write(&self) -> Option<bool> {
-        self.written_share.map(|share| share >= OFTEN_WRITTEN)
-    }
-
     /// Whether a lock here is worth a round trip of its own.
     pub fn is_contended(&self) -> bool {
         self.contended_for > 0
@@ -186,10 +212,7 @@ impl TreeStats {
         self.blamed_for > 0
     }
 
-    pub fn committed(&mut self, was_written: bool) {
-        let sample = f32::from(was_written);
-        let share = self.written_share.get_or_insert(sample);
-        *share += (sample - *share) / WRITE_MEMORY;
+    fn committed(&mut self) {
         self.contended_for = self.contended_for.saturating_sub(1);
         self.blamed_for = self.blamed_for.saturating_sub(1);
     }

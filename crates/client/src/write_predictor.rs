@@ -68,7 +68,7 @@ struct WriteStats {
     share: f32,
     /// How many transactions the share stands for.
     weight: f32,
-    /// Whether any was refused the exclusive lock because what it had read had changed.
+    /// Whether any has lost, or was refused the exclusive lock, because what it had read had changed.
     was_overtaken: bool,
     /// Whether any has ended without a write.
     has_only_read: bool,
@@ -76,9 +76,16 @@ struct WriteStats {
     inspects: bool,
 }
 
+impl WriteStats {
+    fn is_likely_overtaken(&self) -> bool {
+        self.was_overtaken && !self.has_only_read
+    }
+}
+
 impl WritePredictor {
     fn write_share(&self, statement: u64) -> Option<f32> {
-        lock(&self.statements).get(&statement).map(|prediction| prediction.share)
+        let share_of = |stats: &WriteStats| if stats.is_likely_overtaken() { 1.0 } else { stats.share };
+        lock(&self.statements).get(&statement).map(share_of)
     }
 
     /// Whether no transaction that began so has ended yet.
@@ -89,9 +96,7 @@ impl WritePredictor {
     /// Whether a transaction that begins so would probably fail at its first write, if it did not wait its turn first.
     /// Readers must not wait, so one of those is enough to say no for good.
     pub fn is_likely_overtaken(&self, statement: u64) -> bool {
-        lock(&self.statements)
-            .get(&statement)
-            .is_some_and(|stats| stats.was_overtaken && !stats.has_only_read)
+        lock(&self.statements).get(&statement).is_some_and(WriteStats::is_likely_overtaken)
     }
 
     /// Whether a transaction that begins so is more likely to back the file up or to check it than to write.
@@ -113,7 +118,13 @@ impl WritePredictor {
     pub fn learn_refused(&self, statement: u64, was_overtaken: bool) {
         self.note_write();
         self.learn(statement, true);
-        lock(&self.statements).entry(statement).and_modify(|stats| stats.was_overtaken |= was_overtaken);
+        if was_overtaken {
+            self.learn_overtaken(statement);
+        }
+    }
+
+    fn learn_overtaken(&self, statement: u64) {
+        lock(&self.statements).entry(statement).and_modify(|stats| stats.was_overtaken = true);
     }
 
     pub fn learn(&self, statement: u64, wrote: bool) {
@@ -147,6 +158,9 @@ impl RetryState {
             self.end();
         }
         let is_retry = self.last_loss.is_some_and(|(_, lost)| lost == purpose);
+        if let Some((_, Purpose::Unsure { statement, .. })) = self.last_loss {
+            write_predictor.learn_overtaken(statement);
+        }
         let write_share = match purpose {
             Purpose::Read => 0.0,
             Purpose::Unsure { statement, is_lookup } if !is_retry => {

@@ -1,8 +1,12 @@
 //! The first transactions of a process, which has yet to learn what its statements lead to.
 
-use pagefold_tests::{Sql, is_busy};
+use std::time::Duration;
+
+use pagefold_tests::{Pagefold, Sql, is_busy};
+use rusqlite::Connection;
 
 use crate::row_hazards::two_writers;
+use crate::{LONG_LEASE, up_to};
 
 const TABLE: &str =
     "CREATE TABLE t(id INTEGER PRIMARY KEY, n, body); INSERT INTO t VALUES (1, 0, ''), (2, 0, '')";
@@ -30,4 +34,43 @@ fn a_write_that_begins_with_a_lookup_is_validated_by_its_rows() {
         assert_eq!((has_lost, length), if changed_row == 1 { (true, 30000) } else { (false, 50000) });
         other.check();
     }
+}
+
+/// Two writers of a queue, in a process that has none of its leaves. Neither waits long for the other.
+fn cold_writers() -> (Pagefold, [Connection; 2]) {
+    let pagefold = Pagefold::serve_with(&["--force-rows", "--turn-lease", LONG_LEASE]);
+    let fill = format!(
+        "CREATE TABLE jobs(id INTEGER PRIMARY KEY, state, n); CREATE INDEX by_state ON jobs(state);
+         INSERT INTO jobs {} SELECT i, 0, 0 FROM n",
+        up_to(2000)
+    );
+    Connection::open(pagefold.path("jobs.db")).unwrap().run(&fill);
+    pagefold.command(&["import", "jobs.db", "db"]);
+    let writers = [(); 2].map(|()| pagefold.open("db"));
+    for db in &writers {
+        db.run("SELECT * FROM sqlite_schema; BEGIN IMMEDIATE; ROLLBACK");
+        db.busy_timeout(Duration::from_secs(1)).unwrap();
+    }
+    (pagefold, writers)
+}
+
+#[test]
+fn an_addition_to_a_row_that_is_not_cached_keeps_nobody_waiting() {
+    let (_pagefold, [one, other]) = cold_writers();
+    let add = "UPDATE jobs SET n = n + 1 WHERE id = 1000";
+    for _ in 0..2 {
+        one.run(&format!("BEGIN IMMEDIATE; {add}"));
+        other.run(add);
+        one.run("COMMIT");
+    }
+    assert_eq!(one.number("SELECT sum(n) FROM jobs"), 4);
+}
+
+#[test]
+fn one_who_takes_the_head_of_a_queue_that_is_not_cached_leaves_its_tail_free() {
+    let (_pagefold, [one, other]) = cold_writers();
+    other.run("INSERT INTO jobs VALUES (3000, 0, 0)");
+    one.run("BEGIN IMMEDIATE; SELECT id FROM jobs WHERE state = 0 LIMIT 1");
+    other.run("INSERT INTO jobs VALUES (3001, 0, 0)");
+    one.run("UPDATE jobs SET state = 1 WHERE id = 1; COMMIT");
 }

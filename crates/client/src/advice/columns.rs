@@ -4,6 +4,7 @@ use pagefold_bytecode::{AccessSet, Read};
 use pagefold_format::tree::{ColumnSet, Merge, Projection};
 
 /// How a read stands to its own statement's writes.
+#[derive(Clone, Copy)]
 pub struct ReadUse {
     /// Whether the statement changes what it has read.
     pub is_written: bool,

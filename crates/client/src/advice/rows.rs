@@ -74,7 +74,11 @@ impl RowAdvice {
                 })
             };
             session.prediction(*statement, |prediction| {
-                prediction.tree(tree.root).committed(run.iter().any(is_changed))
+                prediction.learn_of_read(
+                    self.kind.unwrap_or(*statement),
+                    tree.root,
+                    run.iter().any(is_changed),
+                )
             });
         }
 

@@ -24,11 +24,9 @@ pub struct StatementAdvisor<'a, 'b, 'c> {
 impl StatementAdvisor<'_, '_, '_> {
     /// What to ask for, and whether there is more to that than pages.
     pub fn needs(&mut self, access_set: &AccessSet) -> (Needs, bool) {
-        let (mut needs, mut is_urgent) = (Needs::default(), false);
+        let mut needs = Needs::default();
         for read in &access_set.reads {
             let lock = self.lock_for(read, access_set);
-            is_urgent =
-                is_urgent || lock.is_some() && access_set.is_complete && self.is_worth_a_request(read);
             needs.keys.push(Need {
                 tree: read.tree.clone(),
                 range: read.range.clone(),
@@ -39,17 +37,11 @@ impl StatementAdvisor<'_, '_, '_> {
                     .or(read.has_led_to.filter(|_| lock.is_some_and(|it| it.mode > LockMode::Shared))),
             });
         }
-        // One who waits for the head of a queue must not wait for the row that is there now, or it would keep out that
-        // row's next writer.
-        let guarded: Vec<_> = needs
-            .keys
-            .iter()
-            .filter(|it| it.lock.is_some_and(|it| it.mode == LockMode::Exclusive))
-            .filter_map(|it| it.leads_to)
-            .collect();
-        for need in needs.keys.iter_mut().filter(|it| guarded.contains(&it.tree.root)) {
-            need.lock.take_if(|it| it.mode == LockMode::Shared);
+        for table in self.tables_behind_locked_heads(access_set, &needs.keys) {
+            needs.keys.iter_mut().filter(|it| it.tree.root == table).for_each(|need| need.lock = None);
         }
+        let mut locked = access_set.reads.iter().zip(&needs.keys).filter(|(_, need)| need.lock.is_some());
+        let mut is_urgent = access_set.is_complete && locked.any(|(read, _)| self.is_worth_a_request(read));
         let appended_to = self.loose_tables_at_hand(access_set);
         for write in access_set.writes.iter().filter(|write| !appended_to.contains(&write.tree.root)) {
             let is_read =
@@ -96,6 +88,22 @@ impl StatementAdvisor<'_, '_, '_> {
         (needs, is_urgent)
     }
 
+    /// The tables whose rows it finds at the head of an index that it locks. The lock on the head will do for those. One on the
+    /// row that is there now would only keep out that row's next writer. `keys` has a need for each read.
+    fn tables_behind_locked_heads(&self, access_set: &AccessSet, keys: &[Need]) -> Vec<PageNo> {
+        let is_locked = |read: &&Read| {
+            keys.iter().chain(&self.context.advice.rows.locks).any(|need| {
+                need.tree == read.tree
+                    && need.lock.is_some_and(|it| it.mode > LockMode::Shared)
+                    && read.tree.order.overlap(&need.range, &read.range)
+            })
+        };
+        let heads = access_set.reads.iter().filter(|it| it.has_led_to.is_some() && self.may_end_early(it));
+        let is_one_row =
+            |table: &PageNo| access_set.reads.iter().filter(|it| it.tree.root == *table).count() == 1;
+        heads.filter(is_locked).filter_map(|read| read.has_led_to).filter(is_one_row).collect()
+    }
+
     /// A row that marks a rowid allocation stays for as long as its statement is open, and another statement could meet it.
     pub fn may_bear_mark(&self) -> bool {
         !self.statement.returns_rows || self.prediction(|prediction| prediction.is_proven())
@@ -121,8 +129,7 @@ impl StatementAdvisor<'_, '_, '_> {
     /// A statement that is on trial takes SQLite's own ids. It may well lose, but it runs at once, and so is proven.
     pub fn forgo_loose_ids_on_trial(&mut self) {
         for counter in self.planner.rows().ids().loose_counters() {
-            let is_written = self.statement.program.written_trees().any(|tree| tree.root == counter.table);
-            if is_written && self.is_on_trial(&counter) {
+            if self.writes(counter.table) && self.is_on_trial(&counter) {
                 self.planner.forgo_allocation(counter.table);
             }
         }
@@ -157,18 +164,44 @@ impl StatementAdvisor<'_, '_, '_> {
         self.context.advice.turn.losses() > u8::from(!tree.is_blamed())
     }
 
-    /// The lock that a read should have, and has not yet.
+    fn writes(&self, root: PageNo) -> bool {
+        self.statement.program.written_trees().any(|tree| tree.root == root)
+    }
+
+    /// Whether it takes the rows to tell where a read ends. One that takes the head of a queue must not lock the tail.
+    fn may_end_early(&self, read: &Read) -> bool {
+        let (low, high) = (&read.range.low, &read.range.high);
+        let is_whole_key = low.values().count() >= read.tree.order.key_length().max(1);
+        let is_one_key = is_whole_key && low.values().eq(high.values());
+        !is_one_key && self.statement.program.may_stop_early()
+    }
+
+    /// Remembers how a statement treats the rows that it writes, for the runs in which their pages are missing.
+    pub fn learn_writes(&self, access_set: &AccessSet) {
+        for read in access_set.reads.iter().filter(|it| access_set.writes_in(it).next().is_some()) {
+            let read_use = ReadUse::new(read, access_set, true);
+            self.prediction(|prediction| prediction.tree(read.tree.root).last_write = Some(read_use));
+        }
+    }
+
+    /// The lock that a read should have, and has not yet. If a missing page leaves that in doubt, it waits for the page.
     fn lock_for(&self, read: &Read, access_set: &AccessSet) -> Option<LockRequest> {
-        let prediction = self.prediction(|prediction| *prediction.tree(read.tree.root));
+        let kind = self.context.advice.rows.kind.unwrap_or(self.statement.fingerprint);
+        let (prediction, leads_to_write) =
+            self.prediction(|it| (*it.tree(read.tree.root), it.leads_to_write(kind, read.tree.root)));
         let is_cautious = self.is_cautious(prediction);
         let has_lost = prediction.is_blamed() || is_cautious || self.is_crowded(read.tree.root);
         // One that has just lost takes no more chances with a class or a guard.
         let is_by_columns = self.planner.rows().validation_mode().is_by_columns && !is_cautious;
-        let ReadUse { is_written, is_blind, shared, exclusive } =
-            ReadUse::new(read, access_set, is_by_columns);
+        let ReadUse { is_written, is_blind, shared, exclusive } = match access_set.is_complete {
+            false if self.may_end_early(read) => return None,
+            // Without its row, an addition can't be told from any other update.
+            false if is_by_columns && self.writes(read.tree.root) => prediction.last_write?,
+            _ => ReadUse::new(read, access_set, is_by_columns),
+        };
         let is_likely_written = || {
             let is_writer = !matches!(self.context.advice.purpose, Some(Purpose::Unsure { .. }));
-            prediction.leads_to_write().unwrap_or(is_writer && !is_blind)
+            leads_to_write.unwrap_or(is_writer && !is_blind)
         };
         let (mode, columns) = match is_written || is_likely_written() {
             // Only when its page is missing does AUTOINCREMENT's own look count as a read. Rowid allocations see to that
@@ -178,7 +211,7 @@ impl StatementAdvisor<'_, '_, '_> {
             _ if read.range.low == read.range.high => return None,
             // Two writers seldom add the same new key.
             _ if read.is_empty && !has_lost => return None,
-            true if prediction.leads_to_write().is_none() && !has_lost && !is_written => {
+            true if leads_to_write.is_none() && !has_lost && !is_written => {
                 (LockMode::Speculative, exclusive)
             }
             true => (LockMode::Exclusive, exclusive),
@@ -216,9 +249,8 @@ impl StatementAdvisor<'_, '_, '_> {
         } else {
             is_crowded || tree.is_contended()
         };
-        if !is_contended {
-            return false;
-        }
-        self.planner.last_written(read, self.context).is_none_or(|written| written > recent)
+        is_contended
+            && (self.planner.last_written(read, self.context).is_none_or(|written| written > recent)
+                || tree.has_met_others() && self.may_end_early(read))
     }
 }

@@ -111,6 +111,7 @@ fn plan(
     if !advisor.planner.file().status().has_failed() {
         let access_set = run.access_set();
         advisor.context.advice.rows.widen_locks(access_set);
+        advisor.learn_writes(access_set);
         advisor.prediction(|it| {
             it.learn_assignments(|table| access_set.assignments.iter().any(|it| it.table == table))
         });
