@@ -19,6 +19,7 @@ mod inspector;
 mod net;
 mod prefetch;
 mod process_id;
+mod read_use;
 mod recovery;
 mod region;
 mod restore;

@@ -6,8 +6,8 @@ use std::sync::Mutex;
 use foldhash::HashMap;
 use pagefold_format::{DatabaseId, PageNo};
 
-use crate::advice::ReadUse;
 use crate::lock;
+use crate::read_use::ReadUse;
 
 const MOST_STATEMENTS: usize = 4096;
 /// A read is locked if the transaction goes on to write its rows this often. Each run counts for one part in so many.

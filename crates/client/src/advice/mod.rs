@@ -1,13 +1,11 @@
 //! What one transaction does to wait less and lose less. A wrong guess here costs time or an attempt, and no more.
 
-mod columns;
 mod rows;
 mod turn;
 
 use pagefold_protocol::transaction::{LockHints, WriterHints};
 use pagefold_transaction::FileState;
 
-pub use self::columns::ReadUse;
 pub use self::rows::{Opening, RowAdvice};
 pub use self::turn::Turn;
 use crate::Purpose;

@@ -6,7 +6,7 @@ use pagefold_format::tree::Action;
 use pagefold_protocol::rows::{GrantedLocks, Need, Needs, RangeRead};
 use pagefold_transaction::{FileState, IdFailure, RowTransaction};
 
-use super::columns::disturbs;
+use crate::read_use::disturbs;
 use crate::session::ClientSession;
 
 /// A statement's guess at its needs, made before its transaction has a snapshot, and what came of it.

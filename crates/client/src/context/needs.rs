@@ -8,7 +8,7 @@ use pagefold_transaction::{Planner, StatementInfo, Wish, counter_of, tables_read
 
 use super::TransactionContext;
 use crate::Purpose;
-use crate::advice::ReadUse;
+use crate::read_use::ReadUse;
 use crate::statement_stats::{Prediction, TreeStats};
 
 /// After this many losses in a row, a transaction's ids count on nobody.
