@@ -112,6 +112,13 @@ fn an_expired_cursor_is_said_to_be_so() {
     let lines = fleet.lines(&format!("{FEED} --snapshot"));
     assert_eq!(brief(&lines, &["version", "snapshot"]), json!([[3, "expired"]]));
     assert_eq!(lines[0]["changes"].as_array().unwrap().len(), 2);
+
+    fleet.run("gc tenants/a");
+    fleet.run("retention tenants/a 1d");
+    fleet.run("drop tenants/a");
+    fleet.run(FEED);
+    fleet.run("undrop tenants/a");
+    assert_eq!(brief(&fleet.lines(FEED), &["version", "snapshot"]), json!([[3, "undrop"]]));
 }
 
 #[test]

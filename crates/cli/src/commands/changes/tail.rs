@@ -116,6 +116,14 @@ impl Feed {
                         .map(Some);
                 }
                 Err(Break::Replaced) if self.print_drop(name, place)? => Place::At(Start::Beginning),
+                Err(Break::Expired(_))
+                    if place == Place::At(Start::Beginning)
+                        && self.subject.is_none()
+                        && self.last_action(name, "undrop", 0)?.is_some() =>
+                {
+                    reason = "undrop";
+                    Place::Snapshot
+                }
                 Err(broken) if self.snapshot && place != Place::Snapshot => {
                     output::complain(format!(
                         "{name}: {}, so all of its rows follow",
@@ -203,19 +211,20 @@ impl Feed {
     /// Says whether the cluster's log shows a drop. A database that is merely absent may be lost, or in another cluster.
     fn print_drop(&self, name: &Name, place: Place) -> anyhow::Result<bool> {
         let since = place.position().map_or(0, |position| position.time.0.saturating_sub(CLOCK_SKEW));
-        let log = self.admin.action_log(Timestamp(since))?;
-        let is_drop = |it: &&Action| {
-            it.database == *name && it.verb == "drop" && !matches!(it.outcome, Outcome::Refused(_))
-        };
-        let Some(drop) = log.iter().flat_map(LogPart::actions).filter(is_drop).max_by_key(|it| it.time)
-        else {
-            return Ok(false);
-        };
+        let Some(drop) = self.last_action(name, "drop", since)? else { return Ok(false) };
         let (mut spool, time) = (Spool::new(), output::time(drop.time));
         let heading = json!({"database": name, "version": null, "time": time, "subject": drop.subject, "note": null, "dropped": true});
         lines::write(&mut spool.file, self.json, heading, None)?;
         spool.settle(true)?;
         self.deliver(name, spool, None).map(|()| true)
+    }
+
+    fn last_action(&self, name: &Name, verb: &str, since: u64) -> anyhow::Result<Option<Action>> {
+        let log = self.admin.action_log(Timestamp(since))?;
+        let is_meant = |it: &&Action| {
+            it.database == *name && it.verb == verb && !matches!(it.outcome, Outcome::Refused(_))
+        };
+        Ok(log.iter().flat_map(LogPart::actions).filter(is_meant).max_by_key(|it| it.time).cloned())
     }
 
     fn deliver(&self, name: &Name, spool: Spool, place: Option<Place>) -> anyhow::Result<()> {
