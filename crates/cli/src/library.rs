@@ -60,6 +60,7 @@ functions! {
     sqlite3_get_autocommit(Handle) -> c_int;
     sqlite3_libversion() -> Text;
     sqlite3_libversion_number() -> c_int;
+    sqlite3_load_extension(Handle, Text, Text, *mut Text) -> c_int;
     sqlite3_open_v2(Text, *mut Handle, c_int, Text) -> c_int;
     sqlite3_prepare_v2(Handle, Text, c_int, *mut Handle, *mut Text) -> c_int;
     sqlite3_set_authorizer(Handle, Option<Authorizer>, *mut c_void) -> c_int;
@@ -171,9 +172,21 @@ impl Connection<'_> {
         self.switch(ffi::SQLITE_DBCONFIG_ENABLE_FKEY, is_on)
     }
 
+    /// SQL itself stays unable to load one.
+    pub fn load_extension(&self, path: &str) -> anyhow::Result<()> {
+        let (file, mut why) = (CString::new(path)?, null());
+        self.switch(ffi::SQLITE_DBCONFIG_ENABLE_LOAD_EXTENSION, true)?;
+        // SAFETY: the connection is open, the operator trusts the file, and `why` is left null or gets a string.
+        let (code, why) = unsafe {
+            ((self.library.sqlite3_load_extension)(self.handle, file.as_ptr(), null(), &mut why), text(why))
+        };
+        ensure!(code == ffi::SQLITE_OK, "cannot load {path}: {}", why.unwrap_or_default());
+        Ok(())
+    }
+
     fn switch(&self, option: c_int, is_on: bool) -> Result<(), Error> {
         let (configure, unwanted) = (self.library.sqlite3_db_config, null_mut::<c_int>());
-        // SAFETY: the connection is open, and both options that we use take these arguments.
+        // SAFETY: the connection is open, and all options that we use take these arguments.
         self.check(unsafe { configure(self.handle, option, c_int::from(is_on), unwanted) })
     }
 

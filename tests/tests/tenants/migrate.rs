@@ -111,3 +111,26 @@ fn a_file_that_was_changed_renamed_or_slipped_in_is_refused() {
     fleet.run(MIGRATE);
     assert_eq!(fleet.prices(), [700, 700]);
 }
+
+#[test]
+fn a_step_can_use_an_extension_and_begin_with_the_usual_pragmas() {
+    let fleet = Fleet::serve().with_tenants(1);
+    let source = r#"#include <sqlite3ext.h>
+        SQLITE_EXTENSION_INIT1
+        static void fee(sqlite3_context *it, int count, sqlite3_value **values) { sqlite3_result_int(it, 9); }
+        int sqlite3_fee_init(sqlite3 *db, char **why, const sqlite3_api_routines *api) {
+            SQLITE_EXTENSION_INIT2(api)
+            return sqlite3_create_function(db, "fee", 0, SQLITE_UTF8, 0, fee, 0, 0);
+        }"#;
+    fs::write(fleet.pagefold.path("fee.c"), source).unwrap();
+    pagefold_tests::output(fleet.pagefold.client("cc").args("-shared -fPIC fee.c -o fee.so".split(' ')));
+    fleet.write(
+        "10_fee.sql",
+        "PRAGMA journal_mode = WAL; PRAGMA synchronous = 1; UPDATE prices SET price = fee()",
+    );
+    fleet.assert_refused(&format!("{MIGRATE} --load ./typo.so"), "cannot load ./typo.so");
+    fleet.run(&format!("{MIGRATE} --load ./fee.so"));
+    assert_eq!(fleet.prices(), [9]);
+    fleet.write("11_more.sql", "SELECT load_extension('./fee.so')");
+    fleet.assert_refused(&format!("{MIGRATE} --load ./fee.so"), "not authorized");
+}

@@ -66,6 +66,9 @@ pub struct Engine {
     /// with a computed index or column, which one release can leave corrupt for another [default: the system's libsqlite3.so.0 if that is 3.40 or newer, else built-in]
     #[arg(long, value_name = "LIBRARY")]
     sqlite: Option<String>,
+    /// An extension with functions, collations or modules that the databases need, such as ./vec0.so. It can be given several times
+    #[arg(long, value_name = "FILE")]
+    load: Vec<String>,
     /// This is the process for that database, and the script is on standard input
     #[arg(long, hide = true)]
     pub only: Option<String>,
@@ -74,7 +77,11 @@ pub struct Engine {
 impl Engine {
     /// A library that can't be loaded is reported once, and not for each database.
     pub fn check(&self) -> anyhow::Result<()> {
-        Library::choose(self.sqlite.as_deref()).map(drop)
+        self.extend(&Library::choose(self.sqlite.as_deref())?.open(":memory:")?)
+    }
+
+    fn extend(&self, db: &Connection) -> anyhow::Result<()> {
+        self.load.iter().try_for_each(|path| db.load_extension(path))
     }
 
     /// Readies the process of one database.
@@ -87,6 +94,7 @@ impl Engine {
     }
 
     pub fn run(&self, db: &mut Connection, script: &str) -> anyhow::Result<Rows> {
+        self.extend(db)?;
         Script::new(self.sqlite.is_some()).run(db, script)
     }
 }

@@ -41,6 +41,10 @@ impl Heard {
             (ffi::SQLITE_PRAGMA, Some(name), Some(value)) if name.eq_ignore_ascii_case("foreign_keys") => {
                 (Request::ForeignKeys(value.into()), SQLITE_IGNORE)
             }
+            // SQLite would refuse it inside our transaction, whose commit is durable whatever it says.
+            (ffi::SQLITE_PRAGMA, Some(name), Some(_)) if name.eq_ignore_ascii_case("synchronous") => {
+                return SQLITE_IGNORE;
+            }
             // Any other name would create a Pagefold database, whatever became of the transaction.
             (ffi::SQLITE_ATTACH, Some(file), _) if !file.starts_with(['/', '.', ':']) => return SQLITE_DENY,
             _ => {
