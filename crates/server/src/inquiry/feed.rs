@@ -3,6 +3,9 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use futures::TryStreamExt;
+use futures::future::try_join;
+use futures::stream::FuturesOrdered;
 use pagefold_format::{Page, PageNo, PageSet, Timestamp, Version};
 use pagefold_history::{Commit, Error, Summary, Versions};
 use pagefold_protocol::At;
@@ -12,13 +15,13 @@ use tokio::time::Instant;
 use crate::reader::snapshot_of;
 use crate::sight::Sight;
 
-/// An answer ends with the commit that takes it past either of these.
+/// An answer ends with the commits that take it past either of these.
 const ANSWER_BYTES: usize = 1 << 20;
 const LONGEST_WORK: Duration = Duration::from_millis(200);
 /// It lets others have the thread this often. A request that keeps it for long has all of its tenant's wait, writers too.
 const LONGEST_STRETCH: Duration = Duration::from_micros(300);
 const MOST_COMMITS: u64 = 1000;
-/// The pages of a larger commit are only listed.
+/// The pages of a larger commit are only listed. Those of smaller ones are read this much at a time.
 const COMMIT_BYTES: u64 = 512 << 10;
 /// The most memory that a request takes: its answer, that in a frame, and the pages that its deltas build on.
 pub const BYTES: usize = 3 * (ANSWER_BYTES + 2 * COMMIT_BYTES as usize);
@@ -37,8 +40,7 @@ pub async fn read(
     let (versions, head, gaps) = (history.versions(), history.head().version, history.gaps());
     let first =
         gaps.iter().find(|gap| gap.after == base.version).map_or(base.version.next(), |gap| gap.resumes);
-    let (mut sender, mut commits, mut previous) = (Sender::default(), Vec::new(), base);
-    let mut resumed = Instant::now();
+    let (mut sender, mut previous) = (Sender::default(), base);
     for Summary { commit, author, .. } in
         versions.commits(first..=head.min(Version(first.0 + MOST_COMMITS))).await?
     {
@@ -48,27 +50,25 @@ pub async fn read(
         else {
             break;
         };
-        let is_small = changed.len() * commit.shape.page_size.bytes() as u64 <= COMMIT_BYTES
-            && commit.shape.page_size == previous.shape.page_size;
-        let pages = match is_small && (subject.is_none() || author.subject == subject) {
-            true => sender.send(versions, &changed, previous.version, commit.version).await?,
-            false => sender.list(changed),
-        };
-        commits.push(feed::Commit {
-            snapshot: snapshot_of(&commit),
-            author,
-            gap: gap.copied().map(super::gap),
-            pages,
-        });
-        previous = commit;
-        if sender.bytes > ANSWER_BYTES || Instant::now() > deadline {
+        let bytes = changed.len() * commit.shape.page_size.bytes() as u64;
+        if sender.due_bytes + bytes > COMMIT_BYTES {
+            sender.fill_in(versions).await?;
+        }
+        if !sender.commits.is_empty() && (sender.bytes > ANSWER_BYTES || Instant::now() > deadline) {
             break;
         }
-        if resumed.elapsed() > LONGEST_STRETCH {
-            tokio::task::yield_now().await;
-            resumed = Instant::now();
-        }
+        let is_sent = bytes <= COMMIT_BYTES
+            && commit.shape.page_size == previous.shape.page_size
+            && (subject.is_none() || author.subject == subject);
+        let pages =
+            if is_sent { sender.plan(changed, previous.version, bytes) } else { sender.list(changed) };
+        let (snapshot, gap) = (snapshot_of(&commit), gap.copied().map(super::gap));
+        sender.commits.push(feed::Commit { snapshot, author, gap, pages });
+        previous = commit;
+        sender.give_way().await;
     }
+    sender.fill_in(versions).await?;
+    let commits = sender.commits;
     if commits.is_empty() && base.version < head {
         return Err(Error::OutOfRange(format!("the commit after version {} is not kept", base.version)));
     }
@@ -116,49 +116,91 @@ async fn find_base(
     }))
 }
 
-/// Writes the pages of one answer.
+/// Writes one answer. The pages of several commits are read at once, since each may have to wait for the pack store.
 #[derive(Default)]
 struct Sender {
-    /// What the consumer has of each page after the commits so far.
-    known: HashMap<PageNo, Page>,
+    commits: Vec<feed::Commit>,
     bytes: usize,
+    /// What the consumer has of each page after the commits that have been filled in.
+    known: HashMap<PageNo, Page>,
+    /// The pages that it will have, or know to be free, after those that are due too.
+    covered: PageSet,
+    due: Vec<Due>,
+    due_bytes: u64,
+    resumed: Option<Instant>,
+}
+
+/// A commit whose pages have yet to be read.
+struct Due {
+    index: usize,
+    previous: Version,
+    pages: Vec<PageNo>,
+    /// Those whose earlier content must be sent too.
+    uncovered: Vec<PageNo>,
 }
 
 impl Sender {
+    async fn give_way(&mut self) {
+        if self.resumed.get_or_insert_with(Instant::now).elapsed() > LONGEST_STRETCH {
+            tokio::task::yield_now().await;
+            self.resumed = Some(Instant::now());
+        }
+    }
+
     fn list(&mut self, mut pages: PageSet) -> Touched {
-        self.known.retain(|page, _| !pages.contains(page.0));
+        self.covered -= &pages;
         pages.optimize();
         self.bytes += pages.serialized_size();
         Touched::Listed(pages)
     }
 
-    async fn send(
-        &mut self,
-        versions: &Versions,
-        pages: &PageSet,
-        from: Version,
-        to: Version,
-    ) -> Result<Touched, Error> {
-        let pages = Vec::from_iter(pages.iter().map(PageNo));
-        let unknown = Vec::from_iter(pages.iter().copied().filter(|page| !self.known.contains_key(page)));
-        let mut earlier = versions.read_many(&unknown, from).await?.into_iter();
-        let mut changes = Vec::with_capacity(pages.len());
-        for (&page, new) in pages.iter().zip(versions.read_many(&pages, to).await?) {
-            let known = self.known.remove(&page);
-            let before = if known.is_some() { None } else { earlier.next().flatten().map(|it| it.page) };
-            let (after, bytes) = match (known.as_ref().or(before.as_ref()), &new) {
-                (_, None) => (Content::Nothing, 0),
-                (None, Some(new)) => (Content::Whole(new.page.clone()), new.page.len()),
-                (Some(old), Some(new)) => {
-                    let delta = pagefold_format::Delta::between(old, &new.page);
-                    let bytes = delta.as_bytes().len();
-                    (Content::Delta(delta), bytes)
-                }
-            };
-            self.bytes += size_of::<PageChange>() + bytes + before.as_ref().map_or(0, Page::len);
-            self.known.extend(new.map(|new| (page, new.page)));
-            changes.push(PageChange { page, before, after });
+    /// For the commit that is added next.
+    fn plan(&mut self, changed: PageSet, previous: Version, bytes: u64) -> Touched {
+        let pages = Vec::from_iter(changed.iter().map(PageNo));
+        let uncovered = pages.iter().copied().filter(|page| self.covered.insert(page.0)).collect();
+        self.due.push(Due { index: self.commits.len(), previous, pages, uncovered });
+        self.due_bytes += bytes;
+        Touched::Sent(Vec::new())
+    }
+
+    async fn fill_in(&mut self, versions: &Versions) -> Result<(), Error> {
+        self.due_bytes = 0;
+        let mut reads = FuturesOrdered::from_iter(self.due.drain(..).map(|due| {
+            let version = self.commits[due.index].snapshot.version;
+            async move {
+                let earlier = versions.read_many(&due.uncovered, due.previous);
+                let contents = try_join(earlier, versions.read_many(&due.pages, version)).await;
+                contents.map(|contents| (due, contents))
+            }
+        }));
+        while let Some((Due { index, pages, uncovered, .. }, (earlier, later))) = reads.try_next().await? {
+            let mut earlier = uncovered.into_iter().zip(earlier).peekable();
+            let changes = pages.into_iter().zip(later).map(|(page, new)| {
+                let before =
+                    earlier.next_if(|(other, _)| *other == page).map(|(_, old)| old.map(|it| it.page));
+                self.change(page, before, new.map(|it| it.page))
+            });
+            self.commits[index].pages = Touched::Sent(changes.collect());
+            self.give_way().await;
         }
-        Ok(Touched::Sent(changes))
+        Ok(())
+    }
+
+    /// `earlier` is there unless the page is covered.
+    fn change(&mut self, page: PageNo, earlier: Option<Option<Page>>, new: Option<Page>) -> PageChange {
+        let known = self.known.remove(&page);
+        let (after, bytes) = match (earlier.as_ref().unwrap_or(&known), &new) {
+            (_, None) => (Content::Nothing, 0),
+            (None, Some(new)) => (Content::Whole(new.clone()), new.len()),
+            (Some(old), Some(new)) => {
+                let delta = pagefold_format::Delta::between(old, new);
+                let bytes = delta.as_bytes().len();
+                (Content::Delta(delta), bytes)
+            }
+        };
+        let before = earlier.flatten();
+        self.bytes += size_of::<PageChange>() + bytes + before.as_ref().map_or(0, Page::len);
+        self.known.extend(new.map(|new| (page, new)));
+        PageChange { page, before, after }
     }
 }

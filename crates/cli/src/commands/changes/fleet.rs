@@ -1,5 +1,5 @@
 //! The feed's threads: one that watches each server, one that lists the names, and a few that take the databases' turns.
-//! They all report to the one that has the schedule. Nothing is read ahead, so a slow consumer only makes the turns longer.
+//! They all report to the one that has the schedule. At most one answer is read ahead, so a slow consumer only makes the turns longer.
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, IsTerminal};

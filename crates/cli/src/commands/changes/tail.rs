@@ -5,6 +5,7 @@
 use std::io::{self, BufReader, BufWriter, Read as _, Seek, SeekFrom, Write};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread;
 
 use anyhow::{Context, anyhow};
 use pagefold_client::feed::{Break, Commits, Position, Read, Start};
@@ -21,6 +22,8 @@ use crate::pattern::Pattern;
 
 /// More than this waits in a temporary file.
 const SPOOL_BYTES: usize = 4 << 20;
+/// Roughly the most that an answer takes.
+const ANSWER_BYTES: usize = 2 << 20;
 /// A drop may have been dated by a clock that is this many microseconds behind the one that dated the last commit.
 const CLOCK_SKEW: u64 = 60_000_000;
 
@@ -49,6 +52,8 @@ pub struct Broken(String);
 pub struct Tail {
     inspector: Inspector,
     steps: Option<Steps>,
+    /// The next answer, if the last did not reach the head.
+    ahead: Option<Commits>,
     pub bytes: usize,
 }
 
@@ -89,14 +94,18 @@ impl Feed {
         let mut place = self.cursor().place(name).unwrap_or(Place::At(Start::Beginning));
         let ask = |mut tail: Box<Tail>, place| {
             let start = if let Place::At(start) = place { start } else { Start::Moment(At::Latest) };
+            if let Some(ahead) = tail.ahead.take().filter(|it| start == Start::After(it.base.into())) {
+                return Ok((tail, Ok(ahead)));
+            }
             tail.inspector.feed(Read { start, subject: self.subject.clone() }).map(|answer| (tail, answer))
         };
         // The name may lead to another database than it did.
         let answered = match tail.map(|tail| ask(tail, place)) {
             None | Some(Err(Error::NotFound(_))) => {
                 let inspector = self.admin.inspect(name.as_str());
-                inspector
-                    .and_then(|inspector| ask(Box::new(Tail { inspector, steps: None, bytes: 0 }), place))
+                inspector.and_then(|inspector| {
+                    ask(Box::new(Tail { inspector, steps: None, ahead: None, bytes: 0 }), place)
+                })
             }
             Some(answered) => answered,
         };
@@ -112,7 +121,12 @@ impl Feed {
             place = match answer {
                 Ok(commits) => {
                     return self
-                        .print(name, tail, commits, (place == Place::Snapshot).then_some(reason))
+                        .print_and_read_ahead(
+                            name,
+                            tail,
+                            commits,
+                            (place == Place::Snapshot).then_some(reason),
+                        )
                         .map(Some);
                 }
                 Err(Break::Replaced) if self.print_drop(name, place)? => Place::At(Start::Beginning),
@@ -140,6 +154,28 @@ impl Feed {
             };
             (tail, answer) = ask(tail, place)?;
         }
+    }
+
+    /// While a database is behind, its owner makes the next answer as this one is printed.
+    fn print_and_read_ahead(
+        &self,
+        name: &Name,
+        tail: Box<Tail>,
+        answer: Commits,
+        snapshot: Option<&str>,
+    ) -> anyhow::Result<Reached> {
+        let last = answer.commits.last().map(|it| it.snapshot).filter(|it| it.version < answer.head);
+        thread::scope(|scope| {
+            let asking = last.map(|last| {
+                let read = Read { start: Start::After(last.into()), subject: self.subject.clone() };
+                let mut inspector = tail.inspector.duplicate();
+                scope.spawn(move || inspector.feed(read).ok()?.ok())
+            });
+            let mut reached = self.print(name, tail, answer, snapshot)?;
+            reached.tail.ahead = asking.and_then(|it| it.join().ok()?);
+            reached.tail.bytes += reached.tail.ahead.as_ref().map_or(0, |_| ANSWER_BYTES);
+            Ok(reached)
+        })
     }
 
     /// `snapshot` is the reason to begin with all rows, if there is one.
