@@ -3,6 +3,8 @@
 //! The *source* and its *follower* are two clusters that never talk to each other. `pagefold follow` and `pagefold promote` carry
 //! everything between them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pagefold_format::{DatabaseId, PageNo, Timestamp, Version};
 use serde::{Deserialize, Serialize};
@@ -12,6 +14,8 @@ use crate::name::Listing;
 
 /// The most that a [`Step::Read`] may ask for.
 pub const BATCH_BYTES: u32 = 4 << 20;
+/// A source counts as having been down once all of its servers have been paused, or without their store, for this long.
+pub const DOWN_AFTER: Duration = Duration::from_secs(10);
 
 /// The other cluster of a pair.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,8 +9,8 @@ use super::follow::{block_on, pair_with};
 use crate::options::admin;
 use crate::output::{self, Format};
 
-/// A source that has been paused for this long takes no writes when it wakes.
-const TO_FIND_SOURCE: Duration = Duration::from_secs(10);
+/// How long one request waits for a source that is said to be down.
+const TO_FIND_SOURCE: Duration = Duration::from_secs(8);
 
 /// Make a follower writable, in place of its source
 ///

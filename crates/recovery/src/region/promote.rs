@@ -11,8 +11,8 @@ use pagefold_format::Timestamp;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::State;
-use pagefold_protocol::region::{Answer, Change, Promotion, Request, Step};
-use tokio::time::timeout;
+use pagefold_protocol::region::{Answer, Change, DOWN_AFTER, Promotion, Request, Step};
+use tokio::time::{sleep, timeout};
 
 use super::census::{Key, Original, Subject};
 use super::{Pair, is_gone, unexpected};
@@ -47,8 +47,8 @@ pub async fn promote(pair: &Pair, source_is_down: bool) -> Result<Promoted, Erro
     let (promotion, is_reached) = match (own.ties.promotion, source_is_down) {
         (Some(promotion), _) => (promotion, false),
         (None, false) => (Promotion::Whole(pair.take_over(source, own.identity).await?), true),
-        (None, true) => match pair.source_with(source).await {
-            Ok(_) => (pair.take_what_there_is(source, own.identity).await, true),
+        (None, true) => match pair.look_for_source(source).await {
+            Ok(()) => (pair.take_what_there_is(source, own.identity).await, true),
             Err(error) => (pair.do_without(error), false),
         },
     };
@@ -96,6 +96,21 @@ impl Pair {
                  `pagefold promote --follower-was-not-promoted` on the source"
             ))
         })
+    }
+
+    /// Unless another cluster answers, this fails only after so long that a source which is paused takes no writes when it wakes.
+    async fn look_for_source(&self, source: u64) -> Result<(), Error> {
+        let mut why = Error::Refused("it does not answer".into());
+        let look = async {
+            loop {
+                match self.source_with(source).await {
+                    Err(error @ Error::Cluster(_)) => why = error,
+                    answer => return answer.map(drop),
+                }
+                sleep(DOWN_AFTER / 50).await;
+            }
+        };
+        timeout(DOWN_AFTER.mul_f64(1.1), look).await.unwrap_or(Err(why))
     }
 
     async fn take_what_there_is(&self, source: u64, follower: u64) -> Promotion {

@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::future::join_all;
+use pagefold_protocol::region::DOWN_AFTER;
 use tokio::time::sleep;
 
 use super::{Record, Region, key};
 use crate::groups::Group;
 
-/// A server stays sure for this long after it last reached the commit store, in microseconds. `promote --source-is-down` tries
-/// to reach the source for as long.
-const SURE_FOR: u64 = 10_000_000;
+/// A server stays sure for this long after it last reached the commit store, in microseconds.
+const SURE_FOR: u64 = DOWN_AFTER.as_micros() as u64;
 const PULSE_EVERY: Duration = Duration::from_millis(400);
 const LISTEN_EVERY: Duration = Duration::from_millis(150);
 /// One rise may be a write that was on its way when everything was paused.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use pagefold_protocol::region::{Answer, Request};
 use pagefold_tests::{Following, Pagefold, Sql, retry};
+use rustix::process::Signal;
 
 use super::{assert_fails, assert_in_doubt, is_rerun_with_short_timeout, open, run};
 use crate::rack::Rack;
@@ -75,4 +76,19 @@ fn a_source_needs_no_word_while_any_of_its_servers_has_stayed_up_with_its_store(
     std::thread::sleep(Duration::from_secs(10));
     source.cable(0).cut.store(false, SeqCst);
     assert_in_doubt(source.address(0), "shop");
+}
+
+#[test]
+fn a_source_that_was_paused_all_through_a_promotion_takes_no_writes_when_it_wakes() {
+    if is_rerun_with_short_timeout() {
+        return;
+    }
+    let [source, follower] = [(); 2].map(|()| Pagefold::serve());
+    write(&source.url);
+    Following::start(&source.url, &follower.url).catch_up();
+    source.signal(Signal::STOP);
+    run(&follower.url, "promote --source-is-down");
+    source.signal(Signal::CONT);
+    assert!(open(&source.url, "shop").execute_batch("DELETE FROM t").is_err());
+    assert_fails(&source.url, "status", "region");
 }
