@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use pagefold_access::Grant;
+use pagefold_access::{Access, Grant};
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::State;
 use pagefold_protocol::region::{Answer, Change, Overview, Peer, Request, Step};
@@ -79,17 +79,29 @@ impl Node {
                 self.region.require_following().await?;
                 self.set_aside(owner, dates).await.map(|()| Answer::Done)
             }
-            Step::Promote if history.mirrored_through().is_some() => {
-                if self.region.ties().promotion.is_none() {
-                    self.region.refresh().await?;
+            Step::Promote => {
+                let mut owner = owner.clone();
+                if history.mirrored_through().is_some() {
+                    if self.region.ties().promotion.is_none() {
+                        self.region.refresh().await?;
+                    }
+                    self.region.promote(&owner).await?;
+                    owner = self.reopen(&owner).await?;
                 }
-                // Its client comes back, and so has the database opened for writers.
-                self.region.promote(owner).await.and(Err(Refusal::NotOwner))
+                let last = owner.history().promoted_at();
+                Ok(Answer::Promoted(
+                    last.map(|((version, time), through)| (Position { version, time }, through)),
+                ))
             }
-            Step::Promote => Ok(Answer::Promoted(
-                history.promoted_at().map(|((version, time), through)| (Position { version, time }, through)),
-            )),
         }
+    }
+
+    /// The successor of an owner that has just been stopped. A client that was left to find that would take it for an outage, and
+    /// slow down its requests for all the other databases.
+    pub(super) async fn reopen(&self, stopped: &Owner) -> Result<Arc<Owner>, Refusal> {
+        let database = stopped.ownership().listing.id;
+        Box::pin(self.route(database, Vec::new(), true, Access::Admin)).await?;
+        self.owner(database).ok_or(Refusal::NotOwner)
     }
 
     async fn overview(&self) -> Result<Answer, Refusal> {

@@ -1,6 +1,7 @@
 //! What a source tells `pagefold follow`: its heads, and the commits after a copy's.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -76,24 +77,33 @@ impl Node {
 
     pub(super) async fn read_for_follower(
         &self,
-        owner: &Owner,
+        owner: &Arc<Owner>,
         after: Place,
         most_bytes: u32,
         is_last: bool,
     ) -> Result<Answer, Refusal> {
-        let (history, refuse) = (owner.history(), |error| owner.reader().refusal(error));
-        if is_last {
-            if !self.region.ties().is_fenced && !self.region.refresh().await?.is_fenced {
-                return Err(Refusal::Invalid("an operator has lifted the source's fence".into()));
-            }
-            self.region.unless_outdated(owner)?;
-            // Any later owner then raises its epoch after the fence was set, and so is read-only too.
-            history.logged().await.map_err(refuse)?;
-        }
+        let owner = if is_last { &self.last_owner(owner).await? } else { owner };
         // This keeps what comes after the answer, until the next is asked for.
         owner.reader().pin_head()?;
         let through = is_last.then(|| self.archive.trusted_clock().date());
-        self.ship(owner, after, most_bytes.min(BATCH_BYTES), through).await.map_err(refuse)
+        let answer = self.ship(owner, after, most_bytes.min(BATCH_BYTES), through).await;
+        answer.map_err(|error| owner.reader().refusal(error))
+    }
+
+    /// In a source that is fenced, an owner of the same database whose head will never have a successor.
+    async fn last_owner(&self, owner: &Arc<Owner>) -> Result<Arc<Owner>, Refusal> {
+        if !self.region.ties().is_fenced && !self.region.refresh().await?.is_fenced {
+            return Err(Refusal::Invalid("an operator has lifted the source's fence".into()));
+        }
+        let owner = if self.region.unless_outdated(owner).is_ok() {
+            owner.clone()
+        } else {
+            self.reopen(owner).await?
+        };
+        owner.region.is_read_only().then_some(()).ok_or(Refusal::NotOwner)?;
+        // Any later owner then raises its epoch after the fence was set, and so is read-only too.
+        let confirmed = owner.history().logged().await.map_err(|error| owner.reader().refusal(error));
+        confirmed.inspect_err(|refusal| owner.heed(refusal)).map(|_| owner)
     }
 
     async fn ship(
