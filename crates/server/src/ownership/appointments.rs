@@ -74,7 +74,9 @@ fn duties(Handovers { planner, owners, .. }: &Handovers) -> Vec<(Arc<OwnerEntry>
 async fn review(handovers: &Handovers, entry: &OwnerEntry, duty: Option<Duty>) -> Result<(), Refusal> {
     let Ok(_appointing) = entry.appointing.try_lock() else { return Ok(()) };
     let (planner, current) = (&handovers.planner, entry.tracker.lock().standby.clone());
-    let Some(duty) = duty else { return handovers.dismiss(entry).await };
+    let Some(duty) = duty else {
+        return if current.is_some() { handovers.dismiss(entry).await } else { Ok(()) };
+    };
     if let Some(Appointment { server, duty: given, made }) = &current {
         let pool = planner.members.servers(&server.home, LONGEST_BEAT).await;
         let report = pool.iter().find(|it| it.address == server.address).map(|it| &it.report);
