@@ -229,7 +229,8 @@ impl Follower {
             keys::write(&*self.store, Write { guards: Vec::new(), ops }).await?;
         }
         let is_copied = self.copies.published.iter().all(|layer| self.copies.has(layer));
-        if is_copied {
+        // One that is in no hurry follows many databases, whose pages would push out those that its server is asked for.
+        if is_copied && !self.copies.pace.is_leisurely.load(Relaxed) {
             self.build_written_pages(&versions).await?;
         }
         Ok(is_copied)
