@@ -80,7 +80,7 @@ impl Versions {
 
     /// Whether [`changed_lately`](Self::changed_lately) has an answer.
     pub fn has_changes_after(&self, version: Version) -> bool {
-        self.state.read().memtable.covers(version)
+        self.published.load().memtable_start <= version
     }
 
     /// What [`changed`](Self::changed) would say, exactly, if that takes no I/O.

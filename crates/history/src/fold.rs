@@ -136,7 +136,12 @@ impl History {
 
     /// Frees the memory of commits that are folded.
     pub(crate) async fn forget_memtable_through(&self, version: Version) -> Result<(), Error> {
-        let segments = self.versions.state.write().memtable.drain_through(version);
+        let segments = {
+            let mut state = self.versions.state.write();
+            let segments = state.memtable.drain_through(version);
+            self.versions.publish(&state);
+            segments
+        };
         if !segments.is_empty() {
             // That takes milliseconds, for which commits should not wait.
             offload(move || drop(segments)).await?;

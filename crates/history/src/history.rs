@@ -105,7 +105,7 @@ impl History {
 
     /// How to treat the next commit.
     pub fn pressure(&self) -> Pressure {
-        self.archive.pressure(self.id, self.versions.state.read().unfolded)
+        self.archive.pressure(self.id, self.versions.published.load().unfolded)
     }
 
     /// Keeps room in the log for a commit, if there is any. It has at most this many bytes of whole pages apart
@@ -113,7 +113,7 @@ impl History {
     pub fn reserve(&self, bytes: u64, new_pages: u32, is_staged: bool) -> Option<Reservation> {
         let segment = if is_staged { self.archive.segment_weight() } else { 0 };
         let weight = bytes + segment + u64::from(new_pages) / UNWRITTEN_PAGES_IN_A_BYTE;
-        self.archive.reserve(self.id, self.versions.state.read().unfolded, weight)
+        self.archive.reserve(self.id, self.versions.published.load().unfolded, weight)
     }
 
     /// Fails if the commit store is too full for commits of any size.

@@ -308,6 +308,7 @@ impl History {
         let folded = weight_after(&state.manifest) - weight_after(&manifest);
         state.unfolded -= folded;
         state.manifest = manifest;
+        self.versions.publish(&state);
         self.archive.recount(self.id, state.unfolded + folded, state.unfolded);
         self.maintenance.fold_soon();
         self.maintenance.tidy_soon();

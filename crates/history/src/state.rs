@@ -30,6 +30,9 @@ pub(crate) struct PublishedHead {
     pub head: Commit,
     pub cache_generation: CacheGeneration,
     pub resized: Version,
+    pub unfolded: u64,
+    /// The version before the memtable's first.
+    pub memtable_start: Version,
 }
 
 /// Where every version is.
@@ -73,6 +76,8 @@ impl State {
             head: self.head,
             cache_generation: self.cache_generation,
             resized: self.resized,
+            unfolded: self.unfolded,
+            memtable_start: self.memtable.start(),
         })
     }
 

@@ -288,7 +288,14 @@ impl Owner {
         if !state.sequencer.has_room_for(waiter.caller.into()) {
             return waiter.reply.refuse(Refusal::Later("the database has too many writers at once".into()));
         }
-        self.follow_history(state);
+        // The history moves on with each commit of a batch, and the log writer tells the sequencer of them all at once.
+        let snapshot = match &request {
+            Request::Commit(proposal, _) => Some(proposal.footprint.snapshot),
+            other => other.running_snapshot(),
+        };
+        if snapshot.max(waiter.seen) > Some(state.saved.version) {
+            self.follow_history(state);
+        }
         self.cache_progress.note(waiter.caller, waiter.seen);
         state.throttle.clone_from(&waiter.reply.throttle);
         if matches!(request, Request::Begin(WriterHints { tentative: true, .. }))
