@@ -5,6 +5,7 @@ mod computed;
 mod daemon;
 mod each;
 mod help;
+mod huge_pages;
 mod inherited;
 #[allow(unsafe_code)]
 mod library;

@@ -31,6 +31,11 @@ const CONNECT_LIMIT: Duration = Duration::from_secs(2);
 /// The servers of a cell that are restarted for a retirement take turns of this length.
 const RESTART_TURN: Duration = Duration::from_secs(8);
 
+/// Whichever thread gives memory back to the kernel waits for every core that runs another. So that is done in whole huge
+/// pages, and only after 5 s. The environment overrides these. journal/server-cost.md has the figures.
+const HEAP_SETTINGS: [(&str, &str); 2] =
+    [("MIMALLOC_MINIMAL_PURGE_SIZE", "2MiB"), ("MIMALLOC_PURGE_DELAY", "5000")];
+
 pub struct Server {
     /// The `pagefold` program.
     pagefold: PathBuf,
@@ -144,6 +149,7 @@ impl Service for Server {
         // The bucket's address has a key in it, and anyone can read a command line.
         command.env("PAGEFOLD_PACKS", plan.packs(&node.machine().name).context("it has no pack store")?);
         command.env("PAGEFOLD_PACKS_ARE_GIVEN", plan.own_packs.is_some().to_string());
+        command.envs(HEAP_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
         command.env("PAGEFOLD_PROBE_SOCKET", &self.probe_socket);
         command.envs(node.machine().rack.as_ref().map(|rack| ("PAGEFOLD_RACK", rack)));
         command.envs(credentials.into_env());

@@ -116,6 +116,7 @@ pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
 pub fn run(args: Args) -> anyhow::Result<()> {
     daemon::run(async {
         let stop = daemon::stop_signal()?;
+        tokio::spawn(crate::huge_pages::keep_asking());
         let scheme = args.security.scheme();
         let metrics = args.metrics_address().context("cannot use --metrics")?;
         let probe_socket = args.probe_socket.clone();
