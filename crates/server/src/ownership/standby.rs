@@ -12,7 +12,6 @@ use std::time::Duration;
 use pagefold_format::DatabaseId;
 use pagefold_history::{Archive, Follower, Pace};
 use pagefold_protocol::{ProtocolVersion, Refusal};
-use pagefold_store::etcd::at_leisure;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -223,15 +222,14 @@ impl Standbys {
 
     async fn keep_following(&self, database: DatabaseId, followed: &Followed) {
         let (mut follower, mut duties) = (followed.follower.lock().await, followed.duty.subscribe());
-        let (mut closely_until, mut was_called) = (Instant::now(), true);
+        let mut closely_until = Instant::now();
         while let Some(follower) = follower.as_mut() {
             let duty = *duties.borrow_and_update();
             followed.pace.set_leisurely(duty == Duty::Light);
             if followed.is_summoned.swap(false, Relaxed) {
                 follower.check_copies();
             }
-            let may_wait = duty == Duty::Light && followed.is_warm.load(Relaxed);
-            match at_leisure(may_wait && !was_called, follower.step()).await {
+            match follower.step().await {
                 Ok(_) if followed.is_summoned.load(Relaxed) => {}
                 Ok(true) if !followed.is_warm.swap(true, Relaxed) => {
                     closely_until = Instant::now() + FOLLOW_CLOSELY_FOR;
@@ -248,11 +246,10 @@ impl Standbys {
             };
             let called = async {
                 while timeout(LOOK_EVERY, duties.changed()).await.is_err()
-                    && !matches!(at_leisure(may_wait, follower.is_awaited()).await, Ok(true))
-                {
-                }
+                    && !matches!(follower.is_awaited().await, Ok(true))
+                {}
             };
-            was_called = timeout(pause, called).await.is_ok();
+            _ = timeout(pause, called).await;
         }
     }
 
