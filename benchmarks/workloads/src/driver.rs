@@ -112,6 +112,8 @@ impl Driver<'_> {
         for worker in &mut workers {
             tally.add(worker.answer()?);
         }
+        // That closes their input. A build that counts for profile-guided optimization saves nothing if it is killed.
+        workers.iter_mut().try_for_each(|worker| worker.child.wait().map(drop))?;
         tally.ids.check_order(job.ids).into_iter().for_each(|complaint| tally.violation(complaint));
         tally.ids.forget_order();
         record.runs.push(Run { job: job.clone(), start, tally, cpu_seconds });

@@ -1,7 +1,7 @@
 //! A worker process, and the driver's handle on one. They exchange lines of JSON over pipes.
 
 use std::io::{self, BufRead, BufReader, Write};
-use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
+use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, anyhow};
@@ -154,7 +154,6 @@ pub(crate) fn instant_of(time: SystemTime) -> Instant {
 /// A running worker. It is killed when this is dropped.
 pub(crate) struct Worker {
     pub child: Child,
-    input: ChildStdin,
     output: BufReader<ChildStdout>,
 }
 
@@ -162,15 +161,14 @@ impl Worker {
     pub fn spawn(mut command: Command, job: &impl Serialize) -> anyhow::Result<Self> {
         let spawned = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let mut child = spawned.context("cannot start a worker; is `ulimit -n` or `ulimit -u` too low?")?;
-        let input = child.stdin.take().expect("it was piped");
         let output = BufReader::new(child.stdout.take().expect("it was piped"));
-        let mut worker = Self { child, input, output };
+        let mut worker = Self { child, output };
         worker.tell(job)?;
         Ok(worker)
     }
 
     pub fn tell(&mut self, message: &impl Serialize) -> anyhow::Result<()> {
-        send(&mut self.input, message).context("a worker failed")
+        send(self.child.stdin.as_mut().context("a worker has ended")?, message).context("a worker failed")
     }
 
     pub fn answer<T: DeserializeOwned>(&mut self) -> anyhow::Result<T> {
