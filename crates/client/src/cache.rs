@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use pagefold_format::btree::Node;
 use pagefold_format::{DatabaseId, Epoch, Page, PageNo, Version};
 use pagefold_protocol::transaction::{Changes, Fetched, Patch, Snapshot};
 use quick_cache::Weighter;
@@ -51,6 +52,12 @@ struct Known {
     presence: Presence,
 }
 
+impl Known {
+    fn disown_pages(&mut self) {
+        (self.generation, self.presence) = (self.generation + 1, Presence::default());
+    }
+}
+
 /// A bit for each page that the cache may have. Most pages that others change are not cached, and a search of the whole
 /// cache for each would cost a miss in the processor's.
 #[derive(Default)]
@@ -74,9 +81,12 @@ impl Presence {
         }
     }
 
+    fn is_set(&self, page: PageNo) -> bool {
+        self.0.get(page.0 as usize / 64).is_some_and(|word| word & 1 << (page.0 % 64) != 0)
+    }
+
     fn may_have(&self, page: PageNo) -> bool {
-        let word = page.0 as usize / 64;
-        self.0.get(word).map_or(word >= Self::MOST_WORDS, |word| word & 1 << (page.0 % 64) != 0)
+        self.is_set(page) || page.0 as usize / 64 >= Self::MOST_WORDS
     }
 }
 
@@ -152,15 +162,15 @@ impl Cache {
         let State { pages, databases } = &mut *lock(&self.0);
         let known = databases.entry(lineage.id).or_insert(Known { version: changes.to, ..Known::default() });
         if known.kept_from < lineage.kept_from() {
-            (known.kept_from, known.generation) = (lineage.kept_from(), known.generation + 1);
+            known.kept_from = lineage.kept_from();
+            known.disown_pages();
         }
         if changes.to <= known.version {
             return;
         }
         let before = std::mem::replace(&mut known.version, changes.to);
         if changes.from.is_none_or(|from| from > before) {
-            known.generation += 1;
-            return;
+            return known.disown_pages();
         }
         let key = |page| (lineage.id, known.generation, page);
         for &page in &changes.pages {
@@ -190,6 +200,15 @@ impl Cache {
         self.find(lineage, page, snapshot, Pages::peek)
     }
 
+    /// A tree's root and those of its children that are cached, which an owner need not send on its way to a row. A child may
+    /// have been evicted since it was last asked for.
+    pub fn upper_pages(&self, lineage: &Lineage, root: PageNo, snapshot: Version) -> Vec<PageNo> {
+        let Some((_, page)) = self.peek(lineage, root, snapshot) else { return Vec::new() };
+        let state = lock(&self.0);
+        let presence = &state.databases[&lineage.id].presence;
+        Node::guess(root, &page).children().filter(|child| presence.is_set(*child)).chain([root]).collect()
+    }
+
     fn find(
         &self,
         lineage: &Lineage,
@@ -197,13 +216,15 @@ impl Cache {
         snapshot: Version,
         look: impl for<'a> FnOnce(&'a Pages, &Key) -> Option<&'a Entry>,
     ) -> Option<Entry> {
-        let state = lock(&self.0);
-        let known = state.databases.get(&lineage.id).filter(|known| {
+        let State { pages, databases } = &mut *lock(&self.0);
+        let known = databases.get_mut(&lineage.id).filter(|known| {
             (known.kept_from..=known.version).contains(&snapshot) && known.presence.may_have(page)
         })?;
-        look(&state.pages, &(lineage.id, known.generation, page))
-            .filter(|(written, _)| *written <= snapshot)
-            .cloned()
+        let entry = look(pages, &(lineage.id, known.generation, page));
+        if entry.is_none() {
+            known.presence.clear(page);
+        }
+        entry.filter(|(written, _)| *written <= snapshot).cloned()
     }
 
     /// Keeps a page, if it is right for the version that the cache is at.

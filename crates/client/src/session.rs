@@ -167,6 +167,11 @@ impl ClientSession {
         self.process.statement_stats.with((self.remote.database(), statement), use_it)
     }
 
+    /// As [`Cache::upper_pages`](crate::cache::Cache::upper_pages).
+    pub fn upper_pages(&self, root: PageNo, version: Version) -> Vec<PageNo> {
+        self.process.cache.upper_pages(self.remote.lineage(), root, version)
+    }
+
     /// What the running statement will probably need and the cache lacks, as of `version`.
     pub fn lookups(
         &mut self,
@@ -176,7 +181,17 @@ impl ClientSession {
         escalated: &[PageNo],
     ) -> Vec<Lookup> {
         let cached = |page| Some(self.process.cache.peek(self.remote.lineage(), page, version)?.1);
-        self.statement_prefetcher.lookups(occasion, &self.process.key_models, read_set, escalated, &cached)
+        let mut lookups = self.statement_prefetcher.lookups(
+            occasion,
+            &self.process.key_models,
+            read_set,
+            escalated,
+            &cached,
+        );
+        for table in lookups.iter_mut().filter_map(|lookup| lookup.table.as_mut()) {
+            table.cached = self.upper_pages(table.root, version);
+        }
+        lookups
     }
 
     /// Sends a request that may have to wait its turn, and that is safe to repeat, until it is answered.

@@ -43,6 +43,20 @@ fn a_statement_that_has_been_seen_before_gets_its_pages_together() {
 }
 
 #[test]
+fn a_writer_is_not_sent_the_upper_pages_again_of_a_table_that_an_index_leads_to() {
+    let pagefold = Pagefold::serve_with(&["--force-rows"]);
+    let (other, db) = (shop(&pagefold), stranger(&pagefold, 1, ""));
+    let owner = format!("'owner {:040}'", 7);
+    let pages = [1, 2, 3].map(|turn| {
+        // This changes the owner's leaf of the index.
+        other.run(&format!("UPDATE items SET owner = {owner} || '{turn}' WHERE id = 0"));
+        let query = format!("BEGIN IMMEDIATE; SELECT sum(n) FROM items WHERE owner = {owner}; COMMIT");
+        cost(&db, "cache_misses", || db.run(&query))
+    });
+    assert_eq!(pages[2], 5, "a leaf of the index, and one for each of four items");
+}
+
+#[test]
 fn a_foreseen_page_that_is_not_read_is_no_conflict() {
     let pagefold = Pagefold::serve();
     let (other, db) = (shop(&pagefold), stranger(&pagefold, 1, ""));

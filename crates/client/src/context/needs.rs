@@ -84,6 +84,7 @@ impl StatementAdvisor<'_, '_, '_> {
         is_urgent |= !needs.ids.is_empty();
         if is_urgent || !access_set.is_complete || self.context.advice.purpose.is_none() {
             needs.cached = self.planner.kept_pages().take(2 * MOST_NEEDS).collect();
+            self.add_upper_pages(&mut needs);
         }
         (needs, is_urgent)
     }
@@ -131,6 +132,16 @@ impl StatementAdvisor<'_, '_, '_> {
         for counter in self.planner.rows().ids().loose_counters() {
             if self.writes(counter.table) && self.is_on_trial(&counter) {
                 self.planner.forgo_allocation(counter.table);
+            }
+        }
+    }
+
+    /// Names the cached pages of the tables that the owner will go on to from an index. The dry run has not come to those.
+    fn add_upper_pages(&self, needs: &mut Needs) {
+        let version = self.planner.file().snapshot().version;
+        for root in needs.keys.iter().filter_map(|need| need.leads_to) {
+            if needs.cached.len() <= 2 * MOST_NEEDS && !needs.cached.contains(&root) {
+                needs.cached.extend(self.context.session.upper_pages(root, version));
             }
         }
     }

@@ -131,7 +131,7 @@ impl StatementPrefetcher {
                 let table = key_model
                     .table_of(tree, least_odds)
                     .filter(|_| !is_cached)
-                    .map(|root| table(root, &at_hand));
+                    .map(|root| Table { root, cached: Vec::new() });
                 lookups.push(Lookup { tree, from, is_cached, key: key.iter().copied().collect(), table });
             }
         });
@@ -198,11 +198,4 @@ impl StatementPrefetcher {
         }
         Some((key_model, values))
     }
-}
-
-/// A table, with those of its root and the root's children that the owner need not send.
-fn table(root: PageNo, at_hand: AtHand<'_>) -> Table {
-    let Some(page) = at_hand(root) else { return Table { root, cached: Vec::new() } };
-    let children = Node::guess(root, &page).children().filter(|child| at_hand(*child).is_some());
-    Table { root, cached: children.chain([root]).collect() }
 }
