@@ -143,7 +143,7 @@ impl ClientSession {
             return Err(Error::unexpected_answer());
         }
         self.stats.cache_misses += 1;
-        self.process.cache.insert(self.remote.lineage(), number, fetched.clone());
+        self.process.cache.insert(self.remote.lineage(), number, fetched.clone(), !self.predictor.is_awake());
         Ok(fetched.content)
     }
 

@@ -317,7 +317,8 @@ impl TransactionContext<'_> {
             if altered.is_some_and(|altered| !altered.contains(number.0))
                 && let Ok(content) = plan.page(file, *number)
             {
-                cache.insert(lineage, *number, Fetched { written: version, until: version, content });
+                let fetched = Fetched { written: version, until: version, content };
+                cache.insert(lineage, *number, fetched, !self.session.predictor.is_awake());
             }
         }
     }
