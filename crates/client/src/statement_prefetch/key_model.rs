@@ -12,6 +12,8 @@ const LONGEST_KEY: usize = 4;
 const MOST_GUESSES: usize = 32;
 /// About how many tries a score stands for.
 const MEMORY: f32 = 32.0;
+/// A statement with `LIMIT` reads only some of its entries' rows. So many pages cost less than a round trip for one.
+const KEYS_FOR_A_HIT: f32 = 3.0;
 
 /// The pages that a search may use.
 pub type AtHand<'a> = &'a dyn Fn(PageNo) -> Option<Page>;
@@ -125,7 +127,12 @@ impl KeyModel {
             hits += f32::from(matches!(search(tree, key, read), Some(End::Leaf(..))));
             keys += 1.0;
         });
-        Guess { tree, source: source.clone(), hits: hits / keys.max(1.0), tries: keys.min(1.0) }
+        Guess {
+            tree,
+            source: source.clone(),
+            hits: (KEYS_FOR_A_HIT * hits / keys.max(1.0)).min(1.0),
+            tries: keys.min(1.0),
+        }
     }
 
     fn each_key(
