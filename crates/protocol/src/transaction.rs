@@ -271,6 +271,13 @@ pub struct Lookup {
     pub table: Option<Table>,
 }
 
+impl Lookup {
+    /// One for that page alone.
+    pub fn of_page(page: PageNo) -> Self {
+        Self { tree: page, from: page, is_cached: false, key: Key::default(), table: None }
+    }
+}
+
 /// The table that a [`Lookup`] goes on to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Table {
@@ -517,7 +524,7 @@ pub enum Answer {
         /// Absent for a reader, and for a writer that has the database to itself.
         #[serde(rename = "advice")]
         lock_hints: Option<LockHints>,
-        /// The schema and the roots that it names, for a process that has seen nothing yet.
+        /// The schema, for a process that has seen nothing yet. The roots that it names follow, unless page 1 was looked up.
         first_pages: Vec<(PageNo, Fetched)>,
         /// What its lookups led to.
         found: Vec<(PageNo, Fetched)>,

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use pagefold_tests::{Pagefold, Sql, is_busy};
+use pagefold_tests::{Pagefold, Sql, connect, is_busy};
 use rusqlite::Connection;
 
 use crate::{cost, stranger};
@@ -54,6 +54,22 @@ fn a_writer_is_not_sent_the_upper_pages_again_of_a_table_that_an_index_leads_to(
         cost(&db, "cache_misses", || db.run(&query))
     });
     assert_eq!(pages[2], 5, "a leaf of the index, and one for each of four items");
+}
+
+#[test]
+fn a_process_that_opens_many_databases_is_sent_only_the_roots_that_it_uses() {
+    let pagefold = Pagefold::serve();
+    let costs = (0..20).map(|number| {
+        let (name, tables) = (format!("db{number}"), ["t", "u", "v", "w"]);
+        tables.into_iter().for_each(|table| crate::fill(&pagefold.open(&name), table, 20));
+        let db = connect(&format!("{}/", pagefold.uri(&name))).unwrap();
+        let mut query = db.prepare("SELECT n FROM t WHERE id = ?").unwrap();
+        pagefold.open(&name).run("UPDATE w SET n = 3 WHERE id = 1");
+        assert_eq!(query.query_row([number + 1], |row| row.get(0)), Ok(2));
+        [db.stat("round_trips"), db.stat("cache_misses")]
+    });
+    let costs: Vec<_> = costs.collect();
+    assert_eq!([costs[0], costs[19]], [[4, 6], [3, 3]]);
 }
 
 #[test]

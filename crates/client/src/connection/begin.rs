@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefold_format::Version;
+use pagefold_format::{PageNo, Version};
 use pagefold_protocol::rows::ValidationMode;
 use pagefold_protocol::transaction::{
     AbortReason, Answer, LockHints, Lookup, Request, Snapshot, WriterHints,
@@ -19,6 +19,7 @@ use crate::{At, BusyHandler, Error, Purpose, Writers};
 /// It waits for nobody, and among other writers is shown a view that can move when it takes the lock.
 const TENTATIVE: WriterHints = WriterHints { losses: 0, alone: false, tentative: true };
 
+const MANY_DATABASES: usize = 16;
 const MIGRATION_HEADROOM: u32 = 1024;
 const HEADROOM_FACTOR: u32 = 32;
 const MOST_HEADROOM_PAGES: u32 = 1 << 15;
@@ -145,6 +146,7 @@ impl Connection {
         // A writer may have to wait for its pages, and they may change meanwhile.
         let lookups = match seen.filter(|_| writer_hints.is_none_or(|writer_hints| writer_hints.tentative)) {
             Some(seen) => self.first_lookups(seen),
+            None if seen.is_none() && self.fetches_roots_as_needed() => vec![Lookup::of_page(PageNo::FIRST)],
             None => Vec::new(),
         };
         let request = Request::Begin { at, seen, writer_hints, lookups };
@@ -272,6 +274,12 @@ impl Connection {
     /// Whether the last transaction ran beside other writers.
     fn was_concurrent(&self) -> bool {
         matches!(&self.state, State::Idle(idle, _) if !idle.view().is_exact())
+    }
+
+    /// Whether the process uses a few trees in each of many databases, and gets each root along with the pages below it.
+    fn fetches_roots_as_needed(&self) -> bool {
+        let process = &self.session.process;
+        process.cache.database_count() >= MANY_DATABASES && process.key_models.has_learned()
     }
 
     fn first_lookups(&mut self, seen: Version) -> Vec<Lookup> {

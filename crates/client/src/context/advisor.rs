@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use pagefold_format::row::Chain;
-use pagefold_format::{Key, PageNo, PageSet};
+use pagefold_format::{PageNo, PageSet};
 use pagefold_protocol::protection::PagesWanted;
 use pagefold_protocol::transaction::{Answer, Fetched, Lookup, PREFETCH_BYTES, Request, Snapshot};
 use pagefold_transaction::{Advisor, Event, FileState, Movable, PageSource};
@@ -48,13 +48,7 @@ impl Advisor for TransactionContext<'_> {
             return Ok(());
         }
         if lookups.iter().all(|lookup| lookup.from != number) {
-            lookups.push(Lookup {
-                tree: number,
-                from: number,
-                is_cached: false,
-                key: Key::default(),
-                table: None,
-            });
+            lookups.push(Lookup::of_page(number));
         }
         match self.read(&Request::LookUp { snapshot, lookups })? {
             Answer::Pages(pages) => self.keep_ahead(file.snapshot(), pages),

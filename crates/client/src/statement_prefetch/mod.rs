@@ -64,6 +64,11 @@ struct Course {
 }
 
 impl KeyModels {
+    /// Whether any statement's pages can be foreseen.
+    pub fn has_learned(&self) -> bool {
+        lock(&self.0).values().any(|course| course.key_model.odds() >= WORTH_FETCHING)
+    }
+
     fn update<T>(&self, statement: u64, change: impl FnOnce(&mut Course) -> T) -> T {
         let mut courses = lock(&self.0);
         if courses.len() >= MOST_STATEMENTS {

@@ -173,7 +173,7 @@ impl Owner {
     ) -> Result<Answer, Refusal> {
         let head = self.reader.pin_head()?;
         let name = if is_reclaimable { self.name_lock(caller, head.version).await? } else { None };
-        let (changes, first_pages) = self.reader.catch_up_to(&head, seen).await;
+        let (changes, first_pages) = self.reader.catch_up_to(&head, seen, true).await;
         // If it has the lock still, then that head is the one at which it was granted.
         if !self.serving()?.sequencer.has_reservation(caller.into()) {
             return Ok(Answer::Lost(AbortReason::NoTurn));

@@ -68,8 +68,8 @@ impl Reader {
         }
     }
 
-    /// The schema's pages from the top down, and then the roots that they name.
-    pub(super) async fn first_pages(&self, commit: &Commit) -> Vec<(PageNo, Fetched)> {
+    /// The schema's pages from the top down, and then the roots that they name if those are wanted.
+    pub(super) async fn first_pages(&self, commit: &Commit, wants_roots: bool) -> Vec<(PageNo, Fetched)> {
         let most = OPENING_BYTES / commit.shape.page_size.bytes();
         let (mut found, mut level, mut roots) = (Vec::new(), vec![PageNo::FIRST], Vec::new());
         while !level.is_empty() {
@@ -82,7 +82,7 @@ impl Reader {
                 found.push((number, page));
             }
         }
-        roots.truncate(most - found.len());
+        roots.truncate(if wants_roots { most - found.len() } else { 0 });
         found.extend(self.read_some(roots, commit.version).await.into_iter().flatten());
         found
     }

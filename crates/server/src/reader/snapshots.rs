@@ -55,9 +55,10 @@ impl Reader {
         commit: &Commit,
         seen: Option<Version>,
         lock_hints: Option<LockHints>,
-        lookups: Vec<Lookup>,
+        mut lookups: Vec<Lookup>,
     ) -> Result<Answer, Refusal> {
-        let (changes, first_pages) = self.catch_up_to(commit, seen).await;
+        let wants_roots = lookups.pop_if(|lookup| seen.is_none() && lookup.from == PageNo::FIRST).is_none();
+        let (changes, first_pages) = self.catch_up_to(commit, seen, wants_roots).await;
         let found = self.look_up(lookups, commit.version, Some(&changes)).await;
         // The snapshot is already chosen, so a pause before this point cannot make it stale unnoticed.
         self.authority.confirm()?;
@@ -76,10 +77,11 @@ impl Reader {
         &self,
         commit: &Commit,
         seen: Option<Version>,
+        wants_roots: bool,
     ) -> (Changes, Vec<(PageNo, Fetched)>) {
         let (mut changes, mut first_pages) = (self.changes(seen, commit.version), Vec::new());
         if seen.is_none() {
-            first_pages = Box::pin(self.first_pages(commit)).await;
+            first_pages = Box::pin(self.first_pages(commit, wants_roots)).await;
         } else if changes.from.is_none() {
             changes = Box::pin(self.look_up_changes(seen, commit.version)).await;
         }
