@@ -21,7 +21,8 @@ const STEP: usize = 16;
 /// The largest block, which is the usual size of a database's pages and of the processor's.
 const PAGE: usize = 4096;
 const CLASSES: usize = Class::of_size(PAGE).index + 1;
-const CHUNK: usize = 1 << 20;
+/// The size of a huge page.
+const CHUNK: usize = 2 << 20;
 /// About so many bytes of small blocks are cut at once.
 const CUT: usize = 1024;
 
@@ -192,7 +193,7 @@ impl Depot {
         // SAFETY: the blocks lie within the chunk, in a part that nobody has had.
         unsafe {
             if self.uncut_bytes < bytes {
-                let chunk = NonNull::new(System.alloc(Layout::from_size_align(CHUNK, PAGE).ok()?))?;
+                let chunk = new_chunk(self.uncut.is_null())?;
                 (self.uncut, self.uncut_bytes) = (chunk.as_ptr(), CHUNK);
             }
             self.uncut_bytes -= bytes;
@@ -205,6 +206,21 @@ impl Depot {
                 block
             }))
         }
+    }
+}
+
+/// The first has the blocks that every transaction uses, and so is worth a huge page. To find one, the kernel may have to
+/// compact memory, which must not hold up a later transaction.
+fn new_chunk(is_first: bool) -> Option<NonNull<u8>> {
+    let layout = Layout::from_size_align(CHUNK, if is_first { CHUNK } else { PAGE }).ok()?;
+    // SAFETY: the layout has a size, and the advice changes no content.
+    unsafe {
+        let chunk = NonNull::new(System.alloc(layout))?;
+        #[cfg(target_os = "linux")]
+        if is_first {
+            libc::madvise(chunk.as_ptr().cast(), CHUNK, libc::MADV_HUGEPAGE);
+        }
+        Some(chunk)
     }
 }
 
