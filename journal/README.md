@@ -17,6 +17,8 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Classifying a request once](classifying-requests.md)
 - [What a transaction costs its client](client-path.md)
 - [A `BEGIN IMMEDIATE` without a round trip](deferred-begin.md)
+- [How fast a client grows](client-memory.md)
+- [Link-time and profile-guided optimization](optimized-builds.md)
 - [No name is created, and no pack store taken, on a guess](cold-starts.md)
 - [Checking what commits, instead of inferring it](commit-check.md)
 - [Where a transaction commits, and how SQLite hears of a conflict](commit-point.md)
