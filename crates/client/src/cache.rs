@@ -75,17 +75,17 @@ struct Known {
     /// [`Lineage::kept_from`] when this generation began.
     kept_from: Version,
     /// A page that is not here is not cached. Most that others change are not, and this is quicker to search than all entries.
-    standings: HashMap<PageNo, Standing>,
+    presences: HashMap<PageNo, Presence>,
 }
 
 impl Known {
     fn disown_pages(&mut self) {
-        (self.generation, self.standings) = (self.generation + 1, HashMap::default());
+        (self.generation, self.presences) = (self.generation + 1, HashMap::default());
     }
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Standing {
+enum Presence {
     Kept,
     /// A leaf that has not been used since it came.
     OnTrial,
@@ -104,22 +104,22 @@ struct Trials {
 }
 
 impl State {
-    fn standings(&mut self, (lineage, generation, _): Key) -> Option<&mut HashMap<PageNo, Standing>> {
-        self.databases.get_mut(&lineage).filter(|it| it.generation == generation).map(|it| &mut it.standings)
+    fn presences(&mut self, (lineage, generation, _): Key) -> Option<&mut HashMap<PageNo, Presence>> {
+        self.databases.get_mut(&lineage).filter(|it| it.generation == generation).map(|it| &mut it.presences)
     }
 
     fn insert(&mut self, key @ (.., page): Key, entry: Entry, may_go_on_trial: bool) -> Option<()> {
         let may_go_on_trial = may_go_on_trial && self.trials.allowance < self.trials.capacity;
-        let standings = self.standings(key)?;
-        let before = standings.get(&page).copied();
+        let presences = self.presences(key)?;
+        let before = presences.get(&page).copied();
         let is_on_trial = may_go_on_trial && before.is_none();
-        standings.insert(page, if is_on_trial { Standing::OnTrial } else { Standing::Kept });
-        if before == Some(Standing::Dropped) {
+        presences.insert(page, if is_on_trial { Presence::OnTrial } else { Presence::Kept });
+        if before == Some(Presence::Dropped) {
             self.trials.allowance += TRIALS_FOR_A_MISS;
         }
         for evicted in self.pages.insert_with_lifecycle(key, entry) {
             if evicted != key || !self.pages.contains_key(&key) {
-                self.standings(evicted).map(|standings| standings.remove(&evicted.2));
+                self.presences(evicted).map(|presences| presences.remove(&evicted.2));
             }
         }
         if is_on_trial {
@@ -133,12 +133,12 @@ impl State {
     fn end_oldest_trial(&mut self) -> Option<()> {
         let Trials { current, allowance, .. } = &mut self.trials;
         let key = (current.len() > *allowance).then(|| current.pop_front())??;
-        *self.standings(key)?.get_mut(&key.2).filter(|it| **it == Standing::OnTrial)? = Standing::Dropped;
+        *self.presences(key)?.get_mut(&key.2).filter(|it| **it == Presence::OnTrial)? = Presence::Dropped;
         self.pages.remove(&key);
         let Trials { dropped, capacity, .. } = &mut self.trials;
         dropped.push_back(key);
         let oldest = (dropped.len() > *capacity).then(|| dropped.pop_front())??;
-        self.standings(oldest).filter(|it| it.get(&oldest.2) == Some(&Standing::Dropped))?.remove(&oldest.2);
+        self.presences(oldest).filter(|it| it.get(&oldest.2) == Some(&Presence::Dropped))?.remove(&oldest.2);
         Some(())
     }
 }
@@ -229,19 +229,19 @@ impl Cache {
         }
         let key = |page| (lineage.id, known.generation, page);
         for &page in &changes.pages {
-            if known.standings.remove(&page).is_some() {
+            if known.presences.remove(&page).is_some() {
                 pages.remove(&key(page));
             }
         }
         for Patch { page, version, delta } in &changes.patches {
-            if *version <= before || !known.standings.contains_key(page) {
+            if *version <= before || !known.presences.contains_key(page) {
                 continue;
             }
             let mended = pages.peek_mut(&key(*page)).map(|mut entry| {
                 delta.apply_to_own(std::mem::take(&mut entry.1)).map(|content| *entry = (*version, content))
             });
             if let Some(Err(_)) = mended {
-                known.standings.remove(page);
+                known.presences.remove(page);
                 pages.remove(&key(*page));
             }
         }
@@ -261,8 +261,8 @@ impl Cache {
     pub fn upper_pages(&self, lineage: &Lineage, root: PageNo, snapshot: Version) -> Vec<PageNo> {
         let Some((_, page)) = self.peek(lineage, root, snapshot) else { return Vec::new() };
         let state = lock(&self.0);
-        let standings = &state.databases[&lineage.id].standings;
-        let is_cached = |child: &PageNo| standings.get(child).is_some_and(|it| *it != Standing::Dropped);
+        let presences = &state.databases[&lineage.id].presences;
+        let is_cached = |child: &PageNo| presences.get(child).is_some_and(|it| *it != Presence::Dropped);
         Node::guess(root, &page).children().filter(is_cached).chain([root]).collect()
     }
 
@@ -275,10 +275,10 @@ impl Cache {
         let State { pages, databases, .. } = &mut *lock(&self.0);
         let known =
             databases.get_mut(&lineage.id).filter(|it| (it.kept_from..=it.version).contains(&snapshot))?;
-        let standing = known.standings.get_mut(&page).filter(|it| **it != Standing::Dropped)?;
+        let presence = known.presences.get_mut(&page).filter(|it| **it != Presence::Dropped)?;
         let key = (lineage.id, known.generation, page);
         if is_use {
-            *standing = Standing::Kept;
+            *presence = Presence::Kept;
         }
         let entry = if is_use { pages.get(&key) } else { pages.peek(&key) };
         entry.filter(|(written, _)| *written <= snapshot).cloned()
@@ -324,7 +324,7 @@ mod tests {
         assert_eq!(misses(&cache, &lineage, [2, 2].into_iter().chain(3..20_000).chain([2])), 19_998);
         let state = lock(&cache.0);
         assert_eq!(state.pages.len(), FIRST_TRIALS + 1);
-        assert!(state.databases[&lineage.id].standings.len() < 6000);
+        assert!(state.databases[&lineage.id].presences.len() < 6000);
     }
 
     #[test]
@@ -343,6 +343,6 @@ mod tests {
         let (cache, lineage) = cache_of(100);
         misses(&cache, &lineage, (1..10_000).map(|page| page * 400));
         let state = lock(&cache.0);
-        assert_eq!(state.databases[&lineage.id].standings.len(), state.pages.len());
+        assert_eq!(state.databases[&lineage.id].presences.len(), state.pages.len());
     }
 }
