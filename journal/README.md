@@ -65,6 +65,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [The log says what to fold](log-scan.md)
 - [Loose rowids in any table](loose-rowids.md)
 - [A lost machine, for every database in use](lost-machines.md)
+- [Where a failover's time goes on small machines](failover-under-load.md)
 - [A manual of today's product](manual.md)
 - [A thousand servers](many-servers.md)
 - [Migrating, creating and measuring many tenants](many-tenants.md)

@@ -45,7 +45,7 @@ carried the renewal was sent.
 In the third run the servers got only a quarter to a half of their cores, with none idle, and calls took seconds even before two of the faults. We put that down to compilers
 on the same cores, and the script now says what other programs took. A first run with two cores for the applications had waits of 3.9 s with no fault, and shows nothing.
 
-**The server that is cut off is not understood.** All of its databases were taken over within a quarter of a second of each other, and six of the eight waited 0.8 to 1.1 s. The busiest had 232 calls of up to
+**The server that is cut off was not understood,** until [failover-under-load.md](failover-under-load.md). All of its databases were taken over within a quarter of a second of each other, and six of the eight waited 0.8 to 1.1 s. The busiest had 232 calls of up to
 3.1 s. It may have been waiting for the holder of a lock, or its new owner may have been short of time.
 
 On six machines in three racks, while other programs took a third to a half of their cores, a kill cost 0.66 s and a cut 1.18 s. **The loss of a rack cost 7.3 s,** and stopped the

@@ -92,6 +92,9 @@ How much of the machine's other time is for packets can't be read anywhere.
 In case that is wrong, a database that has filled a calm server moves on only to one with a fifth more than that one had *before* it came. The rule had been "only to
 more cores", which kept the busiest database beside etcd's leader while an equal machine stood idle.
 
+One cell's commits took 80 ms for minutes, and its takeovers a second each. We first blamed a dead follower, but the host of its leader was taking 60% of that machine's time. A leader that loses a quarter now hands over
+to a member that loses less than half as much (`cluster/src/etcd/steal.rs`).
+
 An independent check also found, by reading, that quiet databases chose the emptiest standby. All choose within seconds, from the same reports, so by our estimate half would
 have gone to a cell's three large machines, which copy no faster than small ones. Below 60% fullness now makes no difference to them, and the size of the cache does.
 
