@@ -117,6 +117,12 @@ impl Tracker {
         self.is_in_use
     }
 
+    /// Whether it has had no request for a minute, and nothing is planned for it.
+    pub fn is_dormant(&self) -> bool {
+        let Arrival { is_complete, assigned, .. } = self.arrival;
+        self.active == 0 && is_complete && assigned.or(self.moving_to).is_none() && self.standby.is_none()
+    }
+
     /// Whether the planner can know the database as it is now.
     pub fn is_settled(&self) -> bool {
         self.settles.elapsed().as_secs() >= UNTIL_MEASURED.into()
@@ -137,6 +143,7 @@ impl Tracker {
             peak: self.peak,
             traffic: self.traffic.unwrap_or_default(),
             bytes: owner.history().head().shape.file_size(),
+            requests: self.load.unwrap_or_default(),
             commits: self.commits.unwrap_or_default(),
             is_in_use: self.is_in_use,
             is_current: owner.lease().is_in_term() && owner.history().unless_superseded().is_ok(),

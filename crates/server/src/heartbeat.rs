@@ -58,7 +58,7 @@ impl Heartbeat {
 
     /// Requests a second.
     pub fn load(&self) -> u64 {
-        self.owners.serving_entries().iter().map(|entry| entry.tracker.lock().load()).sum()
+        self.owners.lively_entries().iter().map(|entry| entry.tracker.lock().load()).sum()
     }
 
     pub fn strain(&self) -> Strain {
@@ -73,7 +73,7 @@ impl Heartbeat {
 
     /// This server as it would report itself now, less what it follows.
     pub fn server(&self) -> Server {
-        let entries = self.owners.serving_entries();
+        let entries = self.owners.lively_entries();
         let mut databases = Vec::from_iter(
             entries
                 .iter()
@@ -143,7 +143,7 @@ impl Heartbeat {
     }
 
     fn take_stock(&self, period: Duration) {
-        let (usage, entries) = (self.gauge.lock()(), self.owners.serving_entries());
+        let (usage, entries) = (self.gauge.lock()(), self.owners.lively_entries());
         let worked: Duration = entries.iter().map(|entry| entry.tracker.lock().new_work(&entry.owner)).sum();
         let worked = worked.div_duration_f32(period);
         let bytes: u64 = entries.iter().map(|entry| entry.tracker.lock().new_bytes(&entry.owner)).sum();

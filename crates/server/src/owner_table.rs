@@ -15,6 +15,9 @@ use crate::demand::Tracker;
 use crate::overload::{Backlog, DatabaseQuota};
 use crate::owner::Owner;
 
+/// So many databases that have nothing to report are looked at all the same, since a starved server gives up its idle ones too.
+const DORMANT_KEPT: usize = 256;
+
 pub struct OwnerTable {
     address: String,
     /// The unfinished work of all the owners.
@@ -29,6 +32,8 @@ pub struct OwnerTable {
 #[derive(Default)]
 struct Table {
     owners: BTreeMap<DatabaseId, Arc<OwnerEntry>>,
+    /// See [`OwnerTable::lively_entries`]. It may still have some that are over.
+    lively: BTreeMap<DatabaseId, Arc<OwnerEntry>>,
     /// The last version of each database that was owned before. The store must never be behind it.
     former: BTreeMap<DatabaseId, Version>,
 }
@@ -67,6 +72,10 @@ impl OwnerEntry {
         self.tracker.lock().weigh(&self.owner, self.requests.load(Relaxed), period, overhead, is_at_ease);
     }
 
+    fn is_over(&self) -> bool {
+        self.owner.is_stopped() || self.owner.lease().is_lost()
+    }
+
     pub fn is_serving(&self) -> bool {
         self.owner.is_serving() && !self.owner.lease().is_lost()
     }
@@ -93,6 +102,11 @@ impl OwnerTable {
         self.entries().into_iter().filter(|entry| entry.is_serving()).collect()
     }
 
+    /// Those of them that placement has to look at: all that are not [dormant](Tracker::is_dormant), and a few that are.
+    pub fn lively_entries(&self) -> Vec<Arc<OwnerEntry>> {
+        self.table.lock().lively.values().filter(|entry| entry.is_serving()).cloned().collect()
+    }
+
     pub fn entry(&self, database: DatabaseId) -> Option<Arc<OwnerEntry>> {
         self.table.lock().owners.get(&database).filter(|entry| entry.is_serving()).cloned()
     }
@@ -110,17 +124,16 @@ impl OwnerTable {
             table.former.remove(&owner.ownership().listing.id);
             let (share, (was_asked, requests, appointing)) =
                 (DatabaseQuota::of(&self.backlog), Default::default());
-            table.owners.insert(
-                owner.ownership().listing.id,
-                Arc::new(OwnerEntry {
-                    owner,
-                    share,
-                    tracker: tracker.into(),
-                    appointing,
-                    was_asked,
-                    requests,
-                }),
-            );
+            let entry = Arc::new(OwnerEntry {
+                owner,
+                share,
+                tracker: tracker.into(),
+                appointing,
+                was_asked,
+                requests,
+            });
+            table.lively.insert(entry.id(), entry.clone());
+            table.owners.insert(entry.id(), entry);
             self.news.notify_one();
         }
         accepted
@@ -161,19 +174,28 @@ impl OwnerTable {
         let asked: Vec<_> =
             entries.iter().map(|entry| usize::from(entry.was_asked.swap(false, Relaxed))).collect();
         let in_use: usize = asked.iter().sum();
+        let (mut lively, mut over, mut dormant) = (Vec::new(), Vec::new(), 0..DORMANT_KEPT);
         for (entry, asked) in entries.iter().zip(asked) {
             entry.owner.tick();
             entry.share.set_has_neighbours(in_use > asked);
+            if entry.is_over() {
+                over.push(entry.id());
+            } else if asked > 0 || !entry.tracker.lock().is_dormant() || dormant.next().is_some() {
+                lively.push(entry.id());
+            }
         }
         let mut table = self.table.lock();
-        let over = |entry: &OwnerEntry| entry.owner.is_stopped() || entry.owner.lease().is_lost();
-        let over: Vec<_> = table.owners.iter().filter(|(_, entry)| over(entry)).map(|(id, _)| *id).collect();
+        over.retain(|id| table.owners.get(id).is_some_and(|entry| entry.is_over()));
         over.into_iter().for_each(|database| table.evict(database));
+        // One that has come meanwhile is found by the next tick.
+        table.lively =
+            lively.into_iter().filter_map(|id| Some((id, table.owners.get(&id)?.clone()))).collect();
     }
 }
 
 impl Table {
     fn evict(&mut self, database: DatabaseId) {
+        self.lively.remove(&database);
         if let Some(entry) = self.owners.remove(&database) {
             entry.owner.stop();
             self.former.insert(database, entry.owner.history().head().version);

@@ -23,7 +23,7 @@ pub async fn answer_probes(listener: UnixListener, reactors: ReactorThreads, nod
         };
         reactors.visit_all().await;
         // Requests take the same locks to find their database.
-        drop(node.owners.serving());
+        drop(node.owners.lively_entries());
         // The supervisor may have stopped waiting.
         let _ = socket.write_all(b"\n").await;
     }

@@ -103,6 +103,11 @@ impl Owner {
         }
     }
 
+    /// Whether a large commit is sending its pages ahead.
+    pub fn has_uploads(&self) -> bool {
+        !self.state.lock().uploads.is_empty()
+    }
+
     pub async fn usage(&self) -> Usage {
         Usage { activity: self.activity().await, load: Some(self.total_load()) }
     }

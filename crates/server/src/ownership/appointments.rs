@@ -60,7 +60,7 @@ fn duties(Handovers { planner, owners, .. }: &Handovers) -> Vec<(Arc<OwnerEntry>
         let rank = if duty.is_some() { 2 * tracker.load() + NOISE } else { load };
         (is_in_use || duty.is_some() || load >= busy_load).then(|| (entry.clone(), rank, load, is_in_use))
     };
-    let mut all = Vec::from_iter(owners.serving_entries().into_iter().filter_map(weigh));
+    let mut all = Vec::from_iter(owners.lively_entries().into_iter().filter_map(weigh));
     all.sort_by_key(|(_, rank, ..)| std::cmp::Reverse(*rank));
     let decide = |(place, (entry, _, load, is_in_use))| match place {
         ..MOST_FOLLOWED_CLOSELY if load >= busy_load => (entry, Some(Duty::Close)),

@@ -106,7 +106,7 @@ pub async fn keep_reading(groups: &Groups, owners: &OwnerTable) {
     };
     loop {
         sleep(READ_EVERY).await;
-        let mut due = owners.serving_entries();
+        let mut due = owners.lively_entries();
         due.retain(|entry| !entry.tracker.lock().arrival.is_complete);
         due.sort_by_cached_key(|entry| std::cmp::Reverse(entry.tracker.lock().load()));
         join_all(due.iter().take(READS_AT_ONCE).map(|entry| read(entry))).await;

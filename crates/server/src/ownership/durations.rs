@@ -14,6 +14,8 @@ const SHORTEST_TERM: Duration = Duration::from_millis(250);
 const SHORTEST_GRACE_PERIOD: Duration = Duration::from_millis(400);
 /// What the previous release's servers keep to, and expect. It is also the longest term and grace period.
 const LONG: Duration = Duration::from_secs(2);
+/// The holder of a lapsed lease renews only once a watcher has reached it, perhaps over a link that has to wake first.
+const GRACE_PERIOD_WHEN_LAPSED: Duration = Duration::from_millis(1500);
 /// A term lasts this many times as long as a slow renewal takes, and the grace period as long as the holder's worst lag.
 const MARGIN: u32 = 4;
 const RENEWALS_IN_A_TERM: u32 = 4;
@@ -83,6 +85,11 @@ impl LeaseDurations {
 
     pub fn grace_period(self) -> Duration {
         Duration::from_millis(self.grace_period_millis.into())
+    }
+
+    /// The same, for a lease that is about to be left to lapse.
+    pub fn before_lapse(self) -> Self {
+        Self::new(self.term(), self.grace_period().max(GRACE_PERIOD_WHEN_LAPSED))
     }
 
     pub fn renew_every(self) -> Duration {

@@ -167,6 +167,9 @@ impl Handovers {
         if !self.warm_up(entry, successor, time_limit).await? && !reason.is_urgent() {
             return give_up("the other server is still warming up", Duration::ZERO);
         }
+        if entry.owner.has_uploads() && !reason.is_urgent() {
+            return give_up("a large commit is on its way", REST_AFTER_FAILURE);
+        }
         let suspension = Suspension::of(&entry.owner);
         if !suspension.outlasts_holders(PLANNED_HOLDERS_TIMEOUT).await {
             return give_up("a transaction keeps its lock", REST_AFTER_FAILURE);

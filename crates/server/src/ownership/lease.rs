@@ -43,6 +43,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const IDLE_AFTER: Duration = Duration::from_secs(10);
 /// The counter is not odd for this long after a late renewal or takeover. Clients were turned away then, and may not be back.
 const EXCUSED_FOR: Duration = Duration::from_secs(1);
+/// The first client of an idle server may take this long to connect, and complains of it sooner.
+const TO_CONNECT: Duration = Duration::from_millis(1500);
 /// A watcher pauses for this part of the holder's grace period between two looks.
 const LOOKS: u32 = 20;
 /// However long a look takes, it uses up no more than this part of that grace period.
@@ -88,6 +90,8 @@ pub struct Lease {
     trying_since: AtomicU64,
     /// Until when it counts as used, though no request may come.
     excused_until: AtomicU64,
+    /// Until when it releases no database, after it had lapsed.
+    waking_until: AtomicU64,
     lost: AtomicBool,
     used: AtomicBool,
     /// Whether another server has begun to watch it, and would revoke it if it were left to lapse.
@@ -143,7 +147,12 @@ impl Lease {
         self.excused_until.store(self.now() + micros(EXCUSED_FOR), Relaxed);
     }
 
-    pub fn is_excused(&self) -> bool {
+    /// Whether a lack of requests can mean that clients are cut off from its holder.
+    pub fn may_be_cut_off(&self) -> bool {
+        !self.is_excused() && self.now() >= self.waking_until.load(Relaxed)
+    }
+
+    fn is_excused(&self) -> bool {
         self.now() < self.excused_until.load(Relaxed)
     }
 
@@ -283,7 +292,7 @@ impl Renewer {
     async fn run(mut self) {
         let (mut delays, mut silence) = (Delays::default(), Silence::new(Instant::now()));
         let (mut due, mut watched_at) = (silence.began + self.last.durations.renew_every(), silence.began);
-        let mut is_on_schedule = true;
+        let (mut is_on_schedule, mut has_lapsed) = (true, false);
         loop {
             sleep_until(due).await;
             let Some(lease) = self.lease.upgrade().filter(|lease| !lease.is_lost()) else { return };
@@ -292,16 +301,21 @@ impl Renewer {
             if lease.watched.swap(false, Relaxed) {
                 watched_at = started;
             }
-            if started - silence.began.max(watched_at) > IDLE_AFTER
-                && lease.trying_since.load(Relaxed) == NEVER
-            {
+            let idle_for = started - silence.began.max(watched_at);
+            if idle_for > IDLE_AFTER && lease.trying_since.load(Relaxed) == NEVER {
                 drop(lease);
                 // The timeout only lets this task see that the lease is gone.
                 let _ = timeout(Duration::from_secs(600), self.wake.notified()).await;
-                due = Instant::now();
+                (due, has_lapsed) = (Instant::now(), true);
                 continue;
             }
-            let durations = self.conditions.durations(&delays);
+            if std::mem::take(&mut has_lapsed) {
+                lease.waking_until.store(lease.now() + micros(TO_CONNECT), Relaxed);
+            }
+            let mut durations = self.conditions.durations(&delays);
+            if idle_for > IDLE_AFTER * 3 / 4 {
+                durations = durations.before_lapse();
+            }
             let was_used = lease.is_excused() || !silence.is_unusual(self.conditions.lag.worst());
             let mut is_late_from = due + durations.term() / 2;
             // A server that has just fallen silent may be cut off, and its clients are then waiting for its renewals.
@@ -418,6 +432,7 @@ impl Leases {
                 term: AtomicU64::new(micros(first.durations.term())),
                 trying_since: AtomicU64::new(NEVER),
                 excused_until: AtomicU64::new(0),
+                waking_until: AtomicU64::new(0),
                 lost: AtomicBool::new(false),
                 used: AtomicBool::new(false),
                 watched: AtomicBool::new(false),

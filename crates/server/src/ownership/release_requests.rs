@@ -108,7 +108,8 @@ pub async fn keep_answering(node: &Arc<Node>) {
         node.groups.conditions().requested.notified().await;
         while releases.try_join_next().is_some() {}
         for group in node.groups.all() {
-            let Some(lease) = group.leases.own().filter(|lease| lease.take_requests() && !lease.is_excused())
+            let Some(lease) =
+                group.leases.own().filter(|lease| lease.take_requests() && lease.may_be_cut_off())
             else {
                 continue;
             };

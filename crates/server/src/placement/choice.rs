@@ -89,6 +89,7 @@ pub(super) fn better_standbys(
 struct Flaws {
     is_starved: bool,
     shares_machine: bool,
+    is_far_too_small: bool,
     is_too_small: bool,
     shares_rack: bool,
     lacks_cache: bool,
@@ -132,11 +133,13 @@ impl<'a> Pledges<'a> {
     /// Those of a standby that may be so full.
     fn flaws(&self, demand: &Demand, owner: &Server, standby: &Server, limit: f32) -> Flaws {
         let followed = self.bytes.get(&standby.key).unwrap_or(&0.0) + demand.bytes as f32;
+        let fullness = if demand.cores < LIGHT { 0.0 } else { self.fullness(demand, owner, standby) };
         let Report { bytes, cache_bytes, .. } = *standby.report;
         Flaws {
             is_starved: standby.is_starved,
             shares_machine: host(&owner.address) == host(&standby.address),
-            is_too_small: demand.cores >= LIGHT && self.fullness(demand, owner, standby) > limit,
+            is_far_too_small: fullness > 2.0 * limit,
+            is_too_small: fullness > limit,
             shares_rack: owner.fault_domain() == standby.fault_domain(),
             lacks_cache: followed > limit * cache_bytes.saturating_sub(bytes).min(cache_bytes / 2) as f32,
         }

@@ -11,6 +11,8 @@ use super::{Demand, Reason, Strain};
 const LARGE: f32 = 0.25;
 /// All of a cell's commits wait for etcd's leader. So smaller ones leave its machine too, while less than this part is idle.
 const LEFT_TO_LEADER: f32 = 0.4;
+/// With fewer a second, its work is more likely an import, which will end.
+const FEWEST_REQUESTS: f32 = 150.0;
 /// It goes where it would have this many times as much room.
 const WORTH_A_MOVE: f32 = 1.25;
 /// Another cell's machine is borrowed only for one that takes this part of its present room.
@@ -22,7 +24,8 @@ impl Round<'_> {
         let is_large = |it: &Demand, at: usize| {
             let (here, cores) = (&self.accounts[at], self.accounts[at].server.cores());
             let crowds_leader = here.is_beside_leader_of(it) && here.room() < LEFT_TO_LEADER * cores;
-            it.cores >= cores * if crowds_leader { LARGE / 5.0 } else { LARGE }
+            it.requests >= FEWEST_REQUESTS
+                && it.cores >= cores * if crowds_leader { LARGE / 5.0 } else { LARGE }
         };
         let calm = self.pool().filter(|at| self.accounts[*at].strain() == Some(Strain::Calm));
         let all = calm.flat_map(|from| self.settled_on(from, UNTIL_MEASURED).map(move |it| (it, from)));

@@ -89,6 +89,8 @@ pub struct Demand {
     pub traffic: f32,
     /// The size of its newest version.
     pub bytes: u64,
+    /// Requests a second.
+    pub requests: f32,
     /// Commits a second.
     pub commits: f32,
     pub is_in_use: bool,

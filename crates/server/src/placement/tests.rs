@@ -17,6 +17,7 @@ pub fn demand(cores: f32) -> Demand {
         peak: 0.0,
         traffic: 0.0,
         bytes: 0,
+        requests: 1000.0,
         commits: 0.0,
         is_in_use: true,
         is_current: true,
@@ -106,6 +107,7 @@ fn a_database_that_takes_much_of_its_machine_goes_to_a_roomier_one_before_that_i
         steps(&[server("a", 1.0, &[0.3, 0.1]), voter.clone(), free.clone()]),
         ["30 to voter: Growing"]
     );
+    assert_eq!(steps(&[server("a", 1.0, &[0.3]).with_each(|it| it.requests = 20.0), voter.clone()]), NONE);
     assert_eq!(steps(&[large("a", 2.7, &[1.5]), voter]), NONE);
     assert_eq!(steps(&[large("a", 2.7, &[1.5]), free]), ["150 to free: Growing"]);
 
@@ -346,6 +348,12 @@ fn a_standby_is_replaced_if_it_could_not_carry_all_that_a_lost_rack_would_bring_
         steps(&[owner("a", 0.65, "r1"), owner("b", 0.6, rack), server("x", 1.0, &[]), server("y", 1.0, &[])])
     };
     assert_eq!([with("r2"), with("r1")].concat(), ["65 followed by y"]);
+}
+
+#[test]
+fn a_standby_that_is_far_too_small_is_replaced_though_none_is_quite_large_enough() {
+    let owner = server("a", 4.0, &[3.0]).with_each(|it| it.standby = Some(ServerKey::new(0, "x")));
+    assert_eq!(steps(&[owner, server("x", 1.0, &[]), server("y", 3.2, &[])]), ["300 followed by y"]);
 }
 
 /// The headroom after so many seconds of a one-core server's use of the core, wait for it, and idle time.

@@ -210,3 +210,18 @@ async fn a_standby_has_the_layer_that_is_made_just_after_it_has_become_warm() {
     let read = owner.history().versions().read(PageNo(100), Version(2));
     timeout(Duration::from_secs(60), read).await.expect("it lacks the layer").unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_of_many_idle_databases_is_looked_at_again_and_gets_a_standby_once_it_is_used() {
+    let ([a, b, c], _) = three(&Stores::new()).await;
+    for number in 1..=300 {
+        let (group, name) = (a.0.groups.first(), format!("d{number}").parse().unwrap());
+        let id = a.0.reserve(&name, &group, group.database_id(number)).await.unwrap().id;
+        a.0.route(id, Vec::new(), true, Access::Admin).await.unwrap();
+    }
+    sleep(Duration::from_secs(3)).await;
+    let last = a.0.groups.first().database_id(300);
+    assert!(a.0.owners.lively_entries().iter().all(|it| it.id() != last));
+    use_for(10, &a, last).await;
+    assert_eq!([b.0.standbys.follows(), c.0.standbys.follows()].concat(), [(last, true)]);
+}

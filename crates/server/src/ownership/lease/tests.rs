@@ -281,3 +281,20 @@ async fn renewals_share_the_logs_writes_and_the_term_counts_from_when_those_were
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_holder_loses_nothing_though_its_links_take_a_second_to_wake() {
+    let [(holder, _), (watcher, _)] = two_servers();
+    holder.conditions.allow_short_terms();
+    let lease = holder.take().await.unwrap();
+    sleep(millis(60_000)).await;
+    let reach = async {
+        sleep(millis(1000)).await;
+        lease.note_watcher();
+        false
+    };
+    assert_eq!(watcher.judge(lease.id, reach).await, Ok(Verdict::Unused));
+    assert!(!lease.may_be_cut_off());
+    sleep(millis(2000)).await;
+    assert!(lease.may_be_cut_off());
+}
