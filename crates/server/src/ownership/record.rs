@@ -352,10 +352,11 @@ impl Node {
                     ownership.listing.name
                 )));
             }
-            let (current, (), marked) = futures::try_join!(
+            let (current, (), marked, region) = futures::try_join!(
                 key.get(),
                 self.heed_suspensions(group, &owner),
-                end_of_watermarks(group)
+                end_of_watermarks(group),
+                self.region.read(group)
             )?;
             // Had we been paused since the swap, our epoch could be newer than the rightful owner's. We
             // would then commit behind its back while it answered reads under a good lease.
@@ -363,7 +364,7 @@ impl Node {
                 return Ok(false);
             }
             let watermarks = async { owner.history().go_on_after(marked).await.map_err(refusal::of) };
-            if let ((), false) = futures::try_join!(watermarks, self.region.prepare(group, &owner))? {
+            if let ((), false) = futures::try_join!(watermarks, self.region.prepare(region, &owner))? {
                 return Ok(false);
             }
             if owner.history().is_dropped() {

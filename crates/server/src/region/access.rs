@@ -9,7 +9,6 @@ use pagefold_protocol::transaction::Answer;
 use pagefold_protocol::{At, Refusal};
 
 use super::Region;
-use crate::groups::Group;
 use crate::owner::Owner;
 use crate::refusal;
 use crate::reply::Reply;
@@ -30,9 +29,9 @@ impl OwnerPart {
 }
 
 impl Region {
-    /// For an owner that has raised its epoch, and is about to serve. False if the database has to be opened once more.
-    pub async fn prepare(&self, group: &Group, owner: &Owner) -> Result<bool, Refusal> {
-        if let Some(record) = self.read(group).await? {
+    /// For an owner that has raised its epoch, and is about to serve, with the record that its group has had since. False if the database has to be opened once more.
+    pub async fn prepare(&self, record: Option<super::Record>, owner: &Owner) -> Result<bool, Refusal> {
+        if let Some(record) = record {
             owner.history().close_for_mirror(record.closed);
         }
         owner.region.is_read_only.store(self.is_read_only.load(SeqCst), SeqCst);

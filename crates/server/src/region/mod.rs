@@ -82,7 +82,7 @@ impl Region {
     }
 
     /// Reads a group's record, and learns from it.
-    async fn read(&self, group: &Group) -> Result<Option<Record>, Refusal> {
+    pub async fn read(&self, group: &Group) -> Result<Option<Record>, Refusal> {
         let asked = self.guard.now();
         let record = key(group).get().await?;
         record.iter().for_each(|record| self.learn(&record.ties));
