@@ -112,7 +112,7 @@ impl Plan {
         self.follow_moves(now, servers);
         let mut round = Round::new(home, servers, self.moves.values().map(|(each, _)| *each));
         let is_relieved = round.relieve_all(self.needs_loan);
-        self.needs_loan = !round.make_way_for_growth() || !is_relieved;
+        self.needs_loan = !round.make_way_for_growth(self.needs_loan) || !is_relieved;
         round.tidy();
         let mut steps = Vec::new();
         for (each, step) in round.into_moves() {

@@ -3,8 +3,7 @@
 //! A database that is too much for its machine by itself goes to a larger one, whose smaller databases make room. Otherwise
 //! the fewest databases leave that end the overload. Nothing moves merely because another server has less to do.
 
-use super::round::{Account, BARELY_FITS, FITS, Round, UNTIL_MEASURED, cheapest};
-use super::tidying::WRITES_OFTEN;
+use super::round::{Account, BARELY_FITS, FITS, NOTABLE, Round, UNTIL_MEASURED, cheapest};
 use super::{Demand, Reason, Strain};
 
 /// How full a server is left.
@@ -19,8 +18,9 @@ const ROOMIER: f32 = 1.2;
 const BRIMFUL: f32 = 0.95;
 /// What counts for and against a server, each as if it were so much fuller.
 const IS_WARM: f32 = -0.15;
-const IS_BESIDE_LEADER: f32 = -0.1;
+const IS_BESIDE_LEADER: f32 = 0.2;
 const IS_IN_OTHER_CELL: f32 = 0.25;
+const HAS_RIVAL: f32 = 0.3;
 const LACKS_CACHE: f32 = 0.2;
 
 impl<'a> Round<'a> {
@@ -124,8 +124,9 @@ impl<'a> Round<'a> {
 pub fn cost(account: &Account<'_>, demand: &Demand, growth: f32) -> f32 {
     let circumstances = [
         (demand.standby == Some(account.server.key), IS_WARM),
-        (demand.commits >= WRITES_OFTEN && account.is_beside_leader_of(demand), IS_BESIDE_LEADER),
+        (account.is_beside_leader_of(demand), IS_BESIDE_LEADER),
         (demand.group != account.server.key.home, IS_IN_OTHER_CELL),
+        (account.has_notable() && demand.cores >= NOTABLE * account.server.cores(), HAS_RIVAL),
         (!account.has_cache_for(demand), LACKS_CACHE),
     ];
     account.fullness_with(demand, growth) + circumstances.iter().filter(|it| it.0).map(|it| it.1).sum::<f32>()

@@ -9,6 +9,8 @@ use super::{Demand, Reason, Server, ServerKey, Step, Strain, Task};
 /// No database is moved to a server that would then be fuller than this, unless it comes from one that has no room at all.
 pub const FITS: f32 = 0.7;
 pub const BARELY_FITS: f32 = 0.8;
+/// A database that takes this part of a large machine's cores is worth keeping apart from others like it.
+pub const NOTABLE: f32 = 0.05;
 /// The budget: how many moves a pool, and one server of it, may have under way.
 const MOVES_IN_A_POOL: usize = 24;
 const MOVES_FROM_A_SERVER: usize = 8;
@@ -38,6 +40,8 @@ impl Move {
 pub struct Account<'a> {
     pub server: &'a Server,
     pub load: f32,
+    /// The largest part of that which one database has.
+    pub busiest: f32,
     pub traffic: f32,
     pub bytes: u64,
     /// How many databases are on their way from it.
@@ -73,6 +77,11 @@ impl Account<'_> {
         self.supply() - self.load
     }
 
+    /// Whether it is a large machine that has a [notable](NOTABLE) database.
+    pub fn has_notable(&self) -> bool {
+        self.server.cores() > 1.0 && self.busiest >= NOTABLE * self.server.cores()
+    }
+
     pub fn remove(&mut self, demand: &Demand) {
         self.load -= demand.cores;
         self.traffic -= demand.traffic;
@@ -102,6 +111,7 @@ impl<'a> Round<'a> {
         let open = |server: &'a Server| Account {
             server,
             load: server.report.load,
+            busiest: server.report.databases.first().map_or(0.0, |it| it.cores),
             traffic: server.report.traffic,
             bytes: server.report.bytes,
             leaving: 0,
@@ -157,6 +167,7 @@ impl<'a> Round<'a> {
                 account.leaving += 1;
             } else {
                 account.load += each.cores;
+                account.busiest = account.busiest.max(each.cores);
                 account.traffic += each.traffic;
                 account.bytes += each.bytes;
             }

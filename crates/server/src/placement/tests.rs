@@ -103,10 +103,7 @@ fn a_database_that_takes_much_of_its_machine_goes_to_a_roomier_one_before_that_i
         server(name, supply, databases).with(|it| it.headroom.as_mut().unwrap().cores = 4.0)
     };
     let [voter, free] = [large("voter", 2.8, &[]), large("free", 3.6, &[]).in_pool(1)];
-    assert_eq!(
-        steps(&[server("a", 1.0, &[0.3, 0.1]), voter.clone(), free.clone()]),
-        ["30 to voter: Growing"]
-    );
+    assert_eq!(steps(&[server("a", 1.0, &[0.3, 0.1]), voter.clone(), free.clone()]), ["30 to free: Growing"]);
     assert_eq!(steps(&[server("a", 1.0, &[0.3]).with_each(|it| it.requests = 20.0), voter.clone()]), NONE);
     assert_eq!(steps(&[large("a", 2.7, &[1.5]), voter]), NONE);
     assert_eq!(steps(&[large("a", 2.7, &[1.5]), free]), ["150 to free: Growing"]);
@@ -117,6 +114,17 @@ fn a_database_that_takes_much_of_its_machine_goes_to_a_roomier_one_before_that_i
     let leader = large("leader", 3.0, &[]).with(|it| it.leads.push(0));
     let ebbing = |peak| large("a", 3.6, &[0.3]).with_each(|it| (it.commits, it.peak) = (150.0, peak));
     assert_eq!([3.0, 0.3].map(|peak| steps(&[ebbing(peak), leader.clone()]).len()), [0, 1]);
+}
+
+#[test]
+fn growing_databases_are_kept_apart_even_if_that_takes_another_cells_machine() {
+    let [a, b, c] = [("a", 0.32), ("b", 0.31), ("c", 0.3)].map(|(name, cores)| server(name, 1.0, &[cores]));
+    let (mut plan, own) = (Plan::default(), [a, b, c, server("x", 3.9, &[]), server("y", 3.1, &[])]);
+    assert_eq!(in_words(plan.next_steps(Duration::ZERO, 0, &own)), ["32 to x: Growing", "31 to y: Growing"]);
+    let all = [&own[..], &[server("z", 3.5, &[]).in_pool(1)]].concat();
+    assert!(plan.needs_loan());
+    assert_eq!(in_words(plan.next_steps(Duration::ZERO, 0, &all)), ["30 to z: Growing"]);
+    assert_eq!(steps(&[server("x", 3.6, &[1.2, 0.8]), server("y", 3.6, &[])]), ["80 to y: Growing"]);
 }
 
 #[test]

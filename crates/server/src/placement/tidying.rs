@@ -2,7 +2,7 @@
 //! relief has to undo them.
 
 use super::relief::cost;
-use super::round::{Account, FITS, Round, UNTIL_MEASURED, cheapest};
+use super::round::{Account, FITS, NOTABLE, Round, UNTIL_MEASURED, cheapest};
 use super::{Demand, Reason, Strain};
 
 pub const ROOMY: f32 = 0.5;
@@ -15,7 +15,7 @@ const MOST_UNDER_WAY: usize = 2;
 /// The seconds that a database stays on a server before it is moved for such a reason.
 pub const SHORTEST_STAY: u16 = 30;
 /// The commits a second from which a database is worth a place beside etcd's leader.
-pub const WRITES_OFTEN: f32 = 100.0;
+const WRITES_OFTEN: f32 = 100.0;
 /// An owner puts the commits of about so many seconds into one write.
 const GATHERING: f32 = 0.005;
 /// At so many writes a second a group uses most of a core, and fewer owners are worth a move.
@@ -52,7 +52,8 @@ impl Round<'_> {
         self.takers(from).filter(move |(_, it)| {
             may_leave
                 && it.fullness_with(demand, 1.0) <= ROOMY
-                && demand.cores.max(demand.peak) < SMALL * it.server.cores()
+                && demand.cores.max(demand.peak)
+                    < it.server.cores() * if it.has_notable() { NOTABLE } else { SMALL }
         })
     }
 
