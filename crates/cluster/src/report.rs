@@ -234,7 +234,7 @@ pub async fn confirm_current(links: &Links, member: &NodePlan) -> Result<()> {
 }
 
 /// See [`etcd::steal::measure`].
-pub async fn stolen_time(plan: &Plan, member: &NodePlan) -> Result<f32> {
+pub async fn stolen_time(plan: &Plan, member: &NodePlan) -> Result<etcd::steal::Times> {
     ask(plan, member.machine, Question::StolenTime, MACHINE_LIMIT).await
 }
 

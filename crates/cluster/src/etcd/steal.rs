@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use procfs::{CurrentSI, KernelStats};
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use super::{client, hand_over};
@@ -18,21 +19,34 @@ use crate::report;
 const MEASURE_FOR: Duration = Duration::from_secs(4);
 /// A leader that loses this part of its time, twice in a row, makes way for a member that loses less than half as much.
 const TOO_MUCH: f32 = 0.25;
+/// One that is less idle than this has a busy database, or work of its own.
+const LEAST_IDLE: f32 = 0.55;
 /// The successor may lose as much once it has the work.
 const REST: Duration = Duration::from_secs(60);
 
-/// The part of the processor time that this machine wants in the next few seconds, and that its host gives to others.
-pub async fn measure() -> Result<f32> {
+/// How a machine has fared for a few seconds.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Times {
+    /// The part of the processor time that it wanted, and that its host gave to others.
+    stolen: f32,
+    /// The part of all its time in which it had nothing to do.
+    idle: f32,
+}
+
+/// Those of this machine, from now on.
+pub async fn measure() -> Result<Times> {
     let read = || -> Result<_> {
         let it = KernelStats::current()?.total;
-        Ok((it.steal.unwrap_or_default(), it.user + it.nice + it.system + it.softirq.unwrap_or_default()))
+        let used = it.user + it.nice + it.system + it.softirq.unwrap_or_default();
+        Ok([it.steal.unwrap_or_default(), used, it.idle + it.iowait.unwrap_or_default()])
     };
     let before = read()?;
     sleep(MEASURE_FOR).await;
     let after = read()?;
-    let (stolen, used) = (after.0.saturating_sub(before.0), after.1.saturating_sub(before.1));
+    let [stolen, used, idle] = [0, 1, 2].map(|at| after[at].saturating_sub(before[at]) as f32);
     // A machine that is nearly idle has too few ticks to tell by.
-    Ok(stolen as f32 / (stolen + used).max(procfs::ticks_per_second()) as f32)
+    let wanted = (stolen + used).max(procfs::ticks_per_second() as f32);
+    Ok(Times { stolen: stolen / wanted, idle: idle / (stolen + used + idle).max(1.0) })
 }
 
 /// Runs beside a member.
@@ -51,12 +65,12 @@ pub async fn keep_lead_on_a_quick_machine(node: &Node) -> Infallible {
 
 /// Says whether it has handed the lead over.
 async fn make_way(node: &Node) -> Result<bool> {
-    if measure().await? < TOO_MUCH || !client(node, &node.me)?.leads().await? {
+    if measure().await?.stolen < TOO_MUCH || !client(node, &node.me)?.leads().await? {
         return Ok(false);
     }
     let ask = async |peer| Some((peer, report::stolen_time(&node.plan, peer).await.ok()?));
     let (own, peers) = tokio::join!(measure(), join_all(node.plan.peers(&node.me).map(ask)));
-    let own = own?;
+    let own = own?.stolen;
     let Some(successor) = successor(own, peers).filter(|_| node.links.are_calm()) else { return Ok(false) };
     tracing::info!(
         "{} steps down as leader, since its host takes {:.0}% of its time",
@@ -67,17 +81,18 @@ async fn make_way(node: &Node) -> Result<bool> {
 }
 
 /// While a member is away, commits need both of the others anyway.
-fn successor<T>(own: f32, peers: Vec<Option<(T, f32)>>) -> Option<T> {
-    let peers = Option::<Vec<_>>::from_iter(peers)?;
-    let (peer, theirs) = peers.into_iter().min_by(|one, other| one.1.total_cmp(&other.1))?;
-    (own >= TOO_MUCH && theirs < own / 2.0).then_some(peer)
+fn successor<T>(own: f32, peers: Vec<Option<(T, Times)>>) -> Option<T> {
+    let mut peers = Option::<Vec<_>>::from_iter(peers)?;
+    peers.retain(|(_, theirs)| own >= TOO_MUCH && theirs.stolen < own / 2.0 && theirs.idle >= LEAST_IDLE);
+    peers.into_iter().max_by(|one, other| one.1.idle.total_cmp(&other.1.idle)).map(|(peer, _)| peer)
 }
 
 #[cfg(test)]
 #[test]
-fn the_lead_moves_only_to_a_much_quicker_machine_of_a_whole_group() {
-    assert_eq!(successor(0.7, vec![Some(("b", 0.2)), Some(("c", 0.02))]), Some("c"));
-    assert_eq!(successor(0.7, vec![Some(("b", 0.6)), Some(("c", 0.5))]), None);
-    assert_eq!(successor(0.2, vec![Some(("b", 0.0)), Some(("c", 0.0))]), None);
-    assert_eq!(successor(0.7, vec![None, Some(("c", 0.0))]), None);
+fn the_lead_moves_only_to_a_much_quicker_machine_that_is_mostly_idle_in_a_whole_group() {
+    let peer = |name, stolen, idle| Some((name, Times { stolen, idle }));
+    assert_eq!(successor(0.7, vec![peer("b", 0.02, 0.6), peer("c", 0.1, 0.8)]), Some("c"));
+    assert_eq!(successor(0.7, vec![peer("b", 0.6, 0.6), peer("c", 0.0, 0.3)]), None);
+    assert_eq!(successor(0.2, vec![peer("b", 0.0, 0.9), peer("c", 0.0, 0.9)]), None);
+    assert_eq!(successor(0.7, vec![None, peer("c", 0.0, 0.9)]), None);
 }
