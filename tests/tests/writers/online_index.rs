@@ -184,6 +184,17 @@ fn a_migration_that_learns_anything_else_of_the_table_depends_on_it() {
 }
 
 #[test]
+fn a_migration_depends_on_its_other_tables_though_their_locks_have_lapsed() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease=0"]);
+    let (db, other) = (table(&pagefold, "db", ""), pagefold.open("db"));
+    db.run(&format!(
+        "CREATE TABLE steps(n); BEGIN; SELECT * FROM steps; {ONLINE}; CREATE INDEX i ON t(last)"
+    ));
+    other.run("INSERT INTO steps VALUES (1)");
+    assert!(is_busy(&db.execute_batch("COMMIT").unwrap_err()));
+}
+
+#[test]
 fn writers_that_take_the_lock_go_on_beside_an_index_which_waits_for_the_last_of_them() {
     let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE]);
     let (db, other) = (table(&pagefold, "db", ""), pagefold.open("db"));

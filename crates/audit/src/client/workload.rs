@@ -190,13 +190,19 @@ impl Workload {
 
     fn maintenance(&mut self) -> Plan {
         let (name, index) = INDEXES[self.rng.usize(..INDEXES.len())];
-        let sql = match self.rng.u8(..10) {
+        let build = format!("CREATE {}", index.replace('@', &format!("IF NOT EXISTS {name}")));
+        let sql = match self.rng.u8(..13) {
             0 => "VACUUM".into(),
             1 | 2 => {
                 let ops = vec![self.read(), Op::Maintain(REBUILD.into()), self.append()];
                 return self.writer(ops);
             }
-            3..7 => format!("CREATE {}", index.replace('@', &format!("IF NOT EXISTS {name}"))),
+            3..7 => build,
+            7..9 => {
+                let build = Op::Maintain(format!("PRAGMA pagefold_online_indexes; {build}"));
+                let ops = vec![self.read(), build, self.append()];
+                return self.writer(ops);
+            }
             _ => format!("DROP INDEX IF EXISTS {name}"),
         };
         Plan::commit(Mode::Autocommit, vec![Op::Maintain(sql)])

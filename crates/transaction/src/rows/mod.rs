@@ -568,8 +568,8 @@ impl RowTransaction {
         }
         self.depend_on_sources(file);
         if scope.pages.has_writes() {
-            self.cache.note_journaled(&scope);
             self.go_as_pages(file, context);
+            self.cache.note_journaled(&scope);
         }
         // The mark for a rowid allocation is still there, where the next statement could see it.
         if scope.has_row_mark() {
