@@ -86,7 +86,7 @@ pub use offload::offload;
 pub use origins::{LONGEST_FORK, LoggedFork, Origin};
 pub use pins::Pin;
 pub use purge::Storage;
-pub use record::{Change, Commit, MAX_INLINE_BYTES, Record, Stored, Summary};
+pub use record::{Change, Commit, MAX_INLINE_BYTES, MOST_LISTED_FREE, Record, Stored, Summary};
 pub use spin_then_park::SpinThenPark;
 pub use stage::{Staged, Staging};
 pub use versions::Versions;

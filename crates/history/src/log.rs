@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::RangeInclusive;
 
-use pagefold_format::{Author, Page, PageNo, Version};
+use pagefold_format::{Author, Delta, Page, PageNo, PageSet, Version};
 use pagefold_store::{CommitStore, Guard, Op, Write};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ use crate::layer::Layer;
 use crate::layer_refs::LayerRefs;
 use crate::manifest::Manifest;
 use crate::revision::Built;
-use crate::{Change, Commit, Error, History, Record, Staged, Versions};
+use crate::{Change, Commit, Error, History, MOST_LISTED_FREE, Record, Staged, Versions};
 
 /// How many log writes are read back at a time: few at first, and then as many as make about this many bytes.
 const REPLAY_BATCH: RangeInclusive<usize> = 32..=1024;
@@ -23,8 +23,46 @@ const REPLAY_BATCH_BYTES: usize = 32 << 20;
 #[derive(Serialize, Deserialize)]
 struct Logged<'a> {
     commit: Commit,
-    changes: Cow<'a, [(PageNo, Change)]>,
+    changes: Vec<(PageNo, LoggedChange<'a>)>,
     staged: Option<Cow<'a, Layer>>,
+}
+
+/// A [`Change`], or many.
+#[derive(Serialize, Deserialize)]
+enum LoggedChange<'a> {
+    Image(Cow<'a, Delta>),
+    Delta(Cow<'a, Delta>),
+    Free,
+    /// All of these pages are freed. Its own page number is 0. Format 4 has none.
+    FreeAll(PageSet),
+}
+
+fn to_log(changes: &[(PageNo, Change)]) -> Vec<(PageNo, LoggedChange<'_>)> {
+    let freed = changes.iter().filter(|(_, change)| *change == Change::Free).map(|(page, _)| page.0);
+    let all = (freed.clone().count() > MOST_LISTED_FREE).then(|| LoggedChange::FreeAll(freed.collect()));
+    let mut logged = Vec::with_capacity(changes.len());
+    logged.extend(changes.iter().filter_map(|(page, change)| match change {
+        Change::Image(image) => Some((*page, LoggedChange::Image(Cow::Borrowed(image)))),
+        Change::Delta(delta) => Some((*page, LoggedChange::Delta(Cow::Borrowed(delta)))),
+        Change::Free => all.is_none().then_some((*page, LoggedChange::Free)),
+    }));
+    logged.extend(all.map(|all| (PageNo(0), all)));
+    logged
+}
+
+fn from_log(logged: Vec<(PageNo, LoggedChange<'_>)>) -> Vec<(PageNo, Change)> {
+    let mut changes = Vec::with_capacity(logged.len());
+    for (page, change) in logged {
+        match change {
+            LoggedChange::Image(image) => changes.push((page, Change::Image(image.into_owned()))),
+            LoggedChange::Delta(delta) => changes.push((page, Change::Delta(delta.into_owned()))),
+            LoggedChange::Free => changes.push((page, Change::Free)),
+            LoggedChange::FreeAll(pages) => {
+                changes.extend(pages.iter().map(|page| (PageNo(page), Change::Free)))
+            }
+        }
+    }
+    changes
 }
 
 /// One owner's time with a database. Two histories can both have an epoch, after a store has gone back, but never a term.
@@ -87,7 +125,7 @@ impl History {
             }
             logged.push(Logged {
                 commit: *commit,
-                changes: changes.into(),
+                changes: to_log(changes),
                 staged: staged.map(Cow::Borrowed),
             });
         }
@@ -116,7 +154,7 @@ impl History {
 
 /// The start of a recovered database's log: a commit that changes no page.
 pub(crate) fn first_write(keys: &Keys, commit: Commit) -> Op {
-    let logged = vec![Logged { commit, changes: Cow::Borrowed(&[]), staged: None }];
+    let logged = vec![Logged { commit, changes: Vec::new(), staged: None }];
     Op::Put(keys.log(commit.version), keys::encode(&logged))
 }
 
@@ -201,7 +239,7 @@ pub(crate) async fn replay(
                     ),
                     None => None,
                 };
-                let record = Record { commit, changes: changes.into_owned(), staged, author };
+                let record = Record { commit, changes: from_log(changes), staged, author };
                 if append(versions, record)? > archive.options.replay_bytes {
                     return Err(Error::Invalid(format!(
                         "its log needs more than the {} MiB of memory that --replay-memory allows",
@@ -253,5 +291,15 @@ mod tests {
     #[test]
     fn records_keep_their_bytes() {
         keys::check_samples::<Vec<Logged>>(2, "log");
+        keys::check_samples::<Vec<(PageNo, LoggedChange)>>(5, "changes");
+    }
+
+    #[test]
+    fn half_a_million_freed_pages_fit_in_a_record() {
+        let mut changes = vec![(PageNo(1), Change::Image(Delta::image(&[7; 512])))];
+        changes.extend((1..500_000).map(|page| (PageNo(3 * page), Change::Free)));
+        let bytes = keys::encode(&to_log(&changes));
+        assert!(bytes.len() < crate::MAX_INLINE_BYTES / 4);
+        assert!(from_log(keys::decode(&bytes).unwrap()) == changes);
     }
 }

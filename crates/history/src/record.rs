@@ -12,6 +12,9 @@ use crate::Staged;
 /// The most that a record's `changes` may weigh, by [`Change::weight`]. A larger commit is staged.
 pub const MAX_INLINE_BYTES: usize = 1 << 20;
 
+/// A record that frees more pages than this logs them as a bitmap. Make none until every server can read format 5.
+pub const MOST_LISTED_FREE: usize = 96 << 10;
+
 /// What is known of a commit, apart from its pages. Version 0 stands for the database's creation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {

@@ -8,8 +8,12 @@ use serde::{Deserialize, Serialize};
 /// The most rows of `sqlite_sequence` that one [`SequenceUse`] may name.
 pub const MOST_SEQUENCES: usize = 256;
 
-/// The most staged pages that a commit may discard. Each takes a few bytes in the log.
-pub const MOST_DISCARDED: u64 = 96 << 10;
+/// Whether a commit may discard so many of its staged pages. The log keeps their set, and the memtable an entry for each.
+pub fn may_discard(pages: &PageSet) -> bool {
+    // A bitmap takes no more than two bytes for a page, and no more than a bit for each number that it spans.
+    let span = u64::from(pages.max().unwrap_or(0) - pages.min().unwrap_or(0));
+    pages.len() <= 1 << 19 && (2 * pages.len() + span / 8192).min(span / 8) <= 512 << 10
+}
 
 /// The most bytes of pages that such a commit may carry itself.
 pub const MOST_BYTES_BESIDE_DISCARDED: usize = 384 << 10;

@@ -14,8 +14,10 @@ use crate::net::Outcome;
 
 /// Once a round of catching up and staging has taken no longer than this, the next has the table to itself, and is the last.
 const SHORT_ROUND: Duration = Duration::from_millis(40);
-/// So it has after this many rounds that were hardly shorter than the one before, since the writers are then as fast as it is.
+/// So it has after this many rounds that have hardly gained on the one before, since the writers are then as fast as it is.
 const MOST_SLOW_ROUNDS: u32 = 3;
+/// A round stages no more than this, unless it is the last. A page that changes before it has been staged costs nothing.
+const ROUND_BYTES: usize = 256 << 20;
 
 impl TransactionContext<'_> {
     /// Leaves its table to others, if the running statement builds an index that can catch up with them.
@@ -56,6 +58,7 @@ impl TransactionContext<'_> {
         let mut upload =
             Upload::new(Request::StageNew, attempt, snapshot.version, snapshot.shape.page_size, was_full);
         let (mut last_round, mut slow_rounds, mut is_last) = (Duration::MAX, 0, false);
+        let (portion, mut last_left) = ((ROUND_BYTES / snapshot.shape.page_size.bytes()) as u64, u64::MAX);
         loop {
             let began = Instant::now();
             self.catch_up(build, is_last).map_err(|error| {
@@ -73,14 +76,18 @@ impl TransactionContext<'_> {
                     continue;
                 }
             }
-            let pages = build.take_unstaged();
+            let pages = build.take_unstaged(if is_last { u64::MAX } else { portion });
             upload.send(self.session, &pages, |number| build.page(number).map(Some))?;
             if is_last {
                 return Ok(upload.batches);
             }
-            let round = began.elapsed();
-            slow_rounds += u32::from(round > last_round - last_round / 8);
-            (last_round, is_last) = (round, round <= SHORT_ROUND || slow_rounds >= MOST_SLOW_ROUNDS);
+            let (round, left) = (began.elapsed(), build.unstaged().len());
+            let is_slow = match left {
+                0 => round > std::mem::replace(&mut last_round, round) / 8 * 7,
+                _ => left + portion / 8 > std::mem::replace(&mut last_left, left),
+            };
+            slow_rounds += u32::from(is_slow);
+            is_last = left == 0 && round <= SHORT_ROUND || slow_rounds >= MOST_SLOW_ROUNDS;
         }
     }
 

@@ -25,7 +25,7 @@ use pagefold_format::tree::{
 };
 use pagefold_format::{Delta, Page, PageNo, PageSet, PageSize, record};
 use pagefold_protocol::protection::{
-    MOST_BYTES_BESIDE_DISCARDED, MOST_DISCARDABLE, MOST_DISCARDED, SequenceUse,
+    MOST_BYTES_BESIDE_DISCARDED, MOST_DISCARDABLE, SequenceUse, may_discard,
 };
 use pagefold_protocol::transaction::{AbortReason, Footprint, Snapshot};
 
@@ -209,7 +209,7 @@ impl<'a> IndexBuild<'a> {
     /// Whether more of what has been staged is outdated than a commit may discard. It must then start over.
     pub fn has_too_much_to_discard(&self) -> bool {
         let discarded = &self.staged - &self.pages;
-        discarded.len() > MOST_DISCARDED
+        !may_discard(&discarded)
             || discarded.max().is_some_and(|last| self.staged.rank(last) > MOST_DISCARDABLE)
     }
 
@@ -218,13 +218,19 @@ impl<'a> IndexBuild<'a> {
         self.staged.clear();
     }
 
-    /// The pages that the caller is now to stage. They lie above all earlier ones. A small commit stages none.
-    pub fn take_unstaged(&mut self) -> PageSet {
+    /// The pages that have yet to be staged. They lie above all earlier ones. A small commit stages none.
+    pub fn unstaged(&self) -> PageSet {
         let bytes = (self.inline.len() + self.pages.len()) as usize * self.plan.header.page_size.bytes();
         if self.staged.is_empty() && bytes <= MOST_BYTES_BESIDE_DISCARDED / 2 {
             return PageSet::new();
         }
-        let unstaged = &self.pages - &self.staged;
+        &self.pages - &self.staged
+    }
+
+    /// The first so many of those, which the caller is now to stage.
+    pub fn take_unstaged(&mut self, most: u64) -> PageSet {
+        let mut unstaged = self.unstaged();
+        unstaged.remove_biggest(unstaged.len().saturating_sub(most));
         self.staged |= &unstaged;
         unstaged
     }
