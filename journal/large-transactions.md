@@ -59,3 +59,20 @@ Padding every transaction would cure that, and would make `PRAGMA integrity_chec
 
 - **A writer never commits across a change of the schema,** even if its own trees are untouched. A new foreign key changes the program of a `DELETE` from another table, and reads of the schema do not come to the file.
 - **A large `UPDATE` does not run beside writers of its own table.** It must act on their rows, and has already told the application how many it changed.
+
+## An independent check
+
+It read the moves of roots and of snapshots and the merge of sequences, and then ran these on a busy machine. None found a difference from plain SQLite, or an unsound file.
+
+| | commits | with trees locked |
+| --- | --- | --- |
+| the serial replay, 40 new seeds, with and without leases | 89,660 | 1,977 |
+| new rounds with savepoints, failing statements, tables that trade names and online indexes, 30 seeds | 7,707 | 678 |
+| the same, with the server killed every 4 to 8 s | 6,130 | 659 |
+
+**Reading found one wrong answer.** `INSERT … SELECT` of no rows never reads its table, but SQLite still adds that table's row to `sqlite_sequence`. The commit depended only on the rows of tables whose roots it had read.
+So if another writer had added that row meanwhile, the table got two. It now depends on every name that it writes.
+
+**An id of 1, where a test expected 21, was no reused id.** That had happened once, under load. A pause of 2.5 s was put before each step of the test in turn, in the client and in the server.
+Only the pause before `BEGIN` gave 1, and it always did. An owner forgets after 2 s that writers have overlapped, so the transaction got a view that can't move. Its commit was busy every time.
+That test now has a server that always expects other writers, and a second test has the other case. Unchanged, it passed 150 runs in a row at the lowest priority.

@@ -21,12 +21,20 @@ So the rows' records are put into a scratch file byte for byte, and the very sam
 Only an update that changes an overflow page alone needs a map, which is made when the first such update is met.
 
 **The upload leaves a backlog of its own.** It takes seconds, so the table can't be locked for it, and a staged page can't be altered. Several staged layers in one commit would have changed the log, the fold and backups.
-A record could already free a page that it stages, though. So changed pages move to new numbers, are added to the same upload, and the commit *discards* the old ones, for six bytes each. The stored formats stay as they are.
+A record could already free a page that it stages, though. So changed pages move to new numbers, are added to the same upload, and the commit *discards* the old ones.
 The discarded pages are holes, which later commits fill. The owner keeps eight bytes for each staged page, so that it need not take the client's word for the checksum.
 
-**Only outside a transaction.** After `BEGIN`, the next statement may read the table or the new index, and would then see the old snapshot of a table that it had left to others. It would lose, and migrations are seldom retried. Under the table's lock it can't lose.
+**Inside a transaction, only if that says so.** After `BEGIN`, the next statement may read the table or the new index, and would then see the old snapshot of a table that it had left to others. It would lose, and migrations are seldom retried.
+To catch up before such a statement was weighed and not built. The snapshot would have to move, and it can't once others have grown the file past its padding, which a long build gives them time to do. So it could not be sure either.
 
-It is also built under that lock if it uses a function or a collation of the application's, if the file is in UTF-16 or an old format, and after an attempt that could not catch up. A duplicate in a UNIQUE index is such a case, and the next attempt gives SQLite's own error.
+Those who know what is to come run `PRAGMA pagefold_online_indexes`. `sql` and `migrate` have the whole file, and run it again under the lock if that try loses. Django ends each migration with a check of all foreign keys, which reads nearly every table.
+So our backend holds the indexes back until it has seen that the migration only adds to the schema, and then leaves that check out.
+
+The pragma is only advice. A transaction that uses the table after all is validated like any other. A `CREATE UNIQUE INDEX` that fails counts as such a use, since it has told the application that there is a duplicate.
+
+**Holders of the exclusive lock go on too.** They used to wait for every large transaction, so a site under `writers=one` or the middleware gained nothing. Now they wait only for the last round.
+
+It is built under its table's lock if it uses a function or a collation of the application's, if the file is in UTF-16 or an old format, and after an attempt that could not catch up. A duplicate in a UNIQUE index is such a case, and the next attempt gives SQLite's own error.
 If the writers are faster than the catch-up, the table is locked after three rounds that were hardly shorter than the one before.
 
 ## Under load
