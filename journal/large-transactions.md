@@ -66,7 +66,7 @@ It read the moves of roots and of snapshots and the merge of sequences, and then
 
 | | commits | with trees locked |
 | --- | --- | --- |
-| the serial replay, 40 new seeds, with and without leases | 89,660 | 1,977 |
+| the serial replay, 40 new seeds, each with leases, without, and scheduled at random | 101,005 | 2,947 |
 | new rounds with savepoints, failing statements, tables that trade names and online indexes, 30 seeds | 7,707 | 678 |
 | the same, with the server killed every 4 to 8 s | 6,130 | 659 |
 
