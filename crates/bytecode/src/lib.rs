@@ -95,6 +95,9 @@ pub enum Unsupported {
     /// It does something that is not followed here.
     #[error("it uses {0}")]
     Feature(String),
+    /// It adds a row to `sqlite_sequence`, for the table with this root and this name. Another may be about to do that.
+    #[error("it uses AUTOINCREMENT for a table's first row")]
+    FirstRow(PageNo, bytes::Bytes),
     /// It seeks a key, or sorts by one, that can't be known beforehand.
     #[error("a key depends on a value that can't be known beforehand")]
     UnknownKey,

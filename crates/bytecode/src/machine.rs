@@ -996,11 +996,17 @@ impl<'a, E: Environment, P: Pages> Machine<'a, E, P> {
             return self.set(register, id.map_or(Value::Unknown, Value::Integer));
         };
         let sequence = self.rowids.counted_in(counter);
-        if (self.program.sequence == Some(tree) || counter != 0 && sequence.is_none()) && !self.is_guessing()
-        {
+        let table = self.program.trees[tree].root;
+        if counter != 0 && sequence.is_none() {
+            // AUTOINCREMENT keeps the table's name beside its count.
+            return Err(match self.callers.first().unwrap_or(&self.frame).register(counter - 1) {
+                Register::Value(Value::Text(name)) => crate::Unsupported::FirstRow(table, name),
+                _ => MALFORMED,
+            });
+        }
+        if self.program.sequence == Some(tree) && !self.is_guessing() {
             return Err(crate::Unsupported::Feature("AUTOINCREMENT for a table's first row".into()));
         }
-        let table = self.program.trees[tree].root;
         if counter != 0 {
             max_rowid = max_rowid.zip(self.counter(counter)).map(|(last, counted)| last.max(counted));
         }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Instant;
 
-use pagefold_format::tree::ColumnSet;
+use pagefold_format::tree::{self, ColumnSet, SequenceRow, WorkBudget};
 use pagefold_format::{Epoch, PageNo, PageSet};
 use pagefold_protocol::rows::{
     AllocationKind, GrantedLocks, IdRequest, LockMode, MOST_COUNTERS, MOST_NEEDS, MaxRowid, Need, Needs,
@@ -122,6 +122,17 @@ impl<T, C> Sequencer<T, C> {
         locks.clear();
         while let Some(request) = ids.last() {
             let (table, is_loose) = (request.counter.table, request.kind == AllocationKind::Loose);
+            if let Some(sequence) = &request.counter.sequence {
+                let lacks_row = self.lacks_row(sequence, past)?;
+                if !self.scheduler.may_use_sequence(id, table, sequence.root, lacks_row, now) {
+                    return Ok(None);
+                }
+                // SQLite picks the first id unaided.
+                if lacks_row {
+                    ids.pop();
+                    continue;
+                }
+            }
             let taken = if is_loose {
                 let issued =
                     self.validator.issue_loose_ids(&request.counter, request.count.unwrap_or(1), past);
@@ -154,6 +165,15 @@ impl<T, C> Sequencer<T, C> {
             waited_in: waited_in.or(class.filter(|_| *has_awaited_permit)),
         };
         Ok(Some(Answer::Acquired { newest: newest.unwrap_or(*snapshot), grant }))
+    }
+
+    /// Whether the durable version has no row for a sequence.
+    fn lacks_row(&self, Sequence { root, name }: &Sequence, past: &impl Past) -> Result<bool, Rejection> {
+        let read = |number| past.page(number, self.validator.saved()).ok_or(tree::Error::Missing(number));
+        match SequenceRow::find(*root, name, &mut WorkBudget::TRANSACTION.on(read)) {
+            Err(tree::Error::Missing(page)) => Err(Rejection::Missing(page)),
+            row => Ok(matches!(row, Ok(None))),
+        }
     }
 
     /// Refuses one who would take an id that is on another's rowid allocation, and so make all who have one lose.

@@ -1,5 +1,6 @@
 //! The first transactions of a process, which has yet to learn what its statements lead to.
 
+use std::thread;
 use std::time::Duration;
 
 use pagefold_tests::{Pagefold, Sql, is_busy};
@@ -73,4 +74,22 @@ fn one_who_takes_the_head_of_a_queue_that_is_not_cached_leaves_its_tail_free() {
     one.run("BEGIN IMMEDIATE; SELECT id FROM jobs WHERE state = 0 LIMIT 1");
     other.run("INSERT INTO jobs VALUES (3001, 0, 0)");
     one.run("UPDATE jobs SET state = 1 WHERE id = 1; COMMIT");
+}
+
+#[test]
+fn only_one_writer_goes_by_pages_for_the_first_row_of_a_table_with_autoincrement() {
+    for ids in ["exact", "ordered", "loose"] {
+        let (pagefold, [first, second]) = cold_writers();
+        first.run("CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT)");
+        pagefold.command(&["set", "db", "ids", ids]);
+        second.run("PRAGMA busy_timeout = 60000; BEGIN IMMEDIATE; UPDATE jobs SET n = 1 WHERE id = 1");
+        first.run("BEGIN IMMEDIATE; INSERT INTO t DEFAULT VALUES");
+        let second = thread::spawn(move || {
+            second.run("INSERT INTO t DEFAULT VALUES; COMMIT");
+            second.stat("row_commits")
+        });
+        thread::sleep(Duration::from_millis(100));
+        first.run("COMMIT");
+        assert_eq!((second.join().unwrap(), first.number("SELECT count(*) FROM t")), (1, 2));
+    }
 }

@@ -1,8 +1,8 @@
 //! Guessing what a statement should ask the owner for: range locks, rowid allocations and pages.
 
-use pagefold_bytecode::{AccessSet, Read};
+use pagefold_bytecode::{AccessSet, Assignment, Read};
 use pagefold_format::PageNo;
-use pagefold_format::tree::{self, Action};
+use pagefold_format::tree::{self, Action, BTree, Bound, ColumnSet, KeyRange};
 use pagefold_protocol::rows::{Counter, LockMode, LockRequest, MOST_NEEDS, Need, Needs};
 use pagefold_transaction::{Planner, StatementInfo, Wish, counter_of, tables_read_to_the_end};
 
@@ -62,17 +62,7 @@ impl StatementAdvisor<'_, '_, '_> {
                 continue;
             }
             let prediction = self.prediction(|prediction| *prediction.ids(counter.table));
-            let wish = Wish {
-                is_loose: self.wants_loose_ids(&counter, access_set),
-                foretold: prediction.count(assignment.count),
-                is_proven: prediction.is_steady(),
-                lately_most: prediction.lately_most(),
-                is_last_statement: self.statement.is_autocommit,
-                needs_certainty: self.statement.answers_early
-                    || !self.may_be_marked(&counter)
-                    || self.context.advice.turn.losses() >= LOSSES_BEFORE_CERTAINTY
-                    || prediction.needs_certainty(),
-            };
+            let wish = self.wish(&counter, assignment.count, self.wants_loose_ids(&counter, access_set));
             let is_free_to_waste =
                 wish.is_loose || self.planner.rows().ids().are_ordered() && !wish.needs_certainty;
             let will_take = prediction.always_takes(counter.sequence.is_some());
@@ -87,6 +77,36 @@ impl StatementAdvisor<'_, '_, '_> {
             self.add_upper_pages(&mut needs);
         }
         (needs, is_urgent)
+    }
+
+    /// What to ask for if `sqlite_sequence` has no row for a table yet, so that the dry run has stopped there.
+    pub fn needs_of_first_row(&mut self, assignment: &Assignment) -> Needs {
+        let counter = counter_of(assignment, self.statement.program.sequence_root());
+        let keys = Vec::from_iter(counter.sequence.iter().map(|sequence| Need {
+            tree: BTree::table(sequence.root),
+            range: KeyRange { low: Bound::START, high: Bound::END },
+            // This keeps nobody out, but has the snapshot move if the rows have changed.
+            lock: Some(LockRequest { mode: LockMode::Shared, columns: ColumnSet::NONE }),
+            leads_to: None,
+        }));
+        let wish = self.wish(&counter, assignment.count, self.planner.may_have_loose_ids(&counter));
+        let ids = Vec::from_iter(self.planner.id_request(counter, assignment.count, wish, self.context));
+        Needs { keys, ids, cached: Vec::new() }
+    }
+
+    fn wish(&self, counter: &Counter, count: u32, is_loose: bool) -> Wish {
+        let prediction = self.prediction(|prediction| *prediction.ids(counter.table));
+        Wish {
+            is_loose,
+            foretold: prediction.count(count),
+            is_proven: prediction.is_steady(),
+            lately_most: prediction.lately_most(),
+            is_last_statement: self.statement.is_autocommit,
+            needs_certainty: self.statement.answers_early
+                || !self.may_be_marked(counter)
+                || self.context.advice.turn.losses() >= LOSSES_BEFORE_CERTAINTY
+                || prediction.needs_certainty(),
+        }
     }
 
     /// The tables whose rows it finds at the head of an index that it locks. The lock on the head will do for those. One on the
@@ -181,10 +201,7 @@ impl StatementAdvisor<'_, '_, '_> {
 
     /// Whether it takes the rows to tell where a read ends. One that takes the head of a queue must not lock the tail.
     fn may_end_early(&self, read: &Read) -> bool {
-        let (low, high) = (&read.range.low, &read.range.high);
-        let is_whole_key = low.values().count() >= read.tree.order.key_length().max(1);
-        let is_one_key = is_whole_key && low.values().eq(high.values());
-        !is_one_key && self.statement.program.may_stop_early()
+        !is_of_one_key(read) && self.statement.program.may_stop_early()
     }
 
     /// Remembers how a statement treats the rows that it writes, for the runs in which their pages are missing.
@@ -212,7 +229,9 @@ impl StatementAdvisor<'_, '_, '_> {
         };
         let is_likely_written = || {
             let is_writer = !matches!(self.context.advice.purpose, Some(Purpose::Unsure { .. }));
-            leads_to_write.unwrap_or(is_writer && !is_blind)
+            // Rows that are only neighbours by their rowids are seldom read in order to be changed.
+            let is_scan = read.tree.order.is_rowid() && !is_of_one_key(read) && !self.may_end_early(read);
+            leads_to_write.unwrap_or(is_writer && !is_blind && !is_scan)
         };
         let (mode, columns) = match is_written || is_likely_written() {
             // Only when its page is missing does AUTOINCREMENT's own look count as a read. Rowid allocations see to that
@@ -264,4 +283,8 @@ impl StatementAdvisor<'_, '_, '_> {
             && (self.planner.last_written(read, self.context).is_none_or(|written| written > recent)
                 || tree.has_met_others() && self.may_end_early(read))
     }
+}
+
+fn is_of_one_key(Read { tree, range: KeyRange { low, high }, .. }: &Read) -> bool {
+    low.values().count() >= tree.order.key_length().max(1) && low.values().eq(high.values())
 }

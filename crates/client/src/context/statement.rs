@@ -1,9 +1,9 @@
 //! Getting ready for a statement: at most a few round trips for its locks, rowid allocations and pages.
 
-use pagefold_bytecode::{Environment, Unsupported};
+use pagefold_bytecode::{Assignment, Environment, Unsupported};
 use pagefold_protocol::rows::Needs;
 use pagefold_protocol::transaction::{Answer, Request};
-use pagefold_transaction::{DryRun, OnMiss, Transaction};
+use pagefold_transaction::{OnMiss, Transaction};
 
 use super::TransactionContext;
 use super::needs::StatementAdvisor;
@@ -81,17 +81,25 @@ fn plan(
 ) -> Result<(), FallbackReason> {
     advisor.planner.check_schema(advisor.context)?;
     advisor.forgo_loose_ids_on_trial();
-    let (mut requests, mut fetches) = (0, false);
+    let (mut requests, mut fetches, mut awaited_table) = (0, false, None);
     let run = loop {
         let StatementAdvisor { context, planner, statement } = advisor;
         let may_only_read = context.advice.is_unknown_reader(planner.file())
             && statement.program.written_trees().next().is_none();
         let may_ask = requests < MOST_REQUESTS && !planner.file().status().has_failed() && !may_only_read;
-        let mut run = planner.dry_run(
-            environment,
-            if may_ask && !fetches { OnMiss::Report } else { OnMiss::Fetch },
-            *context,
-        )?;
+        let on_miss = if may_ask && !fetches { OnMiss::Report } else { OnMiss::Fetch };
+        let mut run = match planner.dry_run(environment, on_miss, *context) {
+            // The owner lets one writer add the row, as pages. The others get their ids once it is there.
+            Err(FallbackReason::Unsupported(Unsupported::FirstRow(table, name)))
+                if may_ask && awaited_table.replace(table) != Some(table) =>
+            {
+                let needs = advisor.needs_of_first_row(&Assignment { table, count: 1, sequence: Some(name) });
+                acquire(advisor, needs, &[], busy_handler)?;
+                requests += 1;
+                continue;
+            }
+            run => run?,
+        };
         if run.access_set().lacks_overflow {
             run = planner.dry_run(environment, OnMiss::Fetch, *context)?;
         }
@@ -103,7 +111,7 @@ fn plan(
             (it.planner.file().snapshot().version, it.planner.kept_pages().count())
         };
         let before = progress(advisor);
-        acquire(advisor, needs, &run, busy_handler)?;
+        acquire(advisor, needs, &run.access_set().assignments, busy_handler)?;
         // The same keys would bring no more the next time.
         let is_stuck = !run.access_set().is_complete && progress(advisor) == before;
         (requests, fetches) = (requests + 1, fetches || is_stuck);
@@ -123,12 +131,12 @@ fn plan(
 fn acquire(
     advisor: &mut StatementAdvisor<'_, '_, '_>,
     needs: Needs,
-    run: &DryRun,
+    assignments: &[Assignment],
     busy_handler: &mut dyn BusyHandler,
 ) -> Result<(), Error> {
     let (context, planner, asked) = (&mut *advisor.context, &mut advisor.planner, needs.ids.len());
     let request = Request::Acquire(
-        planner.request(needs, run, context.session.seen(), context.advice.turn.losses()).into(),
+        planner.request(needs, assignments, context.session.seen(), context.advice.turn.losses()).into(),
     );
     context.advice.turn.note_request();
     let answer = context.await_turn(planner.file(), &request, busy_handler)?;

@@ -2,8 +2,10 @@
 
 use std::time::{Duration, Instant};
 
+use pagefold_format::tree::{BTree, ColumnSet, KeyRange};
 use pagefold_format::{PageNo, PageSet, Version};
-use pagefold_protocol::rows::{Counter, IdRequest, MOST_COUNTERS};
+use pagefold_protocol::rows::{Counter, IdRequest, LockMode, MOST_COUNTERS};
+use pagefold_validator::RangeLock;
 
 use super::lock_table::{Lock, Obstacles, Resource};
 use super::rowid_allocations::Obstacle;
@@ -13,6 +15,33 @@ use super::writer::{Place, State, Wait, Writer};
 use super::{Scheduler, WriterId};
 
 impl Scheduler {
+    /// Whether a writer may go on to a table's ids, whose sequence is in the tree at `root`. If not, it has been made to wait.
+    ///
+    /// Only a commit of pages can add the sequence's row, and such commits get in each other's way. So while the tree
+    /// `lacks_row`, one writer goes on, and the others wait for that.
+    pub fn may_use_sequence(
+        &mut self,
+        id: WriterId,
+        table: PageNo,
+        root: PageNo,
+        lacks_row: bool,
+        now: Instant,
+    ) -> bool {
+        if lacks_row {
+            // No row has this key.
+            let place = KeyRange::rowid(-i64::from(table.0));
+            let lock = RangeLock::new(&BTree::table(root), place, LockMode::Exclusive);
+            let locks = &mut Vec::from_iter(lock.map(|it| it.on(ColumnSet::of(0)).into()));
+            return self.lock_ranges(id, locks, &mut None, now);
+        }
+        if self.is_queued_for(id, Resource::Keys(root)) {
+            self.writers.entry(id).and_modify(|writer| writer.queued = None);
+            self.locks.withdraw(id);
+            self.wake_followers(id, |wait| wait == Wait::Lock(root), now);
+        }
+        true
+    }
+
     /// Whether a writer may ask for a rowid allocation now. If not, it has been made to wait.
     pub fn may_take_allocation(&mut self, id: WriterId, request: &IdRequest, now: Instant) -> bool {
         let table = request.counter.table;

@@ -3,7 +3,7 @@
 //! The caller decides what to ask the owner for, and how often. Each answer may move the snapshot, so the statement can
 //! only start from a [`DryRun`] that was made after the last.
 
-use pagefold_bytecode::{AccessSet, Environment, Program, Read, Unsupported, dry_run};
+use pagefold_bytecode::{AccessSet, Assignment, Environment, Program, Read, Unsupported, dry_run};
 use pagefold_format::tree::{self, Action, BTree, Bound, Direction, SequenceRow};
 use pagefold_format::{Page, PageNo, Version, header};
 use pagefold_protocol::Ids;
@@ -290,9 +290,15 @@ impl<'a> Planner<'a> {
 
     /// A request for `needs`, with all that the owner must find unchanged before it moves the snapshot. It renews loose
     /// allocations after those that are asked for.
-    pub fn request(&self, mut needs: Needs, run: &DryRun, seen: Option<Version>, losses: u8) -> Acquire {
+    pub fn request(
+        &self,
+        mut needs: Needs,
+        assignments: &[Assignment],
+        seen: Option<Version>,
+        losses: u8,
+    ) -> Acquire {
         let Self { file, rows, .. } = self;
-        let renewals = rows.ids.renewals(&needs.ids, &run.access_set.assignments);
+        let renewals = rows.ids.renewals(&needs.ids, assignments);
         needs.ids.extend(renewals);
         let as_need = |change: &tree::Change| Need {
             tree: change.tree.clone(),
