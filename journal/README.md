@@ -53,6 +53,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Servers that hang](hung-servers.md)
 - [Knowing whom a client talks to](identity.md)
 - [Ids that SQLite assigns](ids.md)
+- [Locks that jam, and locks that are too wide](jams.md)
 - [A replaced etcd store is kept](kept-stores.md)
 - [Transactions of any size](large-transactions.md)
 - [Layers for a history that fits no cache](layers-by-range.md)

@@ -39,3 +39,11 @@ Single runs with 200 writers and 1 ms on every link, on a machine that was busy 
 
 The first build gave only 642. Each request for ids moved the snapshot, since the last leaves of a busy table differ in every version, and a move makes all of a transaction's changes anew.
 A transaction with more than a few changes now moves only if the rows that it needs differ.
+
+## An independent check
+
+Ten processes inserted into three kinds of table through two restarts, with savepoints, `RETURNING`, rows of 5 MB, statements that go as pages, `writers=one` and the previous release's extension.
+A poller found all 8,950 rows, in the order of their commits and under the ids that their writers had seen. With exact ids the same run left no gap.
+
+The fault check's first round with an `ordered` database (seed 47) reported 15 violations, in five databases. They came from the checker. A connection that is opened in an outage names no version,
+and afterwards the newest. If all of its transaction's statements had failed, that change was taken for a commit.

@@ -1,0 +1,69 @@
+# Locks that jam, and locks that are too wide
+
+[lock-manager.md](lock-manager.md) says how writers wait. This entry is about why 200 of them were still slower than 16. We logged each
+request, wait and answer in the sequencer, and added up the time by what was waited for. Unless a table says otherwise, a figure is
+from one run of 3 s with 1 ms on every link, on seven cores of a busy machine. Trust the counts, and rates only to a fifth.
+
+## A limit for classes that wait, and do not lose
+
+`sysbench` made 275 commits a second with 16 clients and 135 with 200. Its limit answered only to losses. But the owner has writers lock
+what they read once they lose much, so the losses stayed at about an eighth however many were let in. The rest became waits: 15 writers stood at a
+lock for every 4 or so at work, mostly behind a holder that was itself waiting.
+
+| what to steer by | against |
+| --- | --- |
+| the time that writers wait | A line for one busy row wastes nothing. The limit would only leave other rows idle. |
+| the time that they wait while they hold a lock | The same where that lock is one which nobody else wants, as an account is in TPC-B. |
+| the rate, by trying limits | It takes thousands of commits to see a tenth more or less. |
+| **jams: waits behind a holder that is itself waiting for a lock** | |
+
+We built only the last. A class that has too many jams in a round of 48 attempts gets fewer permits.
+
+| jams allowed in a round | 3 | 6 | 12 | any number |
+| --- | --- | --- | --- | --- |
+| `sysbench`, commits a second | 133 | 238 | 207 | 154 |
+| aborts | 2.0% | 3.1% | 4.9% | 11.7% |
+
+In those runs the limit swung between 4 and 30. The first 200 writers come in without permits, and their jams drove it to the floor. Then each lucky
+run of 24 commits doubled it. So only holders of permits count now, a class that has thrashed needs two calm rounds before it doubles, and 14 jams are
+allowed. Even with 6, nobody waited for a permit in `hot` or `smallbank`, and `bank` made 1,065 against 1,031.
+
+The limit still fell to 5 in the first seconds. A new process locks all that it reads as if it would write it, and here that is 400 rows. It no longer guesses that of a scan by rowids.
+
+## Cycles that are only an order in a queue
+
+Seed 3 of `bench generated` lost 30% of its attempts. One statement takes ids in two tables, and a dry run that lacks pages names them in the other order.
+So one writer held the first table, and stood at the end of the queue for the second. Each of the 200 before it met a deadlock and lost, and came back with a head start.
+
+The owner now gives out a statement's ids in the order of their tables. And if a member of a cycle only stands behind another *waiter*, it passes that one,
+which costs nobody an attempt. With both, which we did not measure apart, the seed loses 0.9%, and makes 75 a second against 51.
+
+## Locks that a missing page made too wide
+
+A dry run that lacks a page must still ask for its locks, or it would need a second round trip. It guessed wide, and with
+[ordered ids](ordered-ids.md) one commit that waits for such a lock holds up all behind it.
+
+| the statement | locked | now |
+| --- | --- | --- |
+| `UPDATE warehouse SET w_ytd = w_ytd + ?` | the whole row | what its last complete dry run would have, which here is nothing |
+| `SELECT … WHERE no_d_id = ? ORDER BY no_o_id LIMIT 1` | the district, and so the place of every new order | nothing, until it has the page |
+| a claim of the first job, in a new process | the queue's head, and the row that was then there | the head alone |
+
+An earlier attempt had *every* read wait for its pages before it locked, and lost 9% of its attempts. These three keep the lock wherever it can be told.
+
+## One query, in several kinds of transaction
+
+Seeds 8 and 19 list a parent's newest rows, and some of those transactions then add one. The process averaged over all that ran the query, and took a shared
+lock where it needed an exclusive one. It now keeps that apart by the transaction's first statement. And a writer that comes to a line for ids with range locks
+gets a head start there, since those before it could commit only by passing its locks.
+
+## Why `saas` stays behind PostgreSQL
+
+Of 115 transactions, 15 claim the first job of one queue. Each must see that the one before it has committed, and no transaction is shown a commit that is not
+[durable](../docs/promises.md#3-one-version). So one claim takes at least a round trip to the client, one to etcd, one between etcd's members, and an fsync.
+In the traces a good turn took 2 ms for the first and 3 ms for the rest. With no processor time at all it would be about 4 ms, which is
+250 claims or 1,900 transactions a second.
+
+To show the next claimant a commit that is ordered and not yet durable would halve that time. We did not build it: after a failover the application would have seen rows that never were.
+The 15 bookings take turns too, at `line_items`, with two or three round trips each. Asking for the job's id along with the items' would save one. But an
+exact id that is asked for and not used costs others their attempts, and the claims would still set the pace.
