@@ -82,7 +82,7 @@ impl History {
             self.layer_refs.settle_offers(record.commit.version);
         }
         let mut state = self.versions.state.write();
-        let weight = state.append(record, images, &self.archive);
+        let weight = state.append(record, images, &self.archive, true);
         self.versions.publish(&state);
         self.archive.recount(self.id, state.unfolded - weight, state.unfolded);
         let limit = self.archive.options.fold_bytes;

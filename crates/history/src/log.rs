@@ -240,7 +240,7 @@ pub(crate) async fn replay(
                     None => None,
                 };
                 let record = Record { commit, changes: from_log(changes), staged, author };
-                if append(versions, record)? > archive.options.replay_bytes {
+                if append(versions, record, log)? > archive.options.replay_bytes {
                     return Err(Error::Invalid(format!(
                         "its log needs more than the {} MiB of memory that --replay-memory allows",
                         archive.options.replay_bytes >> 20
@@ -257,11 +257,11 @@ pub(crate) async fn replay(
 }
 
 /// Makes a record the head, and returns the weight of all that is not folded.
-fn append(versions: &Versions, record: Record) -> Result<u64, Error> {
+fn append(versions: &Versions, record: Record, log: Log) -> Result<u64, Error> {
     let (archive, cache_generation) = (&versions.archive, versions.published.load().cache_generation);
     let images = expand_images(&record, |page| archive.pages.live(cache_generation, page))?;
     let mut state = versions.state.write();
-    state.append(record, images, archive);
+    state.append(record, images, archive, matches!(log, Log::Fenced));
     versions.publish(&state);
     Ok(state.unfolded)
 }

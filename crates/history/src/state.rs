@@ -92,8 +92,14 @@ impl State {
     }
 
     /// Returns the weight that the record adds. An image that is left out is not cached; it may be left
-    /// out only for a delta.
-    pub fn append(&mut self, record: Record, mut images: Vec<(PageNo, Page)>, archive: &Archive) -> u64 {
+    /// out only for a delta. The pages that it replaces stay in the cache only if it `has_readers`.
+    pub fn append(
+        &mut self,
+        record: Record,
+        mut images: Vec<(PageNo, Page)>,
+        archive: &Archive,
+        has_readers: bool,
+    ) -> u64 {
         let (cache, segment_weight) = (&archive.pages, archive.segment_weight());
         let Record { commit, mut changes, mut staged, author } = record;
         assert_eq!(commit.version, self.next_version(), "records are appended in order");
@@ -144,7 +150,7 @@ impl State {
         for (page, change) in changes {
             let image = images.binary_search_by_key(&page, |(page, _)| *page).ok().map(|at| &images[at].1);
             let logged = change.weight();
-            let revision = self.revise(page, commit.version, change, image, cache);
+            let revision = self.revise(page, commit.version, change, image, cache, has_readers);
             // A commit can free thousands of pages for a few bytes, so what indexes them has to count.
             let in_memory = if matches!(revision, Revision::Free) { INDEX_WEIGHT } else { revision.weight() };
             weight += in_memory.max(logged);
@@ -165,6 +171,7 @@ impl State {
         change: Change,
         image: Option<&Page>,
         cache: &PageCache,
+        has_readers: bool,
     ) -> Revision {
         let old = cache.live(self.cache_generation, page);
         let (revision, chain) = match (change, image) {
@@ -195,7 +202,7 @@ impl State {
             }
             None => cache.forget_live(self.cache_generation, page),
         }
-        if let Some(old) = old {
+        if let Some(old) = old.filter(|_| has_readers) {
             cache.set_superseded(self.cache_generation, page, version, old);
         }
         revision
