@@ -99,7 +99,8 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [Scheduling: concurrency limits, lock escalation and plain BEGIN](scheduling.md)
 - [Tokens, TLS and hostile clients](security.md)
 - [The serial replay](serial-replay.md)
-- [Why the fleet stalls, and what more or fewer threads gain](server-cost.md)
+- [The floors of the main job, and designs that were turned down](roofline.md)
+- [What the server side costs, and why the fleet stalls](server-cost.md)
 - [Taking reading, location and placement out of owning](server-parts.md)
 - [Simulating the servers](simulation.md)
 - [Slow and stalled requests to S3](slow-s3.md)

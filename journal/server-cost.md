@@ -1,21 +1,79 @@
-# Why the fleet stalls, and what more or fewer threads gain
+# What the server side costs, and why the fleet stalls
+
+The aims were 0.7 of 23cab19's server-side time for a commit of `hot` and 0.6 for a transaction of `fleet`, a steady p99 in `fleet`, and `hot` level with PostgreSQL.
+[roofline.md](roofline.md) has the floors. Unless it says otherwise, a figure is one run on a virtual machine of 32 cores that ran nothing else.
 
 ## The stalls
 
-`fleet` with 400 databases at 19,200 a second was sampled every 2 s on a quiet machine of 32 cores, with Ceph, at 83bd2719.
+`fleet` has 400 databases, 300 processes and 19,200 transactions a second. The first guesses were folds, moves of databases and Ceph. No database moved, Ceph took under two cores, and
+pages were found in 0.1 to 0.4 ms. The load needs 25 to 28 of the cores, so whatever takes a few more leaves a backlog of seconds. Four things did.
 
-| read p99, ms | cores in the kernel, at most | client; server; etcd, µs |
-| ---: | ---: | --- |
-| 6,226 | 15 | 983; 354; 100 |
-| 50 | 9 | 774; 376; 142 |
-| 442 | 9 | 805; 376; 126 |
+**The clients' memory is all touched for the first time.** Each process opens each database, and the rarest only once in half a minute. So those 120,000 first opens last
+through the whole run, in every release. The processes grew by 0.6 GB a second, to 17 GB, and clearing pages took 9 to 12% of the machine. [client-path.md](client-path.md) has what was done.
 
-The first guesses were folds, moves of databases and Ceph. No database moved, Ceph took under two cores, and pages were found in 0.1 to 0.3 ms.
-The machine is short of processors: the load takes 25 to 28 cores. While it warms up, the machine takes 300,000 to 450,000 page faults a second, and the backlog of that time
-lasts into the measurement. The first run on a new virtual machine was the worst in both series that used new data, presumably since its host supplies the memory only then.
-[client-path.md](client-path.md) has what was done about the clients' memory.
+**The host withholds processors.** In the two worst runs, which carried 7,091 and 4,412 a second, 8 to 18 cores were stolen. We can't tell how much of that was the host
+supplying the new memory, and how much its other guests.
 
-## Threads and paces
+**Servers dismissed standbys that did not exist.** A server keeps standbys for its 32 busiest databases, and at each review it dismissed that of every other one in use.
+That was a write and four reads, since a key that is absent is confirmed with each member. etcd had 600 such writes and 2,400 reads a second, beside 114 writes of the log.
+No profile of the server showed it. Counting etcd's calls did.
+
+**mimalloc gave memory back on whichever thread was allocating.** Each such call waits for every core that runs another thread of the server, and a stolen core answers late.
+In the worst run that was 12% of the servers' time. A supervised server now gives back only whole huge pages, after 5 s. That setting was not timed alone.
+
+## What limits `hot`
+
+With 200 writers and 1 ms on every link, at 8,500 commits a second, a commit's 23 ms went as follows.
+
+| | ms |
+| --- | ---: |
+| 3.8 round trips, and the client's own work | about 7 |
+| **queueing for the sequencer,** 3.7 times | 5.0 |
+| being judged, waits for locks included | 0.6 |
+| finding pages | 0.7 |
+| waiting for the log's last write | 2.3 |
+| its own write | 5.3 |
+| entering the history with 40 others, and being answered | 2.2 |
+
+The sequencer judges one request at a time, and was 82% busy: 97 µs for a commit. So the limit is that serial section, and not the locks.
+On a server with one core the same work takes about 35 µs. The rest is presumably its memory moving between cores, as six threads take turns at it.
+
+It also spun for the history's lock, which the log writer holds for a fifth of the time, only to read how full the log is. And it was told of each durable commit singly,
+each time going through all unsaved pages. It now reads a published copy, and is told once for each write. Spinning for that lock was 4.4% of the server's time, on all threads.
+
+## What each change gave
+
+Those with only a share of the profile were not timed alone, and gained that much at most.
+
+| change | by itself |
+| --- | --- |
+| The log starts its next write before it settles the last. | `hot`: 6,795 a second without; 8,023, 8,368 and 8,756 with |
+| The server's heap has huge pages. | `hot`: 530 µs and 9,532 a second, for 610 to 642 µs and 8,023 to 8,756; 2 to 4% in small runs on a busy machine |
+| A light standby builds no pages. | 5% of `fleet`'s profile; 371 µs for 408, side by side on a busy machine |
+| A standby keeps no page that has been replaced. | 3% of `hot`'s profile, while the cache is filling |
+| A folder's blocks are read on the thread that wants them, if the kernel has them. | 5% of `fleet`'s profile with packs in a folder |
+| The log writer is not woken for commits that it can't take yet. | 2% of `fleet`'s profile |
+| Answers are encoded in one buffer for each thread, and their futures are not copied. | about 3% |
+| After a write for *n* databases, the next starts 2*n* ms after it, up to 10, unless somebody waits. | not measured; a fixed 15 ms took 7 to 9% off etcd |
+
+Huge pages cost a small server 12 to 64 MB. For the whole program they would cost each short command 3 ms, so only `serve` asks for them. A study had found +1% and -10% for them,
+on a smaller machine. The longer pace adds up to 5 ms to a commit on a log that many databases share. A database that fails over to a light standby reads its first pages from that server's disk.
+
+## Tried, and not kept
+
+| | |
+| --- | --- |
+| Lists of freed blocks for each thread, in front of mimalloc | Its fast path was the top of the profile, at 5%, for its cache misses. The lists gave 2 and 8% in a small `fleet`, and nothing in `hot`: 610 and 642 µs, for 620. |
+| Sending light standbys' reads to etcd together (5d262ad3) | We took those for the flood of reads above. They are about 150 a second, or 1% of the server side. |
+| Four threads for sockets in `hot`, for six | 581 µs for 610, at the same rate. |
+| One such thread in a small `fleet`, for eight | 221 µs for 310, and then 261 for 233. On a machine short of processors it fell seconds behind both times. |
+
+## Is the log the limit?
+
+Not yet. It takes a third of a commit's time in `hot`, and a fifth of the server side's processor time. But the sequencer was 82% busy, so a quicker log would mostly lengthen its queue.
+raft-rs was therefore not tried as an engine.
+
+## An earlier try: threads and paces
 
 Commit fa74dc11 has switches for these, and is not applied. Each has two runs on new data, with packs in a folder. `fleet` offered 16,000 a second, and `hot` had 1 ms on every link.
 The machine got faster throughout, so compare the second runs.
@@ -36,8 +94,3 @@ Only etcd's share moved, by 7 to 16%, and nothing was adopted: two threads would
 
 The first series ran every setting on the same data, and was worthless for that. It showed something else. Each run began with a cold server over a longer history,
 and `hot` fell from 5,858 to 1,787 a second in 14 runs, as the server's time rose from 1,117 to 3,097 µs. That was before [fresh images](layers-by-range.md), and has not been repeated.
-
-## What is left
-
-The server's profile is flat. In `hot`, ordering takes 14%, the precheck 11%, finding a statement's pages 10%, sending 9%, the standby 7%, digests 6% and page faults 6%.
-In `fleet`, cold pages take 19% and sending 17%. A ranged read of a folder wakes other threads for 5%.
