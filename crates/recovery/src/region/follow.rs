@@ -184,7 +184,7 @@ impl Following {
                     self.counted.set(Some((date, began)));
                     self.outage.take();
                     self.watch(overview.server);
-                    self.take_up(subjects, began);
+                    self.take_up(subjects, date, began);
                 }
                 Err(error) => *self.outage.borrow_mut() = Some(format!("cannot list the databases: {error}")),
             }
@@ -196,14 +196,18 @@ impl Following {
         least + for_each * self.entries.borrow().len() as u32
     }
 
-    fn take_up(self: &Rc<Self>, subjects: BTreeMap<Key, Subject>, counted: Instant) {
+    fn take_up(self: &Rc<Self>, subjects: BTreeMap<Key, Subject>, date: Timestamp, counted: Instant) {
         let mut entries = self.entries.borrow_mut();
         entries.retain(|key, entry| entry.is_running || subjects.contains_key(key));
         for (key, subject) in subjects {
             let entry =
                 entries.entry(key.clone()).or_insert_with(|| Entry { through: key.1, ..Entry::default() });
             entry.is_live = matches!(subject.original, Original::Live(_) | Original::Lost);
-            if entry.is_running || entry.ended > Some(counted) || entry.settled.as_ref() == Some(&subject) {
+            if entry.is_running || entry.ended > Some(counted) {
+                continue;
+            } else if entry.settled.as_ref() == Some(&subject) {
+                // Or undoing its drop would show all the time since as lag.
+                entry.through = date;
                 continue;
             }
             (entry.is_running, entry.has_copy) = (true, subject.live_copy().is_some());
