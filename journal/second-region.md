@@ -41,3 +41,28 @@ Without the source, each history gets a gap, as in a recovery. Otherwise a versi
 
 No record can say that a cluster has not been down, so this follows the [witnesses](cold-starts.md): a server that is sure raises a count, and one that starts becomes sure by seeing it rise. It must rise twice, since one write may have been
 on its way when everything was paused. A lease that `follow` renews would also stop a source that is only cut off. But then the loss of the *second* region would stop the first.
+
+## Measured
+
+These are single runs of `scripts/bench-region`, with an optimized build. Both clusters (three servers and three etcd members each, with their folders in memory), the writers and the relay shared seven cores of a busy machine.
+After each promotion the follower passed the benchmark's check against what the writers had been told.
+
+| workload | round trip | commits a second | lag: median, worst | promotion |
+| --- | --- | --- | --- | --- |
+| `hot`, 32 writers, 90 MB | 70 ms | 2,424 | 0.44 s, 0.72 s | 1.2 s |
+| `fleet`, 4,000 databases, 2.8 GB | 70 ms | 330 | 1.3 s, 2.1 s | 25 s |
+| `fleet`, 100 databases, source killed | 250 ms | 657 | 1.0 s, 1.6 s | 11.2 s, nearly all of it the search for the source |
+
+The second run's four clients carried only 1,400 of the 5,000 transactions a second that were offered. Its first copy took 45 s. With two lone servers and 4,000 small databases, `--source-is-down` took 15 s, and a write to each database 3.6 s more.
+`follow` used 0.5 s of processor time for the 73,000 commits of the first run, and a fifth of a core in the second. Nothing was measured on many machines, nor a first copy of more than 3 GB. That goes through one server with 24 MB in flight, so
+it can't pass 340 MB/s at 70 ms.
+
+## What went wrong
+
+Each of these was found with both clusters under load, while their servers and `follow` were killed or paused, or by reading again.
+
+- `--source-is-down` was to try the source for 10 s, by a timeout. But the client gave up on a paused cluster after 3.5 s. That woke, was in no doubt, and took writes. The command now keeps its own time.
+- A server that had never heard of the follower counted itself sure, however long ago it had looked. It could have ended the guard for all. Its look now counts for 10 s, and `follow` calls every server.
+- Undoing a drop showed all the time since the drop as lag.
+- A fork was copied whole. It is now made from its parent's copy, if it is still mostly its parent's.
+- Draining and promoting each stopped an owner, and left the client to find the next, at two more round trips. The server now does that within the request. Its gain alone was not measured: the 36 s before it were those of a debug build.
