@@ -57,6 +57,9 @@ The second run's four clients carried only 1,400 of the 5,000 transactions a sec
 `follow` used 0.5 s of processor time for the 73,000 commits of the first run, and a fifth of a core in the second. Nothing was measured on many machines, nor a first copy of more than 3 GB. That goes through one server with 24 MB in flight, so
 it can't pass 340 MB/s at 70 ms.
 
+What following costs the source was within the noise. In three pairs of 8 s, with 100 databases and 1,500 transactions a second, its servers used 7.3, 5.7 and 5.7 s alone, and 5.7, 8.8 and 6.0 s with a follower.
+Its etcd used 9.8, 9.9 and 9.7 s alone, and 9.5, 11.6 and 9.9 s with one. A cluster without a follower reads one more key at each takeover and each creation, beside the others.
+
 ## What went wrong
 
 Each of these was found with both clusters under load, while their servers and `follow` were killed or paused, or by reading again.
