@@ -19,6 +19,8 @@ pub mod names;
 mod objects;
 mod pack;
 mod private;
+#[allow(unsafe_code)]
+mod rados;
 mod s3;
 pub mod space;
 
@@ -32,3 +34,4 @@ pub use memory::Memory;
 pub use objects::Objects;
 pub use pack::{PackEntry, PackError, PackStore};
 pub use private::public_length;
+pub use rados::DATA_POOL;

@@ -19,6 +19,7 @@ use crate::files;
 use crate::folder::Folder;
 use crate::gauge::Gauge;
 use crate::pack::{PackEntry, PackError, PackStore};
+use crate::rados::Rados;
 use crate::{s3, space};
 
 /// What S3 and `object_store` call a range that begins past the end. The crate has no kind of error for it.
@@ -39,6 +40,7 @@ pub struct Objects {
     near_the_end: tokio::sync::Mutex<()>,
     expiry: s3::Expiry,
     gauge: Gauge,
+    rados: Option<Rados>,
 }
 
 impl Objects {
@@ -46,7 +48,8 @@ impl Objects {
     ///
     /// S3's keys and region come from the usual `AWS_*` environment variables. Any of them can be
     /// given in the query instead, in lower case and without the `AWS_`. Spare endpoints may follow
-    /// the first, after commas, and `authority=FILE` names the certificate that signed theirs.
+    /// the first, after commas, and `authority=FILE` names the certificate that signed theirs. A supervisor adds
+    /// `rados=FILE`, the settings of its Ceph.
     pub fn open(location: &str) -> Result<Self, PackError> {
         // As in `file:///mnt` and `host:/mnt`, or `~/mnt` where no shell has expanded it.
         let first_part = location.split('/').next().unwrap_or_default();
@@ -82,6 +85,7 @@ impl Objects {
             folder: Some(Folder::new(folder.into())),
             near_the_end: Default::default(),
             expiry: Default::default(),
+            rados: None,
             gauge: Gauge::default(),
         })
     }
@@ -93,6 +97,7 @@ impl Objects {
             folder: None,
             near_the_end: Default::default(),
             expiry: Default::default(),
+            rados: None,
             gauge: Gauge::default(),
         }
     }
@@ -111,6 +116,7 @@ impl Objects {
             folder: None,
             near_the_end: Default::default(),
             expiry,
+            rados: s3::own_setting(url, s3::RADOS).map(Rados::new),
             gauge: Gauge::default(),
         })
     }
@@ -147,6 +153,11 @@ impl PackStore for Objects {
     async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, PackError> {
         if range.is_empty() {
             return Ok(Bytes::new());
+        }
+        if let Some(rados) = &self.rados
+            && let Some(bytes) = rados.read(name, range.clone()).await
+        {
+            return Ok(bytes);
         }
         let path = Path::from(name);
         let cut_short = || PackError::Missing(format!("{name}, as far as byte {},", range.end));

@@ -17,6 +17,15 @@ use url::Url;
 use self::transport::Connector;
 pub use self::transport::Expiry;
 
+/// The keys in a location's query that are not `object_store`'s.
+const AUTHORITY: &str = "authority";
+pub const RADOS: &str = "rados";
+
+/// The value of one of those.
+pub fn own_setting(url: &Url, name: &str) -> Option<String> {
+    url.query_pairs().find(|(key, _)| key == name).map(|(_, value)| value.into_owned())
+}
+
 /// The bucket, once through each of the location's endpoints. What the location says overrules the environment.
 ///
 /// No error repeats a value, since that may be a key.
@@ -27,7 +36,7 @@ pub fn open(url: &Url, expiry: Expiry) -> Result<Vec<Box<dyn ObjectStore>>, Box<
     // A token or an endpoint that goes with other keys must not be mixed in.
     let has_keys = url.query_pairs().any(|(key, _)| matches!(key.parse(), Ok(Key::AccessKeyId)));
     let mut builder = if has_keys { AmazonS3Builder::new() } else { AmazonS3Builder::from_env() };
-    let authority = url.query_pairs().find(|(key, _)| key == "authority").map(|(_, file)| file.into_owned());
+    let authority = own_setting(url, AUTHORITY);
     let tls =
         Authorities::system_and(authority.as_ref().map(AsRef::as_ref))?.client(rustls::DEFAULT_VERSIONS);
     let mut tls = tls.with_no_client_auth();
@@ -43,7 +52,7 @@ pub fn open(url: &Url, expiry: Expiry) -> Result<Vec<Box<dyn ObjectStore>>, Box<
     let mut endpoints = [Key::S3Endpoint, Key::Endpoint].iter().find_map(|key| builder.get_config_value(key));
     // Object Lock wants one on each put. This one is computed anyway, for the signature.
     let mut checksum = builder.get_config_value(&Key::Checksum).unwrap_or("sha256".into());
-    for (key, value) in url.query_pairs().filter(|(key, _)| key != "authority") {
+    for (key, value) in url.query_pairs().filter(|(key, _)| key != AUTHORITY && key != RADOS) {
         match key.parse()? {
             Key::Endpoint | Key::S3Endpoint => endpoints = Some(value.into()),
             Key::Checksum => checksum = value.into(),

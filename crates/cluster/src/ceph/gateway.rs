@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
-use pagefold_store::{Objects, PackError, PackStore};
+use pagefold_store::{DATA_POOL, Objects, PackError, PackStore};
 use serde_json::json;
 use tokio::process::Command;
 use tokio::time::{Instant, timeout};
 use url::form_urlencoded;
 
 use super::map::OsdMap;
-use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, program, tell};
+use super::{ASK_LIMIT, SETUP_LIMIT, ask, daemon, program, settings, tell};
 use crate::cell::Cell;
 use crate::erasure::Failures;
 use crate::node::{Node, Service};
@@ -22,8 +22,6 @@ use crate::plan::{NodePlan, Plan, Role};
 use crate::{files, process};
 
 const USER: &str = "pagefold";
-/// The name that the gateway expects. It makes its other pools, which stay small, by itself.
-pub const DATA_POOL: &str = "default.rgw.buckets.data";
 /// Comes into being with the bucket.
 pub const INDEX_POOL: &str = "default.rgw.buckets.index";
 /// With three copies, each OSD then holds 48 to 96: enough to fill them evenly, and few enough for its memory.
@@ -81,6 +79,10 @@ fn url_through(plan: &Plan, here: usize, gateways: &[&NodePlan]) -> String {
     if plan.secret.is_some() {
         let [authority, ..] = plan.machines[here].tls_files();
         query.append_pair("authority", &authority.to_string_lossy());
+    }
+    // Only such a machine is sure to have librados, and the settings of this cell.
+    if gateways.iter().any(|gateway| gateway.machine == here) {
+        query.append_pair("rados", &settings(&plan.machines[here]).to_string_lossy());
     }
     format!("s3://packs?{}", query.finish())
 }

@@ -6,12 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use pagefold_store::space::Space;
-use pagefold_store::{Objects, report_space};
+use pagefold_store::{DATA_POOL, Objects, report_space};
 use serde_json::Value;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
-use super::gateway::{DATA_POOL, bucket_url};
+use super::gateway::bucket_url;
 use super::keys::daemon_keyring;
 use super::{ASK_LIMIT, daemon, poll};
 use crate::erasure::Failures;
