@@ -31,7 +31,6 @@ use crate::rig::Rig;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 const HOURS: u32 = 24;
 const WINDOW_DAYS: u32 = 30;
-const WRITERS: u64 = 4;
 const ROWS_A_COMMIT: u64 = 8;
 /// The least that a commit's own record can take: its id, its checksum and two digests.
 const COMMIT_BYTES: f64 = 88.0;
@@ -47,6 +46,9 @@ struct Args {
     /// The pages that are written in a day, for each that the database has
     #[arg(long, default_value_t = 0.1)]
     churn: f64,
+    /// How many connections write. A large database needs more, in order to end within hours
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..))]
+    writers: u32,
     /// A day takes at least this many real seconds, in which the server's background work must keep up
     #[arg(long, default_value_t = 5)]
     day_seconds: u64,
@@ -100,13 +102,14 @@ fn main() {
     forgotten.iter().for_each(|snapshot| notes.check(snapshot, began, &mut rng));
 
     let pages = (notes.rows * ROW_BYTES / 4096) as f64;
-    let commits =
-        (args.churn * pages / f64::from(HOURS) / (WRITERS * ROWS_A_COMMIT) as f64).round().max(1.0) as u32;
+    let commits = (args.churn * pages / f64::from(HOURS) / (u64::from(args.writers) * ROWS_A_COMMIT) as f64)
+        .round()
+        .max(1.0) as u32;
     let (mut space, mut most_layers) = (vec![loaded / 1e6], 0);
     for day in 1..=args.days {
         for _ in 0..HOURS {
             let (now, end) = (rig.now(), Instant::now() + Duration::from_secs(args.day_seconds) / HOURS);
-            pass(&rig, &notes, DAY / HOURS, commits, began..now, &mut rng);
+            pass(&rig, &notes, DAY / HOURS, (args.writers, commits), began..now, &mut rng);
             thread::sleep(end.saturating_duration_since(Instant::now()));
         }
         let readings = rig.readings();
@@ -124,7 +127,7 @@ fn main() {
     forgotten.iter().for_each(|snapshot| (0..2000).for_each(|_| notes.check(snapshot, began, &mut rng)));
     drop(forgotten);
 
-    let commits_a_day = f64::from(commits * HOURS) * WRITERS as f64;
+    let commits_a_day = f64::from(commits * HOURS) * f64::from(args.writers);
     let (window, rows_a_day) = (f64::from(args.days.min(WINDOW_DAYS)), commits_a_day * ROWS_A_COMMIT as f64);
     let needed = loaded + window * (rows_a_day * loaded / notes.rows as f64 + commits_a_day * COMMIT_BYTES);
     let level = &space[window as usize..];
@@ -165,7 +168,14 @@ fn main() {
 }
 
 /// Lets some time pass, in which each writer makes some commits and the past is read. The server tidies up by itself.
-fn pass(rig: &Rig, notes: &Notes, time: Duration, commits: u32, past: Range<u64>, rng: &mut Rng) {
+fn pass(
+    rig: &Rig,
+    notes: &Notes,
+    time: Duration,
+    (writers, commits): (u32, u32),
+    past: Range<u64>,
+    rng: &mut Rng,
+) {
     let (began, now, is_over) = (past.start, past.end, AtomicBool::new(false));
     thread::scope(|scope| {
         let write = |mut rng: Rng| {
@@ -173,11 +183,11 @@ fn pass(rig: &Rig, notes: &Notes, time: Duration, commits: u32, past: Range<u64>
                 let db = open(rig, None);
                 for _ in 0..commits {
                     notes.rewrite(&db, ROWS_A_COMMIT, &mut rng);
-                    rig.wind(time / commits / WRITERS as u32);
+                    rig.wind(time / commits / writers);
                 }
             })
         };
-        let work: Vec<_> = (0..WRITERS).map(|_| write(rng.fork())).collect();
+        let work: Vec<_> = (0..writers).map(|_| write(rng.fork())).collect();
         scope.spawn(|| {
             while !is_over.load(Relaxed) {
                 let at = time_in_window(began, now, rng).saturating_add(time.as_micros() as u64).min(now);
