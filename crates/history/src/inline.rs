@@ -14,7 +14,7 @@ use crate::{Error, History};
 const MOST_WEIGHT: u64 = 256 << 10;
 /// A manifest gets no more once it has this many, or this many bytes of them.
 const MOST_LAYERS: usize = 16;
-const MOST_BYTES: u64 = 160 << 10;
+const MOST_BYTES: u64 = 256 << 10;
 /// Nor does it keep any for longer, or idle databases would fill the commit store.
 pub(crate) const LONGEST_INLINE: Duration = Duration::from_secs(900);
 
