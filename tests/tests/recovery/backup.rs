@@ -112,6 +112,23 @@ fn it_copies_only_what_is_new_and_the_cluster_knows_its_age() {
 }
 
 #[test]
+fn an_idle_database_has_nothing_stored_for_it_and_is_recovered_up_to_the_last_run() {
+    let source = Pagefold::serve();
+    (0..20).for_each(|number| source.open(&format!("shop{number}")).run("CREATE TABLE t AS SELECT 1 AS x"));
+    source.command(&BACKUP);
+    let objects = || {
+        let mut objects = [source.path("backup"), packs_of(&source)].map(|folder| files(&folder)).concat();
+        objects.retain(|file| text(file).ends_with(".pack") || text(file).contains("/checkpoints/"));
+        std::collections::BTreeSet::from_iter(objects)
+    };
+    let (before, meanwhile) = (objects(), now());
+    source.command(&BACKUP);
+    // Each database's checkpoint is stored again once a week, in two copies.
+    assert!(before.len() >= 100 && objects().difference(&before).count() <= 2);
+    restored(&source).0.command(&["verify", "shop7", "--at", &meanwhile]);
+}
+
+#[test]
 fn neither_a_drop_nor_a_shortened_window_reaches_it() {
     let source = Pagefold::serve();
     let record = Record::new(&source, &["shortened", "deleted"]);
