@@ -1,7 +1,7 @@
 //! Which cell a database's new layers go to, and how much room there is.
 //!
 //! A layer's name says which cell has its packs, so a history can lie in several. The manifest names a cell before anything
-//! is put there, so that whatever is left behind can be found. The log and the checkpoints stay in the database's own cell.
+//! is put there, so that whatever is left behind can be found. The checkpoints go with the new layers.
 
 use std::collections::BTreeSet;
 

@@ -44,7 +44,8 @@ impl Archive {
     pub async fn presence(&self, id: DatabaseId) -> Result<Presence, Error> {
         let (store, keys) = ((self.placement)(id), Keys::of(id));
         // In this order, since a manifest is published before its checkpoint.
-        let folder = Folder::list(&*self.packs.store, id).await?;
+        let mut folder = Folder::list(self.pack_store(), id).await?;
+        folder.search(self.pack_store()).await?;
         let sequence = Manifest::get(&*store, &keys).await?.map(|manifest| manifest.sequence);
         Ok(match keys::get(&*store, &keys.fence).await? {
             Some(Fence::Dropped) => Presence::Destroyed,
@@ -120,7 +121,7 @@ impl Archive {
         if epoch == Epoch(1) && manifest.layers.is_empty() {
             return Ok(None);
         }
-        let folder = Folder::list_own(self.pack_store(), id).await?;
+        let folder = self.list_for_owner(id, epoch, &manifest).await?;
         if folder.newest_sequence() > Some(manifest.sequence) {
             return Err(Error::Damaged(format!(
                 "the commit store has gone back to an older state of {} than the pack store has; run \
@@ -129,6 +130,22 @@ impl Archive {
             )));
         }
         Ok(Some(folder))
+    }
+
+    /// All of a database's checkpoints, even if the commit store has forgotten that they have gone to another cell.
+    pub(super) async fn list_for_owner(
+        &self,
+        id: DatabaseId,
+        epoch: Epoch,
+        manifest: &Manifest,
+    ) -> Result<Folder, Error> {
+        let (store, host) = (self.pack_store(), manifest.extras.cells.current);
+        let mut folder = Folder::list_own(store, id).await?.and_elsewhere(store, host).await?;
+        // A new database has none, and its creation must not cost a request to every cell.
+        if epoch > Epoch(1) {
+            folder.search(store).await?;
+        }
+        Ok(folder)
     }
 
     /// Makes the unused `id` a database with the history in `checkpoint`. It is safe to repeat.

@@ -1,11 +1,14 @@
 //! Where checkpoints are kept: `checkpoints/<id>/<sequence>-<hash>.<copy>`, beside any fence and claims.
+//!
+//! They follow a database's new layers to another cell, as `checkpoints/<group>/<id>/…`. A *signpost* in its own cell then names
+//! that group. A cell that refuses every put gets none, and so a folder without any checkpoint means: ask the other cells.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagefold_format::DatabaseId;
+use pagefold_format::{DatabaseId, Locator};
 use pagefold_store::{PackEntry, PackError, PackStore};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,6 +18,7 @@ use crate::Error;
 const ROOT: &str = "checkpoints";
 const FENCE: &str = "fence";
 const CLAIM: &str = "claim-";
+const SIGNPOST: &str = "in-";
 /// The newest checkpoint, and one to fall back on: a second copy, or the one before if that is still whole.
 const KEPT: usize = 2;
 /// An owner that is alive replaces its checkpoints while they are being read, but not this often.
@@ -29,6 +33,8 @@ pub struct Folder {
     entries: Vec<Entry>,
     is_fenced: bool,
     claims: Vec<DatabaseId>,
+    /// The groups that its signposts name.
+    signposts: BTreeSet<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +43,8 @@ struct Entry {
     hash: u64,
     copy: u8,
     size: u64,
+    /// A commit group in the cell that has it, unless that is its database's.
+    host: Option<u16>,
 }
 
 /// What was read from a [`Folder`].
@@ -51,32 +59,77 @@ pub struct Found {
 }
 
 impl Entry {
-    fn parse(file: &str, size: u64) -> Option<Self> {
+    fn parse(file: &str, size: u64, host: Option<u16>) -> Option<Self> {
         let (sequence, rest) = file.split_once('-')?;
         let (hash, copy) = rest.split_once('.')?;
         let hex = |text| u64::from_str_radix(text, 16).ok();
-        Some(Self { sequence: hex(sequence)?, hash: hex(hash)?, copy: copy.parse().ok()?, size })
+        Some(Self { sequence: hex(sequence)?, hash: hex(hash)?, copy: copy.parse().ok()?, size, host })
     }
 
     fn name(&self, id: DatabaseId) -> String {
-        format!("{ROOT}/{id}/{:016x}-{:016x}.{}", self.sequence, self.hash, self.copy)
+        format!("{}/{:016x}-{:016x}.{}", folder_of(id, self.host), self.sequence, self.hash, self.copy)
     }
+}
+
+/// The pack store goes by the first id in a name.
+fn folder_of(id: DatabaseId, host: Option<u16>) -> String {
+    host.map_or_else(|| format!("{ROOT}/{id}"), |group| format!("{ROOT}/{}/{id}", Locator::start_of(group)))
+}
+
+fn signpost(id: DatabaseId, host: u16) -> String {
+    format!("{ROOT}/{id}/{SIGNPOST}{host}")
 }
 
 impl Folder {
     /// That of a database which has no checkpoint yet.
     pub fn empty(id: DatabaseId) -> Self {
-        Self { id, entries: Vec::new(), is_fenced: false, claims: Vec::new() }
+        Self { id, entries: Vec::new(), is_fenced: false, claims: Vec::new(), signposts: BTreeSet::new() }
     }
 
     /// Lists one database's.
     pub async fn list(store: &dyn PackStore, id: DatabaseId) -> Result<Self, Error> {
-        Ok(Self::of(id, store.list(&format!("{ROOT}/{id}")).await?))
+        Self::of(id, store.list(&folder_of(id, None)).await?).and_elsewhere(store, None).await
     }
 
-    /// The same, for whoever goes on unless it is fenced. A bare mount point has no fence, and so gives an error.
+    /// Adds the checkpoints that the signposts lead to, and those in the cell of `host`.
+    pub(crate) async fn and_elsewhere(
+        mut self,
+        store: &dyn PackStore,
+        host: Option<u16>,
+    ) -> Result<Self, Error> {
+        for host in &self.signposts | &BTreeSet::from_iter(host) {
+            self.add(store.list(&folder_of(self.id, Some(host))).await?);
+        }
+        Ok(self)
+    }
+
+    /// Looks in every cell that answers, unless it has found a checkpoint already.
+    pub(crate) async fn search(&mut self, store: &dyn PackStore) -> Result<(), Error> {
+        if self.entries.is_empty() && store.cell_count() > 1 {
+            let list = |cell| list_if_up(store, self.id, cell).boxed();
+            for listed in
+                join_all(Vec::from_iter((0..store.cell_count()).map(list))).await.into_iter().flatten()
+            {
+                self.add(listed?);
+            }
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, objects: Vec<PackEntry>) {
+        self.entries.extend(Self::of(self.id, objects).entries);
+        self.entries.sort();
+    }
+
+    /// The folders that the signposts among some objects lead to.
+    pub fn signposted(objects: Vec<PackEntry>) -> Vec<String> {
+        let of = |it: Self| it.signposts.into_iter().map(move |host| folder_of(it.id, Some(host)));
+        Self::sort(objects).into_values().flat_map(of).collect()
+    }
+
+    /// Lists only its own cell, for whoever goes on unless it is fenced. A bare mount point has no fence, and so gives an error.
     pub async fn list_own(store: &dyn PackStore, id: DatabaseId) -> Result<Self, Error> {
-        Ok(Self::of(id, store.list_own(&format!("{ROOT}/{id}")).await?))
+        Ok(Self::of(id, store.list_own(&folder_of(id, None)).await?))
     }
 
     fn of(id: DatabaseId, objects: Vec<PackEntry>) -> Self {
@@ -105,12 +158,19 @@ impl Folder {
     fn sort(objects: Vec<PackEntry>) -> BTreeMap<DatabaseId, Self> {
         let mut folders = BTreeMap::new();
         for PackEntry { name, size, .. } in objects {
-            let [_, id, file] = name.split('/').collect::<Vec<_>>()[..] else { continue };
+            let (host, id, file) = match name.split('/').collect::<Vec<_>>()[..] {
+                [_, id, file] => (None, id, file),
+                [_, start, id, file] if let Ok(start) = start.parse() => {
+                    (Some(Locator::group_at(start)), id, file)
+                }
+                _ => continue,
+            };
             let Ok(id) = id.parse() else { continue };
             let folder = folders.entry(id).or_insert(Self::empty(id));
             folder.is_fenced |= file == FENCE;
             folder.claims.extend(file.strip_prefix(CLAIM).and_then(|id| id.parse::<DatabaseId>().ok()));
-            folder.entries.extend(Entry::parse(file, size));
+            folder.signposts.extend(file.strip_prefix(SIGNPOST).and_then(|group| group.parse::<u16>().ok()));
+            folder.entries.extend(Entry::parse(file, size, host));
         }
         folders.values_mut().for_each(|folder| folder.entries.sort());
         folders
@@ -119,7 +179,41 @@ impl Folder {
     /// Says for good that a recovery has taken this id's packs over.
     pub async fn fence(store: &dyn PackStore, id: DatabaseId) -> Result<(), Error> {
         let note = Bytes::from_static(b"This database was recovered under another id.\n");
-        Ok(store.put(&format!("{ROOT}/{id}/{FENCE}"), note).await?)
+        store.put(&format!("{ROOT}/{id}/{FENCE}"), note).await?;
+        // The recovery goes by signposts, for which the cell may have had no room until now.
+        if store.cell_count() > 1 {
+            let mut folder = Self::of(id, store.list(&folder_of(id, None)).await?);
+            folder.search(store).await?;
+            for host in BTreeSet::from_iter(folder.entries.iter().filter_map(|entry| entry.host)) {
+                folder.point_to(store, host).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn point_to(&mut self, store: &dyn PackStore, host: u16) -> Result<(), PackError> {
+        if !self.signposts.contains(&host) {
+            store.put(&signpost(self.id, host), Bytes::new()).await?;
+            self.signposts.insert(host);
+        }
+        Ok(())
+    }
+
+    /// Where a checkpoint is to go. It leaves a signpost unless the database's own cell is too full for that.
+    async fn host_for(
+        &mut self,
+        store: &dyn PackStore,
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<u16>, Error> {
+        let own = Locator::default().group_of(self.id);
+        let is_elsewhere = |host: &u16| store.cell_of_group(*host) != store.cell_of_group(own);
+        let host = checkpoint.manifest.extras.cells.current.filter(is_elsewhere);
+        if let Some(host) = host
+            && let Err(error) = self.point_to(store, host).await
+        {
+            store.space(own).filter(|space| space.for_collection() == 0).ok_or(error)?;
+        }
+        Ok(host)
     }
 
     /// Whether a recovery has taken its packs over.
@@ -146,7 +240,7 @@ impl Folder {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.entries.is_empty() && !self.is_fenced && self.claims.is_empty()
+        self.entries.is_empty() && !self.is_fenced && self.claims.is_empty() && self.signposts.is_empty()
     }
 
     pub(crate) fn newest_sequence(&self) -> Option<u64> {
@@ -156,6 +250,7 @@ impl Folder {
     /// Reads the checkpoints, and lists them again if one has just been replaced.
     pub async fn read(&mut self, store: &dyn PackStore) -> Result<Found, Error> {
         for _ in 0..MOST_LISTINGS {
+            self.search(store).await?;
             match self.read_listed(store).await {
                 Err(PackError::Missing(_)) => *self = Self::list(store, self.id).await?,
                 found => return Ok(found?),
@@ -195,9 +290,9 @@ impl Folder {
         checkpoint: &Checkpoint,
         copies: u8,
     ) -> Result<(), Error> {
-        let bytes = checkpoint.encode();
+        let (bytes, host) = (checkpoint.encode(), self.host_for(store, checkpoint).await?);
         let (sequence, hash, size) = (checkpoint.sequence(), xxh3_64(&bytes), bytes.len() as u64);
-        let new: Vec<_> = (0..copies).map(|copy| Entry { sequence, hash, copy, size }).collect();
+        let new: Vec<_> = (0..copies).map(|copy| Entry { sequence, hash, copy, size, host }).collect();
         // Before the puts, which may succeed without saying so.
         self.entries.retain(|entry| !new.contains(entry));
         self.entries.extend_from_slice(&new);
@@ -220,7 +315,7 @@ impl Folder {
             return Err(Error::Unavailable("the pack store has no room for a checkpoint".into()));
         }
         listed.keep_last(store, 1).await?;
-        self.entries = listed.entries;
+        *self = listed;
         self.store_copies(store, checkpoint, 1).await?;
         self.keep_last(store, 1).await
     }
@@ -250,6 +345,20 @@ impl Folder {
             store.delete(&self.entries[0].name(self.id)).await?;
             self.entries.remove(0);
         }
+        for host in &self.signposts - &self.entries.iter().filter_map(|entry| entry.host).collect() {
+            self.signposts.remove(&host);
+            store.delete(&signpost(self.id, host)).await?;
+        }
         Ok(())
     }
+}
+
+async fn list_if_up(
+    store: &dyn PackStore,
+    id: DatabaseId,
+    cell: usize,
+) -> Option<Result<Vec<PackEntry>, PackError>> {
+    let host = store.group_in(cell)?;
+    store.measure_space(host).await?;
+    Some(store.list(&folder_of(id, Some(host))).await)
 }

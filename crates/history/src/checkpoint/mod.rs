@@ -238,6 +238,7 @@ impl Checkpoint {
         let mut manifest = Manifest { sequence: self.sequence() + 1, ..Manifest::new(now) };
         manifest.extras.ancestors = self.ancestors().to_vec();
         manifest.extras.gaps = self.manifest.extras.gaps.clone();
+        manifest.extras.cells.current = self.manifest.extras.cells.current;
         manifest.extras.dropped = Some(Dropped { at: self.dropped().map_or(now, |it| it.at), until: None });
         Self::new(self.id, self.label.clone(), &manifest)
     }

@@ -115,6 +115,19 @@ impl History {
     }
 
     async fn store_checkpoint(&self, even_if_same: bool) -> Result<(), Error> {
+        let cell = self.cell();
+        let outcome = self.store_in_present_cell(even_if_same).await;
+        // A refusal may be the first sign that the cell is full.
+        if matches!(outcome, Err(Error::Unavailable(_)))
+            && self.find_room().await.is_ok()
+            && self.cell() != cell
+        {
+            return self.store_in_present_cell(even_if_same).await;
+        }
+        outcome
+    }
+
+    async fn store_in_present_cell(&self, even_if_same: bool) -> Result<(), Error> {
         let Some(checkpointer) = &self.checkpointer else { return Ok(()) };
         self.list_checkpoints().await?;
         self.unless_superseded()?;
@@ -132,8 +145,7 @@ impl History {
         let copies = if stored.is_some_and(|stored| outline.extends(&stored)) { 1 } else { 2 };
         *checkpointer.stored.lock() = None;
         if let Err(error) = folder.store_copies(store, &checkpoint, copies).await {
-            let space = store.space(self.archive.options.locator.group_of(self.id));
-            space.filter(|space| space.for_collection() == 0).ok_or(error)?;
+            (self.room_to_collect() == 0).then_some(()).ok_or(error)?;
             folder.store_in_place_of_spare(store, &checkpoint).await?;
         }
         *checkpointer.stored.lock() = Some(outline);
@@ -146,7 +158,7 @@ impl History {
         let Some(checkpointer) = &self.checkpointer else { return Ok(()) };
         let mut known = checkpointer.folder.lock().await;
         if known.is_none() {
-            let folder = Folder::list_own(&*self.archive.packs.store, self.id).await?;
+            let folder = self.archive.list_for_owner(self.id, self.epoch, &self.manifest()).await?;
             if folder.newest_sequence() > Some(self.manifest().sequence) {
                 // Unless that is a successor's, the commit store has gone back.
                 self.confirm_ownership().await?;

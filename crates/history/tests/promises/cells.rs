@@ -3,7 +3,10 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use pagefold_format::Version;
+use pagefold_history::{Folder, Presence};
+use pagefold_store::{CommitStore, Op, PackStore, Write};
 
+use crate::checkpoints::{check_recovery, create, freeze, label, newest, take_over};
 use crate::world::{DAY, World};
 
 const MB: u64 = 1 << 20;
@@ -92,5 +95,61 @@ async fn a_move_that_fails_at_any_step_loses_nothing_and_leaves_nothing() {
         if finished {
             break;
         }
+    }
+}
+
+#[tokio::test]
+async fn a_cell_that_refuses_every_put_stops_no_checkpoint_sweep_or_drop_whatever_step_fails() {
+    for step in 1.. {
+        let world = World::new();
+        let mut db = create(&world).await;
+        db.history.close();
+        db.load(100).await;
+        db.history.collect_now().await.unwrap();
+        *world.stores.disks.lock() = [Some(0), Some(0), Some(1000 * MB)];
+        db.edit(1..100).await;
+        world.clock.pass(40 * DAY);
+        world.stores.changes_left.store(step, SeqCst);
+        let finished = db.history.purge().await.is_ok();
+        world.stores.changes_left.store(i64::MAX, SeqCst);
+        let (packs, checkpoint) = (freeze(&world).await, newest(&*world.stores, db.id).await);
+        assert!(!finished || checkpoint.head() == db.head());
+        check_recovery(&world, packs, &db, checkpoint, &[]).await;
+
+        take_over(&world, &mut db).await;
+        db.history.purge().await.unwrap();
+        let left = world.stores.packs.list("").await.unwrap();
+        assert!(left.iter().all(|it| it.name.contains("/0002")), "step {step}: {left:?}");
+        world.server().destroy(db.id, Some(label())).await.unwrap();
+        assert!(world.packs().await.is_empty() && newest(&*world.stores, db.id).await.is_tombstone());
+        if finished {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
+async fn checkpoints_in_another_cell_show_that_the_commit_store_has_gone_back_and_a_recovery_finds_them() {
+    for room_for_signposts in [0, MB] {
+        let world = World::new();
+        let mut db = create(&world).await;
+        db.load(10).await;
+        db.history.collect_now().await.unwrap();
+        let all = || "db/".into().."db0".into();
+        let copy = world.stores.commits.scan(all(), usize::MAX).await.unwrap();
+        *world.stores.disks.lock() = [Some(room_for_signposts), Some(1000 * MB), Some(0)];
+        db.edit([1]).await;
+        db.history.collect_now().await.unwrap();
+        db.history.close();
+
+        let puts = copy.into_iter().map(|(key, value)| Op::Put(key, value));
+        for ops in [vec![Op::Delete(all())], puts.collect()] {
+            world.stores.commits.write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
+        }
+        assert!(world.server().take_over(db.id, Some(label())).await.is_err());
+        assert_eq!(world.server().presence(db.id).await.unwrap(), Presence::Stale);
+        world.stores.disks.lock()[0] = None;
+        Folder::fence(&*world.stores, db.id).await.unwrap();
+        assert_eq!(newest(&world.stores.packs, db.id).await.head(), db.head());
     }
 }

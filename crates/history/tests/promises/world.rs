@@ -146,7 +146,7 @@ impl PackStore for Stores {
         }
         if self.space(cell_of(name)).is_some_and(|space| {
             (if content.len() > 16 << 10 { space.for_collection() } else { space.free })
-                < content.len() as u64
+                < content.len().max(1) as u64
         }) {
             return Err(PackError::Unavailable("the disk is full".into()));
         }
@@ -204,7 +204,8 @@ impl PackStore for Stores {
 }
 
 fn cell_of(name: &str) -> u16 {
-    name.strip_prefix("guests/").map_or(0, |rest| rest[..4].parse().unwrap())
+    let rest = name.strip_prefix("guests/").or(name.strip_prefix("checkpoints/"));
+    rest.map_or(0, |rest| rest[..4].parse().unwrap())
 }
 
 pub struct World {

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, Locator};
+use pagefold_history::Folder;
 use pagefold_store::{PackEntry, PackError, PackStore};
 
 use crate::survey::Survey;
@@ -77,10 +78,24 @@ impl PackStore for Known {
             WATERMARKS => {
                 self.ids.iter().map(|id| watermarks_of(self.cluster.locator.group_of(*id))).collect()
             }
-            _ => self.ids.iter().map(|id| format!("{CHECKPOINTS}/{id}")).filter(|it| it == folder).collect(),
+            _ if !folder.starts_with(CHECKPOINTS) => BTreeSet::new(),
+            _ => self
+                .ids
+                .iter()
+                .filter(|id| folder.ends_with(&id.to_string()))
+                .map(|_| folder.into())
+                .collect(),
         };
         let listings: Vec<_> = parts.iter().map(|part| self.cluster.list(part).boxed()).collect();
-        stream::iter(listings).buffered(PARALLEL_LISTINGS).try_concat().await
+        let mut objects: Vec<_> = stream::iter(listings).buffered(PARALLEL_LISTINGS).try_concat().await?;
+        if folder == CHECKPOINTS {
+            // A database whose checkpoints have gone to the cell that is down is left with none that can be read.
+            let elsewhere = Folder::signposted(objects.clone());
+            let listings: Vec<_> = elsewhere.iter().map(|part| self.cluster.list(part).boxed()).collect();
+            let listed: Vec<_> = stream::iter(listings).buffered(PARALLEL_LISTINGS).collect().await;
+            objects.extend(listed.into_iter().flatten().flatten());
+        }
+        Ok(objects)
     }
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {

@@ -107,7 +107,8 @@ impl Node {
             Request::ForgetOthers => self.forget_others().await?,
             Request::Expire(database) => self.expire(database).await?,
             Request::Mend { name, part, is_last, content } => {
-                let home = name.split('/').next().and_then(|home| home.parse::<DatabaseId>().ok());
+                let home = name.strip_prefix("guests/").unwrap_or(&name).split('/').next();
+                let home = home.and_then(|home| home.parse::<DatabaseId>().ok());
                 home.ok_or(Refusal::Invalid("that is not the name of a pack".into()))?;
                 if let Some(pack) = packs::assemble(store, &name, (part, is_last), content).await? {
                     let mended = self.mend(grant, &name, pack).await;
