@@ -47,6 +47,7 @@ pub use pagefold_protocol::fallbacks::{Fallback, LONGEST_STATEMENT, ValidationRe
 pub use pagefold_protocol::feed;
 pub use pagefold_protocol::obstacle::Obstacle;
 pub use pagefold_protocol::protection::TreeSet;
+pub use pagefold_protocol::storage::{Report as StorageReport, Retirement};
 pub use pagefold_protocol::transaction::RENEW_AFTER;
 pub use pagefold_protocol::transaction::{Snapshot, TreeReport};
 pub use pagefold_protocol::{At, DatabaseSettings, Handle, Ids, Name, ProtocolVersion, Setting, Validation};

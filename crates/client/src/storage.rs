@@ -4,7 +4,7 @@ use std::time::UNIX_EPOCH;
 
 use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::{self, Cluster, Manage};
-use pagefold_protocol::storage::{self, Forget, Report};
+use pagefold_protocol::storage::{self, Forget, Report, Retirement};
 use pagefold_protocol::{Answer, ProtocolVersion, Request};
 
 use crate::admin::for_each;
@@ -26,6 +26,11 @@ impl Admin {
     /// Moves a database's history to a cell, and waits for that.
     pub fn move_to_cell(&self, name: &str, cell: u16) -> Result<Report, Error> {
         Ok(self.ask_of_storage(name, storage::Request::MoveToCell(cell))?.1)
+    }
+
+    /// Takes a step in retiring a cell.
+    pub fn retire(&self, step: Retirement) -> Result<(), Error> {
+        Ok(self.client.process()?.network.ask_any(Cluster::Retire(step))?.map(drop)?)
     }
 
     /// Removes every byte that no kept version has from a database's packs, and from the servers' disks. The servers in

@@ -96,7 +96,10 @@ pub fn check_unmoved(machine: &Machine) -> Result<()> {
     let was = recorded.or((!mark.exists() && machine.data.join("nodes.json").exists()).then_some(0));
     if let Some(was) = was {
         let (folder, cell) = (machine.data.display(), machine.cell);
-        ensure!(was == cell, "the data in {folder} belongs to cell {was}, and cannot move to cell {cell}");
+        ensure!(
+            was == cell || machine.former_cell == Some(was),
+            "the data in {folder} belongs to cell {was}, and cannot move to cell {cell}. Once `pagefold cluster retire-cell` has emptied the one into the other, give the machine `former_cell = {was}`"
+        );
     }
     Ok(())
 }

@@ -50,6 +50,7 @@ pub struct MachineConfig {
     pub rack: Option<String>,
     #[serde(default)]
     pub cell: u8,
+    pub former_cell: Option<u8>,
     pub port: Option<u16>,
     pub data: Option<PathBuf>,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -147,7 +148,16 @@ fn add_machine(plan: &mut Plan, machine: MachineConfig, port: u16, data: &Path) 
 
     let (index, host) = (plan.machines.len(), hosts::parse(&machine.host)?);
     let (port, rack, cell) = (port + SUPERVISOR, machine.rack, machine.cell);
-    plan.machines.push(Machine { name, host, found_at: None, port, data, rack, cell });
+    plan.machines.push(Machine {
+        name,
+        host,
+        found_at: None,
+        port,
+        data,
+        rack,
+        cell,
+        former_cell: machine.former_cell,
+    });
     if machine.server {
         add_node(plan, index, Role::Server, "", SERVER);
         // A server has a gateway beside it, so that it depends on no one other machine.

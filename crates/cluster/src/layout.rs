@@ -112,6 +112,7 @@ fn give_roles(members: Vec<Listed>, cell: u8, group: u8) -> Vec<MachineConfig> {
             host: machine.host,
             rack: Some(machine.rack),
             cell,
+            former_cell: None,
             port: None,
             data: None,
             server: !is_spared || machine.cores >= LARGE_CORES,

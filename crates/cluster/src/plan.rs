@@ -71,6 +71,9 @@ pub struct Machine {
     pub rack: Option<String>,
     #[serde(default)]
     pub cell: u8,
+    /// The cell that it was in until that was retired.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_cell: Option<u8>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

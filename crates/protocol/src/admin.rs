@@ -94,6 +94,8 @@ pub enum Cluster {
     Usage(String),
     /// Takes a step of following or promoting.
     Region(crate::region::Request),
+    /// Takes a step in retiring a cell.
+    Retire(crate::storage::Retirement),
 }
 
 impl Cluster {
@@ -215,7 +217,7 @@ pub enum Answer {
     Listed(Vec<Listing>),
     /// For `Status`: the stores' health, and the address of every server.
     Status(Status, Vec<String>),
-    /// For `Describe` and `Forget`, in words.
+    /// For `Describe`, `Forget` and `Retire`, in words.
     Described(String),
     /// For `Info`.
     Info(Info),

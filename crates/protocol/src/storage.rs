@@ -55,3 +55,24 @@ pub struct Forget {
     #[serde(deserialize_with = "crate::bounded::list")]
     pub homes: Vec<DatabaseId>,
 }
+
+/// One step in retiring a cell's pack store. Any server takes it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Retirement {
+    /// Has the cell count as full, and waits until every server would know.
+    Close {
+        /// The cell.
+        cell: u16,
+        /// The one that is to take its place.
+        into: u16,
+    },
+    /// Copies all that is left in a closed cell, under the same names.
+    Copy {
+        /// The cell.
+        cell: u16,
+        /// The one that is to take its place.
+        into: u16,
+    },
+    /// Has a closed cell take new data again.
+    Reopen(u16),
+}

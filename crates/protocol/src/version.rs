@@ -55,7 +55,9 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             Self::Cluster(Cluster::Usage(_)) | Self::Manage(_, Manage::Usage) => V5,
             Self::Cluster(Cluster::Region(_)) | Self::Manage(_, Manage::Region(_)) => V5,
             Self::Cluster(Cluster::Placement) | Self::Manage(_, Manage::Unassign) => V5,
-            Self::Cluster(Cluster::Forget(_)) | Self::Manage(_, Manage::Storage(_)) => V5,
+            Self::Cluster(Cluster::Forget(_) | Cluster::Retire(_)) | Self::Manage(_, Manage::Storage(_)) => {
+                V5
+            }
             Self::Manage(_, Manage::Set(setting)) => setting.since(),
             Self::Cluster(Cluster::Recovery(recovery::Request::ReplaceLostStore)) | Self::Compare(..) => V5,
             Self::Counted(..)

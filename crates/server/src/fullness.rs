@@ -93,7 +93,9 @@ pub async fn first_with_room(store: &dyn PackStore, groups: Vec<Arc<Group>>) -> 
 }
 
 fn describe(space: Space, earlier: Option<(Timestamp, u64)>, now: Timestamp) -> String {
-    if space.for_layers() == 0 {
+    if space == Space::CLOSED {
+        return "is being retired".into();
+    } else if space.for_layers() == 0 {
         return "is full".into();
     }
     let forecast = earlier.and_then(|(time, used)| {

@@ -46,6 +46,7 @@ mod refusal;
 mod region;
 mod reply;
 mod request;
+mod retirement;
 mod seeding;
 mod server;
 mod sight;

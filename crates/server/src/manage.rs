@@ -96,6 +96,11 @@ impl Node {
                 self.forget_deleted(grant, forget).await?;
                 admin::Answer::Described("has no copies of deleted packs".into())
             }
+            Cluster::Retire(step) => {
+                self.require_upgrade(pagefold_protocol::ProtocolVersion::V5, "cluster retire-cell").await?;
+                crate::retirement::take_step(self.archive.pack_store(), grant, step).await?;
+                admin::Answer::Described("has taken that step".into())
+            }
             Cluster::Status => self.status().await,
             Cluster::Activity => {
                 let reports =

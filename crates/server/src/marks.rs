@@ -513,6 +513,10 @@ impl PackStore for Marked {
         self.store.cell_count()
     }
 
+    fn cell(&self, cell: usize) -> Option<&dyn PackStore> {
+        self.store.cell(cell)
+    }
+
     fn cell_of_group(&self, group: u16) -> usize {
         self.store.cell_of_group(group)
     }

@@ -2,7 +2,7 @@
 //!
 //! The [`Locator`] knows each database's commit group, and each group belongs to a cell. So whatever is
 //! in a folder named after a database is in that cell, and a call about it needs no other. Any other object is put
-//! in the caller's own cell, and looked for in all.
+//! in the caller's own cell unless that is full, and looked for in all.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join_all, try_join_all};
 use pagefold_format::Locator;
 
+use crate::gauge::Closure;
 use crate::objects::Objects;
 use crate::pack::{PackEntry, PackError, PackStore};
 use crate::space::Space;
@@ -36,6 +37,7 @@ pub struct Cells {
 struct Cell {
     location: String,
     store: OnceLock<Objects>,
+    closure: Closure,
 }
 
 impl Cell {
@@ -45,6 +47,17 @@ impl Cell {
         }
         let opened = Objects::open(&self.location)?;
         Ok(self.store.get_or_init(|| opened))
+    }
+
+    async fn measure_space(&self) -> Option<Space> {
+        let store = self.store().ok()?;
+        let (space, ()) = futures::join!(store.measure_space(0), self.closure.ask(store));
+        Some(self.closure.apply_to(space?))
+    }
+
+    /// Whether it takes small objects, if it answers.
+    async fn has_room(&self) -> Option<bool> {
+        Some(self.measure_space().await?.for_collection() > 0)
     }
 }
 
@@ -57,7 +70,11 @@ impl Cells {
             let known = cells.iter().position(|cell| cell.location == location);
             groups.push(known.unwrap_or(cells.len()));
             if known.is_none() {
-                cells.push(Cell { location: location.into(), store: OnceLock::new() });
+                cells.push(Cell {
+                    location: location.into(),
+                    store: OnceLock::new(),
+                    closure: Closure::default(),
+                });
             }
         }
         if cells.len() <= 1 {
@@ -96,6 +113,23 @@ impl Cells {
         Err(outcome)
     }
 
+    /// Puts an object that belongs to no cell.
+    async fn put_anywhere(&self, name: &str, content: Bytes) -> Result<(), PackError> {
+        let own = &self.cells[self.own];
+        if own.has_room().await != Some(false) {
+            let outcome = own.store()?.put(name, content.clone()).await;
+            if outcome.is_ok() || own.has_room().await != Some(false) {
+                return outcome;
+            }
+        }
+        for cell in &self.cells {
+            if cell.has_room().await == Some(true) {
+                return cell.store()?.put(name, content).await;
+            }
+        }
+        own.store()?.put(name, content).await
+    }
+
     async fn in_all<'a, T>(
         &'a self,
         call: impl Fn(&'a Objects) -> BoxFuture<'a, Result<T, PackError>>,
@@ -131,7 +165,10 @@ impl PackStore for Cells {
                 self.cells.iter().map(|cell| async move { cell.store()?.put(name, content.clone()).await });
             return join_all(puts).await.into_iter().collect();
         }
-        self.cells[self.cell_of(folder_of(name)).unwrap_or(self.own)].store()?.put(name, content).await
+        match self.cell_of(folder_of(name)) {
+            Some(cell) => self.cells[cell].store()?.put(name, content).await,
+            None => self.put_anywhere(name, content).await,
+        }
     }
 
     async fn put_back(&self, name: &str, content: Bytes) -> Result<(), PackError> {
@@ -187,11 +224,16 @@ impl PackStore for Cells {
     }
 
     fn space(&self, group: u16) -> Option<Space> {
-        self.cells[self.cell_of_group(group)].store().ok()?.space(group)
+        let cell = &self.cells[self.cell_of_group(group)];
+        Some(cell.closure.apply_to(cell.store().ok()?.space(group)?))
     }
 
     async fn measure_space(&self, group: u16) -> Option<Space> {
-        self.cells[self.cell_of_group(group)].store().ok()?.measure_space(group).await
+        self.cells[self.cell_of_group(group)].measure_space().await
+    }
+
+    fn cell(&self, cell: usize) -> Option<&dyn PackStore> {
+        Some(self.cells.get(cell)?.store().ok()?)
     }
 
     fn may_be_unmounted(&self) -> bool {

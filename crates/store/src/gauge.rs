@@ -11,9 +11,12 @@ use crate::space::Space;
 
 /// It has the bucket's size and its free bytes, in decimal, with white space between them.
 const OBJECT: &str = "space";
-const ASK_EVERY: Duration = Duration::from_secs(10);
-/// Each request to Amazon is paid for, and no answer would ever come.
-const ASK_IN_VAIN_EVERY: Duration = Duration::from_secs(120);
+/// A cell that has this object is being retired, and counts as having no room.
+pub const CLOSED: &str = "closed";
+/// The objects that speak of their own bucket, and so are never copied to another.
+pub const ABOUT_THE_BUCKET: [&str; 2] = [OBJECT, CLOSED];
+/// How old a server's knowledge of both can be.
+pub const ASK_EVERY: Duration = Duration::from_secs(10);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// A bucket that has refused a put for lack of room counts as full for this long.
 const REFUSAL_LASTS: Duration = Duration::from_secs(30);
@@ -47,13 +50,13 @@ impl Gauge {
 
     pub async fn measure(&self, store: &dyn PackStore) -> Option<Space> {
         if self.0.lock().next_question <= Some(Instant::now()) {
-            let (space, pause) = match timeout(ANSWER_WITHIN, store.get(OBJECT)).await {
-                Ok(Ok(text)) => (Some(parse(&text).unwrap_or(Space::UNLIMITED)), ASK_EVERY),
-                Ok(Err(PackError::Missing(_))) => (Some(Space::UNLIMITED), ASK_IN_VAIN_EVERY),
-                _ => (None, ASK_EVERY),
+            let space = match timeout(ANSWER_WITHIN, store.get(OBJECT)).await {
+                Ok(Ok(text)) => Some(parse(&text).unwrap_or(Space::UNLIMITED)),
+                Ok(Err(PackError::Missing(_))) => Some(Space::UNLIMITED),
+                _ => None,
             };
             let mut known = self.0.lock();
-            (known.space, known.next_question) = (space, Some(Instant::now() + pause));
+            (known.space, known.next_question) = (space, Some(Instant::now() + ASK_EVERY));
         }
         self.space()
     }
@@ -61,6 +64,29 @@ impl Gauge {
     pub fn note_failed_put(&self, error: &str) {
         if REFUSALS.iter().any(|words| error.contains(words)) {
             self.0.lock().full_until = Some(Instant::now() + REFUSAL_LASTS);
+        }
+    }
+}
+
+/// What one process knows of whether a cell is closed, and when to ask again.
+#[derive(Debug, Default)]
+pub(crate) struct Closure(Mutex<(bool, Option<Instant>)>);
+
+impl Closure {
+    /// The space that counts, of a cell that has this much.
+    pub fn apply_to(&self, space: Space) -> Space {
+        if self.0.lock().0 { Space::CLOSED } else { space }
+    }
+
+    pub async fn ask(&self, store: &dyn PackStore) {
+        let now = Instant::now();
+        if self.0.lock().1 <= Some(now) {
+            let is_closed = match timeout(ANSWER_WITHIN, store.get(CLOSED)).await {
+                Ok(Ok(_)) => true,
+                Ok(Err(PackError::Missing(_))) => false,
+                _ => self.0.lock().0,
+            };
+            *self.0.lock() = (is_closed, Some(now + ASK_EVERY));
         }
     }
 }

@@ -13,7 +13,7 @@ mod endpoints;
 pub mod etcd;
 pub mod files;
 mod folder;
-mod gauge;
+pub mod gauge;
 mod memory;
 pub mod names;
 mod objects;

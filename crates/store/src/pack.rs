@@ -98,6 +98,11 @@ pub trait PackStore: Send + Sync + 'static {
         1
     }
 
+    /// One of those by itself, if there are several.
+    fn cell(&self, _cell: usize) -> Option<&dyn PackStore> {
+        None
+    }
+
     /// Which of those has a commit group's packs.
     fn cell_of_group(&self, _group: u16) -> usize {
         0

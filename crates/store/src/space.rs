@@ -24,6 +24,9 @@ impl Space {
     /// That of a store which gives no size.
     pub const UNLIMITED: Self = Self { size: u64::MAX, free: u64::MAX };
 
+    /// That of a cell which is being retired.
+    pub const CLOSED: Self = Self { size: 0, free: 0 };
+
     /// Whether it has a size.
     pub fn is_limited(&self) -> bool {
         self.size < u64::MAX
@@ -36,7 +39,7 @@ impl Space {
 
     /// Whether new data should go elsewhere, if it can.
     pub fn is_nearly_full(&self) -> bool {
-        self.for_layers() < self.size / 10
+        self.for_layers() <= self.size / 10
     }
 
     /// How much more collection may write.

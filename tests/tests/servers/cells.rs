@@ -7,7 +7,7 @@ use std::thread;
 use pagefold_tests::{Pagefold, Sql, files_in};
 use serde_json::Value;
 
-use crate::own_etcd::small_etcd;
+use crate::own_etcd::{OwnEtcd, small_etcd};
 
 fn packs_in(folder: &Path) -> usize {
     files_in(folder).iter().filter(|file| file.extension().is_some_and(|it| it == "pack")).count()
@@ -55,4 +55,125 @@ fn a_history_moves_to_another_cell_under_load_and_is_backed_up_recovered_and_dro
         pagefold.command(&["drop", name, "--forever", "--yes"]);
     }
     assert_eq!(packs_in(folder.path()), 0);
+}
+
+/// Two cells, each with an etcd group and a folder.
+struct TwoCells {
+    groups: [OwnEtcd; 2],
+    folder: tempfile::TempDir,
+}
+
+impl TwoCells {
+    fn new() -> Self {
+        Self { groups: [small_etcd(), small_etcd()], folder: tempfile::tempdir().unwrap() }
+    }
+
+    fn cell(&self, number: usize) -> String {
+        format!("{}/{number}", self.folder.path().display())
+    }
+
+    /// A server that has the packs of the two groups in these cells.
+    fn serve(&self, cells: [usize; 2]) -> Pagefold {
+        let (groups, packs) = (&self.groups, cells.map(|it| self.cell(it)).join("\n"));
+        Pagefold::serve_with(&[
+            "--etcd",
+            &groups[0].url,
+            "--etcd",
+            &groups[1].url,
+            "--packs",
+            &packs,
+            "--disk-cache=1GB",
+        ])
+    }
+}
+
+fn group_of(pagefold: &Pagefold, name: &str) -> Value {
+    pagefold.command(&["info", name, "--json"]).parse::<Value>().unwrap()["group"].clone()
+}
+
+#[test]
+fn a_cell_is_retired_under_load_with_its_forks_and_dropped_databases() {
+    let cells = TwoCells::new();
+    let mut old = cells.serve([0, 1]);
+    let create =
+        |name: &String| old.open(name).run("CREATE TABLE t(x); INSERT INTO t VALUES (randomblob(2000000))");
+    let mut names = (0..).map(|number| format!("shop{number}")).inspect(create);
+    let [shop, dropped] = [(); 2].map(|()| names.find(|name| group_of(&old, name) == 1).unwrap());
+    old.command(&["fork", &shop, "trial"]);
+    old.command(&["drop", &dropped, "--yes"]);
+
+    let (db, is_over) = (old.open(&shop), &AtomicBool::new(false));
+    let rows = thread::scope(|scope| {
+        let write = move || (2..).find(|_| (db.run("INSERT INTO t VALUES (1)"), is_over.load(SeqCst)).1);
+        let writer = scope.spawn(write);
+        let retired = scope.spawn(|| old.command(&["cluster", "retire-cell", "1", "--into", "0"])).join();
+        is_over.store(true, SeqCst);
+        retired.and(writer.join()).unwrap().unwrap()
+    });
+    assert!(names.take(12).all(|name| group_of(&old, &name) == 0));
+    assert!(old.command(&["status"]).contains("is being retired"));
+    old.stop();
+    std::fs::remove_dir_all(cells.cell(1)).unwrap();
+
+    let check = |pagefold: &Pagefold| {
+        let count = |name: &str| pagefold.open(name).number("SELECT count(*) FROM t");
+        assert_eq!([&*shop, "trial", &dropped].map(count), [rows, 1, 1]);
+        [&*shop, "trial", &dropped].map(|name| pagefold.command(&["verify", name]))
+    };
+    let mut new = cells.serve([0, 0]);
+    new.command(&["undrop", &dropped]);
+    check(&new);
+    new.command(&["gc", &shop]);
+    new.stop();
+    let last = Pagefold::serve_with(&["--packs", &cells.cell(0)]);
+    last.command(&["recover"]);
+    check(&last);
+}
+
+#[test]
+fn a_moved_database_is_mended_and_is_recovered_from_its_cells() {
+    let mut cells = TwoCells::new();
+    let mut pagefold = cells.serve([0, 1]);
+    pagefold.open("shop").run("CREATE TABLE t(x); INSERT INTO t VALUES (randomblob(2000000))");
+    let other = usize::from(group_of(&pagefold, "shop") == 0);
+    pagefold.command(&["move", "shop", "--cell", &other.to_string()]);
+    pagefold.command(&["backup", "--to", &cells.cell(2)]);
+    let size = |file: &std::path::PathBuf| file.metadata().map_or(0, |it| it.len());
+    std::fs::write(files_in(cells.cell(other).as_ref()).into_iter().max_by_key(size).unwrap(), "damage")
+        .unwrap();
+    pagefold.command(&["recover", "--from", &cells.cell(2), "--verify"]);
+    pagefold.open("shop").run("INSERT INTO t VALUES (1)");
+    pagefold.command(&["gc", "shop"]);
+    pagefold.stop();
+
+    let elsewhere = Pagefold::serve();
+    elsewhere.command(&["recover", "--from", &[0, 1].map(|it| cells.cell(it)).join("\n")]);
+    cells.groups = [small_etcd(), small_etcd()];
+    let in_place = cells.serve([0, 1]);
+    in_place.command(&["recover"]);
+    for each in [elsewhere, in_place] {
+        assert_eq!(each.open("shop").number("SELECT count(*) FROM t"), 2);
+        each.command(&["verify", "shop"]);
+    }
+}
+
+#[test]
+fn a_purge_reaches_the_disk_of_the_server_that_had_the_database_before() {
+    let cells = TwoCells::new();
+    let first = cells.serve([0, 0]);
+    let db = first.open("shop");
+    db.run("CREATE TABLE t(x); INSERT INTO t VALUES (randomblob(2000000))");
+    first.command(&["gc", "shop"]);
+    let cached = || -> u64 {
+        files_in(&first.data().join("cache")).iter().filter_map(|it| Some(it.metadata().ok()?.len())).sum()
+    };
+    assert!(cached() > 2_000_000);
+    let second = cells.serve([0, 0]);
+    let address = second.url.rsplit('/').next().unwrap();
+    crate::eventually("it moved", || crate::admin(&first.url).move_to("shop", address).is_ok());
+    db.run("DELETE FROM t");
+    second.command(&["retention", "shop", "1s"]);
+    thread::sleep(std::time::Duration::from_millis(1100));
+    second.command(&["gc", "shop", "--purge"]);
+    assert!(cached() < 100_000);
 }

@@ -10,7 +10,7 @@ use super::serve::resolve;
 use crate::options::admin;
 use crate::{daemon, output, security};
 
-/// Run a replicated cluster on this machine, plan one of many, or retire a machine
+/// Run a replicated cluster on this machine, plan one of many, or retire a machine or a cell
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -28,6 +28,11 @@ enum Action {
     /// This moves its copies, votes and databases to others in its cell, and ends once the cluster
     /// can again lose any one rack. If it is interrupted, run it again.
     Retire(Retire),
+    /// Empty a cell's pack store, so that another cell can take its place
+    ///
+    /// This closes the cell to new data, moves every database's history out of it under load, and copies what is left. If it is
+    /// interrupted, run it again.
+    RetireCell(super::retire_cell::Args),
 }
 
 #[derive(clap::Args)]
@@ -92,6 +97,7 @@ pub fn run(args: Args) -> Result<()> {
         Action::Up(args) => up(args),
         Action::Plan(args) => plan(args),
         Action::Retire(args) => retire(args),
+        Action::RetireCell(args) => super::retire_cell::run(args),
     }
 }
 

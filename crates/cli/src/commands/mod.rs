@@ -33,6 +33,7 @@ mod query;
 mod recover;
 mod restore;
 mod retention;
+mod retire_cell;
 mod run;
 mod serve;
 mod set;

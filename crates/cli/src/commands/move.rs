@@ -19,7 +19,7 @@ pub struct Args {
     /// Instead, let the cluster choose the database's server again
     #[arg(long, conflicts_with = "server")]
     auto: bool,
-    /// Instead, move its packs to this cell, and put new ones there. Its log and its checkpoints stay where they are
+    /// Instead, move its packs and checkpoints to this cell, and put new ones there
     #[arg(long, value_name = "N", conflicts_with_all = ["server", "auto"])]
     cell: Option<u16>,
 }

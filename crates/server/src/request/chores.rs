@@ -80,7 +80,7 @@ impl Profile {
                     Sought::Held(*database)
                 }),
             ),
-            Examine { .. } | Region(_) => (CHORE, None),
+            Examine { .. } | Region(_) | Retire(_) => (CHORE, None),
             Actions { .. } | ActionLog { .. } | DigestActionLog => {
                 (Self { bytes: actions::READING_BYTES, ..CHORE }, None)
             }

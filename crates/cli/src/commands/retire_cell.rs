@@ -1,0 +1,54 @@
+use anyhow::{Context, Result};
+use pagefold_client::{Admin, Error, Retirement, StorageReport};
+
+use crate::options::admin;
+use crate::output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cell, as `pagefold status` numbers it
+    cell: u16,
+    /// The cell that takes its place
+    #[arg(long, value_name = "N", required_unless_present = "cancel")]
+    into: Option<u16>,
+    /// Instead, let the cell take new data again
+    #[arg(long, conflicts_with = "into")]
+    cancel: bool,
+}
+
+pub fn run(Args { cell, into, .. }: Args) -> Result<()> {
+    let admin = admin()?;
+    let Some(into) = into else {
+        admin.retire(Retirement::Reopen(cell))?;
+        return output::print(format!("Cell {cell} takes new data again."));
+    };
+    let moving = output::spinner("moving");
+    admin.retire(Retirement::Close { cell, into })?;
+    // A database may be forked while the others are moved.
+    while move_out(&admin, cell, into)? {}
+    admin.retire(Retirement::Copy { cell, into })?;
+    drop(moving);
+    output::print(format!(
+        "Cell {into} has all that cell {cell} had. Give the etcd groups of cell {cell} to cell {into} in every configuration, and \
+         restart the servers in turn. The pack store of cell {cell} can then be switched off."
+    ))
+}
+
+/// Moves each database that uses a cell, and says whether there was any.
+fn move_out(admin: &Admin, cell: u16, into: u16) -> Result<bool> {
+    let move_one = |name: &str| {
+        let uses = |it: &StorageReport| it.cell == cell || it.cells.iter().any(|(at, _)| *at == cell);
+        let Some(report) = admin.storage(name)?.filter(uses) else { return Ok(false) };
+        admin.move_to_cell(name, if report.cell == cell { into } else { report.cell }).map(|_| true)
+    };
+    let mut has_moved = false;
+    for listing in admin.list()? {
+        has_moved |= match move_one(listing.name.as_str()) {
+            Err(Error::NotFound(_)) => false,
+            moved => moved.with_context(|| {
+                format!("cannot move {}; run this again once that is mended", listing.name)
+            })?,
+        };
+    }
+    Ok(has_moved)
+}
