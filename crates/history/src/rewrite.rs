@@ -12,6 +12,9 @@ use crate::{Error, History};
 
 /// While nothing else changes, a database is judged this many times in a window.
 const JUDGEMENTS_PER_WINDOW: u64 = 32;
+/// What is being merged is stored twice, so a merge takes no more than one part in this many of a large history.
+const MERGES_PER_HISTORY: u64 = 8;
+const LEAST_SHARE: u64 = 64 << 20;
 
 /// Who wants a rewrite.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,13 +81,14 @@ impl History {
             judged.needless = outline.filter(|_| plan.is_none());
         }
         let most_bytes = self.largest_merge().min(room / 2);
+        let share = (self.usage().pack_bytes / MERGES_PER_HISTORY).max(LEAST_SHARE);
         let rewrite = if let Some(plan) = plan {
             Rewrite::Collect(plan)
         } else if let Some(layer) =
             self.choose_to_move(&manifest).filter(|it| occasion.is_asked || judged.unmovable != Some(it.id))
         {
             Rewrite::Move(layer)
-        } else if let Some(layers) = self.choose_merge(&manifest, 0, most_bytes) {
+        } else if let Some(layers) = self.choose_merge(&manifest, 0, most_bytes.min(share)) {
             Rewrite::Merge(layers, Closing::IfCheap)
         } else if let Some(layers) = self.choose_to_close(&manifest, most_bytes, occasion).await? {
             Rewrite::Merge(layers, Closing::Always)

@@ -25,7 +25,7 @@ use crate::revision::Revision;
 use crate::{Commit, Error, History};
 
 /// A large base has about this many parts.
-const PARTS: u64 = 16;
+const PARTS: u64 = 32;
 /// Before compression, however little room there is.
 const SMALLEST_STEP: u64 = 1 << 20;
 

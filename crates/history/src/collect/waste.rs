@@ -14,7 +14,7 @@ use crate::{Commit, Error, History};
 
 /// A collection pays if this share of what it reads has expired, or this share is fresh images, or a mix of the two.
 const EXPIRED_SHARE: f64 = 1.0 / 6.0;
-const FRESH_SHARE: f64 = 1.0 / 4.0;
+const FRESH_SHARE: f64 = 2.0 / 9.0;
 /// The same when nothing else can make room.
 const SHARE_WHEN_FULL: f64 = 1.0 / 256.0;
 /// Up to this many times [`few_bytes`](crate::Options::few_bytes), growth is not told from garbage.
