@@ -57,6 +57,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [A replaced etcd store is kept](kept-stores.md)
 - [Transactions of any size](large-transactions.md)
 - [Layers for a history that fits no cache](layers-by-range.md)
+- [The layers, checked and made cheaper](layers-checked.md)
 - [How history is laid out, and collected](layers.md)
 - [A leader that can't reach one of its voters](leaders.md)
 - [Lines of exact ids that do not collapse](lines-of-ids.md)

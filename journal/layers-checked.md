@@ -1,0 +1,86 @@
+# The layers, checked and made cheaper
+
+This follows [layers-by-range.md](layers-by-range.md). Figures are from a shared 32-core machine with a load average near 100. Counts and sizes are exact, and times are rough.
+
+## An independent check
+
+Every test of collection used layers of one pack, since a pack is 8 MB. So no test had cut a layer that also had commits in more than its last pack. The size of a pack is now an option of
+the history, and `interruptions.rs` runs with packs of 2 and 16 KB. It stops collections, purges and moves at random steps, and then reads pinned versions, forks, backs up and recovers. Seeds 0 to 400 pass.
+
+| found | how | now |
+| --- | --- | --- |
+| **A collection deleted commits that were still needed.** A layer's commits begin in its last full pack of pages, and its last block of pages follows them. A cut above all of its pages took that pack. | reading | A cut stops before the first pack with commits. |
+| `verify --all` reported damage while a collection was half done. | the new test, at its first seed | It leaves out the packs that no lookup reaches. |
+| A cut changed a layer's fingerprint. Collection is what finds damage, and a backup could then neither mend nor rebuild that layer. | reading | The manifest says how much was cut. |
+| A pack in another cell than its database's could not be mended. | reading | Its name is accepted. |
+| A standby took over a database whose packs had moved to a cell that it did not know. | reading | It checks each manifest. |
+| A new owner never made up for fresh images that the last had left out. | reading | It does. |
+
+We found nothing in the pinned versions, the inline layers or the zeroing. The last two were only read. These ran for the first time, and worked: the Ceph managers' report of space, rebuilding a full layer,
+a purge that reaches a second server, `recover --from` with two lines, and creation that avoids a cell with no room. A real bucket's refusal for its quota has still not been run.
+
+Three tests had been changed with the layers:
+
+- `space_levels_off` became looser. It had compared days 20 to 40 with the first ten, and now compares two halves that both have the spike of the day on which all pages are stored whole. It gained a bound of three times a fresh load.
+- `a_follower_reads` became looser in one way, since no background work runs beside the reads, and stricter in another, since it now collects.
+- `growth` asserts no less. Its test of spreading now feeds the planner made-up loads, so it no longer covers their measurement.
+
+## Six times the writing
+
+A fresh image is about 17 times its delta, and each byte of them brings on four of collection. On 43 machines with a window of 60 s, 2 MB a second entered each machine for 27 commits. Yet images spare no request
+while the disk cache has every pack.
+
+| option | |
+| --- | --- |
+| No images while the cache has room | A month's history would have to be rewritten on the day that it fills, or that a machine with a smaller disk takes over. Not built. |
+| **The same, for windows under 15 minutes** | There is little to make up for. |
+
+Collection also took new pages for garbage, so a database that was filled under a short window was rewritten each time that it had grown by a fifth. It now counts the last image of each new page as needed.
+
+## A full disk cache
+
+A new owner whose cache was full read its busiest database block by block for 45 s, and a standby copied nothing. Copying a pack after a fixed number of misses would bring back the thrashing that blocks were meant to end, since with even
+reads every pack gets there. So a pack is copied if its share of all misses is three times the share of the cache that it would take.
+
+## Past the gateway
+
+Five one-core machines with Ceph, each with 180 MB, 12 MB of memory and 45 MB of disk cache. Three also run etcd. Each figure is of 10 s.
+
+| offered to all five | through the gateway | through librados | and no tracking of OSD requests |
+| --- | --- | --- | --- |
+| 1,500: carried, p99 | 1,388 and 1,045; 2.2 and 3.5 s | all; 72, 420 and 342 ms | |
+| 2,000 | | all; 289 ms to 1.8 s in four | all; 41 and 294 ms |
+| 2,500 | 1,088 and 1,124 | 2,448 and 2,587; 437 ms and 1.5 s | 2,476 and 2,513; 725 and 177 ms |
+| cores there: servers, gateways, OSDs | 1.1, 1.9, 1.1 | 2.2, 0.05, 1.4 | 2.2, 0.03, 1.0 |
+
+**A core now carries 500 a second, but not within the p99 limits** of 25 and 100 ms. The first column is of an earlier commit, and the last was measured later in the same run as part of the second. The worse periods have twice the traffic between machines, which
+points to folds and their standbys' copies. A profile has no peak: half of the busy time is outside our code. A dictionary for zstd would let the same cache hold more, and has not been tried.
+
+The first attempt gained nothing, and said nothing: over an encrypted link, `rados_aio_read` fails small reads with `ERANGE`, and each went on to the gateway. A read operation has no such fault.
+
+## A cell that refuses every put
+
+No pack may be deleted until a checkpoint lacks it, so such a cell could never drain. Checkpoints now go with the new layers. A recovery must still find the newest without asking cells that may be down.
+
+| option | |
+| --- | --- |
+| Always list every cell | Each takeover and sweep would need all cells. |
+| A signpost in the database's own cell | It takes the one put that can't be had. |
+| **A signpost if possible, and otherwise an empty folder** | Deleting works in a full bucket. Only a folder with no checkpoint makes a server ask the other cells, and a recovery adds the signpost with its fence. |
+
+## Retiring a cell
+
+Moving a database's log to another group would need a record of where each id lives, in clients, servers and a recovery that has no catalog. Moving the *group* needs nothing new: layers name their cell by a group, and votes already move
+between machines. So `cluster retire-cell` empties the bucket, and the configuration then gives its groups to another cell.
+
+## Folding and collection in `hot`
+
+One server on three cores, 48 writers, 20 MB, 9 s, taken in turn. The work is turned off by telling the server that its bucket is full.
+
+| | commits a second | the server's µs for each |
+| --- | --- | --- |
+| off | 3,464, 3,847, 3,985 | 701, 584, 575 |
+| on | 3,337, 3,720, 3,796 | 729, 632, 618 |
+| on, with a window of 2 s | 3,838, 3,556, 3,962 | 602, 642, 583 |
+
+That is 4% of the rate and 4 to 8% of the processor time. Runs this short have no large merge, and spend the first burst of fresh images.
