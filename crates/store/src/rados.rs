@@ -21,7 +21,7 @@ use tokio::time::timeout;
 /// The pool in which the gateway keeps objects.
 pub const DATA_POOL: &str = "default.rgw.buckets.data";
 /// Another machine's gateway may reach an OSD that this machine does not.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIME_LIMIT: Duration = Duration::from_secs(1);
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_secs(30);
 /// These bound the memory of the reads that wait for an OSD which is silent.
 const LARGEST_READ: u64 = 1 << 20;
@@ -102,7 +102,7 @@ impl Rados {
         }
         self.connecting.call_once(|| self.connect());
         let answer = self.pool.get()?.start_read(name, range.start, length as usize)?;
-        timeout(PATIENCE, answer).await.ok()?.ok()
+        timeout(TIME_LIMIT, answer).await.ok()?.ok()
     }
 
     fn connect(&self) {
