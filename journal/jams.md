@@ -67,3 +67,38 @@ In the traces a good turn took 2 ms for the first and 3 ms for the rest. With no
 To show the next claimant a commit that is ordered and not yet durable would halve that time. We did not build it: after a failover the application would have seen rows that never were.
 The 15 bookings take turns too, at `line_items`, with two or three round trips each. Asking for the job's id along with the items' would save one. But an
 exact id that is asked for and not used costs others their attempts, and the claims would still set the pace.
+
+## Where it stands
+
+These are from a quiet 32-core machine, with all of the changes above and with [one writer for a table's first row](first-attempts.md#the-first-row-of-a-table). The narrower locks were
+not measured one by one. Together, and before the other changes, they took `tpcc-rowids` from 177 to 214 a second with 4 warehouses on seven cores, which were then full.
+
+`scripts/bench-standard "tpcc-rowids --ids=ordered" saas sysbench --seconds 3 --warmup 4 --trial 0.7`:
+
+| commits a second | Pagefold | most aborts | `READ COMMITTED` | `SERIALIZABLE` |
+| --- | --- | --- | --- | --- |
+| `tpcc-rowids`, ordered ids | 1,011, 1,125, 1,209 | 1.5% | 1,009, 1,015, 966 | 676, 704, 703 |
+| `saas` | 1,603, 1,593, 1,593 | 0.0% | 7,393, 7,465, 7,106 | 2,193, 2,147, 2,198 |
+| `sysbench` | 300, 312, 316 | 8.4% | 3,841, 4,062, 3,986 | 177, 176, 179 |
+
+`scripts/bench-orders ORM --warmup 2 --seconds 4` under `scripts/far`, old and new in turn. The two ORMs ran at the same time. 23cab19 retries in the benchmark's own loop.
+
+| orders a second (aborts) | Django | SQLAlchemy |
+| --- | --- | --- |
+| exact ids, 23cab19 | 12, 9 (81%, 87%) | 9, 16 (86%, 76%) |
+| exact ids, `transaction(fn)` | 57, 51 (0%) | 45, 44 (0%) |
+| loose ids, 23cab19 | 777 (0.5%) | 623 (3.2%) |
+| loose ids, `transaction(fn)` | 1,172 (0%) | 763 (0%) |
+| ordered ids, `transaction(fn)` | 531 (0.2%) | 803 (0.5%) |
+| the middleware | 28 | 25 |
+
+We also ran seeds 1 to 12 of `bench generated`, and 13 scenarios with `--begin deferred`, once each for 4 s and five at a time. Eight of those 25 lose over 5% of their attempts, or fall under 0.8 of their
+rate with 16 clients. Seed 1 is at that limit.
+
+| | 16 clients | 200 | aborts with 200 | why |
+| --- | --- | --- | --- | --- |
+| `fts5` | 128 | 84 | 23% | Readers and writers begin with the same query. It reads a page that every commit changes, and may not wait for it. |
+| seed 10 | 72 | 57 | 37% | FTS5 first reads its settings while a statement is being prepared. After a plain `BEGIN` that takes a reader's snapshot, so each connection loses once. Its page locks then deadlock too. |
+| seed 12 | 421 | 445 | 7.6% | A transaction undoes its only insert. Its exact id counted on a commit that was not yet durable, and it has no commit of its own at which to check that. |
+| `bank`, `stall`, `crash` | 1,161, 1,025, 1,137 | 709, 718, 778 | 1% | Probably the holder of the busiest row, whose cache is colder, needs one more round trip. We have not traced it. |
+| seeds 6 and 8 | 297, 568 | 202, 352 | 3%, 4% | Both change the schema every 2 s. That keeps new writers out until a long line has emptied, which in seed 8 was two fifths of all waiting. |

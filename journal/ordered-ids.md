@@ -46,4 +46,4 @@ Ten processes inserted into three kinds of table through two restarts, with save
 A poller found all 8,950 rows, in the order of their commits and under the ids that their writers had seen. With exact ids the same run left no gap.
 
 The fault check's first round with an `ordered` database (seed 47) reported 15 violations, in five databases. They came from the checker. A connection that is opened in an outage names no version,
-and afterwards the newest. If all of its transaction's statements had failed, that change was taken for a commit.
+and afterwards the newest. If all of its transaction's statements had failed, that change was taken for a commit. With that mended, a round with the same seed kept every promise.
