@@ -39,6 +39,8 @@ const COPY_ATTEMPTS: usize = 3;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// The most pages that one step brings into the cache.
 const MOST_TO_BUILD: usize = 4096;
+/// And how many of those that nobody has written.
+const PAGES_IN_A_STEP: u32 = 512;
 
 /// A database that is being followed. It is dropped, or given to [`Archive::take_over_from`].
 pub struct Follower {
@@ -54,6 +56,8 @@ pub struct Follower {
     copies: Copies,
     /// The pages that were written up to this version have been brought into the cache.
     built_through: Version,
+    /// So have all before this one.
+    next_page: u32,
 }
 
 /// How far a database has got. Neither number falls, unless the commit store is put back from a copy.
@@ -174,6 +178,7 @@ impl Follower {
             approach: None,
             copies: Copies::default(),
             built_through: Version(0),
+            next_page: 1,
         }
     }
 
@@ -246,6 +251,20 @@ impl Follower {
         let missing = written.filter(|page| versions.cached(*page, head).is_none());
         versions.read_many(&Vec::from_iter(missing.take(MOST_TO_BUILD)), head).await?;
         self.built_through = head;
+        Ok(())
+    }
+
+    /// Brings the next part of a small database into the cache. A busy one's new owner would otherwise build each page
+    /// just when all of its clients have been kept waiting.
+    pub async fn preload(&mut self) -> Result<(), Error> {
+        let Some(versions) = self.versions() else { return Ok(()) };
+        let head = versions.head();
+        let (first, end) = (self.next_page, head.shape.page_count.saturating_add(1));
+        if first < end && head.shape.file_size() <= self.archive.options.cache_bytes / 4 {
+            let end = end.min(first + PAGES_IN_A_STEP);
+            versions.read_many(&Vec::from_iter((first..end).map(PageNo)), head.version).await?;
+            self.next_page = end;
+        }
         Ok(())
     }
 }

@@ -147,6 +147,19 @@ async fn the_pages_that_are_being_written_are_in_the_new_owners_cache_across_fol
     db.check(db.head().version).await;
 }
 
+#[tokio::test]
+async fn a_close_follower_has_all_of_a_small_database_in_its_cache() {
+    let world = World::new();
+    let (mut db, server) = (world.create(1).await, world.server());
+    db.load(20).await;
+    db.history.fold().await.unwrap();
+    let mut follower = Follower::new(&server, db.id);
+    warm(&mut follower).await;
+    follower.preload().await.unwrap();
+    promote(&mut db, &server, follower).await;
+    assert!((1..=20).all(|page| db.history.versions().cached(PageNo(page), db.head().version).is_some()));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_follower_that_has_died_only_delays_a_fold_and_leaves_no_key_behind() {
     let world = World::new();

@@ -239,6 +239,10 @@ impl Standbys {
                 Ok(_) => {}
                 Err(error) => tracing::debug!(%database, %error, "a standby will try again to catch up"),
             }
+            if duty == Duty::Close && followed.is_warm.load(Relaxed) {
+                // What fails is tried again after the next step.
+                _ = timeout(FOLLOW_EVERY, follower.preload()).await;
+            }
             let pause = match duty {
                 Duty::Light => FOLLOW_LIGHTLY_EVERY,
                 Duty::Succeed if Instant::now() < closely_until => FOLLOW_CLOSELY_EVERY,
