@@ -76,6 +76,9 @@ pub trait Service: Send + Sync {
         std::future::pending().await
     }
 
+    /// Does what may be done only once its process is known to have ended.
+    async fn after_exit(&self, _node: &Node) {}
+
     /// Looks after its folder, whether the node runs or not.
     async fn tend(&self, _node: &Node) -> Infallible {
         std::future::pending().await
@@ -340,7 +343,11 @@ impl Node {
             self.went_down();
             tracing::warn!("{} stopped ({ending}); its log is {}", self.me.name, self.log().display());
             self.wait_for(format!("it stopped ({ending}); see {}", self.log().display()));
-            sleep((RESTART_DELAY * (failures.count + 1)).min(LONGEST_DELAY)).await;
+            let restart = Instant::now() + (RESTART_DELAY * (failures.count + 1)).min(LONGEST_DELAY);
+            if matches!(child.try_wait(), Ok(Some(_))) {
+                _ = timeout(RESTART_DELAY, self.service.after_exit(self)).await;
+            }
+            sleep(restart.saturating_duration_since(Instant::now())).await;
         }
     }
 

@@ -1,5 +1,6 @@
 //! Running a page server.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -7,9 +8,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use pagefold_protocol::frame::GREETING;
-use pagefold_store::{CommitStore, Etcd};
+use pagefold_store::{CommitStore, Etcd, LeasePrefix, Op, Write};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
@@ -45,6 +46,8 @@ pub struct Server {
     output: Mutex<Option<File>>,
     /// What [`ways_to_stores`] gave as it started.
     told: Mutex<Vec<Vec<usize>>>,
+    /// How the ids of the leases of its latest process begin.
+    leases: Mutex<LeasePrefix>,
 }
 
 /// What came of a probe.
@@ -63,6 +66,7 @@ impl Server {
             probe_socket: format!("pagefold-{}", Uuid::new_v4()),
             output: Mutex::default(),
             told: Mutex::default(),
+            leases: Mutex::default(),
         }
     }
 
@@ -150,6 +154,8 @@ impl Service for Server {
         command.env("PAGEFOLD_PACKS", plan.packs(&node.machine().name).context("it has no pack store")?);
         command.env("PAGEFOLD_PACKS_ARE_GIVEN", plan.own_packs.is_some().to_string());
         command.envs(HEAP_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
+        *self.leases.lock() = LeasePrefix::from(Uuid::new_v4().as_u64_pair().0);
+        command.env("PAGEFOLD_FIRST_LEASE", self.leases.lock().first_id().to_string());
         command.env("PAGEFOLD_PROBE_SOCKET", &self.probe_socket);
         command.envs(node.machine().rack.as_ref().map(|rack| ("PAGEFOLD_RACK", rack)));
         command.envs(credentials.into_env());
@@ -158,6 +164,19 @@ impl Service for Server {
         let output = pagefold_store::files::create_file(&node.log().with_extension("out"))?;
         command.stdout(self.output.lock().insert(output).try_clone()?);
         Ok(command)
+    }
+
+    /// A process that has ended answers nobody, so its successors need not wait out its leases. They do if this fails, and in
+    /// other cells.
+    async fn after_exit(&self, node: &Node) {
+        let (keys, credentials) = (self.leases.lock().keys(), node.plan.credentials(node.machine()));
+        let urls = node.plan.etcd_groups();
+        let revoke = async |group: usize| {
+            let write = Write { guards: Vec::new(), ops: vec![Op::Delete(keys.clone())] };
+            Etcd::with_credentials(urls.get(group)?, &credentials).ok()?.write(vec![write]).await.ok()
+        };
+        let groups = BTreeSet::from_iter(node.cell().groups().into_iter().chain([node.plan.home(&node.me)]));
+        join_all(groups.into_iter().map(revoke)).await;
     }
 
     async fn check(&self, node: &Node) -> Result<()> {

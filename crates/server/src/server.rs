@@ -176,6 +176,11 @@ impl Server {
         *self.node.heartbeat.rack.lock() = Some(rack);
     }
 
+    /// Numbers its leases from this id on. Whoever has chosen that may delete them once this process has ended.
+    pub fn set_first_lease(&self, id: u64) {
+        *self.node.groups.conditions().ids.lock() = Some(id..=u64::MAX);
+    }
+
     /// Says how many bytes a second the machine's link carries, where its network card does not.
     pub fn set_link_speed(&self, bytes: u64) {
         *self.node.heartbeat.gauge.lock() =

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use pagefold_store::{CommitStore, Etcd};
 use pagefold_tests::{Pagefold, Sql, binary, connect};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -100,4 +101,26 @@ fn a_server_that_is_paused_or_has_lost_its_commit_store_is_left_alone() {
     });
     eventually("the database answered", || db.execute("UPDATE t SET a = 2", []).is_ok());
     assert_eq!(pids(&cluster, "server"), servers);
+}
+
+#[test]
+fn a_supervisor_revokes_the_lease_of_a_server_that_has_ended_and_not_that_of_a_paused_one() {
+    let (cluster, runtime) = (cluster("2"), tokio::runtime::Runtime::new().unwrap());
+    let nodes = cluster.nodes();
+    let addresses =
+        |role| nodes.iter().filter(move |it| it["role"] == role).map(|it| it["address"].as_str().unwrap());
+    cluster.open("shop").run("CREATE TABLE t(a)");
+    addresses("server").for_each(|server| _ = cluster.command(&["move", "shop", server]));
+    // Both now have a lease, which no other server has a reason to revoke.
+    cluster.command(&["drop", "shop"]);
+    let etcd =
+        Etcd::new(&Vec::from_iter(addresses("etcd").map(|it| format!("http://{it}"))).join(",")).unwrap();
+    let leases = || runtime.block_on(etcd.scan_keys("lease/".into().."lease0".into(), 10)).map(|it| it.len());
+    eventually("both had a lease", || leases().is_ok_and(|count| count == 2));
+    let servers = pids(&cluster, "server");
+    signal(&servers[..1], Signal::STOP);
+    signal(&servers[1..], Signal::KILL);
+    eventually("one was left", || leases().is_ok_and(|count| count == 1));
+    signal(&servers[..1], Signal::KILL);
+    eventually("none was left", || leases().is_ok_and(|count| count == 0));
 }

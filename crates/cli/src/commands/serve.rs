@@ -70,6 +70,9 @@ pub struct Args {
     /// The abstract Unix socket at which that supervisor asks whether this server has hung
     #[arg(long, env = "PAGEFOLD_PROBE_SOCKET", hide = true)]
     probe_socket: Option<String>,
+    /// The id from which to number this process's leases, so that the supervisor can revoke them once it has ended
+    #[arg(long, env = "PAGEFOLD_FIRST_LEASE", hide = true, requires = "supervisor")]
+    first_lease: Option<u64>,
     // 0 turns waiting off, so that a seeded test can pause a writer and validation meets more collisions. No
     // gain in speed is claimed. It is not the default because writers then conflict where they could have
     // waited. Use it in such tests. See journal/serial-replay.md.
@@ -119,7 +122,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         tokio::spawn(crate::huge_pages::keep_asking());
         let scheme = args.security.scheme();
         let metrics = args.metrics_address().context("cannot use --metrics")?;
-        let probe_socket = args.probe_socket.clone();
+        let (probe_socket, first_lease) = (args.probe_socket.clone(), args.first_lease);
         let (rack, link_speed) = (args.rack.clone(), args.link_speed);
         let surroundings = args.surroundings();
         let unchecked = args.etcd.get(usize::from(args.home)).filter(|_| !args.etcd_is_supervised).cloned();
@@ -141,6 +144,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         metrics.map(|address| server.monitor(address, add_metrics)).transpose()?;
         rack.into_iter().for_each(|rack| server.set_rack(rack));
         link_speed.into_iter().for_each(|speed| server.set_link_speed(speed.as_u64()));
+        first_lease.into_iter().for_each(|id| server.set_first_lease(id));
         if let Some(socket) = probe_socket {
             server.answer_probes(&socket).context("cannot listen for the supervisor's probes")?;
         }

@@ -11,6 +11,7 @@
 //! request has come lately, and someone who sees that while a client waits asks it to release that client's database:
 //! see `release_requests`. A holder from before version 4 can only be asked to resign, and so give up all of them.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock, Weak};
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, maybe_done, poll_immediate};
 use pagefold_protocol::Refusal;
+use pagefold_store::LeasePrefix;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -65,7 +67,7 @@ pub struct LeaseId(u64);
 
 impl LeaseId {
     pub fn key_name(self) -> String {
-        format!("lease/{self}")
+        LeasePrefix::key_of(self.0)
     }
 }
 
@@ -258,15 +260,26 @@ pub struct Conditions {
     pub requested: Notify,
     /// Whether there is another server, and all can read durations. Until then short ones would gain nothing.
     allow_short_terms: AtomicBool,
+    /// The ids to take, if a supervisor has chosen them so that it can revoke the leases once this process has ended.
+    pub ids: Mutex<Option<RangeInclusive<u64>>>,
 }
 
 impl Conditions {
     pub fn new(uptime: fn() -> Duration) -> Self {
-        Self { lag: Lag::new(uptime), requested: Notify::new(), allow_short_terms: AtomicBool::new(false) }
+        Self {
+            lag: Lag::new(uptime),
+            requested: Notify::new(),
+            allow_short_terms: AtomicBool::new(false),
+            ids: Mutex::default(),
+        }
     }
 
     pub fn allow_short_terms(&self) {
         self.allow_short_terms.store(true, Relaxed);
+    }
+
+    fn next_id(&self) -> LeaseId {
+        LeaseId(self.ids.lock().as_mut().and_then(Iterator::next).unwrap_or_else(|| fastrand::u64(..)))
     }
 
     fn durations(&self, delays: &Delays) -> LeaseDurations {
@@ -426,7 +439,7 @@ impl Leases {
             }
             let first = Renewal { count: 0, durations: self.conditions.durations(&Delays::default()) };
             let lease = Arc::new(Lease {
-                id: LeaseId(fastrand::u64(..)),
+                id: self.conditions.next_id(),
                 uptime: self.uptime,
                 valid_until: AtomicU64::new(micros((self.uptime)() + first.durations.term())),
                 term: AtomicU64::new(micros(first.durations.term())),
