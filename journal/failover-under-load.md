@@ -31,7 +31,41 @@ The last matters most in a large cluster. With 64 servers in the URL and six lea
 | --- | --- |
 | send the client on to the standby, which alone watches | The client would leave its link at each false suspicion, and have to ask what became of its commit. |
 | each server watches a neighbour all the time | Some 840 reads a second for each group, with no fault. |
-| the supervisor revokes a dead child's lease | It helps only a kill, by 0.2 s at most. |
+
+## Measured again
+
+The same machine ran three things side by side again, one of them the creation of databases. The changes were measured together, so only the logs tell them apart. Each figure is one run.
+
+| fault | longest wait | the others' p99 | aim |
+| --- | --- | --- | --- |
+| none | 0.07 s | 35 ms | |
+| server killed | 0.52 and 0.72 s | 31 and 82 ms | 0.5 s |
+| server paused | 1.18 s | 51 ms | 1 s |
+| server cut off | **3.28** and 1.25 s | 590 and 123 ms | 1 s |
+| machine killed | 0.79 and 1.02 s | 123 and 78 ms | 2 s; 250 ms |
+| the machine of etcd's leader | 1.25 and **2.62 s** | 229 and 590 ms | the same |
+| the same, with etcd's election timeout halved | 1.31 and **5.51 s** | 147 and 1,966 ms | |
+| server killed, every writer takes the lock, 800 a second | 3.67 s | 19 ms | |
+| power cut | full rate after 32 s, with a dip to 81% at 73 to 75 s | | 60 s |
+
+No move back stalled any more, and no leader's server was waited for for 2 s. After a cut or a pause, the takeovers were done by 0.67 to 0.99 s, and by 1.4 s in the worst run. **What is left is mostly the backlog.** etcd takes 0.6 of
+its leader's core and 0.3 of two others, so little is to spare with one server gone. In both runs with a cut, and in the slower one with the leader, Ceph took another quarter of each core, presumably for merges. The new owners then needed up to two seconds to catch up.
+
+A shorter election cut the others' stall from 0.6 to 0.9 s down to 0.3 to 0.4. We left it, since hosts have been seen to hold a virtual machine up for longer than that. In its second run one database waited 5 s for Ceph
+after a takeover of 75 ms. **We don't know what its standby lacked.**
+
+Two more changes followed from this run.
+
+- **A supervisor revokes the leases of a server that it has seen exit.** A kill cost 0.3 s before any takeover could begin. The supervisor chooses how the ids of its child's leases begin, so it deletes them with one write, and needs to be told nothing.
+- **A close standby reads all of a small database into memory.** We first did that in each step of any follower, which made a test of a missing pack find its page in the cache.
+
+## Creating databases
+
+`scripts/bench-creation`, on twelve of those cores with its files in memory, made 360, 317, 295, 298 and 290 a second in the first five ten thousands. The run's time ended there. etcd's time for each rose from 16 to 20 ms, and the servers' from 10 to 12.
+Before placement passed over dormant databases, the servers' had risen from 11 to 18 ms by 30,000, though on another machine and at a third of the rate.
+
+What still grows is not the creation, but the cost of what exists. etcd compacts every 5 s and then visits every key: a lone member took 0.10 of a core with 200,000 keys and 0.31 with 700,000, which is about 100,000 databases.
+The scan of the logs lists each database's keys twice in 7.5 s.
 
 ## An independent check
 
@@ -46,6 +80,9 @@ compared each value with the highest that any process had been told was saved. I
 | --- | --- |
 | **A wrong answer.** A standby followed a commit store that had been put back from an old copy. It then took over without listing the checkpoints, and served the old version. Every database in use had become open to that. | It remembers how far it has seen the database get, and lists them if the store is behind that. |
 | One stuck database made its group stuck, for a process that used no other there for 3 s. A reader of another database then got `SQLITE_BUSY` after 40 ms. So it did for up to 10 s after an outage had ended. | A database must itself have shown a sign of the outage in the last half second. |
+
+A lease that had lapsed for want of requests was revoked unless a watcher reached its holder within 0.4 s. Where idle links take a second to wake, the first client of a quiet server would have cost it all of its databases.
+Such a lease now asks for 1.5 s.
 
 Two narrow cases remain. A standby whose invitation is itself in the old copy has seen nothing later, so only the listing that follows its takeover finds out. And a short failover still counts as stuck in a process
 whose only other database in that group is.

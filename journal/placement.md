@@ -81,6 +81,10 @@ On 43 storage machines, most with one core and seven with four, nearly every bad
 | Four busy databases were piled onto the machine of etcd's leader, which slowed its whole cell. The busiest went back there as soon as the load ebbed. | The limit was half of the server's capacity, by the last seconds' demand. | 60% of the machine must stay idle, and a database's peak is remembered for minutes. |
 | A "warm" move stalled its writers for 18 s. | A disk cache that was 75% full copied nothing for a standby, which said all the same that it was warm. | A successor goes through its copies again first. |
 
+A second run met its limits through the loss of a rack, and showed two faults of the new rule. It moved databases that were only being imported, so it now needs 150 requests a second. And it sent the four busiest to one machine within 20 s, since
+each was still small and that had most room. Machines are now compared by their room under five times their load. In the simulation of 1,000 machines nobody is then behind after 5 to 7 s, where it had taken up to 27, and at most one move a minute is urgent.
+etcd's writes fall only to 13,300 a second, from 14,400.
+
 How much of the machine's other time is for packets can't be read anywhere.
 
 | option | outcome |
