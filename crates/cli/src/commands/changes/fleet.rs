@@ -15,7 +15,7 @@ use indicatif::ProgressBar;
 use nix::fcntl::{FcntlArg, fcntl};
 use pagefold_client::feed::{Heads, Watch};
 use pagefold_client::{Error, Listing, Name};
-use pagefold_format::Version;
+use pagefold_format::{Timestamp, Version};
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 
@@ -78,14 +78,14 @@ struct Fleet {
     next_complaint: Instant,
 }
 
-pub fn run(feed: Feed, names: Vec<Name>, follows: bool) -> anyhow::Result<()> {
+pub fn run(feed: Feed, names: Vec<Name>, follows: bool, began: Timestamp) -> anyhow::Result<()> {
     allow_many_files();
     _ = fcntl(io::stdout(), FcntlArg::F_SETPIPE_SZ(PIPE_BYTES));
     let (feed, (sender, events), now) = (Arc::new(feed), mpsc::channel(), Instant::now());
     let mut fleet = Fleet {
         feed: feed.clone(),
         follows,
-        schedule: Schedule::default(),
+        schedule: Schedule::new(began),
         tails: Cache::with_weighter(names.len().max(1000), CACHE_BYTES, ByBytes),
         events: sender.clone(),
         watched: HashSet::new(),

@@ -58,7 +58,7 @@ pub struct Args {
 pub fn run(
     Args { pattern, from, follow, cursor: path, snapshot, table, subject, json }: Args,
 ) -> anyhow::Result<()> {
-    let now = At::Time(options::now());
+    let now = options::now();
     let admin = admin()?;
     let mut cursor = match &path {
         Some(path) => {
@@ -69,7 +69,7 @@ pub fn run(
     let start = match from.filter(|from| *from != At::Latest) {
         _ if !cursor.is_new() => Place::At(Start::Beginning),
         _ if snapshot => Place::Snapshot,
-        from => Place::At(Start::Moment(from.unwrap_or(now))),
+        from => Place::At(Start::Moment(from.unwrap_or(At::Time(now)))),
     };
     for listing in pattern.list(&admin)? {
         if cursor.place(&listing.name).is_none() {
@@ -90,5 +90,6 @@ pub fn run(
         Feed { admin, pattern, selection, subject, json, snapshot, cursor, out, commits, has_checked_tables },
         names,
         follow,
+        now,
     )
 }

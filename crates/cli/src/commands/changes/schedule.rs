@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use pagefold_client::Name;
 use pagefold_client::feed::Position;
+use pagefold_format::Timestamp;
 
 /// How long a server has to report on a database before that is asked itself.
 const POLL_AFTER: Duration = Duration::from_millis(300);
@@ -24,6 +25,8 @@ pub enum Cause {
 
 #[derive(Default)]
 pub struct Schedule {
+    /// Of the databases that have yet to have a turn, those with a commit since then go first.
+    began: Timestamp,
     databases: HashMap<Name, Database>,
     /// One for each cause.
     queues: [BTreeSet<(Instant, Name)>; 2],
@@ -48,6 +51,10 @@ enum State {
 }
 
 impl Schedule {
+    pub fn new(began: Timestamp) -> Self {
+        Self { began, ..Self::default() }
+    }
+
     /// Adds a database, unless it is known.
     pub fn add(&mut self, name: Name, printed: Option<Position>, now: Instant) {
         if !self.databases.contains_key(&name) {
@@ -113,7 +120,9 @@ impl Schedule {
 
     fn judge(&mut self, name: &Name, if_behind: Instant, if_unknown: Instant) {
         let Database { printed, reports, state } = &self.databases[name];
-        let is_behind = reports.iter().any(|(_, head)| Some(head.version) > printed.map(|it| it.version));
+        let is_news =
+            |head: &Position| printed.map_or(head.time > self.began, |it| head.version > it.version);
+        let is_behind = reports.iter().any(|(_, head)| is_news(head));
         let next = match *state {
             State::Busy | State::Delayed | State::Queued(Cause::Behind, _) => return,
             _ if is_behind => State::Queued(Cause::Behind, if_behind),
@@ -137,7 +146,7 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
-    use pagefold_format::{Timestamp, Version};
+    use pagefold_format::Version;
 
     use super::*;
 
@@ -166,6 +175,17 @@ mod tests {
         }
         assert_eq!(cause_after(|it, _, now| it.forget_server(&"a".into(), now)), Some(Cause::Unknown));
         assert_eq!(cause_after(|it, _, now| it.forget_server(&"b".into(), now)), None);
+    }
+
+    #[test]
+    fn at_the_start_a_busy_database_does_not_wait_behind_the_idle_ones() {
+        let (mut schedule, now) = (Schedule::new(Timestamp(50)), Instant::now());
+        let [idle, busy] = ["a", "b"].map(|name| name.parse::<Name>().unwrap());
+        for (name, time) in [(&idle, 40), (&busy, 60)] {
+            schedule.add(name.clone(), None, now);
+            schedule.report(&"server".into(), name, Some(at(5, time)), now);
+        }
+        assert_eq!([Cause::Behind, Cause::Unknown].map(|it| schedule.take(it, now)), [busy, idle].map(Some));
     }
 
     #[test]
