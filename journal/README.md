@@ -16,6 +16,7 @@ Why things are as they are, what was tried instead, and what went wrong.
 - [What changed between 0f4ad6b and 23cab19](changes-in-23cab19.md)
 - [Classifying a request once](classifying-requests.md)
 - [What a transaction costs its client](client-path.md)
+- [The drivers, and the commands that copy or audit](drivers-and-commands.md)
 - [A `BEGIN IMMEDIATE` without a round trip](deferred-begin.md)
 - [How fast a client grows](client-memory.md)
 - [Link-time and profile-guided optimization](optimized-builds.md)

@@ -42,7 +42,7 @@ Otherwise a mistyped URL would empty the warehouse.
 Four pairs of `hot`, alone and followed, gave 2,120 and 2,670, 2,418 and 2,028, 2,216 and 1,724, 1,670 and 2,233 commits a second. The means differ by 3%, in the feed's favour, so the
 noise is larger than its cost.
 
-`blobs` falls behind. The likely cause is that a value which is rewritten in place changes no page with a key, which leaves its commit to the search of `diff`.
+`blobs` fell behind. The guess was that a value which is rewritten in place leaves its commit to the search of `diff`. That was wrong, as [a profile](#speed-after-that-check) showed.
 
 With single inserts offered at 2,000 a second to 4,000 databases, three runs had a median lag of 0.6 to 2.0 s and a p99 of 3.2 to 4.9 s, in 85 MiB. etcd took three of
 the seven cores with or without the feed, as standbys came and went, and the feed asked it for the owner several times for each database that woke up. It now asks once.
@@ -52,3 +52,32 @@ With that and the standbys mended, one run on a quieter machine followed 29,742 
 
 The suite holds each line against brute force, and a warehouse against a cluster under faults. Besides, 24 random histories of 400 commits each were replayed into the example and compared after every commit,
 with renamed and dropped columns, rebuilt tables, restores, `auto_vacuum` and a collation of the application's. None differed.
+
+## An independent check
+
+All of it ran on three servers and etcd, with TLS and tokens.
+
+- **Rows.** Random histories had 17 odd definitions of tables, UTF-16, pages of 512 bytes, moved roots, restores, and `VACUUM` to another page size. Each version was compared with SQLite's own reading of it.
+  A table with a column named `rowid` and no key corrupted the example's copy, since the line's key had that name too. With that mended, 40 histories of 6,636 commits were exact.
+- **Faults.** Six writers recorded what was acknowledged while servers, etcd members and the feed were killed or paused, links were cut, and databases moved between servers and cells. Indexes were built, and two migrations ran.
+  In two runs of 100 s, each of 46,059 acknowledged rows was in the line of its version, no version was missing, and each of 86 steps was applied once.
+- **Found besides.** A database that was undropped after its beginning had expired ended the feed at every start. `--subject` printed all rows of each new fork. A reader's smaller bound on memory was never applied.
+
+## Speed after that check
+
+These too are from seven cores of a busy machine, which the cluster, the writers and the feed shared.
+
+| change | before | after |
+| --- | --- | --- |
+| On `blobs`, 55% of the feed's time went into hexadecimal and escapes, a character at a time. With that came a larger pipe, and an owner that yields the thread sooner. | 938 µs a commit, p99 7.6 s | 344 µs, p99 104 ms |
+| A feed that is behind asks for the next answer while it prints, and the owner reads several commits' pages at once. The figure is its rate over the writers', in one run. | `hot` 1.7, `blobs` 1.04 | 3.1 and 2.0 |
+
+The machine was busier for the second of those, and the rates themselves rose only from 3,200 to 3,500 and from 1,020 to 1,220 a second. Reading at once should gain most from S3, where it was not measured.
+
+**The cost to `hot`** is at the edge of its 10%. Nine pairs with 32 writers had means of 2,897 alone and 2,618 followed, which is 9.6% less, and single pairs ranged from 23% less to 21% more. The feed's 110 µs a commit are 4% of those
+cores. Ten more pairs, with the feed on other cores, differed by 7.8%. But those cores were crowded and it fell seconds behind, so that run shows little.
+
+**At 4,000 databases** and 2,050 edits offered a second, four runs had a median lag of 53, 53, 65 and 1,635 ms, and 2.8 to 9.8 s at worst. The writers were themselves seconds behind in most runs, with or without the feed.
+The feed started with the load, and counted every database as behind until its first turn, so a commit could wait for all others to be opened. Those with a commit since the start now go first.
+Four more runs then had a p99 of 188 to 238 ms. After their first five seconds, the worst lags were 0.2, 0.2, 0.5 and 1.1 s. But the cluster carried only 390 to 1,061 commits a second in those, and as few as 342 without the feed,
+so the aim is not shown at 2,000. A few of the first commits took up to 14 s. The likely cause is that the start was counted from after the listing. It no longer is, and that was not measured again.

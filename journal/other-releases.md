@@ -35,3 +35,12 @@ commit just after a restart of etcd took 0.07 s. Before, a look-up of 1 s cut th
 One verifier (`access/src/authorities.rs`) serves the extension, etcd and S3. It reads its file at each handshake, which needs neither a
 thread nor a lock, so it survives `fork`. It also accepts a certificate that is marked as an authority's, as `openssl req -x509` makes
 them, if that very certificate is trusted. Whoever has its key could sign any other, so refusing it protected nothing.
+
+## An independent check
+
+- **The verifier of certificates** refuses a forged, expired or unauthorized link of a chain, and a certificate for clients or for no name. But for S3 it believed an authority for ever that had left its file, and for any peer
+  the first authorities came back whenever the file could not be read. It now goes by the last good reading, and resumes no session with S3.
+- **Writes in halves, etcd's room, the S3 transport and retirement** were read, and no fault was found. Each write keeps its own guards, and a failure after the first half counts as an unknown outcome.
+- `doctor` named the limits, the quota and the missing compaction of an etcd with default settings.
+- A function that is not declared deterministic was never called twice for a lone statement, whether through a default, a view, a check, a cascade or a built-in's name.
+- conda-forge had no etcd after 3.4.16, so 3.6 and 3.7 are still untested.
