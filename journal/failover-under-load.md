@@ -59,6 +59,19 @@ Two more changes followed from this run.
 - **A supervisor revokes the leases of a server that it has seen exit.** A kill cost 0.3 s before any takeover could begin. The supervisor chooses how the ids of its child's leases begin, so it deletes them with one write, and needs to be told nothing.
 - **A close standby reads all of a small database into memory.** We first did that in each step of any follower, which made a test of a missing pack find its page in the cache.
 
+## Twice the capacity
+
+`scripts/bench-overload` ran once, on seven cores of a shared machine, of which the application and etcd had five. One database filled a server of one core, so no move could help. The others' shares were worked out afterwards, since the script had the wrong law for them.
+
+| offered to that database | busy timeout | its goodput | the other server's databases |
+| --- | --- | --- | --- |
+| 3,100 | 5 s | 2,786 | 92% served, p99 1.0 s |
+| 4,000 | 5 s | 3,391 | 90%, 1.0 s |
+| 6,900 | 0.1 s | **2,109, or 0.62 of the best** | all, 344 ms |
+| 6,900 | 5 s | 3,303, or 0.97 | **49%, 1.2 s** |
+
+So neither setting meets both aims. Our guess is that writers who have been admitted and wait for other writers hold the application's threads, and nothing bounds those. The application's own cores may have been full too.
+
 ## Creating databases
 
 `scripts/bench-creation`, on twelve of those cores with its files in memory, made 360, 317, 295, 298 and 290 a second in the first five ten thousands. The run's time ended there. etcd's time for each rose from 16 to 20 ms, and the servers' from 10 to 12.
