@@ -57,6 +57,7 @@ after a takeover of 75 ms. **We don't know what its standby lacked.**
 Two more changes followed from this run.
 
 - **A supervisor revokes the leases of a server that it has seen exit.** A kill cost 0.3 s before any takeover could begin. The supervisor chooses how the ids of its child's leases begin, so it deletes them with one write, and needs to be told nothing.
+  Takeovers then began after 0.05 to 0.17 s, and three kills cost 0.29, 0.25 and 0.19 s. But that was a development build at 800 transactions a second, on seven shared cores. It has not been measured at 3,000.
 - **A close standby reads all of a small database into memory.** We first did that in each step of any follower, which made a test of a missing pack find its page in the cache.
 
 ## Twice the capacity
@@ -85,7 +86,7 @@ The scan of the logs lists each database's keys twice in 7.5 s.
 **Leases.** We read the renewals that ride on the log's writes, and found no way for two servers to answer reads at once. The term counts from before the carrying write is sent, a renewal that was
 given up can't be carried later, and every takeover is guarded by the absence of the old lease. Four runs of 100 s then had three servers killed and paused, etcd stopped for up to 0.4 s at a time,
 databases moved, and the token replaced about once a second. One had a server of 23cab19. Writers counted up one row under the lock, by `RETURNING`, and side by side. Readers had no busy timeout, and
-compared each value with the highest that any process had been told was saved. In 490,000 reads none was stale, each of 78,000 commits had the next number, and nothing failed but for conflicts.
+compared each value with the highest that any process had been told was saved. In 490,000 reads none was stale, each of 78,000 commits had the next number, and nothing failed but for conflicts. Two more runs after all of these changes gave the same.
 
 **Names.** A database never changes its name, and a remembered answer is confirmed by the owner. We found no fault by reading, and made no experiment.
 
