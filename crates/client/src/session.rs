@@ -342,7 +342,10 @@ impl ClientSession {
         let outcome = loop {
             let outcome = match self.remote.poll_send(request, begins(request), deadline) {
                 Poll::Ready(Ok(call)) => {
-                    break self.await_answer(request, call, is_concurrent, wait, deadline);
+                    self.remote.note_wait(true);
+                    let outcome = self.await_answer(request, call, is_concurrent, wait, deadline);
+                    self.remote.note_wait(false);
+                    break outcome;
                 }
                 Poll::Ready(Err(error)) => Err(error),
                 Poll::Pending => self.check_hindrance(request, wait),

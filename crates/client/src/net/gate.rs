@@ -1,8 +1,11 @@
 //! Where a process's new transactions wait while their database's owner can't take them all.
 //!
 //! A gate is open, and costs nothing, until the owner says that it is overloaded or the database gets a new owner. It then
-//! lets only so many transactions ask to begin at once. As in TCP, each answer raises that number and a refusal halves
+//! lets only so many transactions ask to begin at once. As in TCP, answers raise that number and a refusal halves
 //! it. The rest wait here, in order, and send nothing.
+//!
+//! After a refusal the number rises by the clock, and slowly. Transactions that ask at once are each told of all the commits
+//! that their process has missed. So a crowd of processes costs an owner least if each asks for one at a time.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -18,6 +21,8 @@ const AFTER_A_REFUSAL: f64 = 8.0;
 const ADMITTED_AFTER: Duration = Duration::from_millis(300);
 /// Refusals that come within this time of each other tell of the same crowd.
 const SAME_CROWD: Duration = Duration::from_millis(200);
+/// After a refusal, the limit takes this long to double.
+const DOUBLES_IN: Duration = Duration::from_secs(1);
 /// The gate opens once nobody has had to wait for this long.
 const OPEN_AFTER: Duration = Duration::from_secs(1);
 /// An overload that has lasted this long is more than a burst.
@@ -45,6 +50,8 @@ struct State {
     line: VecDeque<(u64, Thread)>,
     /// When the owner first refused, and when that last lowered the limit.
     refused: Option<(Instant, Instant)>,
+    /// When the limit last changed, or could have.
+    steered: Option<Instant>,
     shut_until: Option<Instant>,
     needed_until: Option<Instant>,
 }
@@ -97,7 +104,7 @@ impl Place {
 
     /// The owner has let its transaction begin.
     pub fn note_answer(self) {
-        lock(&self.gate.state).widen();
+        lock(&self.gate.state).widen(Instant::now());
     }
 }
 
@@ -130,15 +137,18 @@ impl State {
                 (self.limit, self.refused) = ((self.limit / 2.0).max(1.0), Some((first, now)));
             }
         }
+        self.steered = self.shut_until.max(Some(now));
         self.needed_until = Some(now + after + OPEN_AFTER);
     }
 
-    /// The limit doubles in each round trip until there is a refusal, and rises by one from then on.
-    fn widen(&mut self) {
+    /// The limit doubles in each round trip until there is a refusal, and in [`DOUBLES_IN`] from then on.
+    fn widen(&mut self, now: Instant) {
+        let passed =
+            self.steered.replace(now).map_or(Duration::ZERO, |then| now.saturating_duration_since(then));
         if self.refused.is_none() {
             self.limit += 1.0;
         } else if !self.line.is_empty() {
-            self.limit += 1.0 / self.limit;
+            self.limit *= passed.min(ADMITTED_AFTER).div_duration_f64(DOUBLES_IN).exp2();
         }
     }
 
@@ -169,7 +179,7 @@ impl State {
 
     fn let_in(&mut self, now: Instant) {
         let admitted = self.inside.extract_if(.., |(_, since)| now >= *since + ADMITTED_AFTER).count();
-        (0..admitted).for_each(|_| self.widen());
+        (0..admitted).for_each(|_| self.widen(now));
         while self.inside.len() < self.limit as usize
             && self.shut_until.is_none_or(|until| now >= until)
             && let Some((number, thread)) = self.line.pop_front()
@@ -191,7 +201,7 @@ mod tests {
     fn answer_all(state: &mut State, now: Instant) -> usize {
         let inside = state.inside.clone();
         for (number, _) in &inside {
-            state.widen();
+            state.widen(now);
             state.leave(*number, now);
         }
         inside.len()
@@ -229,6 +239,18 @@ mod tests {
         assert_eq!([(); 5].map(|()| refuse_all()), [8, 4, 2, 1, 0]);
         assert_eq!(state.look(16, now), Err(Cause::LastingOverload));
         assert_eq!(state.look(16, now + after), Ok(()));
+    }
+
+    #[test]
+    fn after_a_refusal_the_limit_rises_with_time_however_quick_the_answers_are() {
+        let (start, mut state) = (Instant::now(), State::default());
+        state.note_refusal(Duration::ZERO, start);
+        let inside = Vec::from_iter((1..=105).map(|step| {
+            let now = start + DOUBLES_IN * step / 100;
+            state = crowded(std::mem::take(&mut state), now);
+            answer_all(&mut state, now)
+        }));
+        assert_eq!([inside[10], inside[104]], [8, 16]);
     }
 
     #[test]

@@ -102,6 +102,13 @@ impl Remote {
         }
     }
 
+    /// Tells that the connection has begun or ceased to wait for an answer. An owner needs no sign of life from one that does.
+    pub fn note_wait(&self, is_waiting: bool) {
+        if self.reservation == Reservation::OnlyHeartbeat {
+            self.network.heartbeat.beat_until(self.handle, is_waiting.then(Instant::now));
+        }
+    }
+
     pub fn stop_keeping_alive(&mut self) {
         self.claim = None;
         if std::mem::replace(&mut self.reservation, Reservation::None) != Reservation::None {
