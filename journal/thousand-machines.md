@@ -71,3 +71,31 @@ Other findings:
 - Each `status` made the busiest owner refuse requests for a second. Its machine had a monitor, whose supervisor ran `ceph` several times, at 0.39 s of
   processor time each. The same question through Ceph's Python library takes 0.09 s, so the frequent ones now go that way.
 - Running OSDs and gateways at a nice value of 8 for a minute gained nothing that could be seen: a second's p99 of reads was 19 to 38 ms in the median, and 22 to 56 without.
+
+## The second rehearsal, on 69251df3
+
+The machines and the data were as before, with the default disk cache and a planner that had been [mended](placement.md). A run of 200 s at 5,000 a second
+**met every limit, though a rack was off for 39 s of it:** 0.11% aborts, and p99s of 28 and 93 ms. Most of the rack's databases stalled for 1.5 s, and three for 4.5 to 5.7 s.
+The cluster was healthy 18 s after the rack's return. Answers were checked, but not the databases afterwards.
+
+### The busiest database did not recover from a short stall
+
+This time its 5,900 transactions a second came from 300 processes of 32 threads. It left its small machine after 4 s, and carried them for 78 s at 70% of four cores.
+Then one slow second tipped it into an overload that did not end. Two seconds of twelve busy loops on the owner's machine brought that about at will, on smaller clusters too:
+
+| build | applications | commits a second after the stall, of 1,400 | requests a second, of 11,500 | writers in the sequencer |
+| --- | --- | --- | --- | --- |
+| 69251df3 | 20 machines | 330, and then 50 | 28,000, and then 44,000 | 3,400, and then 8,192 |
+| a limit on writers, and no heartbeats from those who wait | 20 machines | 600 to 1,100 | 10,000 to 17,000 | about 260; once 8,192 |
+| the same | 100 machines | 1,000 to 1,350 | 12,000 to 19,000 | under 160 |
+| and a gate that opens slowly | 60 machines | **1,680, and all was normal 2 s later** | 15,000 | under 220 |
+
+- **Thousands of writers were let in.** Their concurrency limit had grown to its ceiling while nobody lost. Each locked its slots and then queued for an id.
+  A database now takes in about 256 writers while its lines are long (`scheduling/intake.rs`). That is just above the 200 with which `hot` does well; no other value was tried.
+  The first version lifted the limit when the lines stood still for half a second, and one such moment let 8,192 in. It now rises by four in a tick.
+- **Each writer that had lost once sent ten heartbeats a second,** even while it waited for an answer. By the count of requests that were no read, turn or commit, that came to some 34,000.
+- **The second row blames the product for part of the rig.** With 480 threads on one core, a holder of an id was often kept from running, and its whole line with it.
+- **An overloaded owner sent 24 KB for a transaction, and not 17.** As read in the code, each thread that begins is told of all the commits that its process has missed. A process that had been
+  refused soon had several asking at once, since its gate opened by one for each round trip. The gate now takes a second to double.
+
+The last row does not show the gate's gain by itself. Its owner had a machine without etcd, its build had other savings in the server and the client, and its processes had 20 threads.

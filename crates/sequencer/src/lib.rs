@@ -574,6 +574,11 @@ impl<T, C> Sequencer<T, C> {
         !self.waiting.is_empty()
     }
 
+    /// Whether so many writers are under way that more would only slow them down.
+    pub fn is_full(&self) -> bool {
+        self.has_waiters() && self.scheduler.is_full()
+    }
+
     /// Whether the writer is known already, or there is room for one more.
     pub fn has_room_for(&self, id: WriterId) -> bool {
         self.scheduler.has_room_for(id)

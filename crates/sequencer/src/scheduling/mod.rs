@@ -13,6 +13,7 @@ mod escalation;
 mod exclusive_budget;
 mod frequency;
 mod ids;
+mod intake;
 mod lock_table;
 mod page_locks;
 mod piggybacks;
@@ -43,6 +44,7 @@ use self::database_lock::BESIDE_OTHERS;
 pub use self::database_lock::DatabaseLock;
 use self::escalation::EscalatedLocks;
 use self::exclusive_budget::ExclusiveBudget;
+use self::intake::Intake;
 pub use self::lock_table::Lock;
 use self::lock_table::{LockTable, Resource};
 use self::piggybacks::Piggybacks;
@@ -99,6 +101,7 @@ pub struct Scheduler {
     is_sole_for_lock: bool,
     exclusive_budget: ExclusiveBudget,
     concurrency_limits: HashMap<Class, ConcurrencyLimit>,
+    intake: Intake,
     losses: LossRate,
     slow_writers: SlowWriters,
     /// Who has trees to itself, each with the last commit before it got them.
@@ -337,6 +340,7 @@ impl Scheduler {
         self.pass_stalls_at_trees(now);
         self.end_delays(now);
         self.admit_past_stalls(now);
+        self.watch_intake(now);
         self.escalated_locks.expire(now);
         self.allocations.tick(self.vacancy_timeout(), now);
         self.wake_nudged(now);

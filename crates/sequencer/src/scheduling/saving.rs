@@ -28,7 +28,8 @@ impl Scheduler {
         for (page, tree) in &writer.leaves {
             self.trees.locked(*tree, wrote.contains(page));
         }
-        let useful = writer.time_inside(now);
+        let (useful, has_waited) = (writer.time_inside(now), writer.since > writer.arrived);
+        self.steer_intake(has_waited, now);
         self.set_state(id, State::Saving(version));
         self.at_log.push(id);
         self.leave_class(id, Outcome::Committed(useful), now);

@@ -56,6 +56,18 @@ pub mod silence {
     pub const LEASE_MEMORY: Duration = Duration::from_secs(60);
 }
 
+/// How many writers a database takes in at once. journal/thousand-machines.md says where the values come from.
+pub mod intake {
+    use super::Duration;
+
+    pub const LOWEST_LIMIT: usize = 256;
+    /// The limit falls while this many wait for permits, rows, pages or ids.
+    pub const LONG_LINES: usize = 128;
+    /// Once none of those has committed for this long, each tick makes room for a few more.
+    pub const STANDSTILL: Duration = Duration::from_millis(500);
+    pub const ROOM_IN_A_TICK: usize = 4;
+}
+
 /// Range locks.
 pub mod rows {
     use super::{Duration, Threshold};

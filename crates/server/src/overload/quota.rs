@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Arrival, DOMINANT, refuse};
-use crate::request::Step;
+use crate::request::{Step, Turn};
 
 /// The requests of each kind that four cores may have under way, and what a small and a large one count as.
 const BACKLOG: usize = 256;
@@ -162,9 +162,12 @@ impl Arrival {
         }
     }
 
-    /// Whether the backlog allows this transaction to begin.
+    /// Whether the backlog, and the database's other writers, allow this transaction to begin.
     pub(super) fn has_room(&self) -> bool {
-        !(self.share.is_exceeded(Work::Reads)
+        let is_beside_others =
+            matches!(self.step, Step::Turn(Turn::Begin { .. } | Turn::BeginWithRows { .. }));
+        !(is_beside_others && self.owner.is_full()
+            || self.share.is_exceeded(Work::Reads)
             || matches!(self.step, Step::Turn(_)) && self.share.is_exceeded(Work::Commits))
     }
 

@@ -31,6 +31,7 @@ use std::collections::{HashMap, HashSet};
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -94,6 +95,8 @@ pub struct Owner {
     settings: SettingsCache,
     forces_rows: bool,
     state: SpinThenPark<Mutex<State>>,
+    /// What the sequencer last said to [`Owner::is_full`].
+    is_full: AtomicBool,
     /// They are taken only under the lock of the state, so that none is between here and the sequencer.
     submissions: Submissions<(pagefold_sequencer::Request<Cargo>, Waiter)>,
     /// Those that first wait for [`OlderChanges`]. They too are taken only under the lock of the state.
@@ -228,6 +231,7 @@ impl Owner {
             settings,
             forces_rows: turns.forces_rows,
             state,
+            is_full: AtomicBool::new(false),
             submissions: Submissions::default(),
             deferred: Submissions::default(),
             settled: Notify::new(),

@@ -3,6 +3,7 @@
 //! Its `decisions` are taken under the owner's lock. Their `delivery` comes after that is released.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use pagefold_format::btree::{Kind, Node};
@@ -118,6 +119,11 @@ impl Owner {
         let waiter =
             Waiter { statement: Some(WaitingStatement::Later(acquire)), ..Waiter::new(caller, reply, seen) };
         self.submit_unless_behind(request, seen.map_or(snapshot, |seen| seen.max(snapshot)), waiter);
+    }
+
+    /// Whether new writers are to wait in the admission queue.
+    pub fn is_full(&self) -> bool {
+        self.is_full.load(Relaxed)
     }
 
     /// What writers are told about rows, unless they are to be validated by pages.
@@ -330,6 +336,10 @@ impl Owner {
         if state.sequencer.is_behind() && !std::mem::replace(&mut state.is_catching_up, true) {
             tokio::spawn(self.clone().catch_up(state.throttle.clone()));
         }
+        let is_full = state.sequencer.is_full();
+        if is_full != self.is_full() {
+            self.is_full.store(is_full, Relaxed);
+        }
         if state.sequencer.has_waiters() {
             urgency = urgency.max(Urgency::Usual);
             if !std::mem::replace(&mut state.is_ticking, true) {
@@ -363,6 +373,7 @@ impl Owner {
             let mut state = self.state.lock();
             if state.phase != Phase::Serving || !state.sequencer.has_waiters() {
                 state.is_ticking = false;
+                self.is_full.store(false, Relaxed);
                 return self.cache_progress.stop();
             }
             state.sequencer.tick(now());

@@ -4,6 +4,7 @@ mod any_order;
 mod costly_reads;
 mod exclusive;
 mod fairness;
+mod intake;
 mod lines;
 mod locks;
 mod merges;

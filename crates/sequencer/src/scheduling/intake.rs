@@ -1,0 +1,67 @@
+//! How many writers a database takes in at once.
+//!
+//! After a stall, thousands of threads may all begin. Each takes its first locks and then queues for others, or for an id,
+//! while its snapshot grows old. Such a crowd commits a small part of what a few hundred do, and so it never clears. While
+//! the lines are long, newcomers therefore wait in the server's admission queue, where they hold nothing.
+//!
+//! That is only for lines that move. One that stands behind a slow holder must not keep out the writers of other rows.
+
+use std::time::Instant;
+
+use super::Scheduler;
+use super::tuning::intake::{LONG_LINES, LOWEST_LIMIT, ROOM_IN_A_TICK, STANDSTILL};
+use super::writer::{Place, State, Wait};
+
+#[derive(Default)]
+pub struct Intake {
+    /// How far the limit is above the lowest.
+    extra: usize,
+    /// As of the last tick, those who wait for permits, rows, pages or ids, and those who wait for a tree or the database.
+    in_line: usize,
+    outside: usize,
+    /// When the last writer committed that had had to wait.
+    moved: Option<Instant>,
+}
+
+impl Scheduler {
+    /// Whether new writers should be held back. Ask only while there are ticks.
+    pub fn is_full(&self) -> bool {
+        self.taken_in() >= LOWEST_LIMIT + self.intake.extra
+    }
+
+    /// Counts those who wait, and makes room for a few more if their lines stand still.
+    pub(super) fn watch_intake(&mut self, now: Instant) {
+        // No line can move while the log is slow, and that is when a crowd gathers.
+        let now = self.last_commit.filter(|_| !self.at_log.is_empty()).unwrap_or(now);
+        let beyond = (self.taken_in() + ROOM_IN_A_TICK).saturating_sub(LOWEST_LIMIT);
+        let Intake { extra, in_line, outside, moved } = &mut self.intake;
+        if moved.is_none_or(|moved| now > moved + STANDSTILL) {
+            *extra = beyond.max(*extra);
+        }
+        (*in_line, *outside) = (0, 0);
+        for writer in self.writers.values() {
+            let State::Waiting { at, .. } = writer.state else { continue };
+            match at {
+                Place::Behind(_, Wait::Database | Wait::Tree(_) | Wait::Protected(_) | Wait::Reservation) => {
+                    *outside += 1
+                }
+                Place::Behind(..) | Place::ConcurrencyLimit(_) | Place::ReleasedAllocation => *in_line += 1,
+                Place::Log | Place::Tick => {}
+            }
+        }
+    }
+
+    /// Moves the limit by one for a commit. It rises only for as long as most of it is used.
+    pub(super) fn steer_intake(&mut self, has_waited: bool, now: Instant) {
+        let is_needed = self.taken_in() >= LOWEST_LIMIT / 2 + self.intake.extra;
+        let Intake { extra, in_line, moved, .. } = &mut self.intake;
+        *extra = if is_needed && *in_line < LONG_LINES { *extra + 1 } else { extra.saturating_sub(1) };
+        if has_waited {
+            *moved = Some(now);
+        }
+    }
+
+    fn taken_in(&self) -> usize {
+        self.writers.len().saturating_sub(self.intake.outside)
+    }
+}

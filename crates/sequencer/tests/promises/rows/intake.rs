@@ -1,0 +1,41 @@
+//! When a database takes in no more writers.
+
+use super::*;
+
+/// So many writers want one row, and the first two have committed.
+fn line_of(length: Writer) -> Database {
+    let mut db = Database::with(1..=length);
+    (1..=length).for_each(|writer| _ = db.lock(writer, 1..=1, LockMode::Exclusive));
+    db.now += STEP;
+    commit(&mut db, 1);
+    commit(&mut db, 2);
+    db.pass(STEP);
+    db
+}
+
+fn commit(db: &mut Database, writer: Writer) {
+    assert_eq!(db.commit(writer, insert(ORDERS, i64::from(writer) - 1)), Committed);
+    db.flush();
+}
+
+#[test]
+fn a_long_line_keeps_newcomers_out_until_it_has_moved_on() {
+    let mut db = line_of(300);
+    let fullness = Vec::from_iter((3..=60).map(|writer| {
+        commit(&mut db, writer);
+        db.sequencer.is_full()
+    }));
+    assert_eq!(fullness, Vec::from_iter((3..=60).map(|gone| 300 - gone >= 256)));
+}
+
+#[test]
+fn a_line_that_stands_keeps_nobody_out_unless_it_waits_for_the_log() {
+    let mut db = line_of(300);
+    assert_eq!(db.commit(3, insert(ORDERS, 2)), Committed);
+    db.now += Duration::from_secs(1);
+    db.pass(STEP);
+    assert!(db.sequencer.is_full());
+    db.flush();
+    db.pass(STEP);
+    assert!(!db.sequencer.is_full());
+}
