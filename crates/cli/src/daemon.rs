@@ -18,10 +18,17 @@ use crate::output::harmless;
 /// Holds the id of a parent that its daemon must not outlive, even if that parent is killed.
 pub const STOP_WITH_PARENT: &str = "PAGEFOLD_STOP_WITH_PARENT";
 
+/// Threads for blocking work take turns, so all that one burst has started would stay, each with megabytes of the allocator's.
+const IDLE_THREADS_LAST: std::time::Duration = std::time::Duration::from_millis(100);
+
 /// Runs a long-lived task on every core.
 pub fn run(task: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
     prepare()?;
-    tokio::runtime::Runtime::new()?.block_on(task)
+    tokio::runtime::Builder::new_multi_thread()
+        .enable_all()
+        .thread_keep_alive(IDLE_THREADS_LAST)
+        .build()?
+        .block_on(task)
 }
 
 /// Starts the log and raises limits. `PAGEFOLD_LOG` chooses what is logged, such as `debug`, and

@@ -20,6 +20,7 @@ mod security;
 mod soundness;
 mod source;
 mod survey;
+mod thrift;
 
 use std::process::ExitCode;
 

@@ -21,6 +21,8 @@ impl Rig {
     pub fn start(folder: &Path) -> Self {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(std::env::args_os().skip(1)).arg("--serve").arg(folder);
+        // As `pagefold serve` does once it is near its cache plus 512 MB.
+        command.env("MIMALLOC_PURGE_DELAY", "10");
         let server = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let mut rig = Self { clock: WoundClock::default(), server, url: String::new() };
         rig.url = rig.readings().url;

@@ -14,7 +14,10 @@ use pagefold_history::{Clock, Options, SystemClock};
 use pagefold_server::{CommitStores, Config, Server};
 use pagefold_store::{Memory, Objects, PackEntry, PackError, PackStore};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Runtime;
+use tokio::runtime::Builder;
+
+/// As in `pagefold serve`.
+const IDLE_THREADS_LAST: Duration = Duration::from_millis(100);
 
 /// The system's clocks, plus this many microseconds.
 #[derive(Default)]
@@ -124,7 +127,8 @@ pub fn serve(folder: &Path, options: Options) {
         peak: 0.into(),
     });
     let (clock, commits) = (Arc::new(WoundClock::default()), Arc::new(Memory::default()));
-    let runtime = Runtime::new().unwrap();
+    let runtime =
+        Builder::new_multi_thread().enable_all().thread_keep_alive(IDLE_THREADS_LAST).build().unwrap();
     let config = || Config {
         listen: ([127, 0, 0, 1], 0).into(),
         advertise: None,

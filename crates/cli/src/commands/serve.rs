@@ -120,6 +120,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     daemon::run(async {
         let stop = daemon::stop_signal()?;
         tokio::spawn(crate::huge_pages::keep_asking());
+        tokio::spawn(crate::thrift::keep_near(args.cache.as_u64()));
         let scheme = args.security.scheme();
         let metrics = args.metrics_address().context("cannot use --metrics")?;
         let (probe_socket, first_lease) = (args.probe_socket.clone(), args.first_lease);
