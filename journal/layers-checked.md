@@ -84,3 +84,16 @@ One server on three cores, 48 writers, 20 MB, 9 s, taken in turn. The work is tu
 | on, with a window of 2 s | 3,838, 3,556, 3,962 | 602, 642, 583 |
 
 That is 4% of the rate and 4 to 8% of the processor time. Runs this short have no large merge, and spend the first burst of fresh images.
+
+## Memory
+
+`days` now runs the server in a process of its own, and leaves all maintenance to the background policy. The excess was the server's: with a cache of 134 MB it took 696, and with one of 1 MB it took 637.
+We suspected the cache of indexes, and then a leak, since it grew by 12 MB for each simulated day. It was the allocator's reserve, in two ways.
+
+| MB at the peak | before | freed memory given back after 10 ms | idle threads end after 0.1 s | both |
+| --- | --- | --- | --- | --- |
+| 2 GB, cache of 134 MB, day 32 | 696 | 499 | | |
+| 8 MB, cache of 1 MB, day 60 | | 637 | 371 | 287 |
+
+Seventy threads for blocking work took turns, so none was ever idle for 10 s, and each kept a part-used page for each size of block. The short delay costs page faults, so a server uses it only while it is 320 MB beyond its cache.
+These runs had no huge pages.
