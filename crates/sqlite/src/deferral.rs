@@ -58,13 +58,17 @@ impl Deferral {
         }
     }
 
-    /// Whether the snapshot that is about to be taken is the one that `BEGIN IMMEDIATE` has left to a later statement.
+    /// Whether a snapshot that is about to be taken stands for the one that `BEGIN IMMEDIATE` has left out.
     pub fn is_due(&self, host: &Host) -> bool {
-        self.is_deferred && !host.autocommit() && host.running().next().is_some()
+        self.is_deferred && !host.autocommit()
     }
 
-    /// As [`purpose::guess`].
+    /// As [`purpose::guess`]. With no statement running, SQLite only loads the schema, and then lets the snapshot go.
     pub fn guess(&self, host: &Host) -> Purpose {
-        if self.is_due(host) { Purpose::Write } else { purpose::guess(host) }
+        if self.is_due(host) && host.running().next().is_some() {
+            Purpose::Write
+        } else {
+            purpose::guess(host)
+        }
     }
 }

@@ -33,12 +33,15 @@ fn a_write_takes_two_round_trips_until_its_process_begins_one_only_to_end_it() {
 
 #[test]
 fn it_sees_the_header_the_schema_and_the_rows_that_another_process_has_committed() {
-    let (pagefold, db, _) = practised();
+    let (pagefold, ..) = practised();
     for (change, query) in [
         ("PRAGMA user_version = 7", "PRAGMA user_version"),
         ("UPDATE counter SET n = 7", "SELECT n FROM counter"),
         ("CREATE TABLE new AS SELECT 7", "SELECT * FROM new"),
     ] {
+        // What a reader accepts makes no difference to a writer.
+        let db = connect(&format!("{}&staleness=1h", pagefold.uri("db"))).unwrap();
+        count(&db);
         pagefold.command(&["run", "--files", "app.db=db", "--", "sqlite3", "app.db", change]);
         assert_eq!(round_trips(&db, "BEGIN IMMEDIATE"), 0);
         assert_eq!(db.number(query), 7, "{query}");
