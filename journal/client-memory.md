@@ -25,6 +25,14 @@ uses 4,000 databases of 15 GB, none of it within `PAGEFOLD_CACHE`.
 - **A process that has read 16 databases, and can foresee some statement's pages, gets only the schema with the next.** Its lookups then start at the root, in the same round trip.
   A statement whose pages can't be foreseen pays one more round trip for each tree, once.
 
+| one process after 1,500 transactions, side by side | 23cab19 | before these three | after |
+| --- | --- | --- | --- |
+| MB of its own | 101 | 61 | 47 |
+| KB received for a transaction | 21.5 | 21.0 | 18.7 |
+| round trips | 2.36 | 2.18 | 2.20 |
+
+That is one run, in a fleet of only 700 transactions a second, and the three were not measured apart. Whether it ends the stalls of the full fleet was not measured.
+
 ## What was not built
 
 - **Keeping nearly empty pages without their gap.** The gap of a root holds what was there before it split, and a delta may copy from it, so it can't be taken for zeros.

@@ -26,3 +26,6 @@ defers only after 32 transactions that have gone on to another statement, and ne
 ## The figures
 
 Round trips for a commit of `hot` fell from 4.3 to 3.7. They fall by less than one since `book` begins with a price that is cached, and so had no request to share.
+
+A lone writer now also sends its first statement's lookups with that request. On a quiet machine, with 1 ms on every link and the same servers, it made 116 commits a second
+where the extension of 23cab19 made 99, in one run each. That includes 0.2 ms less of its own CPU time.
