@@ -251,18 +251,34 @@ fn a_lone_index_does_without_the_lock_of_one_writer() {
 fn an_index_whose_pages_others_have_taken_finds_new_ones() {
     let pagefold = Pagefold::serve_with(&["--turn-lease=0"]);
     let db = table(&pagefold, "db", "");
-    beside_writers(&pagefold.uri("db"), move || {
-        for n in 0..3 {
-            let built = db.execute_batch(&format!("BEGIN; {ONLINE}; CREATE INDEX i{n} ON t(a, pad); COMMIT"));
-            assert!(
-                built.as_ref().err().is_none_or(is_busy),
-                "{built:?}: {}",
-                db.text("PRAGMA pagefold_error")
-            );
-            _ = db.execute_batch("ROLLBACK");
-        }
-        db.check();
+    db.run(&format!("CREATE TABLE files(body); BEGIN; {ONLINE}; CREATE INDEX i ON t(a, zeroblob(9000))"));
+    let (other, began) = (pagefold.open("db"), std::time::Instant::now());
+    let built = thread::scope(|scope| {
+        scope.spawn(move || {
+            while began.elapsed() < Duration::from_secs(2) {
+                _ = other.execute_batch("INSERT INTO files VALUES (zeroblob(1e5))");
+            }
+        });
+        db.execute_batch("COMMIT")
     });
+    assert!(built.as_ref().err().is_none_or(is_busy), "{built:?}: {}", db.text("PRAGMA pagefold_error"));
+    _ = db.execute_batch("ROLLBACK");
+    db.check();
+}
+
+#[test]
+fn an_index_follows_a_change_to_an_overflow_page_alone_and_takes_nulls_for_distinct() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE]);
+    let (db, other) = (table(&pagefold, "db", ""), pagefold.open("db"));
+    db.run(&format!(
+        "UPDATE t SET last = 7 WHERE id = 400; BEGIN; {ONLINE}; CREATE UNIQUE INDEX i ON t(a, last)"
+    ));
+    // Under the lock, what is saved is the page that SQLite has overwritten.
+    other.run(
+        "BEGIN EXCLUSIVE; UPDATE t SET last = 8 WHERE id = 400; UPDATE t SET a = NULL WHERE id < 3; COMMIT",
+    );
+    db.run("COMMIT");
+    db.check();
 }
 
 #[test]

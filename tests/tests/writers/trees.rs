@@ -148,6 +148,15 @@ fn a_large_transaction_that_has_seen_the_sequences_depends_on_all_of_them() {
 }
 
 #[test]
+fn a_view_that_another_connection_has_made_shows_the_sequences_too() {
+    let (_pagefold, large, other) = shop();
+    other.run("CREATE VIEW seen AS SELECT * FROM sqlite_sequence");
+    large.run(&format!("BEGIN; {}", fill()));
+    let has_pinged = other.execute_batch(PING).is_ok();
+    assert_ne!(large.execute_batch("SELECT * FROM seen; COMMIT").is_ok(), has_pinged);
+}
+
+#[test]
 fn a_large_transaction_loses_if_its_own_sequence_has_changed() {
     for change in
         ["INSERT INTO sqlite_sequence VALUES ('big', 9000)", "UPDATE sqlite_sequence SET name = 'big'"]
