@@ -42,3 +42,34 @@ If the writers are faster than the catch-up, the table is locked after three rou
 Beside `bench peak`, an index of 1.4 GB on `bookings` was lost after 76 s: the owner could no longer tell what had changed since its snapshot.
 From reading the code, it had looked that up only as far as the validator's horizon, which moves with each commit. It now looks as far as the head, and a request for protection never loses for this.
 The next build took 25 s and one attempt, but on a quieter machine, so that does not prove the cause. No test in the suite covers it.
+
+## An index of 3.7 GB
+
+`scripts/bench-index` builds one on `bookings` beside `bench peak`. Each row is one run.
+
+| | where | build | longest write to another table | to its own |
+| --- | --- | --- | --- | --- |
+| staged in one go | 32 cores, a cluster with Ceph, 1 ms, 5,900 a second | 113 s | 0.11 s | over 15 s, when the traffic ended |
+| in portions | the same, but the host withheld 1,500 s of processor time | 154 s | 24 s, before the commit, and as long for reads | the same |
+| in portions | 7 cores, one server, 3,000 a second | 46 s | 2.6 s | 2.6 s |
+| in portions | the same | 42 s | 1.4 s | 1.4 s |
+
+**The first run had more pages to discard than the log could list,** which was 98,304. The writes during its upload alone made 117,000 pages anew. So it staged the whole index again under its table's lock, for 23 s.
+The log now takes a bitmap of up to half a million. And the index goes up in portions of 256 MB with a catch-up after each, since a page that changes before it is staged costs nothing. The two were not measured apart.
+The last round, which has the lock, then took 4 and 8 ms. The third run's file passed `integrity_check`. The second was overloaded throughout, and shows nothing.
+
+**What is left comes after the commit.** In the fourth run every kind of transaction was slow for the next 6 s, and reads as much as writes, while a separate writer with a small cache waited 0.3 s.
+The likely cause is that so large a commit makes all 200 processes drop their caches. They need not hear of pages that were vacant before. That has not been tried.
+
+## An independent check
+
+The serial replay's rounds are in [large-transactions.md](large-transactions.md#an-independent-check). They built 575 indexes online, 191 of them while the server was being killed.
+
+A differential run against Debian's SQLite drew 300 cases from seven layouts of a table, 25 terms, four page sizes and values of every type, with collections and restarts before the commit. It built 451 indexes online, and all were right.
+Fifteen transactions were busy for no conflict, all with pages of 64 KB, of which the commit has room for only six.
+
+Two rounds of the fault check reached the last catch-up 17 times, and found no unsound file and no lost commit. In the first, the checker took an empty commit for the maker of a version.
+In the second, `at=` was refused 20 times after a server had restarted with its clock ahead (seed 4702, `--only Server,AllServers,Clients`). That has not been looked into.
+
+Of 19 rules that were broken on purpose, no test noticed four: NULLs in a unique key, a change to an overflow page alone, another connection's view of the sequences, and numbers that others have taken. Each has a test now.
+The first two tries at the last passed without the fix, since the commit was over before its numbers had lapsed.
