@@ -97,3 +97,22 @@ We suspected the cache of indexes, and then a leak, since it grew by 12 MB for e
 
 Seventy threads for blocking work took turns, so none was ever idle for 10 s, and each kept a part-used page for each size of block. The short delay costs page faults, so a server uses it only while it is 320 MB beyond its cache.
 These runs had no huge pages.
+
+## Sixty days, by the background policy
+
+The small run is `--size 8MB --churn 1 --merge-limit 64KB --cache 1MB --forget-reader`. No reader of the past got a wrong answer. The machine was too busy for 20 GB.
+
+| | 2 GB | 8 MB |
+| --- | --- | --- |
+| space against the need: mean, worst moment | 1.30, **1.68** | 1.36, 1.86 |
+| bytes kept and written for each byte changed | 0.137, 2.64 | 0.093, 1.91 |
+| most layers | 68 | 75 |
+| the server's memory beyond its cache, MB | 449 | 286 |
+
+**The worst moment misses 1.5.** Merges are now held to an eighth of the history, a base has 32 parts, and collection comes a little sooner. Together those took the peak up to day 35 from 1.51 to 1.39. It stayed there
+through day 42, and rose once the days had shortened from a minute to some 12 s. A collection then spans days of writing, as it never would in real time. That is the likely cause, and a run with `--day-seconds 60` would show it.
+
+## Requests
+
+With 256 KiB of inline layers, twenty light databases each made 99 puts and listings an hour, over 30 minutes. Each server's own 2,800 an hour are unchanged.
+A backup of 10 idle databases makes 10 puts and 21 listings in its bucket, and so does one of 110. It still reads each one's checkpoint.
