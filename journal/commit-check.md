@@ -254,3 +254,9 @@ rules for waiting. These are medians, with ranges. No run lost more than 0.1% of
 | `hot`, serial keys, 50 MB | 3,670 (3,475 to 4,178) | 3,645 (3,267 to 4,100) | 1,036 | 1,318 |
 | `hot`, serial keys, 4 MB | 2,560 (2,385 to 2,673) | 2,510 (2,442 to 2,648) | 1,113 | 1,194 |
 | `returning`, loose ids | 3,838 (3,478 to 4,465) | 5,125 (3,407 to 5,166) | 558 | 609 |
+
+## A change that a later one hid
+
+The replay with false hints once saved id 270 where SQLite gives 271 (seed 403). A transaction added 2 to a row of `sqlite_sequence`, and then inserted. If the first change is
+dropped from the list, the insert goes as rows, and raises the sequence to just what the pages hold. So the check finds nothing missing, though the id rests on the snapshot's sequence.
+An insert now goes as rows only if the list explains the sequence that it finds. We know of no way to lose a change but the test's own.

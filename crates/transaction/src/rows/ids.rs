@@ -69,6 +69,17 @@ impl Highest {
         Ok(Self { last_rowid, sequence: sequence.flatten() })
     }
 
+    /// Whether its sequence is the `stored` one, or has been raised to where it is by one of these changes.
+    pub(crate) fn is_explained_by(self, stored: Self, changes: &[Change]) -> bool {
+        let Some((own, stored)) = self.sequence.zip(stored.sequence) else { return true };
+        let has_raised = |change: &Change| {
+            change.action == Action::Raise
+                && change.rowid == own.rowid
+                && record::values(&change.record).nth(1) == Some(Value::Integer(own.value))
+        };
+        own.value == stored.value || changes.iter().any(has_raised)
+    }
+
     pub fn max_rowid(self) -> i64 {
         self.sequence.map_or(self.last_rowid, |row| row.value.max(self.last_rowid))
     }

@@ -454,6 +454,10 @@ impl<'a> Planner<'a> {
             let (table, counter) = (assignment.table, counter_of(assignment, root));
             let stored = self.read(context, Layer::Snapshot, |source| Highest::of(&counter, source))?;
             let own = self.read(context, Layer::Own, |source| Highest::of(&counter, source))?;
+            // This statement overwrites the sequence, so the commit's check would not notice a change that the list lacks.
+            if !own.is_explained_by(stored, self.rows.log.changes()) {
+                return Err(Unsupported::Mismatch.into());
+            }
             // A statement that writes nothing has no commit at which an id that counts on others could be validated.
             let is_loose = self.rows.ids.is_loose(table);
             marks.are_allowed = (counter.sequence.is_some() || may_bear_mark)
