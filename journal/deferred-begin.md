@@ -23,6 +23,20 @@ It is not done where `BEGIN IMMEDIATE` takes a lock or would fail, beside anothe
 What changes for a program is where it waits, and where it may be told busy. A health check that runs `BEGIN IMMEDIATE; ROLLBACK` would learn nothing. So a process
 defers only after 32 transactions that have gone on to another statement, and never again after one that has not. The first such check may still pass unasked.
 
+## An independent check
+
+The fault check failed "no stale votes" three times, each for `BEGIN IMMEDIATE`, a pause and `COMMIT`. Such a transaction took no snapshot, so `PRAGMA pagefold_version` named
+the connection's previous version, which lacked acknowledged commits. So did that pragma just after `BEGIN IMMEDIATE`. And the `COMMIT` succeeded with the server dead.
+
+| option | what became of it |
+| --- | --- |
+| Excuse it in the checker, like a plain `BEGIN` that only waits. | Rejected. Programs that follow the manual could see the difference. |
+| Have the pragma fetch a version afterwards. | Rejected. In an outage the commit would succeed, and then have no version. |
+| **Have the pragma or the `COMMIT` take the snapshot, if no statement has.** | Chosen. It costs nothing where a statement reads. |
+
+SQLite does not come to the file for such a `COMMIT`. If the snapshot fails, the first instruction is pointed at `Halt`, which is given the error. The transaction stays open, as after any busy commit.
+`ROLLBACK` still asks nothing, since one that follows an error must not wait out an outage.
+
 ## The figures
 
 Round trips for a commit of `hot` fell from 4.3 to 3.7. They fall by less than one since `book` begins with a price that is cached, and so had no request to share.

@@ -5,8 +5,10 @@
 //! its own pages and locks in the same request. SQLite has read nothing until then, so nothing that it shows can be out of date.
 //!
 //! A program might also run it alone, to learn whether it could write. So it is deferred only in a process that has always
-//! gone on to another statement, many times over. journal/deferred-begin.md has the figures.
+//! gone on to another statement, many times over. And a `COMMIT` takes the snapshot if nothing else has.
+//! journal/deferred-begin.md has the figures.
 
+use std::ffi::c_int;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use pagefold_callbacks::{HostView, StatementView};
@@ -28,6 +30,10 @@ pub struct Deferral {
     /// Whether the last statement was `BEGIN IMMEDIATE`.
     has_just_begun: bool,
     is_deferred: bool,
+    /// Whether the deferred snapshot has since been taken, or a statement has failed for lack of it.
+    is_settled: bool,
+    /// Whether the running `COMMIT` has been made to fail.
+    is_failing: bool,
 }
 
 impl Deferral {
@@ -35,7 +41,7 @@ impl Deferral {
     pub fn note_start(&mut self, host: &Host, statement: Statement<'_>) -> bool {
         if host.autocommit() {
             let has_just_begun = statement.writes() && purpose::is_begin_immediate(statement);
-            *self = Self { has_just_begun, is_deferred: false };
+            *self = Self { has_just_begun, ..Self::default() };
         } else if std::mem::take(&mut self.has_just_begun) {
             if statement.commits() || statement.rolls_back() {
                 HAS_STOOD_ALONE.store(true, Relaxed);
@@ -51,8 +57,26 @@ impl Deferral {
         self.is_deferred = statement.set_opens_files(false);
     }
 
+    /// Whether the open transaction has yet to ask for its snapshot.
+    pub fn is_outstanding(&self, host: &Host) -> bool {
+        self.is_deferred && !self.is_settled && !host.autocommit()
+    }
+
+    /// It has asked.
+    pub fn settle(&mut self) {
+        self.is_settled = true;
+    }
+
+    /// Has a `COMMIT` that is starting fail, and leave the transaction open. Its end must be sure to be heard.
+    pub fn fail(&mut self, statement: Statement<'_>, code: c_int) {
+        self.is_failing = statement.set_failure(Some(code));
+    }
+
     /// A statement has ended.
-    pub fn note_end(&self, statement: Statement<'_>) {
+    pub fn note_end(&mut self, statement: Statement<'_>) {
+        if std::mem::take(&mut self.is_failing) {
+            statement.set_failure(None);
+        }
         if self.has_just_begun && self.is_deferred {
             statement.set_opens_files(true);
         }

@@ -715,6 +715,12 @@ impl Statement<'_> {
         Internals::of(self.api).layout().is_some_and(|it| unsafe { it.set_opens_files(self.raw, opens_them) })
     }
 
+    /// Has `COMMIT` fail with a code and do nothing, or work again. False if that can't be done.
+    pub fn set_failure(self, code: Option<c_int>) -> bool {
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        Internals::of(self.api).layout().is_some_and(|it| unsafe { it.set_failure(self.raw, code) })
+    }
+
     /// Tells that copy from any other in the process.
     pub fn sqlite(self) -> usize {
         self.api.as_ptr().addr()

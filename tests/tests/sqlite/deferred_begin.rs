@@ -82,3 +82,27 @@ fn one_that_would_take_a_lock_or_fail_still_does_so_at_once() {
     db.run(&format!("PRAGMA query_only = 0; ATTACH '{}' AS local", pagefold.path("local.db").display()));
     locks(&db, "BEGIN IMMEDIATE");
 }
+
+#[test]
+fn one_that_reads_nothing_still_names_a_version_with_every_earlier_commit() {
+    let (_pagefold, db, other) = practised();
+    for (before, after) in [("", "COMMIT"), ("SELECT 1; COMMIT", ""), ("COMMIT", "")] {
+        other.run(ADD);
+        assert_eq!(round_trips(&db, "BEGIN IMMEDIATE"), 0);
+        db.run(before);
+        assert_eq!(db.version(), other.version(), "{before}");
+        db.run(after);
+        assert_eq!(count(&db), count(&other));
+    }
+}
+
+#[test]
+fn one_that_could_not_have_begun_does_not_commit() {
+    let (pagefold, db, _) = practised();
+    let commit = || db.prepare_cached("COMMIT").unwrap().execute([]).map(drop);
+    pagefold.command(&["drop", "db"]);
+    assert_eq!(round_trips(&db, "BEGIN IMMEDIATE"), 0);
+    assert_eq!([code(commit()), code(commit())], [ffi::SQLITE_CANTOPEN; 2]);
+    db.run("ROLLBACK; BEGIN");
+    commit().expect("the statement is as it was");
+}

@@ -3,7 +3,7 @@
 use std::ffi::c_int;
 use std::time::Instant;
 
-use pagefold_callbacks::{EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView};
+use pagefold_callbacks::{During, EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView};
 use pagefold_client::{Error, Purpose, Statements, Writers, process_id};
 use pagefold_format::header;
 
@@ -83,6 +83,9 @@ impl Database {
         }
         self.taken_for = self.writing_step();
         let was_deferred = self.host.is_some_and(|host| self.deferral.is_due(&host));
+        if was_deferred {
+            self.deferral.settle();
+        }
         if self.taken_for.is_some() || was_deferred {
             self.connection.want_newest();
         }
@@ -132,6 +135,31 @@ impl Database {
             && host.others().next().is_none()
             && host.only_running().is_some()
             && host.is_sure_to_hear_end()
+    }
+
+    /// Learns the version that a deferred `BEGIN IMMEDIATE` would have, if no statement has asked for it.
+    pub fn settle_deferral(&mut self) -> Result<(), Error> {
+        if self.host.is_some_and(|host| self.deferral.is_outstanding(&host)) && !self.machine.is_locked() {
+            self.waiter.renew();
+            self.connection.want_newest();
+            self.connection.begin(Purpose::Read, &mut self.waiter)?;
+            self.connection.end();
+            self.deferral.settle();
+        }
+        Ok(())
+    }
+
+    /// Does so if this statement is a `COMMIT`, which would otherwise succeed without a word from the owner.
+    pub(super) fn settle_deferral_before(&mut self, statement: Statement<'_>, host: &Host) {
+        if self.deferral.is_outstanding(host)
+            && statement.has_verb(&["commit", "end"])
+            && let Err(error) = self.settle_deferral()
+            && host.is_sure_to_hear_end()
+        {
+            let Failure { code, message } = Failure::of(&error, During::Commit);
+            self.deferral.fail(statement, code);
+            self.last_error = message;
+        }
     }
 
     /// Holds back a write that keeps finding a new schema, for as long as the busy handler allows.

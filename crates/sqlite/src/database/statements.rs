@@ -159,6 +159,7 @@ impl Database {
                 if self.deferral.note_start(&host, statement) && self.may_defer(&host) {
                     self.deferral.defer(statement);
                 }
+                self.settle_deferral_before(statement, &host);
                 self.is_shared = true;
                 if self.machine.is_writing() && statement.writes() {
                     self.look_for_bulk();

@@ -256,14 +256,45 @@ impl Layout {
         const GOTO: c_int = 5;
         // SAFETY: the caller's promise. `Init` jumps to its second operand, after it has called the trace callback.
         unsafe {
+            let Some([init, ..]) = self.instructions_if(statement, PROGRAM) else { return false };
+            (*init).operands[1] = if opens_them { GOTO } else { AUTO_COMMIT };
+        }
+        true
+    }
+
+    /// Has `COMMIT` go straight to its end and fail there, or else run as SQLite meant it to. False for any other program.
+    /// The contract is that of [`Layout::listing`].
+    pub unsafe fn set_failure(&self, statement: *mut ffi::Stmt, code: Option<c_int>) -> bool {
+        const PROGRAM: [&str; 4] = ["Init", "AutoCommit", "Halt", "Goto"];
+        const HALT: c_int = 2;
+        const GOTO: c_int = 3;
+        /// The kind of failure that leaves the transaction open.
+        const ABORT: c_int = 2;
+        let text =
+            |code| if code == ffi::BUSY { c"database is locked" } else { c"see PRAGMA pagefold_error" };
+        // SAFETY: the caller's promise. `Halt` takes a code, a kind and a text, which it copies and does not own.
+        unsafe {
+            let Some([init, _, halt, _]) = self.instructions_if(statement, PROGRAM) else { return false };
+            (*init).operands[1] = if code.is_some() { HALT } else { GOTO };
+            (*halt).operands = code.map_or([0; 3], |code| [code, ABORT, 0]);
+            (*halt).p4.pointer = code.map_or(std::ptr::null(), |code| text(code).as_ptr()).cast_mut().cast();
+        }
+        true
+    }
+
+    /// A statement's instructions, if they have just these names. It must outlive the result.
+    unsafe fn instructions_if<const N: usize>(
+        &self,
+        statement: *mut ffi::Stmt,
+        names: [&str; N],
+    ) -> Option<[*mut VdbeOp; N]> {
+        // SAFETY: the caller's promise.
+        unsafe {
             let (first, count) =
                 ((*statement.cast::<Vdbe>()).instructions, (*statement.cast::<Vdbe>()).count);
-            let name = |address| self.name((*self.instruction(first, address)).opcode);
-            let is_begin = (0..count as usize).map(name).eq(PROGRAM);
-            if is_begin {
-                (*first).operands[1] = if opens_them { GOTO } else { AUTO_COMMIT };
-            }
-            is_begin
+            let at = |address| self.instruction(first, address);
+            let is_it = (0..count as usize).map(|address| self.name((*at(address)).opcode)).eq(names);
+            is_it.then(|| std::array::from_fn(at))
         }
     }
 
