@@ -37,3 +37,8 @@ That is one run, in a fleet of only 700 transactions a second, and the three wer
 
 - **Keeping nearly empty pages without their gap.** The gap of a root holds what was there before it split, and a delta may copy from it, so it can't be taken for zeros.
 - **Turning off SQLite's lookaside.** That memory is the application's to configure.
+
+## An independent check
+
+Reading found no fault in the trials, the upper pages or the allocator. A page without a standing is never given out, so one that a change has passed over can't be read.
+A page that is wrongly named as cached is only not sent, and is then fetched by version.

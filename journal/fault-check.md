@@ -250,6 +250,8 @@ A round of 55 s with SQL clients now runs with the other tests.
   Seed 9203 later showed that it can drop the words too, and say "SQL logic error". That is now allowed of a blob, in an outage alone.
 - It let a transaction whose `COMMIT` had lost be rolled back silently, as long as later writes were saved. But Python's `commit()` then
   finds no transaction and succeeds. A count of the ways in which transactions had ended showed this, and it is now a violation.
+- It took a new connection's empty commit for the maker of a version, if an outage had kept it from naming any before. An independent check found the checker as strict
+  without that. A call that uses data and names no version is a violation by itself, and so is a version that changes rows and has no maker.
 
 ## After validation by rows
 

@@ -73,3 +73,9 @@ In the second, `at=` was refused 20 times after a server had restarted with its 
 
 Of 19 rules that were broken on purpose, no test noticed four: NULLs in a unique key, a change to an overflow page alone, another connection's view of the sequences, and numbers that others have taken. Each has a test now.
 The first two tries at the last passed without the fix, since the commit was over before its numbers had lapsed.
+
+## An independent check beside crashes
+
+For 50 s, one process built and dropped indexes of a table of 60,000 rows and of one with AUTOINCREMENT: unique, partial and of expressions, alone and in pairs beside an insert.
+Seven processes wrote both tables, one of them with `writers=one`, and five read them. The server was killed three times. In 37 rounds, 33 indexes were built online.
+`PRAGMA integrity_check` passed after each round, the 15,148 commits had consecutive ids, and the transfers summed to zero. Six rounds also updated a row of the first table, and six commits were busy.

@@ -41,6 +41,9 @@ On a server with one core the same work takes about 35 µs. The rest is presumab
 It also spun for the history's lock, which the log writer holds for a fifth of the time, only to read how full the log is. And it was told of each durable commit singly,
 each time going through all unsaved pages. It now reads a published copy, and is told once for each write. Spinning for that lock was 4.4% of the server's time, on all threads.
 
+An independent check suspected that a writer could now begin behind a version that a reader had been given. It can't: every snapshot is taken from the history, and not from the sequencer.
+`a_writer_begins_at_the_version_that_a_reader_has_already_been_given` keeps it so.
+
 ## What each change gave
 
 Those with only a share of the profile were not timed alone, and gained that much at most.

@@ -1,10 +1,12 @@
-//! What an owner does while its writers' lock is held.
+//! What an owner does while its writers' lock is held, or its log writer has yet to take that.
 
 use std::sync::mpsc;
 
 use pagefold_format::{PageNo, Version};
-use pagefold_protocol::transaction::Request;
-use pagefold_protocol::{At, Handle, ProtocolVersion};
+use pagefold_history::{Commit, Record};
+use pagefold_protocol::frame::{Decoder, GREETING};
+use pagefold_protocol::transaction::{Request, WriterHints};
+use pagefold_protocol::{Answer, At, Handle, ProtocolVersion, Response};
 
 use super::*;
 use crate::limits::Limits;
@@ -42,4 +44,28 @@ async fn a_reader_begins_and_reads_while_the_writers_lock_is_held() {
     let [begun, page] = [(); 2].map(|()| answers.recv_timeout(Duration::from_secs(60)).expect("it waits"));
     assert!(begun.len() < 4096 && page.len() > 4096);
     assert!(!owner.reader.tick(), "its snapshot is pinned");
+}
+
+#[tokio::test]
+async fn a_writer_begins_at_the_version_that_a_reader_has_already_been_given() {
+    let (node, database) = start_with_database().await;
+    let (owner, version) = (node.owner(database).unwrap(), Version(2));
+    // The log writer has come this far with a batch.
+    let commit = Commit { version, time: owner.history.stamp(version), ..owner.history.head() };
+    let record = Record { commit, changes: Vec::new(), staged: None, author: Default::default() };
+    owner.history.append(record, Vec::new());
+
+    let (sender, mut answers) = tokio::sync::mpsc::unbounded_channel::<Vec<u8>>();
+    for (peer, writer_hints) in [(8, None), (9, Some(WriterHints::default()))] {
+        let begin =
+            Request::Begin { at: At::Latest, seen: Some(Version(1)), writer_hints, lookups: Vec::new() };
+        let reply = Reply::new(Arc::new(sender.clone()), 1, ProtocolVersion::CURRENT);
+        let (step, _) = Step::of(begin, &owner);
+        owner.handle(Caller { peer: PeerId(peer), handle: Handle(0) }, Limits::default(), step, reply);
+        let mut decoder = Decoder::default();
+        decoder.extend(&[&GREETING[..], &answers.recv().await.unwrap()].concat());
+        let response: Response = decoder.frame().unwrap().unwrap().message;
+        let Ok(Answer::Transaction(answer)) = response else { panic!("{response:?}") };
+        assert_eq!(answer.snapshot().map(|it| it.version), Some(version), "{writer_hints:?}");
+    }
 }
