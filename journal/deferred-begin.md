@@ -37,6 +37,9 @@ the connection's previous version, which lacked acknowledged commits. So did tha
 SQLite does not come to the file for such a `COMMIT`. If the snapshot fails, the first instruction is pointed at `Halt`, which is given the error. The transaction stays open, as after any busy commit.
 `ROLLBACK` still asks nothing, since one that follows an error must not wait out an outage.
 
+The same round (seed 1, `--only Server`) then kept all 17 checks, with 41 such transactions among its 78,740. And 26 ways to go on after a deferred `BEGIN IMMEDIATE` gave the answers
+of 23cab19, with and without `staleness=`: blobs, cursors, savepoints, virtual tables, `ATTACH`, changes of the schema, pragmas and a trace callback.
+
 ## The figures
 
 Round trips for a commit of `hot` fell from 4.3 to 3.7. They fall by less than one since `book` begins with a price that is cached, and so had no request to share.

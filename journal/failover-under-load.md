@@ -100,3 +100,6 @@ Such a lease now asks for 1.5 s.
 
 Two narrow cases remain. A standby whose invitation is itself in the old copy has seen nothing later, so only the listing that follows its takeover finds out. And a short failover still counts as stuck in a process
 whose only other database in that group is.
+
+A later check read the changes for idle leases, dormant databases and neighbours, and the supervisor's revocation, and found no way to two owners. The first three shorten no term.
+The last deletes only the leases of a process that has been seen to exit, and the next process has another prefix, so a deletion that arrives late harms nobody.
