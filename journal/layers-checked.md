@@ -73,6 +73,10 @@ No pack may be deleted until a checkpoint lacks it, so such a cell could never d
 Moving a database's log to another group would need a record of where each id lives, in clients, servers and a recovery that has no catalog. Moving the *group* needs nothing new: layers name their cell by a group, and votes already move
 between machines. So `cluster retire-cell` empties the bucket, and the configuration then gives its groups to another cell.
 
+An independent check found that this lost an acknowledged commit. A layer chooses its cell when it is begun, so a large commit that outlasted the command put its last packs in the old bucket, after the copy. And a database that was erased after
+the copy kept its packs in the new one. Refusing puts in a closed cell would have failed that commit, and done nothing for the erasure. So a closed cell names its successor, and every put and delete is made in both.
+By reading, `--cancel` still leaves what has been copied in the successor, where nothing deletes it.
+
 ## Folding and collection in `hot`
 
 One server on three cores, 48 writers, 20 MB, 9 s, taken in turn. The work is turned off by telling the server that its bucket is full.

@@ -2,6 +2,7 @@
 //!
 //! Once it is closed and its databases have moved, only what nobody writes is left: dropped databases, signposts, fences, marks and
 //! the log of actions. That is copied to another cell, which the operator can then name for the same commit groups.
+//! The pack store itself passes on what comes later, such as the rest of a large commit that was under way.
 
 use std::collections::BTreeSet;
 
@@ -31,8 +32,9 @@ pub async fn take_step(store: &dyn PackStore, grant: &Grant, step: Retirement) -
         return Err(Refusal::Invalid(format!("cell {into} can't both be retired and take another's place")));
     }
     match step {
-        Retirement::Close { cell, .. } => {
-            store_of(cell)?.put(CLOSED, Default::default()).await.map_err(later)?;
+        Retirement::Close { cell, into } => {
+            let group = store.group_in(into.into()).expect("every cell has a group");
+            store_of(cell)?.put(CLOSED, group.to_string().into()).await.map_err(later)?;
             tokio::time::sleep(ASK_EVERY).await;
             Ok(())
         }

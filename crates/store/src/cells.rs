@@ -3,6 +3,8 @@
 //! The [`Locator`] knows each database's commit group, and each group belongs to a cell. So whatever is
 //! in a folder named after a database is in that cell, and a call about it needs no other. Any other object is put
 //! in the caller's own cell unless that is full, and looked for in all.
+//!
+//! Whatever is put in a cell that is being retired, or deleted there, is put or deleted in its successor too.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -113,6 +115,19 @@ impl Cells {
         Err(outcome)
     }
 
+    /// Makes a change in one cell and in any successor. It asks for that afterwards, so a change which is not passed on was
+    /// complete before the retirement began to copy.
+    async fn change<'a>(
+        &'a self,
+        cell: usize,
+        change: impl Fn(&'a Objects) -> BoxFuture<'a, Result<(), PackError>>,
+    ) -> Result<(), PackError> {
+        let cell = &self.cells[cell];
+        change(cell.store()?).await?;
+        let Some(group) = cell.closure.successor(cell.store()?).await? else { return Ok(()) };
+        change(self.cells[self.cell_of_group(group)].store()?).await
+    }
+
     /// Puts an object that belongs to no cell.
     async fn put_anywhere(&self, name: &str, content: Bytes) -> Result<(), PackError> {
         let own = &self.cells[self.own];
@@ -166,7 +181,7 @@ impl PackStore for Cells {
             return join_all(puts).await.into_iter().collect();
         }
         match self.cell_of(folder_of(name)) {
-            Some(cell) => self.cells[cell].store()?.put(name, content).await,
+            Some(cell) => self.change(cell, |store| store.put(name, content.clone())).await,
             None => self.put_anywhere(name, content).await,
         }
     }
@@ -213,7 +228,7 @@ impl PackStore for Cells {
 
     async fn delete(&self, name: &str) -> Result<(), PackError> {
         if let Some(cell) = self.cell_of(folder_of(name)) {
-            return self.cells[cell].store()?.delete(name).await;
+            return self.change(cell, |store| store.delete(name)).await;
         }
         // A server mostly deletes what it has put itself, and that must not cost a call to every cell.
         let own = self.cells[self.own].store()?;

@@ -11,7 +11,8 @@ use crate::space::Space;
 
 /// It has the bucket's size and its free bytes, in decimal, with white space between them.
 const OBJECT: &str = "space";
-/// A cell that has this object is being retired, and counts as having no room.
+/// A cell that has this object is being retired, and counts as having no room. It has the number of a commit group in
+/// the cell's successor, in decimal.
 pub const CLOSED: &str = "closed";
 /// The objects that speak of their own bucket, and so are never copied to another.
 pub const ABOUT_THE_BUCKET: [&str; 2] = [OBJECT, CLOSED];
@@ -68,25 +69,42 @@ impl Gauge {
     }
 }
 
-/// What one process knows of whether a cell is closed, and when to ask again.
+/// What one process knows of a cell's successor, which only a closed one has.
 #[derive(Debug, Default)]
-pub(crate) struct Closure(Mutex<(bool, Option<Instant>)>);
+pub(crate) struct Closure {
+    /// The last answer, and until when it counts.
+    known: Mutex<(Option<u16>, Option<Instant>)>,
+    silent_until: Mutex<Option<Instant>>,
+}
 
 impl Closure {
     /// The space that counts, of a cell that has this much.
     pub fn apply_to(&self, space: Space) -> Space {
-        if self.0.lock().0 { Space::CLOSED } else { space }
+        if self.known.lock().0.is_some() { Space::CLOSED } else { space }
     }
 
+    /// A commit group in the successor, as of at most [`ASK_EVERY`] ago.
+    pub async fn successor(&self, store: &dyn PackStore) -> Result<Option<u16>, PackError> {
+        let (now, (known, until)) = (Instant::now(), *self.known.lock());
+        if Some(now) < until {
+            return Ok(known);
+        }
+        let unreadable = |_| PackError::Unavailable(format!("the object {CLOSED} names no commit group"));
+        let group = match store.get(CLOSED).await {
+            Err(PackError::Missing(_)) => None,
+            text => Some(String::from_utf8_lossy(&text?).parse().map_err(unreadable)?),
+        };
+        *self.known.lock() = (group, Some(now + ASK_EVERY));
+        Ok(group)
+    }
+
+    /// The same for whoever must not wait long for a cell that is down, nor often.
     pub async fn ask(&self, store: &dyn PackStore) {
         let now = Instant::now();
-        if self.0.lock().1 <= Some(now) {
-            let is_closed = match timeout(ANSWER_WITHIN, store.get(CLOSED)).await {
-                Ok(Ok(_)) => true,
-                Ok(Err(PackError::Missing(_))) => false,
-                _ => self.0.lock().0,
-            };
-            *self.0.lock() = (is_closed, Some(now + ASK_EVERY));
+        if *self.silent_until.lock() <= Some(now)
+            && !matches!(timeout(ANSWER_WITHIN, self.successor(store)).await, Ok(Ok(_)))
+        {
+            *self.silent_until.lock() = Some(now + ASK_EVERY);
         }
     }
 }

@@ -1,10 +1,14 @@
 //! Histories that lie in other cells than their logs.
 
+use std::io::{self, Read};
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::thread;
+use std::time::Duration;
 
-use pagefold_tests::{Pagefold, Sql, files_in};
+use pagefold_tests::{Pagefold, Ports, Release, Sql, connect, files_in};
 use serde_json::Value;
 
 use crate::own_etcd::{OwnEtcd, small_etcd};
@@ -58,13 +62,13 @@ fn a_history_moves_to_another_cell_under_load_and_is_backed_up_recovered_and_dro
 }
 
 /// Two cells, each with an etcd group and a folder.
-struct TwoCells {
+pub struct TwoCells {
     groups: [OwnEtcd; 2],
     folder: tempfile::TempDir,
 }
 
 impl TwoCells {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self { groups: [small_etcd(), small_etcd()], folder: tempfile::tempdir().unwrap() }
     }
 
@@ -72,22 +76,25 @@ impl TwoCells {
         format!("{}/{number}", self.folder.path().display())
     }
 
+    /// A server that knows only of the first group.
+    pub fn serve_first(&self) -> Pagefold {
+        Pagefold::serve_with(&["--etcd", &self.groups[0].url, "--packs", &self.cell(0)])
+    }
+
     /// A server that has the packs of the two groups in these cells.
-    fn serve(&self, cells: [usize; 2]) -> Pagefold {
+    pub fn serve(&self, cells: [usize; 2]) -> Pagefold {
+        self.serve_at(Ports::claim(), cells, &[])
+    }
+
+    fn serve_at(&self, ports: Ports, cells: [usize; 2], more: &[&str]) -> Pagefold {
         let (groups, packs) = (&self.groups, cells.map(|it| self.cell(it)).join("\n"));
-        Pagefold::serve_with(&[
-            "--etcd",
-            &groups[0].url,
-            "--etcd",
-            &groups[1].url,
-            "--packs",
-            &packs,
-            "--disk-cache=1GB",
-        ])
+        let usual =
+            ["--etcd", &groups[0].url, "--etcd", &groups[1].url, "--packs", &packs, "--disk-cache=1GB"];
+        Pagefold::serve_at(ports, &Release::current(), &[&usual, more].concat())
     }
 }
 
-fn group_of(pagefold: &Pagefold, name: &str) -> Value {
+pub fn group_of(pagefold: &Pagefold, name: &str) -> Value {
     pagefold.command(&["info", name, "--json"]).parse::<Value>().unwrap()["group"].clone()
 }
 
@@ -128,6 +135,57 @@ fn a_cell_is_retired_under_load_with_its_forks_and_dropped_databases() {
     let last = Pagefold::serve_with(&["--packs", &cells.cell(0)]);
     last.command(&["recover"]);
     check(&last);
+}
+
+/// The address of a link to a port that carries 1 MB a second, from when it has carried 16 MB until `is_slow` is unset.
+fn link_that_slows(port: u16, is_slow: Arc<AtomicBool>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let Ok(mut server) = TcpStream::connect(("127.0.0.1", port)) else { continue };
+            let ([mut to, mut from], is_slow) =
+                ([&client, &server].map(|it| it.try_clone().unwrap()), is_slow.clone());
+            thread::spawn(move || io::copy(&mut from, &mut to));
+            thread::spawn(move || {
+                let mut carry =
+                    |bytes| io::copy(&mut (&client).take(bytes), &mut server).is_ok_and(|it| it == bytes);
+                is_slow.fetch_or(carry(16 << 20), SeqCst);
+                while is_slow.load(SeqCst) && carry(100_000) {
+                    thread::sleep(Duration::from_millis(100));
+                }
+                io::copy(&mut client, &mut server)
+            });
+        }
+    });
+    address
+}
+
+#[test]
+fn a_retired_cells_successor_gets_a_large_commit_that_was_under_way_and_loses_what_is_erased_later() {
+    let (cells, ports, is_slow) = (TwoCells::new(), Ports::claim(), Arc::<AtomicBool>::default());
+    let link = link_that_slows(ports.first, is_slow.clone());
+    let mut old = cells.serve_at(ports, [0, 1], &["--advertise", &link]);
+    let create = |name: &String| old.open(name).run("CREATE TABLE t AS SELECT randomblob(2000000) AS x");
+    let mut names = (0..).map(|number| format!("shop{number}")).inspect(create);
+    let [shop, erased] = [(); 2].map(|()| names.find(|name| group_of(&old, name) == 1).unwrap());
+    let erased_id = crate::admin(&old.url).info(&erased).unwrap().listing.id;
+    old.command(&["drop", &erased, "--yes"]);
+
+    let db = connect(&crate::uri(&shop, &link)).unwrap();
+    let writer = thread::spawn(move || db.run("INSERT INTO t VALUES (randomblob(60000000))"));
+    crate::eventually("it was under way", || is_slow.load(SeqCst));
+    old.command(&["cluster", "retire-cell", "1", "--into", "0"]);
+    is_slow.store(false, SeqCst);
+    writer.join().unwrap();
+    old.command(&["drop", &erased, "--forever", "--yes"]);
+    old.kill();
+    std::fs::remove_dir_all(cells.cell(1)).unwrap();
+
+    let new = cells.serve([0, 0]);
+    new.command(&["verify", &shop]);
+    assert_eq!(new.open(&shop).number("SELECT count(*) FROM t"), 2);
+    assert_eq!(packs_in(&Path::new(&cells.cell(0)).join(erased_id.to_string())), 0);
 }
 
 #[test]
@@ -173,7 +231,7 @@ fn a_purge_reaches_the_disk_of_the_server_that_had_the_database_before() {
     crate::eventually("it moved", || crate::admin(&first.url).move_to("shop", address).is_ok());
     db.run("DELETE FROM t");
     second.command(&["retention", "shop", "1s"]);
-    thread::sleep(std::time::Duration::from_millis(1100));
+    thread::sleep(Duration::from_millis(1100));
     second.command(&["gc", "shop", "--purge"]);
     assert!(cached() < 100_000);
 }
