@@ -53,6 +53,10 @@ It looks each row up in each index. These were timed in SQLite's shell, on 410 M
 The choice is `quick_check` and, beside it, one scan of each index. Its entries must be in order, and add up to the same keyed hash as the table's rows. That reads the file in order, and each index can have a thread.
 A table that is not plain, such as one without rowids, still gets SQLite's own check. So does the whole file after any doubt, which keeps the verdicts and their words.
 
+An independent check found damage that passed: entries with a field too many, as when an index on `(a)` has the page of one on `(a, b)`. A scan takes the last field for the rowid, and a seek takes the second. Seeking a sample would miss it
+in a primary key, so the index's bytes in `dbstat` must now be just those that its values need. The figures above are from before that.
+The same check compared exports with those of 23cab19, for three page sizes, with free pages, a read token and either server. They were the same after the header.
+
 ### Export: one request at a time
 
 The owner spent 3.3 s unpacking, and the client 1.1 s on caching and guessing, and neither worked while the other did. Six threads now fetch a megabyte each, past the cache, and the disk begins to write at once. The parts were not measured apart.

@@ -1,7 +1,8 @@
 //! Showing quickly that `integrity_check` would find nothing.
 //!
 //! SQLite looks each row up in each index, which is most of its time, and a seek for each if the file is not in memory. Here a
-//! plain index is read once, in its order, and its entries must add up to the same hash as the table's rows.
+//! plain index is read once, in its order, and its entries must add up to the same hash as the table's rows. They must also take
+//! just the bytes that those values need, since no query shows a field that an entry has too many.
 
 use std::hash::{BuildHasher, Hash, Hasher, RandomState};
 use std::path::Path;
@@ -9,6 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 
 use pagefold_format::collation::Column;
+use pagefold_format::record;
+use pagefold_format::row::Value;
 use pagefold_format::search::Datum;
 use pagefold_inspect::sort_order;
 use pagefold_inspect::value::{datum, identifier};
@@ -30,6 +33,8 @@ struct Index {
     /// The query for its columns and then the rowid.
     select: String,
     order: Vec<Column>,
+    /// Whether each field is stored as an integer if it is a whole real.
+    packs_reals: Vec<bool>,
     is_unique: bool,
 }
 
@@ -69,26 +74,30 @@ fn plan(db: &Connection) -> rusqlite::Result<Vec<Check>> {
 fn plain_indexes(db: &Connection, table: &str) -> rusqlite::Result<Option<Vec<Index>>> {
     let mut list = db.prepare_cached("SELECT name, \"unique\", partial FROM pragma_index_list(?)")?;
     let mut fields = db.prepare_cached(
-        "SELECT c.name, coll, desc FROM pragma_index_xinfo(?2) i LEFT JOIN pragma_table_info(?1) c
+        "SELECT c.name, coll, desc, (type LIKE '%REAL%' OR type LIKE '%FLOA%' OR type LIKE '%DOUB%') IS 1
+         FROM pragma_index_xinfo(?2) i LEFT JOIN pragma_table_info(?1) c
          ON c.cid = i.cid AND (NOT pk OR 'pk' IN (SELECT origin FROM pragma_index_list(?1))) WHERE key ORDER BY seqno",
     )?;
     let mut indexes = Vec::new();
     for index in list.query_map([table], |row| <(String, bool, bool)>::try_from(row))? {
         let ((name, is_unique, is_partial), mut columns, mut order) = (index?, Vec::new(), Vec::new());
+        let mut packs_reals = Vec::new();
         for field in
-            fields.query_map([table, &name], |row| <(Option<String>, String, bool)>::try_from(row))?
+            fields.query_map([table, &name], |row| <(Option<String>, String, bool, bool)>::try_from(row))?
         {
-            let (column, collation, is_descending) = field?;
+            let (column, collation, is_descending, is_real) = field?;
             let column = column.map(|it| identifier(&it)).filter(|it| !is_partial && !columns.contains(it));
             let Some((column, sort)) = column.zip(sort_order(&collation, is_descending)) else {
                 return Ok(None);
             };
             columns.push(column);
             order.push(sort);
+            packs_reals.push(is_real);
         }
         order.push(Column::default());
+        packs_reals.push(false);
         let select = format!("SELECT {}, _rowid_ FROM {}", columns.join(", "), identifier(table));
-        indexes.push(Index { name, select, order, is_unique });
+        indexes.push(Index { name, select, order, packs_reals, is_unique });
     }
     Ok(Some(indexes))
 }
@@ -99,15 +108,30 @@ impl Check {
             Self::Pragma(pragma) => return Ok(finding(db, pragma)?.is_none()),
             Self::Index(index) => index,
         };
-        let (hasher, mut is_in_order) = (RandomState::new(), true);
+        let (hasher, mut is_in_order, mut bytes) = (RandomState::new(), true, 0);
         let entries = format!("{} INDEXED BY {}", index.select, identifier(&index.name));
-        let entries =
-            sum(db, &entries, &hasher, |previous, entry| is_in_order &= index.allows(previous, entry))?;
-        Ok(is_in_order && entries == sum(db, &format!("{} NOT INDEXED", index.select), &hasher, |_, _| {})?)
+        let entries = sum(db, &entries, &hasher, |previous, entry| {
+            is_in_order &= previous.is_empty() || index.allows(previous, entry);
+            bytes += index.size_of(entry) as i64;
+        })?;
+        let stored = "SELECT payload FROM dbstat WHERE name = ? AND aggregate = 1";
+        let stored: i64 = db.query_row(stored, [&index.name], |row| row.get(0))?;
+        Ok(is_in_order
+            && stored == bytes
+            && entries == sum(db, &format!("{} NOT INDEXED", index.select), &hasher, |_, _| {})?)
     }
 }
 
 impl Index {
+    /// The bytes of an entry's record.
+    fn size_of(&self, entry: &[Datum]) -> usize {
+        let stored = entry.iter().zip(&self.packs_reals).map(|(field, packs)| match *field {
+            Datum::Real(real) if *packs && real.fract() == 0.0 => Value::Integer(real as i64),
+            _ => field.as_value(),
+        });
+        record::encode(stored).len()
+    }
+
     /// Whether one entry may come right before another.
     fn allows(&self, first: &[Datum], second: &[Datum]) -> bool {
         let compare = |at: usize| self.order[at].compare(&first[at].as_value(), &second[at].as_value());
@@ -117,7 +141,7 @@ impl Index {
     }
 }
 
-/// A hash of a query's rows that does not depend on their order. `visit` is shown each two that are neighbours.
+/// A hash of a query's rows that does not depend on their order. `visit` is shown each after the one before it, or an empty one.
 fn sum(
     db: &Connection,
     query: &str,
@@ -139,9 +163,7 @@ fn sum(
             Datum::Blob(bytes) => (4u8, bytes).hash(hash),
         });
         total = total.wrapping_add(hash.finish());
-        if !previous.is_empty() {
-            visit(&previous, &values);
-        }
+        visit(&previous, &values);
         std::mem::swap(&mut previous, &mut values);
     }
     Ok(total)
@@ -183,5 +205,22 @@ mod tests {
                 .unwrap();
             assert!(!passes(), "{definition}");
         }
+    }
+
+    #[test]
+    fn an_index_whose_entries_have_a_field_too_many_does_not_pass() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let passes_after = |sql| {
+            Connection::open(&file).unwrap().execute_batch(sql).unwrap();
+            is_sound(&open(file.path()).unwrap(), file.path()) == Ok(true)
+        };
+        assert!(passes_after(
+            "CREATE TABLE t(a DOUBLE, b); CREATE INDEX early ON t(b, a);
+             INSERT INTO t VALUES (0, 1.0), (1, 1), (-0.5, 1 << 40), (1e14, zeroblob(9000)), (1e17, 'x'), (9e999, NULL);
+             CREATE INDEX late ON t(a, b); UPDATE t SET a = -a WHERE b != 1; CREATE TABLE empty(a UNIQUE)"
+        ));
+        assert!(!passes_after(
+            "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '(a, b)', '(a)')"
+        ));
     }
 }
