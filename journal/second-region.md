@@ -69,3 +69,17 @@ Each of these was found with both clusters under load, while their servers and `
 - Undoing a drop showed all the time since the drop as lag.
 - A fork was copied whole. It is now made from its parent's copy, if it is still mostly its parent's.
 - Draining and promoting each stopped an owner, and left the client to find the next, at two more round trips. The server now does that within the request. Its gain alone was not measured: the 36 s before it were those of a debug build.
+
+## An independent check
+
+It read the guard, the fence, the closed times, the drops and the checks of tokens against the promises. It found no way to lose a commit in a `promote` that reaches the source, and none for a tenant to use these messages. Each of these now has a test:
+
+- A drop deleted the old copy for good if its head was lower and earlier than the original's. A source that had come back on an old disk could pass that, and the follower had the only copy of what it had lost. The original must now have that very commit.
+  A copy that stays also had the same date of drop as the new one, so `undrop` chose between them by chance.
+- A `follow` that restarted after `--source-is-down` failed, and so never fenced a source that was only cut off.
+- A `follow` that restarted after `--forget-follower`, as a service does, made itself the follower again. A drill would then have fenced the source. It now needs `--rejoin`.
+- A group that was added to a source, and was no server's home, closed no time. Its idle databases' lag rose without end, and `at=` was refused there.
+- The last read of a promotion vouched for the owner's date without closing it. If the promotion was called off and a clock was some seconds behind, a later commit got a time for which the follower had answered.
+  It now closes the group's time, at one more read for each database.
+
+By reading, `--source-is-down` can still end within 10 s if the source answers its first question and is paused just then. That source wakes in no doubt, until `follow` fences it.

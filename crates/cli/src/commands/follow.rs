@@ -34,14 +34,17 @@ pub struct Args {
     /// Copy a database afresh even if the follower has commits that the source has lost. The old copy is dropped
     #[arg(long)]
     replace_diverged: bool,
+    /// Follow a source again that has been told to forget this follower
+    #[arg(long)]
+    rejoin: bool,
     /// Print a line of JSON each second
     #[arg(long)]
     json: bool,
 }
 
-pub fn run(Args { from, replace_diverged, json }: Args) -> Result<()> {
+pub fn run(Args { from, replace_diverged, rejoin, json }: Args) -> Result<()> {
     let (mut pair, own) = (pair_with(&from, Duration::MAX)?, Settings::from_env()?.url);
-    pair.replaces_diverged = replace_diverged;
+    (pair.replaces_diverged, pair.rejoins) = (replace_diverged, rejoin);
     let (mut last, every) = (None::<(Instant, _)>, if json { JSON_EVERY } else { LINE_EVERY });
     let show_some = move |lag: Lag| {
         let state = (lag.copying == 0, lag.problems.is_empty());

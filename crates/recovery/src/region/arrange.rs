@@ -1,10 +1,10 @@
-//! Giving a database a copy, and dropping that along with it. Nothing here deletes a copy that has had a name: its drop can be
-//! undone for as long as its window says.
+//! Giving a database a copy, and dropping that along with it. Nothing here deletes a copy that has had a name, unless another
+//! has all of its commits: its drop can be undone for as long as its window says.
 
 use std::time::Duration;
 
 use pagefold_format::{DatabaseId, PageNo, Timestamp};
-use pagefold_history::{Checkpoint, Supply};
+use pagefold_history::{Checkpoint, Dropped, Has, Supply};
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::State;
@@ -126,19 +126,22 @@ impl Pair {
         if let Some(copy) = subject.live_copy() {
             self.set_aside(copy, Some(dates)).await?;
         }
-        let checkpoint = last_checkpoint(&self.source, original.id).await?;
+        let mut checkpoint = last_checkpoint(&self.source, original.id).await?;
         let mut prefix = None;
         if let Some(copy) = subject.live_copy().or(last_dropped(subject)) {
-            let (own, whole) = (last_checkpoint(&self.follower, copy.id).await?.head(), checkpoint.head());
-            if own == whole {
+            let own = last_checkpoint(&self.follower, copy.id).await?;
+            if own.head() == checkpoint.head() {
                 return Ok(());
             }
-            prefix = (own.version < whole.version && own.time < whole.time).then_some(copy.id);
+            // Otherwise the old copy may have commits that the source has lost. It stays, as the earlier of two drops.
+            prefix = (checkpoint.continues(&self.source, &own).await? == Has::Yes).then_some(copy.id);
+            let at = dates.0.max(Timestamp(own.dropped().map_or(0, |it| it.at.0 + 1)));
+            checkpoint.set_dropped(checkpoint.dropped().map(|it| Dropped { at, ..it }));
         }
         // A dropped database has no owner to send the last commits, but all of it is in packs.
         let _turn = self.seeds.acquire().await;
         self.follower.ask(Request::Publish(self.adopt(original, &checkpoint, None).await?)).await?;
-        // One that the source has recovered may lack some of the old copy's commits.
+        // One that the source has recovered may lack some of the old copy's earlier commits.
         match prefix.filter(|_| checkpoint.ancestors().is_empty()) {
             Some(id) => Ok(self.follower.call(move |admin| admin.purge(id)).await?),
             None => Ok(()),

@@ -92,8 +92,13 @@ struct Following {
 /// follower's. It returns once the follower has been promoted and the source is fenced.
 pub async fn follow(pair: Pair, [from, to]: [String; 2], show: impl FnMut(Lag)) -> Result<(), Error> {
     let follower = pair.follower.overview().await?;
+    let is_its_source = follower.ties.source.as_ref().is_some_and(|it| it.url == from);
+    if is_its_source && follower.ties.promotion == Some(Promotion::Partial) {
+        pair.fence_when_it_answers(follower.identity).await;
+        return Ok(());
+    }
     let source = loop {
-        let is_known = follower.ties.followed().is_some_and(|it| it.url == from);
+        let is_known = is_its_source && follower.ties.promotion.is_none();
         match pair.source.overview().await {
             Err(Error::Cluster(pagefold_client::Error::Unavailable(why))) if is_known => {
                 (pair.warn)(format!("waiting for the source: {why}"));
@@ -102,7 +107,7 @@ pub async fn follow(pair: Pair, [from, to]: [String; 2], show: impl FnMut(Lag)) 
             source => break source.map_err(|why| Error::Refused(format!("cannot ask the source: {why}")))?,
         }
     };
-    check_pairing(&source, &follower)?;
+    check_pairing(&source, &follower, pair.rejoins)?;
     pair.follower.change(Change::Follow(Peer { identity: source.identity, url: from })).await?;
     pair.source.change(Change::AddFollower(Peer { identity: follower.identity, url: to })).await?;
     let (entries, listeners, watched, unsent, counted, outage) = Default::default();
@@ -130,20 +135,29 @@ pub async fn follow(pair: Pair, [from, to]: [String; 2], show: impl FnMut(Lag)) 
         }
     };
     if LocalSet::new().run_until(work).await? == Promotion::Partial {
-        (this.pair.warn)(
-            "the follower has been promoted; this will fence the source if that answers again".into(),
-        );
-        while let Err(error) = this.pair.source.change(Change::Fence(identity)).await
-            && !matches!(error, Error::Cluster(pagefold_client::Error::Invalid(_)))
-        {
-            sleep(ASK_EVERY).await;
-        }
+        this.pair.fence_when_it_answers(identity).await;
     }
     Ok(())
 }
 
-/// Fails, before anything is changed, if the source would refuse the follower.
-fn check_pairing(source: &Overview, follower: &Overview) -> Result<(), Error> {
+impl Pair {
+    async fn fence_when_it_answers(&self, follower: u64) {
+        (self.warn)(
+            "the follower has been promoted; this will fence the source if that answers again".into(),
+        );
+        while let Err(error) = self.source.change(Change::Fence(follower)).await {
+            if let Error::Cluster(pagefold_client::Error::Invalid(_)) = error {
+                return (self.warn)(format!("the source is not fenced: {error}"));
+            }
+            sleep(ASK_EVERY).await;
+        }
+    }
+}
+
+/// Fails, before anything is changed, if the source would refuse the follower or was told to forget it.
+fn check_pairing(source: &Overview, follower: &Overview, rejoins: bool) -> Result<(), Error> {
+    let has_followed = follower.progress.is_some()
+        && follower.ties.followed().is_some_and(|it| it.identity == source.identity);
     Err(Error::Refused(match (source.ties.followed(), &source.ties.follower) {
         _ if source.identity == follower.identity => {
             "--from and PAGEFOLD_URL lead to the same cluster, or to a copy of its folder".into()
@@ -154,6 +168,10 @@ fn check_pairing(source: &Overview, follower: &Overview) -> Result<(), Error> {
              `pagefold promote --forget-follower` on the source",
             other.url
         ),
+        // A service that restarts must not undo that, or a drill would fence the source.
+        (_, None) if has_followed && !rejoins => {
+            "the source has been told to forget this follower; pass --rejoin to follow it again".into()
+        }
         _ => return Ok(()),
     }))
 }

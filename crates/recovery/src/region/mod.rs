@@ -32,6 +32,8 @@ pub struct Pair {
     follower: Cluster,
     /// Whether a copy makes way for a new one even if it has commits that the source has lost.
     pub replaces_diverged: bool,
+    /// Whether to follow a source again that has been told to forget this follower.
+    pub rejoins: bool,
     /// How far the work has come.
     pub progress: Progress,
     warn: fn(String),
@@ -48,6 +50,7 @@ impl Pair {
             source,
             follower,
             replaces_diverged: false,
+            rejoins: false,
             progress: Progress::default(),
             warn,
             seeds: Semaphore::new(PARALLEL_SEEDS),

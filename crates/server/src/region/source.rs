@@ -68,11 +68,14 @@ impl Node {
 
     /// A recent time that the group's record has closed.
     async fn close_time(&self, group: &Group) -> Result<Timestamp, Refusal> {
-        let Some(old) = self.region.read(group).await? else { return Ok(Timestamp(0)) };
+        let (stored, ties) = (self.region.read(group).await?, self.region.ties());
+        // A group that was added after the follower has no record yet.
+        let first = ties.follower.is_some().then(|| Record { ties, ..Record::default() });
+        let Some(old) = stored.clone().or(first) else { return Ok(Timestamp(0)) };
         let date = self.archive.trusted_clock().date();
         let is_recent = (date.0.saturating_sub(CLOSE_EVERY)..date.0 + FURTHEST_AHEAD).contains(&old.closed.0);
         let new = Record { closed: date, ..old.clone() };
-        Ok(if !is_recent && key(group).swap(Some(&old), Some(&new)).await? { date } else { old.closed })
+        Ok(if !is_recent && key(group).swap(stored.as_ref(), Some(&new)).await? { date } else { old.closed })
     }
 
     pub(super) async fn read_for_follower(
@@ -85,7 +88,12 @@ impl Node {
         let owner = if is_last { &self.last_owner(owner).await? } else { owner };
         // This keeps what comes after the answer, until the next is asked for.
         owner.reader().pin_head()?;
-        let through = is_last.then(|| self.archive.trusted_clock().date());
+        let mut through = None;
+        if is_last {
+            // The fence may be lifted, and the next owner's clock be behind.
+            let closed = self.close_time(&*self.groups.of(owner.ownership().listing.id).await?).await?;
+            through = Some(owner.history().close_for_mirror(closed).1);
+        }
         let answer = self.ship(owner, after, most_bytes.min(BATCH_BYTES), through).await;
         answer.map_err(|error| owner.reader().refusal(error))
     }

@@ -188,6 +188,27 @@ fn a_copy_is_made_afresh_if_it_is_too_late_but_never_unasked_if_it_has_what_the_
 }
 
 #[test]
+fn a_drop_keeps_a_copy_that_has_what_the_source_has_lost() {
+    let [mut source, follower] = [(); 2].map(|()| Pagefold::serve());
+    let old = source.path("old");
+    source.open("shop").run("CREATE TABLE t AS SELECT 1 AS a");
+    Following::start(&source.url, &follower.url).catch_up();
+    copy_running(&source, &old);
+    source.open("shop").run("INSERT INTO t VALUES (2)");
+    Following::start(&source.url, &follower.url).catch_up();
+    let copy = crate::admin(&follower.url).info("shop").unwrap().listing.id;
+    restart_on(&mut source, &old);
+    run(&source.url, "promote --follower-was-not-promoted");
+    crate::copies::afresh(&source.url).run("INSERT INTO t VALUES (8); INSERT INTO t VALUES (16)");
+    run(&source.url, "drop shop");
+    run(&follower.url, "promote");
+    for (which, sum) in [(String::new(), 25), (format!(" --replace --id {copy}"), 3)] {
+        run(&follower.url, &format!("undrop shop{which}"));
+        assert_eq!(follower.open("shop").number("SELECT sum(a) FROM t"), sum);
+    }
+}
+
+#[test]
 fn only_an_empty_cluster_follows_and_only_the_one_source() {
     let [mut source, follower, other] = [(); 3].map(|()| Pagefold::serve());
     let follow = |source: &Pagefold| format!("follow --from {}", source.url);

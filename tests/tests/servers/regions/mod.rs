@@ -4,6 +4,7 @@ mod copying;
 mod load;
 mod promotion;
 mod restarts;
+mod times;
 
 use std::process::Command;
 use std::time::UNIX_EPOCH;

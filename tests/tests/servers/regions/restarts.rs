@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use pagefold_protocol::region::{Answer, Request};
-use pagefold_tests::{Following, Pagefold, Sql, retry};
+use pagefold_protocol::region::{Answer, Change, Promotion, Request};
+use pagefold_tests::{Following, Pagefold, Sql, binary, retry};
 use rustix::process::Signal;
 
 use super::{assert_fails, assert_in_doubt, is_rerun_with_short_timeout, open, run};
@@ -45,6 +45,33 @@ fn a_source_that_restarts_goes_on_at_the_word_of_follow_or_of_an_operator() {
     assert_fails(&follower.url, "promote", "forget this follower");
     run(&follower.url, "promote --source-is-down");
     [&url, &follower.url].into_iter().for_each(|url| write(url));
+}
+
+#[test]
+fn a_follow_that_restarts_does_not_bring_back_a_forgotten_follower() {
+    let [source, follower] = [(); 2].map(|()| Pagefold::serve());
+    let following = Following::start(&source.url, &follower.url);
+    crate::eventually("it followed", || run(&follower.url, "status").contains("with a lag"));
+    run(&source.url, "promote --forget-follower");
+    assert!(!following.end());
+    assert!(!Following::start(&source.url, &follower.url).end());
+    assert!(!run(&source.url, "status").contains("is followed"));
+    Following::start_as(follower.client(binary()).args(["follow", "--rejoin"]), &source.url).catch_up();
+}
+
+#[test]
+fn a_follow_that_restarts_after_a_promotion_still_fences_the_source() {
+    let [mut source, follower] = [(); 2].map(|()| Pagefold::serve());
+    write(&source.url);
+    Following::start(&source.url, &follower.url).catch_up();
+    source.kill();
+    crate::admin(&follower.url)
+        .ask_region(None, Request::Change(Change::Promote(Promotion::Partial)))
+        .unwrap();
+    let following = Following::start(&source.url, &follower.url);
+    source.start();
+    assert!(following.end());
+    assert_fails(&source.url, "create late", "fenced");
 }
 
 #[test]
