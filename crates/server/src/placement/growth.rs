@@ -15,6 +15,8 @@ const LEFT_TO_LEADER: f32 = 0.4;
 const FEWEST_REQUESTS: f32 = 150.0;
 /// It goes where it would have this many times as much room.
 const WORTH_A_MOVE: f32 = 1.25;
+/// One that takes a whole core may come to need all of a machine, so it goes even for what an etcd follower takes.
+const WORTH_A_MOVE_OF_THE_BUSIEST: f32 = 1.08;
 /// Databases tend to grow together. So machines are compared by their room under this many times their load.
 const FORESEEN_GROWTH: f32 = 5.0;
 /// The cores that count against a leader's machine, since etcd's work grows too, and against one of another cell.
@@ -49,9 +51,10 @@ impl Round<'_> {
         let freed: f32 = self.settled_on(from, UNTIL_MEASURED).filter(makes_way).map(|it| it.cores).sum();
         // Between small machines, room changes too often.
         let may_go_to_equal = cores > 1.0 && demand.stay >= SHORTEST_STAY / 3;
+        let gain = if demand.cores >= 1.0 { WORTH_A_MOVE_OF_THE_BUSIEST } else { WORTH_A_MOVE };
         let suits = |there: &Account<'_>| {
             (there.server.cores() > cores || there.server.cores() == cores && may_go_to_equal)
-                && there.room() >= WORTH_A_MOVE * (here.room() + demand.cores + freed)
+                && there.room() >= gain * (here.room() + demand.cores + freed)
                 && there.fullness_with(demand, 1.0) <= here.fullness().max(ROOMY)
         };
         let cost = |there: &Account<'_>| {
