@@ -340,22 +340,35 @@ impl ClientSession {
         deadline: &mut Deadline,
     ) -> Outcome {
         let outcome = loop {
-            let outcome = match self.remote.poll_send(request, begins(request), deadline) {
-                Poll::Ready(Ok(call)) => {
-                    self.remote.note_wait(true);
-                    let outcome = self.await_answer(request, call, is_concurrent, wait, deadline);
-                    self.remote.note_wait(false);
-                    break outcome;
-                }
-                Poll::Ready(Err(error)) => Err(error),
-                Poll::Pending => self.check_hindrance(request, wait),
-            };
+            let fresh = self.remote.has_passed_gate().then(|| self.brought_up_to_date(request)).flatten();
+            let outcome =
+                match self.remote.poll_send(fresh.as_ref().unwrap_or(request), begins(request), deadline) {
+                    Poll::Ready(Ok(call)) => {
+                        self.remote.note_wait(true);
+                        let outcome = self.await_answer(request, call, is_concurrent, wait, deadline);
+                        self.remote.note_wait(false);
+                        break outcome;
+                    }
+                    Poll::Ready(Err(error)) => Err(error),
+                    Poll::Pending => self.check_hindrance(request, wait),
+                };
             if let Err(error) = outcome {
                 break Outcome::Failed(error);
             }
         };
         self.remote.end_try();
         outcome
+    }
+
+    /// A request to begin that has waited, if other threads have heard of newer commits meanwhile. The owner would otherwise
+    /// list them all again, so that the longer transactions wait, the more each would cost.
+    fn brought_up_to_date(&self, request: &Request) -> Option<Request> {
+        let (mut request, newest) = (request.clone(), self.seen()?);
+        let (Request::Begin { seen: Some(seen), .. } | Request::BeginWriting { seen, .. }) = &mut request
+        else {
+            return None;
+        };
+        (std::mem::replace(seen, newest) < newest).then_some(request)
     }
 
     fn await_answer(

@@ -67,7 +67,8 @@ impl StatementCosts {
         let now = Instant::now();
         let nanoseconds = (now - began).as_nanos() as u64;
         self.add(text, Cost { calls: 1, nanoseconds, ..counts(connection).zip(before, u64::saturating_sub) });
-        if now - self.reported >= self.pause {
+        // Waiting counts as work, so an overloaded owner would get a report with each transaction.
+        if now - self.reported >= self.pause && !connection.is_owner_pressed() {
             (self.reported, self.pause) = (now, PAUSES[1].min(2 * self.pause));
             if self.unreported_nanoseconds >= MUCH_WORK || may_send_small_report() {
                 self.report(connection, 1);

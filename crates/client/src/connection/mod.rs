@@ -472,6 +472,11 @@ impl Connection {
         Stats { round_trips: traffic.round_trips, bytes_sent, bytes_received, ..self.session.stats }
     }
 
+    /// Whether the owner is new or overloaded, and should be spared what can wait.
+    pub fn is_owner_pressed(&self) -> bool {
+        self.session.remote.is_gate_narrow()
+    }
+
     /// Tells the owner what its statements have cost, if that can be done at once.
     pub fn report_costs(&mut self, costs: crate::usage::Costs) {
         if self.session.process.is_current() {

@@ -61,7 +61,20 @@ impl Remote {
         Poll::Ready(self.send_over(link, request))
     }
 
+    /// Whether a transaction has been let through the gate, and its request goes out with the next poll.
+    pub fn has_passed_gate(&self) -> bool {
+        matches!(self.place, Some((_, None)))
+    }
+
+    /// Whether the process's new transactions have to wait for their turn to ask.
+    pub fn is_gate_narrow(&self) -> bool {
+        self.route.gate.is_narrow()
+    }
+
     fn pass_gate(&mut self, deadline: &mut Deadline) -> Poll<()> {
+        if self.has_passed_gate() {
+            return Poll::Ready(());
+        }
         let Some(place) = self.place.take().map(|(place, _)| place).or_else(|| self.route.gate.join()) else {
             return Poll::Ready(());
         };
@@ -69,7 +82,7 @@ impl Remote {
         let cause = place.wait((deadline.began().elapsed() / 8).clamp(SLICE / 2, 5 * SLICE)).err();
         self.place = Some((place, cause));
         deadline.skip();
-        if cause.is_some() { Poll::Pending } else { Poll::Ready(()) }
+        Poll::Pending
     }
 
     /// In an outage only one of the threads tries again at a time, and that one first sees whether the owner can be replaced.
