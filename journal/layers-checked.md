@@ -75,7 +75,7 @@ between machines. So `cluster retire-cell` empties the bucket, and the configura
 
 An independent check found that this lost an acknowledged commit. A layer chooses its cell when it is begun, so a large commit that outlasted the command put its last packs in the old bucket, after the copy. And a database that was erased after
 the copy kept its packs in the new one. Refusing puts in a closed cell would have failed that commit, and done nothing for the erasure. So a closed cell names its successor, and every put and delete is made in both.
-By reading, `--cancel` still leaves what has been copied in the successor, where nothing deletes it.
+It is a known issue that `--cancel` still leaves what has been copied in the successor, where nothing deletes it.
 
 ## Folding and collection in `hot`
 

@@ -82,4 +82,4 @@ It read the guard, the fence, the closed times, the drops and the checks of toke
 - The last read of a promotion vouched for the owner's date without closing it. If the promotion was called off and a clock was some seconds behind, a later commit got a time for which the follower had answered.
   It now closes the group's time, at one more read for each database.
 
-By reading, `--source-is-down` can still end within 10 s if the source answers its first question and is paused just then. That source wakes in no doubt, until `follow` fences it.
+One guess failed. A source that answers the first question of `--source-is-down`, and is paused just then, might wake within 10 s in no doubt. In two trials it woke fenced, presumably since that request was waiting in its socket.
