@@ -48,4 +48,4 @@ A prototype acknowledged once two of three small replicas had synced, and copied
 In one run each, a lone writer went from 115 to 147 commits a second, and 200 writers from 3,531 to 3,668.
 
 A Raft library brings elections and replication. Transport, snapshots and the rules for old, empty and damaged disks would be ours, and one guard in etcd now orders the log
-with the epoch, the manifest and the trim. It was not built, because [the log is not yet the limit](server-cost.md#is-the-log-the-limit).
+with the epoch, the manifest and the trim. It was not built, because [the log has not been shown to be the limit](server-cost.md#is-the-log-the-limit).

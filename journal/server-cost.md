@@ -3,6 +3,21 @@
 The aims were 0.7 of 23cab19's server-side time for a commit of `hot` and 0.6 for a transaction of `fleet`, a steady p99 in `fleet`, and `hot` level with PostgreSQL.
 [roofline.md](roofline.md) has the floors. Unless it says otherwise, a figure is one run on a virtual machine of 32 cores that ran nothing else.
 
+## The result
+
+This is 83604750 beside 23cab19, both built with link-time optimization and without a profile. `hot` ran in turns, on new data each time. Only the p99 met its aim.
+
+| | 23cab19 | after | aim |
+| --- | --- | --- | --- |
+| `hot`, a second; READ COMMITTED made 11,538, 12,636 and 12,173 | 7,171; 7,584; 7,752 | 8,670; 8,663; 8,737 | missed: 0.71 of it |
+| its server side, µs | 949; 822; 797 | 786; 771; 756 | missed: 0.94 |
+| `fleet`'s server side, µs | 459 to 518 | 429 to 526 | missed: 0.99 |
+| `fleet`'s runs within 25 and 100 ms | 2 of 4 | 10 of 10: reads 3 to 4 ms, writes 32 to 96 | met |
+| the mix on one core that caches a fifth, a second | not measured | 3,234 and 4,189, overloaded | missed: 5,000 |
+
+The ten runs are five for each kind of key, with new clients on one cluster, so only two began with cold servers. The host stole almost nothing during them.
+They and the one-core runs had the steady leader that is described below. `hot`'s stages were not timed again, so its limit may have moved.
+
 ## The stalls
 
 `fleet` has 400 databases, 300 processes and 19,200 transactions a second. The first guesses were folds, moves of databases and Ceph. No database moved, Ceph took under two cores, and
@@ -68,12 +83,13 @@ on a smaller machine. The longer pace adds up to 5 ms to a commit on a log that 
 | --- | --- |
 | Lists of freed blocks for each thread, in front of mimalloc | Its fast path was the top of the profile, at 5%, for its cache misses. The lists gave 2 and 8% in a small `fleet`, and nothing in `hot`: 610 and 642 µs, for 620. |
 | Sending light standbys' reads to etcd together (5d262ad3) | We took those for the flood of reads above. They are about 150 a second, or 1% of the server side. |
+| A steady leader: one thread stays at the sequencer while requests queue, and others answer | `hot` made 8,564, 8,958 and 7,558, for 8,670, 8,663 and 8,737. With AUTOINCREMENT it made 7,656 for 6,362, once. |
 | Four threads for sockets in `hot`, for six | 581 µs for 610, at the same rate. |
 | One such thread in a small `fleet`, for eight | 221 µs for 310, and then 261 for 233. On a machine short of processors it fell seconds behind both times. |
 
 ## Is the log the limit?
 
-Not yet. It takes a third of a commit's time in `hot`, and a fifth of the server side's processor time. But the sequencer was 82% busy, so a quicker log would mostly lengthen its queue.
+That has not been shown. It takes a third of a commit's time in `hot`, and a fifth of the server side's processor time. But the sequencer was 82% busy, so a quicker log would mostly lengthen its queue.
 raft-rs was therefore not tried as an engine.
 
 ## An earlier try: threads and paces
