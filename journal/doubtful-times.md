@@ -57,3 +57,14 @@ five minutes of the oldest part until two other machines overrule it or it is pu
 The tests are the last nine in `crates/history/tests/promises/time.rs`.
 
 An independent check read `leaps.rs`, and found no restart or change of owner that puts a time in doubt while the dates are right. It has one cost: while a lone server's date leads by its downtimes, each manifest differs in its last look, so a fold stores both copies of its checkpoint.
+
+## The fault check did not know this refusal
+
+`pagefold-audit run --seed 4702 --seconds 300 --only Server,AllServers,Clients` reported 20 errors from a healthy cluster. Each was this refusal.
+
+The first guess was that one server had restarted with its clock ahead, and that the other two had failed to overrule it. The record says otherwise. That fault came two minutes
+earlier, and its lead of 120 s is under the limit. All four databases' intervals begin within 70 ms of `AllServers:ClockForward`, which put every clock 600 s ahead, and all 20 times lie inside them.
+No machine was left to overrule the date, so promise 4 asks for the refusal, and the checker was wrong.
+
+To add the refusal's words to the accepted reasons would have excused it everywhere. The checker instead takes the interval from its own record of that one fault, and not from the error's text.
+It still objects to a refusal after any other fault, of a time outside the interval, of a commit's own time, and of a version.

@@ -27,6 +27,8 @@ pub const CLIENTS_PER_PROCESS: u32 = 3;
 pub const SECOND: Micros = 1_000_000;
 /// The default of `PAGEFOLD_TIMEOUT`.
 pub const DEFAULT_TIMEOUT: Micros = 20 * SECOND;
+/// How far a wrong clock is off, in seconds.
+pub(crate) const SKEW: i32 = 600;
 
 /// The machine's monotonic clock, which all processes share and no fault changes.
 pub fn now() -> Micros {

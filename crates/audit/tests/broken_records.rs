@@ -258,6 +258,29 @@ fn a_healthy_cluster_refuses_a_snapshot_only_for_its_time() {
 }
 
 #[test]
+fn a_time_is_in_doubt_only_where_every_clock_was_ahead() {
+    const ALL: &str = "AllServers:ClockForward";
+    const DOUBT: &str = "a server's clock was wrong";
+    let is_excused = |kind: &str, start, mode, text| {
+        let mut record = right();
+        let (kinds, end) = (vec![kind.into()], start + 10);
+        record.marks.push(Mark { kinds, start, end, recovered: end, wrong_clock: true, ..Mark::default() });
+        record.transactions[SNAPSHOT].request.mode = mode;
+        record.transactions[SNAPSHOT].answer.failure = failure(SQLITE_CANTOPEN, text);
+        !violated(&record).contains(&"honest errors")
+    };
+    assert!(is_excused(ALL, 250, Mode::AtTime(299), DOUBT));
+    assert!(!is_excused(ALL, 250, Mode::AtTime(299), "no answer"));
+    assert!(!is_excused("Server:ClockForward", 250, Mode::AtTime(299), DOUBT));
+    assert!(!is_excused("AllServers:ClockBack", 250, Mode::AtTime(299), DOUBT));
+    assert!(!is_excused(ALL, 250, Mode::AtTime(249), DOUBT), "a time before the jump");
+    assert!(!is_excused(ALL, 250, Mode::AtTime(601 * SECOND), DOUBT), "a date that no clock showed");
+    assert!(!is_excused(ALL, 250, Mode::AtTime(300), DOUBT), "a commit's own time");
+    assert!(!is_excused(ALL, 250, Mode::AtVersion(2), DOUBT));
+    assert!(!is_excused(ALL, 800, Mode::AtTime(900), DOUBT), "a refusal before the jump");
+}
+
+#[test]
 fn a_brief_fault_neither_damages_a_pack_nor_ends_an_open_snapshot() {
     let verdict = |text| {
         let mut record = right();

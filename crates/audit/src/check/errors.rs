@@ -4,8 +4,8 @@
 
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
 
-use super::history::History;
-use crate::record::{DEFAULT_TIMEOUT, Failure, Mark, Micros, Mode, Outcome, SECOND, Transaction};
+use super::history::{History, stamps};
+use crate::record::{DEFAULT_TIMEOUT, Failure, Mark, Micros, Mode, Outcome, SECOND, SKEW, Transaction};
 
 /// What the refusal of a snapshot may say when all is well.
 const REASONS: [&str; 3] = ["expired", "in the future", "before the database was created"];
@@ -26,7 +26,7 @@ pub fn check(history: &History) -> Vec<String> {
         // A server that is asked to stop hands its databases over, so that excuses nothing.
         let is_fault = |mark: &&Mark| mark.kinds != ["Server:Restart"];
         let marks: Vec<_> = history.record.marks.iter().filter(overlaps).filter(is_fault).collect();
-        if let Some(wrong) = objection(transaction, failure, &marks) {
+        if let Some(wrong) = objection(history, transaction, failure, &marks) {
             let kinds: Vec<_> = marks.iter().flat_map(|mark| &mark.kinds).collect();
             violations.push(format!("{transaction} got {wrong}, during {kinds:?}: {failure:?}"));
         }
@@ -34,7 +34,26 @@ pub fn check(history: &History) -> Vec<String> {
     violations
 }
 
-fn objection(transaction: &Transaction, failure: &Failure, marks: &[&Mark]) -> Option<&'static str> {
+/// Whether it asks for a time that promise 4 gives up: from when every server's clock jumped ahead, so that none could
+/// overrule another, to the latest date that they showed. A commit's own time must still open it.
+fn asks_for_doubtful_time(history: &History, transaction: &Transaction) -> bool {
+    let Mode::AtTime(time) = transaction.request.mode else { return false };
+    let (moment, lead) = (time - history.record.wall_clock, Micros::from(SKEW) * SECOND);
+    let explains = |mark: &Mark| {
+        mark.kinds.iter().any(|kind| kind == "AllServers:ClockForward")
+            && mark.start <= transaction.request.start
+            && (mark.start..=mark.recovered + lead).contains(&moment)
+    };
+    history.record.marks.iter().any(explains)
+        && history.transactions.iter().flat_map(|other| stamps(other)).all(|stamp| stamp.time != time)
+}
+
+fn objection(
+    history: &History,
+    transaction: &Transaction,
+    failure: &Failure,
+    marks: &[&Mark],
+) -> Option<&'static str> {
     let from_commit_alone = failure.from_commit && transaction.request.mode != Mode::Autocommit;
     let Transaction { request, answer } = transaction;
     let gave_up =
@@ -61,6 +80,7 @@ fn objection(transaction: &Transaction, failure: &Failure, marks: &[&Mark]) -> O
             .then_some("an unknown outcome though a majority stayed up"),
         SQLITE_IOERR if from_commit_alone => Some("an I/O error from its commit"),
         SQLITE_CANTOPEN if transaction.is_snapshot() && REASONS.into_iter().any(says) => None,
+        SQLITE_CANTOPEN if says("clock was wrong") && asks_for_doubtful_time(history, transaction) => None,
         SQLITE_IOERR | SQLITE_CANTOPEN => {
             (!gave_up && marks.is_empty()).then_some("an error from a healthy cluster")
         }

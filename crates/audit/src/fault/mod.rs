@@ -18,12 +18,10 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use crate::client::DATABASES;
 use crate::client::pool::Pool;
 use crate::cluster::{Cluster, Node, TIMEOUT, run, wait_until};
-use crate::record::{Mark, now};
+use crate::record::{Mark, SKEW, now};
 use isolation::{Direction, Isolation};
 use schedule::{Action, Episode, Fault, Target};
 
-/// How far a wrong clock is off, in seconds.
-const SKEW: i32 = 600;
 /// Commit times never go back, so collection rests for as long as an owner's clock was ahead. The commonest
 /// of these faults is therefore a smaller one.
 const OWNER_SKEW: i32 = 120;
