@@ -68,3 +68,6 @@ No machine was left to overrule the date, so promise 4 asks for the refusal, and
 
 To add the refusal's words to the accepted reasons would have excused it everywhere. The checker instead takes the interval from its own record of that one fault, and not from the error's text.
 It still objects to a refusal after any other fault, of a time outside the interval, of a commit's own time, and of a version.
+
+An independent check compared that rule with promise 4, and checked the same record again: every promise is kept. While a fault or the recovery from it is under way, the checker
+accepts any refusal to open, as it always has, and so this one too.
