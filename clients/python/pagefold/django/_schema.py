@@ -2,7 +2,8 @@
 
 A transaction may do that only if it uses those tables for nothing else. So the indexes are held back while the migration only
 adds columns and tables. If it does no more, they are built last, and Django's check of all foreign keys is left out, since it
-can have broken none. Any other statement has them built at once, under their tables' locks.
+can have broken none. Any other statement has them built at once, under their tables' locks. A write that goes straight to
+sqlite3's connection shows only in its count of changed rows, and brings back the check and the locks too.
 """
 
 import re
@@ -27,6 +28,7 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
     def __enter__(self) -> Any:
         super().__enter__()
         self._watch = ExitStack()
+        self._known_changes: int = self.connection.connection.total_changes
         if self.atomic_migration and not self.collect_sql and not self.connection.savepoint_ids:
             self._held = []
             self._watch.enter_context(self.connection.execute_wrapper(self._before_statement))
@@ -45,8 +47,9 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
         self.deferred_sql[:0] = held or []
         indexes = list(map(str, self.deferred_sql))
         only_adds = held is not None and all(map(_INDEX.match, indexes)) and (indexes or self._has_built)
+        may_skip_check = only_adds and not self._has_unseen_writes()
         # An index that has failed as the migration was being recorded leaves a transaction in which nothing may be checked.
-        if not (only_adds or self.connection.needs_rollback):
+        if not (may_skip_check or self.connection.needs_rollback):
             super().__exit__(exc_type, exc_value, traceback)
             return
         try:
@@ -63,13 +66,17 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
     def _before_statement(self, execute: Callable[..., Any], sql: str, *rest: Any) -> Any:
         if self._held is not None and not _ADDITION.match(sql):
             held, self._held = self._held, None
-            if sql.startswith(_RECORD):
+            if sql.startswith(_RECORD) and not self._has_unseen_writes():
                 self._build_online(held)
                 self._held = []
+                self._known_changes += 1
             else:
                 for index in held:
                     self.execute(index, None)
         return execute(sql, *rest)
+
+    def _has_unseen_writes(self) -> bool:
+        return bool(self.connection.connection.total_changes > self._known_changes)
 
     def _build_online(self, indexes: list[str]) -> None:
         for place, index in enumerate(indexes):

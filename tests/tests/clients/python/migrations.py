@@ -25,6 +25,7 @@ def migrate(name, *operations, beside=None):
     global state
 
     def interfere(execute, sql, *rest):
+        assert not (beside and "foreign_key_check" in sql)
         result = execute(sql, *rest)
         if beside and "INDEX" in sql:
             other.execute(beside)
@@ -55,6 +56,20 @@ def unique(field):
     return migrations.AddConstraint("Visit", models.UniqueConstraint(fields=[field], condition=models.Q(id__gt=0), name=field))
 
 
+def unseen(method, sql):
+    return migrations.RunPython(lambda _, editor: getattr(editor.connection.connection, method)(sql))
+
+
+def assert_fails(*operations):
+    try:
+        migrate("6", *operations)
+        raise AssertionError("it was applied")
+    except IntegrityError:
+        connection.close()
+        del django.db.connections["default"]
+
+
+ORPHAN = "UPDATE shop_visit SET guest_id = 2 WHERE id = 1"
 VISIT = "INSERT INTO shop_visit(guest_id, n) VALUES (1, random())"
 migrate(
     "1",
@@ -68,14 +83,16 @@ assert migrate("3", migrations.AddField("Visit", "host", guest(null=True)), besi
 assert migrate("4", unique("n"), beside=VISIT) == 1
 assert migrate("5", index("used", "n"), migrations.RunSQL("UPDATE shop_visit INDEXED BY used SET n = id WHERE n > 0")) == 0
 
-for operations in [unique("guest")], [index("vain", "n"), migrations.RunSQL("UPDATE shop_visit SET guest_id = 2")]:
-    try:
-        migrate("6", *operations)
-        raise AssertionError("it was applied")
-    except IntegrityError:
-        connection.close()
-        del django.db.connections["default"]
+assert_fails(unique("guest"))
+assert_fails(index("vain", "n"), migrations.RunSQL("UPDATE shop_visit SET guest_id = 2"))
+assert_fails(index("vain", "n"), unseen("execute", ORPHAN))
+# Django defers this one's index, and so records the migration only afterwards.
+assert_fails(unseen("execute", ORPHAN), migrations.AddField("Visit", "payer", guest(null=True)))
 
 assert other.execute("SELECT group_concat(name) FROM django_migrations").fetchall() == [("1,2,3,4,5",)]
 assert other.execute("SELECT count(*) FROM shop_visit").fetchall() == [(5,)]
 assert other.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+assert other.execute("PRAGMA foreign_key_check").fetchall() == []
+
+# A script commits as it goes, so the check can only tell of the harm, as with a local file.
+assert_fails(index("late", "n"), unseen("executescript", ORPHAN))
