@@ -1,5 +1,6 @@
 //! What a process sends while it waits, whom it blames, and how long its threads stay where nothing is served.
 
+use std::collections::HashMap;
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
@@ -8,8 +9,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use pagefold_protocol::Request;
+use pagefold_format::Version;
 use pagefold_protocol::admin::Cluster;
+use pagefold_protocol::transaction::Request as Step;
+use pagefold_protocol::{Handle, Request};
 use pagefold_server::CommitStores;
 use pagefold_store::Objects;
 use pagefold_tests::{Sql, code, connect, extension, is_busy, output};
@@ -80,6 +83,55 @@ fn threads_and_databases_take_turns_at_an_owner_that_has_lost_its_store() {
     eventually("the lease had run out", || hasty.execute_batch(COUNT).is_err());
     let rate = sent_each_second(&tunnel, waiters, COUNT, || rack.cable(0).cut.store(false, SeqCst));
     assert!(rate < 30.0, "{rate}");
+}
+
+/// What each connection had seen, by the first of its requests to begin.
+fn first_seen(requests: &[Request]) -> HashMap<Handle, Version> {
+    let seen = |request: &Request| match request {
+        Request::Transaction(
+            _,
+            handle,
+            Step::Begin { seen: Some(seen), .. } | Step::BeginWriting { seen, .. },
+        ) => Some((*handle, *seen)),
+        _ => None,
+    };
+    requests.iter().rev().filter_map(seen).collect()
+}
+
+#[test]
+fn threads_that_have_waited_at_the_gate_ask_only_for_commits_that_are_still_unknown() {
+    const THREADS: usize = 40;
+    let mut rack = Rack::of(0);
+    let mut tunnels = [(); 2].map(|()| add_watched(&mut rack));
+    let url = tunnels[0].address.clone();
+    // Under another URL, so that its commits are news to the rest.
+    let other = open("shop", &format!("pagefold://{url}"));
+    admin(&url).move_to("shop", &url).unwrap();
+    let mut connections = Vec::from_iter((0..THREADS).map(|_| open("shop", &url)));
+    for begin in ["BEGIN", "BEGIN IMMEDIATE"] {
+        // Each thread makes its request for the old owner, and repeats it at the new one, whose gate is narrow.
+        // One that starts late shows nothing, so a busy machine may need several moves.
+        eventually("most threads had brought a request up to date", || {
+            let [old, new] = &tunnels;
+            admin(&url).move_to("shop", &new.address).unwrap();
+            other.run(INSERT);
+            let (rows, before) = (other.number(COUNT), [old, new].map(|it| it.requests().len()));
+            thread::scope(|scope| {
+                let _blocked = old.sent.lock().unwrap();
+                for db in &mut connections {
+                    scope.spawn(move || {
+                        db.run(begin);
+                        assert_eq!(db.number(COUNT), rows);
+                        db.run("COMMIT");
+                    });
+                }
+                thread::sleep(Duration::from_millis(50));
+            });
+            let [made, repeated] = [0, 1].map(|it| first_seen(&tunnels[it].requests()[before[it]..]));
+            tunnels.reverse();
+            made.iter().filter(|(handle, seen)| repeated.get(handle) > Some(seen)).count() > THREADS / 2
+        });
+    }
 }
 
 #[test]
