@@ -40,7 +40,9 @@ async fn databases_that_are_only_read_cost_no_writes_however_many_they_are() {
         for number in 0..MOST_REPORTED {
             client.create(&format!("shop-{round}-{number}")).await;
         }
-        sleep(Duration::from_secs(10)).await;
+        // Their first folds are then over.
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(node.owners.count(), (round + 1) * MOST_REPORTED);
         store.writes.store(0, Relaxed);
         for _ in 0..200 {
             node.owners.serving_entries().iter().for_each(|entry| entry.count_request());
