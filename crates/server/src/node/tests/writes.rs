@@ -29,23 +29,27 @@ impl CommitStore for Counted {
 
 #[tokio::test(start_paused = true)]
 async fn databases_that_are_only_read_cost_no_writes_however_many_they_are() {
-    let store = Arc::<Counted>::default();
-    let node = unannounced(&Stores::new(), "a", vec![store.clone()]);
+    let (store, stores) = (Arc::<Counted>::default(), Stores::new());
+    let node = unannounced(&stores, "a", vec![store.clone()]);
     node.announce().await.unwrap();
     let conditions = node.groups.conditions().clone();
     tokio::spawn(async move { conditions.lag.keep_sampling(async || ()).await });
     tokio::spawn(node.clone().keep_house());
     let (mut client, mut counts) = (Client::connect(&node, Arc::default()), Vec::new());
-    for round in 0..2 {
-        for number in 0..MOST_REPORTED {
-            client.create(&format!("shop-{round}-{number}")).await;
-        }
-        // Their first folds are then over.
-        sleep(Duration::from_secs(60)).await;
-        assert_eq!(node.owners.count(), (round + 1) * MOST_REPORTED);
-        store.writes.store(0, Relaxed);
-        for _ in 0..200 {
-            node.owners.serving_entries().iter().for_each(|entry| entry.count_request());
+    for number in 0..2 * MOST_REPORTED {
+        client.create(&format!("shop-{number}")).await;
+    }
+    // A lone server reviews no standbys.
+    let other = unannounced(&stores, "b", vec![store.clone()]);
+    other.announce().await.unwrap();
+    tokio::spawn(other.keep_house());
+    for in_use in [MOST_REPORTED, 2 * MOST_REPORTED] {
+        for tenth in 0..800 {
+            // The first folds and appointments are over by then.
+            if tenth == 600 {
+                store.writes.store(0, Relaxed);
+            }
+            node.owners.serving_entries()[..in_use].iter().for_each(|entry| entry.count_request());
             sleep(Duration::from_millis(100)).await;
         }
         counts.push(store.writes.load(Relaxed));
