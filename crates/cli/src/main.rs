@@ -46,13 +46,15 @@ fn main() -> ExitCode {
     let cli = Cli::from_arg_matches(&help::grouped(Cli::command()).get_matches());
     let outcome = cli.unwrap_or_else(|error| error.exit()).command.run();
     drop(last_lines);
-    match outcome {
-        Ok(()) => ExitCode::SUCCESS,
+    let status = match outcome {
+        Ok(()) => 0,
         // As in `pagefold log shop | head`: the reader has what it wanted.
-        Err(error) if error.is::<output::Closed>() => ExitCode::SUCCESS,
+        Err(error) if error.is::<output::Closed>() => 0,
         Err(error) => {
             output::complain(error);
-            ExitCode::FAILURE
+            1
         }
-    }
+    };
+    pagefold_store::exit_if_rados_runs(status);
+    status.into()
 }

@@ -36,4 +36,4 @@ pub use memory::Memory;
 pub use objects::Objects;
 pub use pack::{PackEntry, PackError, PackStore};
 pub use private::public_length;
-pub use rados::DATA_POOL;
+pub use rados::{DATA_POOL, exit_if_rados_runs};

@@ -6,26 +6,31 @@
 //! Only a whole answer counts. The gateway is asked in every other case, and it alone says that a pack is missing.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::ptr::{null, null_mut};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Once, OnceLock};
 use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
 use libloading::Library;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// The pool in which the gateway keeps objects.
 pub const DATA_POOL: &str = "default.rgw.buckets.data";
 /// Another machine's gateway may reach an OSD that this machine does not.
 const TIME_LIMIT: Duration = Duration::from_secs(1);
 const CONNECT_AGAIN_AFTER: Duration = Duration::from_secs(30);
+/// After [`TIME_LIMIT`] without any answer, reads go to the gateway for this long.
+const REST: Duration = Duration::from_secs(10);
 /// These bound the memory of the reads that wait for an OSD which is silent.
 const LARGEST_READ: u64 = 1 << 20;
 static READS: Semaphore = Semaphore::const_new(256);
+static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 const SETTINGS: [(&CStr, &CStr); 7] = [
     (c"client_mount_timeout", c"20"),
     (c"rados_mon_op_timeout", c"20"),
@@ -80,6 +85,17 @@ functions! {
     rados_aio_release(Handle);
 }
 
+/// Ends the process here if it has used librados, whose threads can crash once an ordinary exit destroys its static objects.
+pub fn exit_if_rados_runs(status: u8) {
+    unsafe extern "C" {
+        safe fn _exit(status: c_int) -> !;
+    }
+    if IS_IN_USE.load(SeqCst) {
+        _ = io::stdout().flush();
+        _exit(status.into());
+    }
+}
+
 /// The way to one Ceph. It connects in the background after the first read, and stays connected as long as the process lasts.
 #[derive(Debug)]
 pub(crate) struct Rados {
@@ -87,11 +103,12 @@ pub(crate) struct Rados {
     settings: String,
     connecting: Once,
     pool: Arc<OnceLock<&'static Pool>>,
+    pulse: Pulse,
 }
 
 impl Rados {
     pub fn new(settings: String) -> Self {
-        Self { settings, connecting: Once::new(), pool: Arc::default() }
+        Self { settings, connecting: Once::new(), pool: Arc::default(), pulse: Pulse::default() }
     }
 
     /// A range of a pack, unless the gateway must be asked.
@@ -101,11 +118,11 @@ impl Rados {
             return None;
         }
         self.connecting.call_once(|| self.connect());
-        let answer = self.pool.get()?.start_read(name, range.start, length as usize)?;
-        timeout(TIME_LIMIT, answer).await.ok()?.ok()
+        self.pulse.ask(|| self.pool.get()?.start_read(name, range.start, length as usize)).await
     }
 
     fn connect(&self) {
+        IS_IN_USE.store(true, SeqCst);
         let (settings, slot) = (self.settings.clone(), Arc::downgrade(&self.pool));
         thread::spawn(move || {
             while let Some(slot) = slot.upgrade().filter(|slot| slot.get().is_none()) {
@@ -118,6 +135,29 @@ impl Rados {
                 thread::sleep(CONNECT_AGAIN_AFTER);
             }
         });
+    }
+}
+
+/// Keeps a link that has gone silent from delaying every read. One slow OSD among others that answer is no such silence.
+#[derive(Debug, Default)]
+struct Pulse {
+    last_answer: Mutex<Option<Instant>>,
+    rests_until: Mutex<Option<Instant>>,
+}
+
+impl Pulse {
+    async fn ask(&self, start: impl FnOnce() -> Option<oneshot::Receiver<Bytes>>) -> Option<Bytes> {
+        let began = Some(Instant::now());
+        if began < *self.rests_until.lock() {
+            return None;
+        }
+        let Ok(answer) = timeout(TIME_LIMIT, start()?).await else {
+            if *self.last_answer.lock() < began {
+                *self.rests_until.lock() = Some(Instant::now() + REST);
+            }
+            return None;
+        };
+        answer.ok().inspect(|_| *self.last_answer.lock() = Some(Instant::now()))
     }
 }
 
@@ -216,4 +256,30 @@ unsafe extern "C" fn finish(completion: Handle, read: *mut c_void) {
 
 fn checked(code: c_int) -> io::Result<()> {
     if code < 0 { Err(io::Error::from_raw_os_error(-code)) } else { Ok(()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_link_that_is_wholly_silent_is_left_alone_for_a_while() {
+        let (pulse, mut unanswered) = (Pulse::default(), Vec::new());
+        let mut silent = || {
+            let (sender, receiver) = oneshot::channel();
+            unanswered.push(sender);
+            Some(receiver)
+        };
+        let prompt = || {
+            let (sender, receiver) = oneshot::channel();
+            sender.send(Bytes::new()).ok().map(|()| receiver)
+        };
+        assert_eq!(futures::join!(pulse.ask(&mut silent), pulse.ask(prompt)), (None, Some(Bytes::new())));
+        for _ in 0..10 {
+            assert_eq!(pulse.ask(&mut silent).await, None);
+        }
+        assert_eq!(unanswered.len(), 2);
+        tokio::time::sleep(REST).await;
+        assert!(pulse.ask(prompt).await.is_some());
+    }
 }
