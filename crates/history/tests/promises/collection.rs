@@ -27,6 +27,9 @@ async fn space_levels_off_and_ends_near_that_of_a_fresh_load() {
     // Every three weeks all pages are stored whole again on one day, and each half has such a day.
     let [early, late] = [&space[..30], &space[30..]].map(|days| *days.iter().max().unwrap());
     assert!(late * 10 <= early * 11 && late <= 3 * fresh, "{space:?}");
+    // Apart from such a day, none is over a tenth above the first ten.
+    let limit = space[..10].iter().max().unwrap() * 11 / 10;
+    assert!(space.windows(20).all(|days| days.iter().filter(|it| **it > limit).count() <= 1), "{space:?}");
     db.check_window().await;
 
     world.clock.pass(6 * DAY);

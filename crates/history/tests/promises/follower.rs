@@ -57,6 +57,36 @@ async fn a_follower_that_stops_anywhere_takes_over_every_version_exactly() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_follower_reads_exactly_beside_its_owners_maintenance() {
+    let (mut world, mut rng) = (World::new(), fastrand::Rng::with_seed(1));
+    world.options.fold_bytes = 8 << 10;
+    let (mut db, server) = (world.create(1).await, world.server());
+    let mut follower = Follower::new(&server, db.id);
+    warm(&mut follower).await;
+    let versions = follower.versions().unwrap().clone();
+    for _ in 0..100 {
+        db.churn().await;
+        if rng.u32(..5) == 0 {
+            db.history.fold().await.unwrap();
+        }
+        let head = db.head().version;
+        assert!(matches!(versions.read(PageNo::FIRST, head).await, Err(Error::OutOfRange(_))));
+        warm(&mut follower).await;
+        for version in [head, Version(rng.u64(..=head.0))] {
+            // If the owner has deleted a layer since the last step, it must say to try again, and answer after the next.
+            if let Err(error) = db.check_unless_refused(&versions, version).await {
+                assert!(matches!(error, Error::Unavailable(_)), "{error}");
+                warm(&mut follower).await;
+                db.check_in(&versions, version).await;
+            }
+        }
+    }
+    promote(&mut db, &server, follower).await;
+    db.churn().await;
+    db.check_in(&versions, db.head().version).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_follower_reads_every_version_exactly_across_folds_and_its_own_takeover() {
     let (mut world, mut rng) = (World::new(), fastrand::Rng::with_seed(1));
     world.options.fold_bytes = 8 << 10;
