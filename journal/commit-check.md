@@ -260,3 +260,5 @@ rules for waiting. These are medians, with ranges. No run lost more than 0.1% of
 The replay with false hints once saved id 270 where SQLite gives 271 (seed 403). A transaction added 2 to a row of `sqlite_sequence`, and then inserted. If the first change is
 dropped from the list, the insert goes as rows, and raises the sequence to just what the pages hold. So the check finds nothing missing, though the id rests on the snapshot's sequence.
 An insert now goes as rows only if the list explains the sequence that it finds. We know of no way to lose a change but the test's own.
+
+An independent check read that comparison of the sequence, and found no fault: it can only refuse to follow a statement by rows.

@@ -102,3 +102,12 @@ rate with 16 clients. Seed 1 is at that limit.
 | seed 12 | 421 | 445 | 7.6% | A transaction undoes its only insert. Its exact id counted on a commit that was not yet durable, and it has no commit of its own at which to check that. |
 | `bank`, `stall`, `crash` | 1,161, 1,025, 1,137 | 709, 718, 778 | 1% | Probably the holder of the busiest row, whose cache is colder, needs one more round trip. We have not traced it. |
 | seeds 6 and 8 | 297, 568 | 202, 352 | 3%, 4% | Both change the schema every 2 s. That keeps new writers out until a long line has emptied, which in seed 8 was two fifths of all waiting. |
+
+## An independent check
+
+A reading found no fault in the passing of a waiter. Whoever is woken to pass meets the cycle at its waiter and goes on to the holders, and validation still decides every commit.
+
+Rows in a file without padding were run against a database in memory: 2,400 transactions that each began with a new query, in files with free pages, with overflowing rows, savepoints and `AUTOINCREMENT`, while a
+second connection committed other rows. Every answer, table and `integrity_check` agreed. A fifth were busy though no row was shared; 23cab19 lost 235 of the 400 in which this build lost 79.
+Of the first eleven losses, six directly followed the comparison's scans and `integrity_check`, and two were rollbacks to a savepoint that could not be followed.
+With `BEGIN IMMEDIATE`, the same program showed the known issue `integrity_check_ends_rows`, which 23cab19 has too.

@@ -25,6 +25,13 @@ Three tests had been changed with the layers:
 - `a_follower_reads` became looser in one way, since no background work runs beside the reads, and stricter in another, since it now collects.
 - `growth` asserts no less. Its test of spreading now feeds the planner made-up loads, so it no longer covers their measurement.
 
+A second independent check restored what the layers allow:
+
+- `space_levels_off` has its old bound again, of 2.2 times a fresh load, on all but one day in twenty. It can't hold on that day. Every page of the test is edited equally, so all their chains fill at once, and the new
+  images lie beside the old until the next collection. Days 21 and 42 take 2.69 times a fresh load, and the others after the first at most 1.86.
+- `a_follower_reads_exactly_beside_its_owners_maintenance` has the old workload and seed. That a follower never refuses can't hold, since an owner deletes a layer without waiting for it, and one of the 200 checks meets that.
+  The test demands that such a refusal says to try again, and that the answer is exact once the follower has caught up.
+
 ## Six times the writing
 
 A fresh image is about 17 times its delta, and each byte of them brings on four of collection. On 43 machines with a window of 60 s, 2 MB a second entered each machine for 27 commits. Yet images spare no request
@@ -57,6 +64,23 @@ Five one-core machines with Ceph, each with 180 MB, 12 MB of memory and 45 MB of
 points to folds and their standbys' copies. A profile has no peak: half of the busy time is outside our code. A dictionary for zstd would let the same cache hold more, and has not been tried.
 
 The first attempt gained nothing, and said nothing: over an encrypted link, `rados_aio_read` fails small reads with `ERANGE`, and each went on to the gateway. A read operation has no such fault.
+
+### An independent check of that path
+
+A small program ran `store/rados.rs` by itself against Ceph 16 with one monitor, one OSD in memory and encrypted links. Sixteen tasks read random ranges, some past the object's end, and four of them gave up after 1 ms.
+It compared every byte, and no answer was wrong.
+
+| trial | before | now |
+| --- | --- | --- |
+| Return from `main` within 0.4 s of starting | **7 of 160 died of SIGSEGV or SIGABRT** | 0 of 480. A process that has used the library ends with `_exit`, so no destructor runs under its threads. |
+| Freeze the OSD and the monitor for 23 s | Reads resume afterwards. | The same, up to 10 s later. |
+| Found Ceph anew under the same id, with two readers | **Every read waited 1 s** before it went to the gateway, through all 65 s of the trial. | After a second with no answer at all, the link rests for 10 s. Two reads in 11 s wait. |
+
+Shutting the library down in order could wait for a silent monitor, so we did not try it. Resting after any one slow read would send a busy server to the dearer path just when it has no time to spare.
+After a refounding, a server still uses the gateway until it is restarted. No test of the suite covers the exit, which takes a Ceph and many runs.
+
+By reading: a cancelled read owns its buffer until the callback, a pack is one object that is never sparse, and the links are encrypted exactly when Ceph's others are. The server connects as `client.admin`,
+though a key that only reads one pool would do. Replacing a pack under a reader was not tried.
 
 ## A cell that refuses every put
 

@@ -79,3 +79,8 @@ The first two tries at the last passed without the fix, since the commit was ove
 For 50 s, one process built and dropped indexes of a table of 60,000 rows and of one with AUTOINCREMENT: unique, partial and of expressions, alone and in pairs beside an insert.
 Seven processes wrote both tables, one of them with `writers=one`, and five read them. The server was killed three times. In 37 rounds, 33 indexes were built online.
 `PRAGMA integrity_check` passed after each round, the 15,148 commits had consecutive ids, and the transfers summed to zero. Six rounds also updated a row of the first table, and six commits were busy.
+
+## An independent check of the portions
+
+This was a reading, with no run of an index over 256 MB, and it found no fault. A portion is the lowest of the unstaged pages, and spare numbers lie above all pages, so batches still rise. Every page on the way to
+a change is visited, so links are mended whichever end has been staged. The last round stages all that is left. An ordinary commit frees at most 4,096 pages in the log, so it writes no bitmap before the upgrade is complete.
