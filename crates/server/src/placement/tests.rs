@@ -128,6 +128,13 @@ fn growing_databases_are_kept_apart_even_if_that_takes_another_cells_machine() {
 }
 
 #[test]
+fn the_busiest_database_leaves_an_etcd_follower_for_a_machine_without_one() {
+    let beside = |other| steps(&[server("x", 3.1, &[1.5]), server("y", other, &[])]);
+    assert_eq!(beside(3.7), ["150 to y: Growing"]);
+    assert!(beside(3.2).is_empty());
+}
+
+#[test]
 fn demand_includes_what_the_machine_spends_on_the_packets_and_no_more_of_a_neighbours_time() {
     let demand =
         |foreign, carried| 0.5 * Usage { used: 1.0, foreign, carried, ..Usage::IDLE }.overhead(0.5, 80e6);
