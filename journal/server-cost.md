@@ -81,9 +81,9 @@ on a smaller machine. The longer pace adds up to 5 ms to a commit on a log that 
 
 | | |
 | --- | --- |
-| Lists of freed blocks for each thread, in front of mimalloc | Its fast path was the top of the profile, at 5%, for its cache misses. The lists gave 2 and 8% in a small `fleet`, and nothing in `hot`: 610 and 642 µs, for 620. |
+| Lists of freed blocks for each thread, in front of mimalloc (a9f0d9d5) | Its fast path was the top of the profile, at 5%, for its cache misses. The lists gave 2 and 8% in a small `fleet`, and nothing in `hot`: 610 and 642 µs, for 620. |
 | Sending light standbys' reads to etcd together (5d262ad3) | We took those for the flood of reads above. They are about 150 a second, or 1% of the server side. |
-| A steady leader: one thread stays at the sequencer while requests queue, and others answer | `hot` made 8,564, 8,958 and 7,558, for 8,670, 8,663 and 8,737. With AUTOINCREMENT it made 7,656 for 6,362, once. |
+| A steady leader: one thread stays at the sequencer while requests queue, and others answer (a8b4eb85) | `hot` made 8,564, 8,958 and 7,558, for 8,670, 8,663 and 8,737. With AUTOINCREMENT it made 7,656 for 6,362, once. |
 | Four threads for sockets in `hot`, for six | 581 µs for 610, at the same rate. |
 | One such thread in a small `fleet`, for eight | 221 µs for 310, and then 261 for 233. On a machine short of processors it fell seconds behind both times. |
 

@@ -1,4 +1,4 @@
-# The fleet on 60 and on 1,000 machines
+# The fleet on 60 and on 500 machines
 
 23cab19 [collapsed twice on 270 machines](fleet-runs.md#270-machines-on-23cab19), at 9,000 transactions a second. [Placement](placement.md),
 [waiting](waiting.md) and [failover](lost-machines.md) have been redesigned since, and pass their scenarios on one machine.
@@ -99,3 +99,49 @@ Then one slow second tipped it into an overload that did not end. Two seconds of
   refused soon had several asking at once, since its gate opened by one for each round trip. The gate now takes a second to double.
 
 The last row does not show the gate's gain by itself. Its owner had a machine without etcd, its build had other savings in the server and the client, and its processes had 20 threads.
+
+## The run on 500 machines
+
+No more than 500 machines could be had. So they were made larger, to the same 1,210 cores: 30 of one core, 300 of two and 70 of four for storage, in six racks and 20 cells,
+and 100 of three for 300 processes of 64 threads. The build was 4e57107a with the gate and the limit on writers of 83604750, without link-time optimization.
+Nothing was moved by hand.
+
+**It did not come up untended.** `status` failed for 100 s, each time naming a few monitors and managers. The script that asks Ceph through its library printed its answer and then
+failed, most likely in the library's threads as Python ended. With six monitors the rehearsal's `status` had simply succeeded at a later try. We had Python on those machines end without
+its clean-up, as the script now does, and the cluster was healthy at the next look, 155 s after its start. Loading 4,000 databases with 490 GB of files took 357 s; 95 of the 100 loaders were done by 300.
+
+| run, with 80,000 a second offered | served a second | aborts | p50 of reads; writes, ms | p99 |
+| --- | --- | --- | --- | --- |
+| 300 s after a warm-up of 120 | **34,043** | 4.3% | **122,000** | **210,000** |
+| 300 s after 100, with the two changes below | 80,043 | 0.17% | 5.7; 31 | **1,780; 2,010** |
+| 120 s after 40, and a rack of 67 is off from 22 to 70 | **77,352** | **1.15%** | 24; 99 | **10,200; 11,100** |
+
+No run had an I/O error or a commit of unknown outcome. Afterwards all 4,000 databases passed their checks in 135 s, and held exactly what the three runs had had acknowledged.
+All 41,136 reads of the past that were answered were right. Eleven more were busy, in the second run's warm-up. The cluster was healthy 18 s after the rack's return.
+One storage machine was lost at the very end, before its figures were gathered.
+
+### Why the first run failed
+
+The busiest database had been created on a large machine with an etcd follower. A machine without etcd had a fifth more room, and the planner wanted a quarter. At the full rate its owner was
+just overloaded, and from then on it served only 2,600 a second. Every application's threads ended up waiting for it, so the whole fleet ran at that share of its load.
+
+The slow gate had not cured the kind. A profile of the owner showed sorting as its largest cost, and it sent 33 KB for each transaction. **A request to begin named the version that its process had seen
+before its wait at the gate,** which by then was seconds old. So each thread was sent seconds of changed pages, and the longer the line, the more each transaction cost. The request is now brought up to date after the gate (4e84cff4).
+Half of the owner's requests were notices. By the code, most were reports for `pagefold queries`, which count waiting as work; they now wait while the gate is narrow.
+
+The second change lets a database that takes a whole core move for 8% more room. All servers were killed and restarted to take it up. The busiest database happened to reopen on a machine without etcd,
+so **the run does not show that the planner would now find one,** nor what either change gains by itself.
+
+### What the second and third runs show
+
+The fleet carries its load, and no longer collapses: an overloaded owner now makes up to 1,700 commits a second, where it made 640. The median storage machine was 31% busy, and 198 collections freed 2 GB.
+
+**The p99 limits of 48 and 190 ms were missed by far,** chiefly through the busiest database. It had 345,000 slow requests, and the next had 4,600. It takes 70% of the largest machine, about half of that outside the server. Whenever its log slowed down or its host took
+time away, it fell seconds behind, and needed up to 50 s to catch up. That happened four times in five minutes. Even the median second had p99s of 61 and 197 ms; 114 of the 300 met the limit for reads, and 147 that for writes.
+
+![Throughput and latency through the loss of a rack](fleet-rack.svg)
+
+The lost rack had the busiest database, which its standby took over about 3 s after the first links were cut. The fleet served under 80% of the load in three seconds then, and in four later ones. But that database never worked off its queue in the
+remaining 95 s, and its lag grew to 15 s. There was no time left for a run without skew.
+
+What would help next is room for that one database: fewer bytes than its 17 KB for a transaction, or one machine with eight cores.
