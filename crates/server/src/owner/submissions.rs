@@ -13,11 +13,17 @@ use parking_lot::{Mutex, MutexGuard};
 pub struct Submissions<T> {
     queue: SpinThenPark<Mutex<VecDeque<T>>>,
     leader: Mutex<()>,
+    /// Held by a thread that has nothing else to do, and so goes before all others.
+    relief: Mutex<()>,
 }
 
 impl<T> Default for Submissions<T> {
     fn default() -> Self {
-        Self { queue: SpinThenPark::new(Mutex::default()), leader: Mutex::default() }
+        Self {
+            queue: SpinThenPark::new(Mutex::default()),
+            leader: Mutex::default(),
+            relief: Mutex::default(),
+        }
     }
 }
 
@@ -30,7 +36,13 @@ impl<T> Submissions<T> {
     /// Makes the caller the leader, if there are items and nobody leads. A leader must ask again after it has dropped the guard,
     /// since others may have left items to it until then.
     pub fn lead(&self) -> Option<MutexGuard<'_, ()>> {
-        if self.is_empty() { None } else { self.leader.try_lock() }
+        if self.is_empty() || self.relief.is_locked() { None } else { self.leader.try_lock() }
+    }
+
+    /// Makes the caller the next leader, unless another is. It too must ask to [`lead`](Self::lead) afterwards.
+    pub fn relieve(&self) -> Option<[MutexGuard<'_, ()>; 2]> {
+        let relief = self.relief.try_lock()?;
+        Some([self.leader.lock(), relief])
     }
 
     /// Takes the oldest item.

@@ -181,26 +181,44 @@ impl Owner {
     /// Judges and answers what has been submitted, unless another thread will.
     fn lead(self: &Arc<Self>) {
         let (mut decided, mut judged) = (Decided::new(), 0);
-        let may_go_on =
-            |judged, decided: &Decided| judged == 0 || judged < MOST_FOR_A_LEADER && decided.has_time();
         while let Some(leader) = self.submissions.lead() {
             if !may_go_on(judged, &decided) {
                 drop(leader);
                 tokio::spawn(self.clone().lead_later(decided.throttle.clone()));
                 break;
             }
-            let mut state = self.state.lock();
-            while may_go_on(judged, &decided)
-                && let Some(submission) = self.submissions.pop()
-            {
-                self.judge(&mut state, submission, &mut decided);
-                judged += 1;
-            }
+            let state = self.judge_some(&mut judged, &mut decided);
             // Waking the log writer takes as long as judging a request, so it must not keep the next leader out.
             drop(leader);
             self.unlock(state, &mut decided);
         }
         deliver_all(self, decided);
+    }
+
+    fn judge_some(&self, judged: &mut usize, decided: &mut Decided) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        while may_go_on(*judged, decided)
+            && let Some(submission) = self.submissions.pop()
+        {
+            self.judge(&mut state, submission, decided);
+            *judged += 1;
+        }
+        state
+    }
+
+    /// Works off a backlog, and leaves the answers to other threads. Leaders that take turns spend most of their time
+    /// fetching the sequencer's memory from each other's processors.
+    fn lead_steadily(self: &Arc<Self>) {
+        let Some(_leader) = self.submissions.relieve() else { return };
+        let mut slice = Decided::new();
+        while !self.submissions.is_empty() && slice.has_time() {
+            let mut decided = Decided::new();
+            let state = self.work_time.count(|| self.judge_some(&mut 0, &mut decided));
+            self.unlock(state, &mut decided);
+            slice.throttle.clone_from(&decided.throttle);
+            let owner = self.clone();
+            tokio::spawn(async move { deliver_all(&owner, decided) });
+        }
     }
 
     /// Sees to it that no submission stays behind, as one would if its leader panicked.
@@ -215,6 +233,7 @@ impl Owner {
         if let Some(throttle) = throttle {
             throttle.wait().await;
         }
+        self.lead_steadily();
         self.lead();
     }
 
@@ -369,6 +388,10 @@ impl Owner {
             self.proceed(state);
         }
     }
+}
+
+fn may_go_on(judged: usize, decided: &Decided) -> bool {
+    judged == 0 || judged < MOST_FOR_A_LEADER && decided.has_time()
 }
 
 impl From<Caller> for WriterId {
