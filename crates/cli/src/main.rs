@@ -4,6 +4,8 @@ mod commands;
 mod computed;
 mod daemon;
 mod each;
+#[expect(unsafe_code, reason = "an allocator")]
+mod heap;
 mod help;
 mod inherited;
 #[allow(unsafe_code)]
@@ -23,6 +25,9 @@ mod survey;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
+use mimalloc::MiMalloc;
+
+use crate::heap::Recycling;
 
 /// One SQLite database, written by many machines at once.
 ///
@@ -37,9 +42,11 @@ struct Cli {
 
 /// A page server allocates pages on one thread and frees them on another, which the system's is slow at.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+#[expect(unsafe_code, reason = "it asks only to be the global allocator")]
+static ALLOCATOR: Recycling<MiMalloc> = unsafe { Recycling::new(MiMalloc) };
 
 fn main() -> ExitCode {
+    heap::TRIAL.store(std::env::var_os("TRIAL_NO_LISTS").is_none(), std::sync::atomic::Ordering::Relaxed);
     let last_lines = log_queue::LastLines;
     let cli = Cli::from_arg_matches(&help::grouped(Cli::command()).get_matches());
     let outcome = cli.unwrap_or_else(|error| error.exit()).command.run();

@@ -149,7 +149,10 @@ impl Follower {
             keys::write(&*self.store, Write { guards: Vec::new(), ops }).await?;
         }
         let is_copied = self.copies.published.iter().all(|layer| self.copies.has(layer));
-        if is_copied {
+        // One that is in no hurry follows many databases, whose pages would push out those that its server is asked for.
+        if is_copied
+            && (self.copies.pace.sharers.load(Relaxed) == 0 || std::env::var_os("TRIAL_BUILD").is_some())
+        {
             self.build_written_pages(&versions).await?;
         }
         Ok(is_copied)

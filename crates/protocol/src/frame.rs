@@ -79,15 +79,20 @@ pub enum FrameError {
 /// Makes one frame.
 pub fn encode(id: u32, message: &impl Serialize) -> Result<Vec<u8>, FrameError> {
     let mut frame = Vec::with_capacity(512);
+    encode_into(&mut frame, id, message).map(|()| frame)
+}
+
+/// The same, in place of what a buffer holds.
+pub fn encode_into(frame: &mut Vec<u8>, id: u32, message: &impl Serialize) -> Result<(), FrameError> {
     frame.resize(HEADER, 0);
-    let mut frame = postcard::to_extend(message, frame)?;
+    *frame = postcard::to_extend(message, std::mem::take(frame))?;
     let length = frame.len() - HEADER;
     if length > MAX_BODY {
         return Err(FrameError::Oversized(length));
     }
     frame[..4].copy_from_slice(&(length as u32).to_le_bytes());
     frame[4..HEADER].copy_from_slice(&id.to_le_bytes());
-    Ok(frame)
+    Ok(())
 }
 
 /// A client's greeting, and its introduction.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, maybe_done};
 use futures::stream::FuturesOrdered;
 use pagefold_format::DatabaseId;
 use pagefold_store::{CommitStore, MAX_WRITE_BYTES, MAX_WRITE_OPS, StoreError};
@@ -54,11 +54,15 @@ pub enum Fate {
 
 /// The way to a group's writer, which ends when the last of these is dropped.
 #[derive(Clone)]
-pub struct Log(mpsc::UnboundedSender<Notice>);
+pub struct Log {
+    ready: mpsc::UnboundedSender<Arc<Owner>>,
+    hurries: mpsc::UnboundedSender<Urgency>,
+}
 
-enum Notice {
-    Ready(Arc<Owner>),
-    Hurry(Urgency),
+/// The writer's ends of those. They are apart so that it is not woken for each commit while it could do nothing for it.
+struct Notices {
+    ready: mpsc::UnboundedReceiver<Arc<Owner>>,
+    hurries: mpsc::UnboundedReceiver<Urgency>,
 }
 
 impl Log {
@@ -74,14 +78,15 @@ impl Log {
 
     /// A log, and the writer that must be run for it.
     pub fn new(store: Arc<dyn CommitStore>) -> (Self, impl Future<Output = ()>) {
-        let (sender, notices) = mpsc::unbounded_channel();
-        (Self(sender), run(store, notices, Handle::current()))
+        let (ready, hurries) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        let notices = Notices { ready: ready.1, hurries: hurries.1 };
+        (Self { ready: ready.0, hurries: hurries.0 }, run(store, notices, Handle::current()))
     }
 
     /// Says that an owner has something to write. It must not say so again until it has been asked for its
     /// batch, which is what bounds the queue.
     pub fn submit(&self, owner: &Arc<Owner>) {
-        if self.0.send(Notice::Ready(owner.clone())).is_err() {
+        if self.ready.send(owner.clone()).is_err() {
             owner.stop();
         }
     }
@@ -89,33 +94,42 @@ impl Log {
     /// Says that what has been submitted is urgent.
     pub fn hurry(&self, urgency: Urgency) {
         // If the writer is gone, `submit` has dealt with it.
-        let _ = self.0.send(Notice::Hurry(urgency));
+        let _ = self.hurries.send(urgency);
     }
 }
 
-async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<Notice>, shared: Handle) {
+pub fn trial(name: &str, default: u64) -> u64 {
+    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
+}
+
+async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) {
     let (store, mut flights) = (&*store, FuturesOrdered::new());
     let (mut ready, mut urgency, mut pace) = (VecDeque::new(), Urgency::Low, Pace::default());
+    pace.period = Duration::from_millis(trial("TRIAL_PERIOD", 12));
+    let overlaps = trial("TRIAL_OVERLAP", 1) == 1;
     loop {
-        let (mut first, resume) = (None, pace.resume_at(&ready).filter(|_| flights.is_empty()));
+        let (mut durable, resume) = (None, pace.resume_at(&ready).filter(|_| flights.is_empty()));
+        let is_idle = flights.is_empty() && ready.is_empty();
         tokio::select! {
             biased;
             Some((batches, outcome)) = flights.next() => {
-                acknowledge(land(store, batches, outcome).await, &shared);
-                pace.ended();
+                let (batches, outcome): (Vec<Batch>, Result<Vec<bool>, _>) = (batches, outcome);
+                pace.ended(batches.len());
+                if overlaps && outcome.as_ref().is_ok_and(|held| !held.contains(&false)) {
+                    durable = Some(batches);
+                } else {
+                    acknowledge(land(store, batches, outcome).await, &shared);
+                }
             }
-            notice = notices.recv() => match notice {
-                Some(notice) => first = Some(notice),
+            asked = notices.hurries.recv() => match asked {
+                Some(asked) => urgency = urgency.max(asked),
                 None => return,
             },
+            Some(owner) = notices.ready.recv(), if is_idle => ready.push_back(owner),
             () = sleep_until(resume.unwrap_or_else(Instant::now)), if resume.is_some() => {}
         }
-        for notice in first.into_iter().chain(std::iter::from_fn(|| notices.try_recv().ok())) {
-            match notice {
-                Notice::Ready(owner) => ready.push_back(owner),
-                Notice::Hurry(asked) => urgency = urgency.max(asked),
-            }
-        }
+        urgency = std::iter::from_fn(|| notices.hurries.try_recv().ok()).fold(urgency, Urgency::max);
+        ready.extend(std::iter::from_fn(|| notices.ready.try_recv().ok()));
         let is_due = match urgency {
             Urgency::Low => {
                 flights.is_empty() && pace.resume_at(&ready).is_none_or(|at| at <= Instant::now())
@@ -128,22 +142,41 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: mpsc::UnboundedReceiver<N
             let batches = gather(&mut ready);
             urgency = if ready.is_empty() { Urgency::Low } else { Urgency::Usual };
             if !batches.is_empty() {
-                flights.push_back(async move {
-                    let outcome = send(store, &batches).await;
-                    (batches, outcome)
-                });
+                flights.push_back(
+                    launch(async move {
+                        let outcome = send(store, &batches).await;
+                        (batches, outcome)
+                    })
+                    .await,
+                );
             }
         }
+        // Only now, so that the store works on the next write meanwhile.
+        let settled = durable.into_iter().flatten().flat_map(|batch| settle(batch, Fate::Durable));
+        acknowledge(settled.collect(), &shared);
+    }
+}
+
+/// Starts a write, and returns the rest of it once the store's connection, which runs on this thread too, has sent it.
+async fn launch<T>(write: impl Future<Output = T>) -> impl Future<Output = T> {
+    let mut write = Box::pin(maybe_done(write));
+    if futures::poll!(write.as_mut()).is_pending() {
+        tokio::task::yield_now().await;
+    }
+    async move {
+        write.as_mut().await;
+        write.as_mut().take_output().expect("it is done")
     }
 }
 
 /// A write costs etcd as much processor time as forty requests cost a server, whatever it holds. So after each,
-/// the log rests for as long as it took, and lets commits gather.
+/// the log rests for as long as it took, and lets commits gather. After one for many databases it rests for longer.
 #[derive(Default)]
 struct Pace {
     /// When the last write began, and one of its databases.
     last: Option<(Instant, DatabaseId)>,
     rests_until: Option<Instant>,
+    period: Duration,
 }
 
 impl Pace {
@@ -151,8 +184,11 @@ impl Pace {
         self.last = ready.back().map(|owner| (Instant::now(), owner.ownership().listing.id)).or(self.last);
     }
 
-    fn ended(&mut self) {
-        self.rests_until = self.last.map(|(began, _)| Instant::now() + began.elapsed().min(LONGEST_REST));
+    fn ended(&mut self, databases: usize) {
+        let period = (Duration::from_millis(2) * databases as u32).min(self.period);
+        self.rests_until = self
+            .last
+            .map(|(began, _)| (Instant::now() + began.elapsed().min(LONGEST_REST)).max(began + period));
     }
 
     /// When to make a write that is not urgent. A database that has the log to itself never waits.

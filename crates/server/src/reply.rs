@@ -1,5 +1,6 @@
 //! The right, and the duty, to answer one request.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -15,10 +16,18 @@ use crate::stages::{Stage, StageTimer};
 use crate::throttle::Throttle;
 use crate::traffic::Traffic;
 
+/// A thread keeps no larger buffer for its next answer.
+const LARGEST_KEPT: usize = 128 << 10;
+
+thread_local! {
+    /// An answer is copied to the socket at once, so the next can use the same memory, which the processor still has.
+    static FRAME: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
 /// The way back to one client process.
 pub trait Peer: Send + Sync {
     /// Sends whole frames without blocking. If the client is gone, or too far behind, it is dropped.
-    fn send(&self, frame: Vec<u8>);
+    fn send(&self, frames: &[u8]);
 }
 
 /// Answers a request, now or later, from any thread.
@@ -102,9 +111,9 @@ impl Reply {
         for same in replies.chunk_by_mut(|one, other| Arc::ptr_eq(&one.peer, &other.peer)) {
             let response: Response = Err(same[0].fit(refusal.clone()));
             let ids = same.iter_mut().map(|reply| std::mem::replace(&mut reply.id, frame::ONE_WAY));
-            let frames =
+            let frames: Vec<_> =
                 ids.flat_map(|id| frame::encode(id, &response).expect("a refusal fits in a frame")).collect();
-            same[0].peer.send(frames);
+            same[0].peer.send(&frames);
         }
     }
 
@@ -136,14 +145,18 @@ impl Reply {
             return;
         }
         self.timer.enter(Stage::Answer);
-        match frame::encode(self.id, response) {
-            Ok(frame) => {
+        let mut frame = FRAME.try_with(Cell::take).unwrap_or_default();
+        match frame::encode_into(&mut frame, self.id, response) {
+            Ok(()) => {
                 self.traffic.iter().for_each(|it| _ = it.answer_bytes.fetch_add(frame.len() as u64, Relaxed));
                 // What the socket does not take at once is charged anew, and must find this room free.
                 (self.id, self.charge) = (frame::ONE_WAY, None);
-                self.peer.send(frame);
+                self.peer.send(&frame);
             }
             Err(error) => tracing::warn!(%error, "an answer was not sent"),
+        }
+        if frame.capacity() <= LARGEST_KEPT {
+            _ = FRAME.try_with(|kept| kept.set(frame));
         }
     }
 }

@@ -5,8 +5,6 @@
 //! than its share. Ordinary requests are far shorter, and are never counted, however many there are.
 
 use std::cell::Cell;
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -105,12 +103,6 @@ pub fn measure<T>(throttle: Option<&Throttle>, work: impl FnOnce() -> T) -> T {
         throttle.count(watch);
     }
     result
-}
-
-/// The same for a task, each time that it runs. It is never held back half done, since others may wait for it.
-pub async fn measure_task<T>(throttle: Option<&Throttle>, task: impl Future<Output = T>) -> T {
-    let mut task = pin!(task);
-    poll_fn(|context| measure(throttle, || task.as_mut().poll(context))).await
 }
 
 impl Stopwatch {

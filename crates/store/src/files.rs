@@ -1,12 +1,12 @@
 //! Folders that are private from the start, and files that are really on the disk.
 
 use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSliceMut};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-use rustix::fs::{SeekFrom, seek};
-use rustix::io::Errno;
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, SeekFrom, openat2, seek};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// A copy must leave this much for the disk's other users.
@@ -20,6 +20,18 @@ pub fn create_folder(folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
     // Whoever made it may have crashed before syncing it.
     folder.ancestors().take(missing.max(1)).try_for_each(sync_folder_of)
+}
+
+/// Opens a file for reading, unless the kernel would have to ask the disk where it is.
+pub fn open_from_memory(path: &Path) -> io::Result<File> {
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
+    Ok(openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED)?.into())
+}
+
+/// Fills `bytes` from a place in a file, unless the kernel would have to wait for the disk.
+pub fn read_from_memory(file: &File, bytes: &mut [u8], at: u64) -> io::Result<()> {
+    let read = preadv2(file, &mut [IoSliceMut::new(bytes)], at, ReadWriteFlags::NOWAIT)?;
+    if read == bytes.len() { Ok(()) } else { Err(ErrorKind::WouldBlock.into()) }
 }
 
 /// Closes a folder to other users, as earlier releases did not. One that is missing, is not ours to change, or is

@@ -1,17 +1,59 @@
-//! Listing and deleting the files in a folder of packs.
+//! Reading, listing and deleting the files in a folder of packs.
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tokio::task::spawn_blocking;
 
+use crate::files;
 use crate::pack::PackEntry;
 
+const LONGEST_QUICK_READ: u64 = 256 << 10;
+
 #[derive(Clone, Debug)]
-pub(crate) struct Folder(pub PathBuf);
+pub(crate) struct Folder {
+    pub path: PathBuf,
+    /// Whether its file system has been seen to read without waiting. One that is remote can't, and may hang even in `open`.
+    has_quick_reads: Arc<AtomicBool>,
+}
 
 impl Folder {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path, has_quick_reads: Arc::default() }
+    }
+
+    /// Reads exactly a range of a file. What is short and in the kernel's memory is read on this thread, since waking
+    /// another takes ten times as long.
+    pub async fn read(&self, name: &str, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let (path, length) = (self.path.join(name), range.end - range.start);
+        let read_quickly = move |file: &fs::File| {
+            let mut bytes = vec![0; Some(length as usize).filter(|_| length <= LONGEST_QUICK_READ)?];
+            files::read_from_memory(file, &mut bytes, range.start).ok().map(|()| bytes)
+        };
+        if self.has_quick_reads.load(Relaxed)
+            && let Some(bytes) = files::open_from_memory(&path).ok().as_ref().and_then(read_quickly)
+        {
+            return Ok(bytes);
+        }
+        let has_quick_reads = self.has_quick_reads.clone();
+        spawn_blocking(move || {
+            let file = fs::File::open(path)?;
+            if file.metadata()?.len() < range.end {
+                return Err(ErrorKind::UnexpectedEof.into());
+            }
+            let mut bytes = vec![0; length as usize];
+            file.read_exact_at(&mut bytes, range.start)?;
+            has_quick_reads.store(files::read_from_memory(&file, &mut [0], range.start).is_ok(), Relaxed);
+            Ok(bytes)
+        })
+        .await?
+    }
+
     pub async fn list(&self, folder: &str) -> io::Result<Vec<PackEntry>> {
         let (root, folder) = (self.clone(), folder.to_owned());
         let mut entries = Vec::new();
@@ -25,7 +67,7 @@ impl Folder {
 
     /// The caller may go on to forget the pack, so a power loss must not bring it back.
     pub async fn delete(&self, name: &str) -> io::Result<()> {
-        let (root, path) = (self.0.clone(), self.0.join(name));
+        let (root, path) = (self.path.clone(), self.path.join(name));
         spawn_blocking(move || {
             unless_missing(fs::remove_file(&path))?;
             let folders = || path.ancestors().skip(1);
@@ -44,7 +86,7 @@ impl Folder {
     }
 
     fn walk(&self, folder: &Path, entries: &mut Vec<PackEntry>) -> io::Result<()> {
-        for entry in fs::read_dir(self.0.join(folder))? {
+        for entry in fs::read_dir(self.path.join(folder))? {
             let entry = entry?;
             let name = folder.join(entry.file_name());
             unless_missing(entry.metadata().and_then(|file| {

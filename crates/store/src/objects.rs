@@ -1,6 +1,7 @@
 //! The pack store's engines, all through the `object_store` crate.
 
 use std::fmt::Display;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -78,7 +79,7 @@ impl Objects {
         let store = LocalFileSystem::new_with_prefix(folder).map_err(unavailable)?;
         Ok(Self {
             endpoints: Endpoints::new(vec![Box::new(store.with_fsync(true))], ""),
-            folder: Some(Folder(folder.into())),
+            folder: Some(Folder::new(folder.into())),
             near_the_end: Default::default(),
             expiry: Default::default(),
             gauge: Gauge::default(),
@@ -124,10 +125,10 @@ impl PackStore for Objects {
     async fn put(&self, name: &str, content: Bytes) -> Result<(), PackError> {
         let (path, mut _turn) = (Path::from(name), None);
         if let Some(folder) = self.folder.as_ref().filter(|_| content.len() > SMALL_PACK_BYTES) {
-            if space::check(&folder.0, PLENTY_BYTES).is_err() {
+            if space::check(&folder.path, PLENTY_BYTES).is_err() {
                 _turn = Some(self.near_the_end.lock().await);
             }
-            space::check(&folder.0, space::LEFT_BY_PACKS + content.len() as u64).map_err(unavailable)?;
+            space::check(&folder.path, space::LEFT_BY_PACKS + content.len() as u64).map_err(unavailable)?;
         }
         self.endpoints
             .call(|store| store.put(&path, content.clone().into()))
@@ -148,9 +149,17 @@ impl PackStore for Objects {
             return Ok(Bytes::new());
         }
         let path = Path::from(name);
-        let read = self.endpoints.call(|store| store.get_range(&path, range.clone()));
         let cut_short = || PackError::Missing(format!("{name}, as far as byte {},", range.end));
-        match read.await {
+        if let Some(folder) = &self.folder {
+            return folder.read(path.as_ref(), range.clone()).await.map(Bytes::from).map_err(|error| {
+                match error.kind() {
+                    ErrorKind::NotFound => PackError::Missing(name.into()),
+                    ErrorKind::UnexpectedEof => cut_short(),
+                    _ => unavailable(format!("cannot read {name}: {error}")),
+                }
+            });
+        }
+        match self.endpoints.call(|store| store.get_range(&path, range.clone())).await {
             Ok(bytes) if bytes.len() as u64 == range.end - range.start => Ok(bytes),
             Ok(_) => Err(cut_short()),
             Err(error) if PAST_THE_END.iter().any(|word| format!("{error:?}").contains(word)) => {
@@ -196,12 +205,14 @@ impl PackStore for Objects {
     }
 
     fn space(&self, _group: u16) -> Option<space::Space> {
-        self.folder.as_ref().map_or_else(|| self.gauge.space(), |folder| space::of(&folder.0))
+        self.folder.as_ref().map_or_else(|| self.gauge.space(), |folder| space::of(&folder.path))
     }
 
     async fn measure_space(&self, _group: u16) -> Option<space::Space> {
         match &self.folder {
-            Some(folder) => space::of(&folder.0).or(folder.0.is_dir().then_some(space::Space::UNLIMITED)),
+            Some(folder) => {
+                space::of(&folder.path).or(folder.path.is_dir().then_some(space::Space::UNLIMITED))
+            }
             None => self.gauge.measure(self).await,
         }
     }

@@ -1,14 +1,13 @@
 //! What the disk has of one pack: all of it, or some of its blocks.
 
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
-use rustix::io::{ReadWriteFlags, preadv2};
+use pagefold_store::files;
 
 /// In a file of blocks, each follows its offset in the pack and its length.
 pub(super) const HEADER: u32 = 8;
@@ -102,11 +101,8 @@ pub(super) fn encode(file: &mut Vec<u8>, offset: u32, block: &[u8]) {
 
 /// Reads ranges of a file if the kernel can do so without waiting for the disk, which spares waking two threads.
 pub(super) fn read_from_memory(file: &Path, ranges: &[Range<u32>]) -> io::Result<Vec<Bytes>> {
-    let file = openat2(CWD, file, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty(), ResolveFlags::CACHED)?;
-    read_with(ranges, |bytes, at| {
-        let read = preadv2(&file, &mut [IoSliceMut::new(bytes)], at, ReadWriteFlags::NOWAIT)?;
-        if read == bytes.len() { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
-    })
+    let file = files::open_from_memory(file)?;
+    read_with(ranges, |bytes, at| files::read_from_memory(&file, bytes, at))
 }
 
 pub(super) fn read(file: &Path, ranges: &[Range<u32>]) -> io::Result<Vec<Bytes>> {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use pagefold_format::{PageNo, Version};
 
 use super::block::PageBlock;
@@ -66,7 +66,7 @@ impl Packs {
             }
         }
         // More is read than may be needed, and damage to that must not count.
-        let mut found = stream::iter(lookups).buffered(PARALLEL_LAYERS);
+        let mut found = together(lookups, PARALLEL_LAYERS);
         while let Some((layer, root, mut pieces)) = found.next().await {
             if let Err(Error::Damaged(_)) = pieces {
                 let needed =
@@ -98,7 +98,7 @@ impl Packs {
             .boxed()
         });
         let directories: Vec<_> = directories.collect();
-        let blocks: Vec<_> = stream::iter(directories).buffered(PARALLEL_REQUESTS).try_concat().await?;
+        let blocks: Vec<_> = together(directories, PARALLEL_REQUESTS).try_concat().await?;
 
         let mut rest = &blocks[..];
         let mut reads = Vec::new();
@@ -117,7 +117,18 @@ impl Packs {
             };
             reads.push(read.boxed());
         }
-        stream::iter(reads).buffer_unordered(PARALLEL_REQUESTS).try_concat().await
+        match <[_; 1]>::try_from(reads) {
+            Ok([only]) => only.await,
+            Err(reads) => stream::iter(reads).buffer_unordered(PARALLEL_REQUESTS).try_concat().await,
+        }
+    }
+}
+
+/// The outcomes of some reads in order, with so many under way at once. Most often there is one, which needs no queue.
+fn together<F: Future + Unpin>(reads: Vec<F>, most: usize) -> impl Stream<Item = F::Output> + Unpin {
+    match <[F; 1]>::try_from(reads) {
+        Ok([only]) => stream::once(only).left_stream(),
+        Err(reads) => stream::iter(reads).buffered(most).right_stream(),
     }
 }
 

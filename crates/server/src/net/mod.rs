@@ -10,6 +10,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use pagefold_access::tls;
@@ -109,7 +110,7 @@ async fn serve(
     let (socket, writer) = socket.into_split();
     let ciphertext = session.is_some().then(|| vec![0; 16 << 10]);
     let outbox = Arc::new(Outbox::new(writer, session, Tenants::unauthenticated_budget()));
-    outbox.send(frame::MAGIC.into());
+    outbox.send(&frame::MAGIC);
     let client_session = ClientSession::new(node.clone(), outbox.clone(), admission_queue, &security);
     let charge = client_session.authorization.budget.charge(CONNECTION_BYTES).ok_or_else(no_room)?;
     let tenant = client_session.authorization.tenant.clone();
@@ -201,7 +202,7 @@ impl Inbox<'_> {
                 self.socket.peek(&mut first).await?;
                 look_for_watcher(first, node);
                 if first == [CALLING] {
-                    self.outbox.send(node.take_call(&mut self.socket).await?.into());
+                    self.outbox.send(node.take_call(&mut self.socket).await?);
                     // The caller closes the connection once it has the answer.
                     self.socket.read_u8().await?;
                     return Err(io::Error::other("a call has too many bytes"));
@@ -274,6 +275,9 @@ impl Inbox<'_> {
                 }
                 if count % REQUESTS_IN_A_ROUND == 0 {
                     tokio::task::yield_now().await;
+                }
+                if self.decoder.backlog() == 0 {
+                    break;
                 }
             }
             self.receive().await?;
@@ -385,7 +389,7 @@ impl Inbox<'_> {
         let frame = measure(self.tenant.throttle.as_deref(), || self.decoder.frame());
         let version = self.decoder.version();
         if known.is_none() && self.decoder.has_named_version() {
-            self.outbox.send(frame::GREETING[frame::MAGIC.len()..].into());
+            self.outbox.send(&frame::GREETING[frame::MAGIC.len()..]);
         }
         let handled =
             frame?.map(|frame| self.client_session.handle(frame, version.expect("a frame has come")));
@@ -402,6 +406,10 @@ async fn await_slice<'a>(
     has_named_version: bool,
 ) -> Slice<'a> {
     let mut slice = pin!(tenant.slice(reactor));
+    // As a rule it need not wait, and even a timer that is never started touches memory that all threads share.
+    if let Poll::Ready(slice) = futures::poll!(&mut slice) {
+        return slice;
+    }
     loop {
         if let Ok(slice) = timeout(SIGN_OF_LIFE_EVERY, &mut slice).await {
             return slice;
@@ -413,7 +421,7 @@ async fn await_slice<'a>(
 /// Sends a frame that answers no request, unless the client has named no version, and so expects none.
 fn send_unasked(outbox: &Outbox, has_named_version: bool, message: &Response) {
     if has_named_version {
-        outbox.send(frame::encode(frame::ONE_WAY, message).expect("it fits in a frame"));
+        outbox.send(&frame::encode(frame::ONE_WAY, message).expect("it fits in a frame"));
     }
 }
 

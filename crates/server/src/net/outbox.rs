@@ -51,7 +51,7 @@ impl Outbox {
             Some(session) => session.open(ciphertext, |plain| decoder.extend(plain)),
             None => Err(closed()),
         };
-        self.send(Vec::new());
+        self.send(&[]);
         opened
     }
 
@@ -90,14 +90,12 @@ impl Outbox {
     }
 
     /// Returns `None` if the connection has to be closed.
-    fn write(&self, state: &mut State, frame: Vec<u8>) -> Option<()> {
+    fn write(&self, state: &mut State, frame: &[u8]) -> Option<()> {
         let State { session, overflow, budget, charge } = state;
-        let bytes = match session {
-            Some(session) => session.encrypt(&frame).ok()?,
-            None => frame,
-        };
+        let ciphertext = session.as_mut().map(|session| session.encrypt(frame)).transpose().ok()?;
+        let bytes = ciphertext.as_deref().unwrap_or(frame);
         let is_next = overflow.is_empty() && !bytes.is_empty();
-        let sent = match is_next.then(|| self.socket.try_write(&bytes)) {
+        let sent = match is_next.then(|| self.socket.try_write(bytes)) {
             // A reset is reported only once. The reader would find an ordinary end, and take it for a death.
             Some(Err(error)) if error.kind() != ErrorKind::WouldBlock => return None,
             Some(Ok(count)) => count,
@@ -116,7 +114,7 @@ impl Outbox {
 }
 
 impl Peer for Outbox {
-    fn send(&self, frame: Vec<u8>) {
+    fn send(&self, frame: &[u8]) {
         let mut guard = self.state.lock();
         if guard.take_if(|state| self.write(state, frame).is_none()).is_some() {
             self.overflowed.notify_one();
@@ -145,7 +143,7 @@ mod tests {
         rustix::net::sockopt::set_socket_linger(&client, Some(std::time::Duration::ZERO)).unwrap();
         drop(client);
         reader.readable().await.unwrap();
-        outbox.send(vec![0]);
+        outbox.send(&[0]);
         assert!(outbox.state.lock().is_none());
     }
 }

@@ -76,6 +76,7 @@ impl Reactors {
     {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let most = (cores / 4).clamp(cores.min(FEWEST_REACTORS), MOST_REACTORS);
+        let most = crate::log::trial("TRIAL_REACTORS", most as u64) as usize;
         if self.reactors.len() < most
             && self.reactors.iter().all(|reactor| Arc::strong_count(&reactor.load) > CONNECTIONS_PER_REACTOR)
         {

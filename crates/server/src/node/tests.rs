@@ -258,7 +258,7 @@ async fn commits_that_change_nothing_cannot_overfill_a_write_to_the_log() {
 struct Interloper(Mutex<Client>, DatabaseId);
 
 impl Peer for Interloper {
-    fn send(&self, _: Vec<u8>) {
+    fn send(&self, _: &[u8]) {
         for handle in 0..20 {
             self.0.lock().send(Request::Transaction(self.1, Handle(handle), Step::Commit(resize(1, 1))));
         }
@@ -293,7 +293,7 @@ async fn a_commit_that_is_yet_to_be_judged_when_its_grant_ends_is_told_that_it_h
 struct Panicking;
 
 impl Peer for Panicking {
-    fn send(&self, _: Vec<u8>) {
+    fn send(&self, _: &[u8]) {
         panic!("this is meant to happen");
     }
 }

@@ -28,7 +28,10 @@ mod waiter;
 mod zeroing;
 
 use std::collections::{HashMap, HashSet};
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -63,7 +66,7 @@ use crate::ownership::{Lease, OwnershipRecord};
 use crate::reader::{Reader, snapshot_of};
 use crate::reply::Reply;
 use crate::sizes::Sizes;
-use crate::throttle::{Throttle, measure_task};
+use crate::throttle::{Throttle, measure};
 use crate::traffic::Traffic;
 use crate::work_time::WorkTime;
 
@@ -73,6 +76,9 @@ const LAST_CALL: Duration = Duration::from_millis(500);
 const LAST_CALL_GAP: Duration = Duration::from_millis(20);
 /// So many barred ids take too little memory to be worth a new epoch.
 const FEW_BARRED: usize = 3000;
+
+/// What puts an answer together.
+type Work = dyn Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send;
 
 /// The owner of one database for one epoch.
 pub struct Owner {
@@ -426,8 +432,7 @@ impl Owner {
     where
         F: Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send + 'static,
     {
-        let (work, owner) = (work(self.clone()), self.clone());
-        tokio::spawn(owner.answer_with(reply, work));
+        tokio::spawn(self.clone().answer_with(Some(reply), Box::pin(work(self.clone()))));
     }
 
     /// The same for a request that reads only a few pages, and so may not have to wait at all.
@@ -435,18 +440,29 @@ impl Owner {
     where
         F: Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>> + Send + 'static,
     {
-        let (work, owner) = (work(self.clone()), self.clone());
-        start_here(owner.answer_with(reply, work));
+        let (mut reply, mut work) = (Some(reply), Box::pin(work(self.clone())));
+        if self.poll_answer(&mut reply, work.as_mut(), &mut Context::from_waker(Waker::noop())).is_pending() {
+            tokio::spawn(self.clone().answer_with(reply, work));
+        }
     }
 
-    async fn answer_with(
-        self: Arc<Self>,
-        reply: Reply,
-        work: impl Future<Output = Result<pagefold_protocol::transaction::Answer, Refusal>>,
-    ) {
-        let throttle = reply.throttle.clone();
-        let answer = async { reply.send(work.await.inspect_err(|refusal| self.heed(refusal))) };
-        measure_task(throttle.as_deref(), self.work_time.count_task(std::pin::pin!(answer))).await;
+    async fn answer_with(self: Arc<Self>, mut reply: Option<Reply>, mut work: Pin<Box<Work>>) {
+        poll_fn(|context| self.poll_answer(&mut reply, work.as_mut(), context)).await;
+    }
+
+    /// Goes on with an answer, and sends it if it is ready. Its time is counted, but it is never held back half done,
+    /// since others may wait for it.
+    fn poll_answer(
+        &self,
+        reply: &mut Option<Reply>,
+        work: Pin<&mut Work>,
+        context: &mut Context,
+    ) -> Poll<()> {
+        let throttle = reply.as_ref().and_then(|reply| reply.throttle.clone());
+        let send = |answer: Result<_, _>| {
+            reply.take().expect("it is answered once").send(answer.inspect_err(|refusal| self.heed(refusal)))
+        };
+        measure(throttle.as_deref(), || self.work_time.count(|| work.poll(context).map(send)))
     }
 }
 

@@ -15,8 +15,8 @@ use crate::request::Step;
 struct Inbox(mpsc::Sender<Vec<u8>>);
 
 impl Peer for Inbox {
-    fn send(&self, frame: Vec<u8>) {
-        self.0.send(frame).unwrap();
+    fn send(&self, frame: &[u8]) {
+        self.0.send(frame.into()).unwrap();
     }
 }
 

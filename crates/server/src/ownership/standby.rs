@@ -12,6 +12,7 @@ use std::time::Duration;
 use pagefold_format::DatabaseId;
 use pagefold_history::{Archive, Follower, Pace};
 use pagefold_protocol::{ProtocolVersion, Refusal};
+use pagefold_store::etcd::at_leisure;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -210,11 +211,14 @@ impl Standbys {
 
     async fn keep_following(&self, database: DatabaseId, followed: &Followed) {
         let (mut follower, mut duties) = (followed.follower.lock().await, followed.duty.subscribe());
-        let mut closely_until = Instant::now();
+        let (mut closely_until, mut was_called) = (Instant::now(), true);
         while let Some(follower) = follower.as_mut() {
             let duty = *duties.borrow_and_update();
             followed.pace.share_among((duty == Duty::Light).then(|| self.followed.lock().len()));
-            match follower.step().await {
+            let may_wait = duty == Duty::Light
+                && followed.is_warm.load(Relaxed)
+                && crate::log::trial("TRIAL_LEISURE", 1) == 1;
+            match at_leisure(may_wait && !was_called, follower.step()).await {
                 Ok(true) if !followed.is_warm.swap(true, Relaxed) => {
                     closely_until = Instant::now() + FOLLOW_CLOSELY_FOR;
                     followed.news.notify_one();
@@ -230,10 +234,11 @@ impl Standbys {
             };
             let called = async {
                 while timeout(LOOK_EVERY, duties.changed()).await.is_err()
-                    && !matches!(follower.is_awaited().await, Ok(true))
-                {}
+                    && !matches!(at_leisure(may_wait, follower.is_awaited()).await, Ok(true))
+                {
+                }
             };
-            _ = timeout(pause, called).await;
+            was_called = timeout(pause, called).await.is_ok();
         }
     }
 

@@ -68,8 +68,8 @@ struct Link {
 }
 
 impl Peer for UnboundedSender<Vec<u8>> {
-    fn send(&self, frame: Vec<u8>) {
-        let _ = UnboundedSender::send(self, frame);
+    fn send(&self, frame: &[u8]) {
+        let _ = UnboundedSender::send(self, frame.into());
     }
 }
 

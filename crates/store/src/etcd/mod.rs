@@ -2,6 +2,7 @@
 
 mod channel;
 mod leader;
+mod leisure;
 mod member;
 mod queue;
 mod room;
@@ -20,6 +21,8 @@ use futures::stream::{BoxStream, FuturesUnordered};
 
 use self::channel::Failure;
 use self::leader::Leader;
+use self::leisure::Gathering;
+pub use self::leisure::at_leisure;
 pub use self::member::{MAX_REQUEST_BYTES, MemberClient, Metrics, Size, entry_deletes};
 use self::queue::ReadQueue;
 pub use self::room::{QUOTA_BYTES, Room};
@@ -44,6 +47,7 @@ pub struct Etcd {
     /// The highest revision that any answer has had, by cluster id. A group that is founded anew starts from nothing.
     revisions: Mutex<BTreeMap<u64, i64>>,
     reads: ReadQueue<(Bytes, Bytes, i64), Vec<KeyValue>>,
+    leisurely_reads: Gathering<RangeRequest, Vec<KeyValue>>,
     room: Option<Arc<Room>>,
 }
 
@@ -60,6 +64,7 @@ impl Etcd {
             leader: Leader::new(urls, credentials)?,
             revisions: Mutex::default(),
             reads: ReadQueue::new(),
+            leisurely_reads: Gathering::new(),
             room: None,
         })
     }
@@ -116,6 +121,9 @@ impl Etcd {
     }
 
     async fn read(&self, request: RangeRequest) -> Result<Vec<KeyValue>, StoreError> {
+        if leisure::may_wait() {
+            return Box::pin(self.leisurely_reads.share(request, |all| self.read_together(all))).await;
+        }
         let read = async {
             Ok(match self.read_once(&request).await {
                 // Unlike a write, a read can be repeated, so it rides out a change of leader.
@@ -126,18 +134,39 @@ impl Etcd {
         self.reads.share((request.key.clone(), request.range_end.clone(), request.limit), read).await
     }
 
-    /// A member that has been paused is known to give a stale answer now and then (etcd's issue 20418). A new
-    /// owner that missed the end of the log would overwrite it. It has just written, so the revision tells.
     async fn read_once(&self, request: &RangeRequest) -> Result<Vec<KeyValue>, Failure> {
         let seen = self.revisions().clone();
         let response = self.leader.call(request).await?;
-        self.observe(response.header.as_ref());
-        let (cluster, revision) = response.header.map_or((0, 0), |it| (it.cluster_id, it.revision));
+        self.check_current(response.header, &seen).map(|()| response.kvs)
+    }
+
+    async fn read_together(&self, requests: Vec<RangeRequest>) -> Result<Vec<Vec<KeyValue>>, StoreError> {
+        let (seen, count) = (self.revisions().clone(), requests.len());
+        let success = requests.into_iter().map(|it| RequestOp { range: Some(it), ..Default::default() });
+        let request = TxnRequest { compare: Vec::new(), success: success.collect() };
+        let response = self.leader.call(&request).await?;
+        self.check_current(response.header, &seen)?;
+        let found = Vec::from_iter(response.responses.into_iter().filter_map(|op| Some(op.range?.kvs)));
+        if found.len() != count {
+            return Err(StoreError::Unknown(format!("etcd gave {} answers to {count} reads", found.len())));
+        }
+        Ok(found)
+    }
+
+    /// A member that has been paused is known to give a stale answer now and then (etcd's issue 20418). A new
+    /// owner that missed the end of the log would overwrite it. It has just written, so the revision tells.
+    fn check_current(
+        &self,
+        header: Option<ResponseHeader>,
+        seen: &BTreeMap<u64, i64>,
+    ) -> Result<(), Failure> {
+        self.observe(header.as_ref());
+        let (cluster, revision) = header.map_or((0, 0), |it| (it.cluster_id, it.revision));
         if let Some(seen) = seen.get(&cluster).filter(|seen| revision < **seen) {
             let advice = "if that lasts, see docs/repairs.md on recovering a lost majority";
             return Err(Failure::InDoubt(format!("etcd has gone back behind revision {seen}; {advice}")));
         }
-        Ok(response.kvs)
+        Ok(())
     }
 
     /// Notes what an answer says of the group.

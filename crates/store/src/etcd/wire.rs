@@ -117,6 +117,8 @@ impl Compare {
 
 #[derive(Message)]
 pub struct RequestOp {
+    #[prost(message, optional, tag = 1)]
+    pub range: Option<RangeRequest>,
     #[prost(message, optional, tag = 2)]
     pub put: Option<PutRequest>,
     #[prost(message, optional, tag = 3)]
@@ -127,6 +129,8 @@ pub struct RequestOp {
 
 #[derive(Message)]
 pub struct ResponseOp {
+    #[prost(message, optional, tag = 1)]
+    pub range: Option<RangeResponse>,
     #[prost(message, optional, tag = 4)]
     pub txn: Option<TxnResponse>,
 }
