@@ -81,3 +81,31 @@ cores. Ten more pairs, with the feed on other cores, differed by 7.8%. But those
 The feed started with the load, and counted every database as behind until its first turn, so a commit could wait for all others to be opened. Those with a commit since the start now go first.
 Four more runs then had a p99 of 188 to 238 ms. After their first five seconds, the worst lags were 0.2, 0.2, 0.5 and 1.1 s. But the cluster carried only 390 to 1,061 commits a second in those, and as few as 342 without the feed,
 so the aim is not shown at 2,000. A few of the first commits took up to 14 s. The likely cause is that the start was counted from after the listing. It no longer is, and that was not measured again.
+
+## On 32 cores
+
+The cluster, the writers and the feed had a machine of 32 cores to themselves. The cluster was that of `pagefold cluster up`, with packs in a folder and no added round trip. Each scenario was loaded first, with `--steps load`.
+
+**At 4,000 databases the aim is met:** no commit came later than 155 ms. This is 2ad54973, with
+`scripts/bench-feed 4 fleet --databases 4000 --mb 0.05 --processes 40 --only edit --rate 2050 --seconds 10 --steps run`.
+
+| commits a second, alone and followed | the writers' p99, alone and followed | lag: median, p99 and worst |
+| --- | --- | --- |
+| 2,048 and 2,051 | 93 and 112 ms | 39, 71 and 105 ms |
+| 2,024 and 2,047 | 191 and 87 ms | 38, 69 and 115 ms |
+| 2,049 and 2,040 | 156 and 135 ms | 39, 71 and 108 ms |
+| 2,034 and 2,038 | 253 and 518 ms | 40, 79 and 155 ms |
+
+The feed took 350 µs a commit and at most 54 MiB, and no database's versions had a hole. The databases themselves were not checked. The host withheld 237 s of processor time in these 162 s.
+
+**It costs `hot` 0.3%, but can't keep up with it.** This is 172d5218, with `scripts/bench-feed 5 hot --seconds 8` and 200 writers. A time limit of ours ended it before the fifth pair had a figure. All of the benchmark's checks passed.
+
+| commits a second, alone and followed | commits printed, of about 120,000 | worst lag |
+| --- | --- | --- |
+| 10,302 and 10,918 | 66,028 | 12.1 s |
+| 11,458 and 11,086 | 50,895 | 14.3 s |
+| 10,905 and 11,071 | 46,021 | 17.2 s |
+| 11,118 and 10,567 | 41,345 | 17.6 s |
+
+The means are 10,946 and 10,911, and single pairs range from 5% less to 6% more. The feed was still behind when it was stopped, so the lags are lower bounds, and a feed that kept up might cost more.
+It took 105 to 114 µs a commit, which is only 5 to 7 s in a run, so its own processor time is not the whole limit. We have not found what it waits for.

@@ -81,6 +81,45 @@ Before placement passed over dormant databases, the servers' had risen from 11 t
 What still grows is not the creation, but the cost of what exists. etcd compacts every 5 s and then visits every key: a lone member took 0.10 of a core with 200,000 keys and 0.31 with 700,000, which is about 100,000 databases.
 The scan of the logs lists each database's keys twice in 7.5 s.
 
+## All three on the quiet machine
+
+These are from an optimized build of 172d5218. Three jobs ran side by side on the 32 cores, and the second went on to the overload.
+
+```sh
+taskset -c 0-9 scripts/bench-faults none kill-server kill-server cut-server pause-server kill-leader kill-server cut-server pause-server
+taskset -c 10-20 scripts/bench-faults --machines 6 --racks 3 none kill-rack kill-rack; taskset -c 10-20 scripts/bench-overload
+TMPDIR=/dev/shm taskset -c 21-31 scripts/bench-creation
+```
+
+**Faults.** Every run is listed, in its order. None had an error, a commit of unknown outcome or a wrong answer.
+
+| fault | longest wait | the others' p99 | aim |
+| --- | --- | --- | --- |
+| none, with five and with six machines | 0.07 and 0.09 s | 47 and 35 ms | |
+| server killed | 0.33, **1.25** and **0.51 s** | 32, 655 and 53 ms | 0.5 s |
+| server paused | 0.85 and 0.82 s | 43 and 49 ms | 1 s |
+| server cut off | 0.85 and **1.02 s** | 90 and 86 ms | 1 s |
+| the machine of etcd's leader | **6.82 s** | **524 ms** | 2 s; 250 ms |
+| rack | 0.92 and 4.72 s | 63 and 66 ms | 5 s |
+
+No logs were kept, so the slow runs are unexplained. In the slowest kill, the rate dipped by a tenth in the third and fourth seconds after the fault, and not in the first.
+The waits of 6.82 and 4.72 s cost little of the total rate, so they may again be one database that waited for Ceph.
+
+**Overload,** in one run. Goodput keeps the 0.8 of its best that we aim at. But the other server's databases are harmed with either timeout, so that aim is missed.
+
+| offered to that database | busy timeout | its goodput | the other server's databases |
+| --- | --- | --- | --- |
+| 3,000 | 5 s | 2,954 | 95% served, p99 10 ms |
+| 3,900 | 5 s | 3,765 | 98%, 47 ms |
+| 5,070 | 5 s | 4,860 | 99%, 41 ms |
+| 6,591 | 5 s | 6,484 | 104% of the expected number, 197 ms |
+| 8,568 | 5 s | 7,633 | 87%, 1.0 s |
+| 15,266 | 0.1 s | 7,697, or 1.01 of the best | **62%, 1.0 s** |
+| 15,266 | 5 s | 6,228, or 0.82 | **38%, 1.0 s** |
+
+**Creation,** in one run, made 359, 303, 290, 272, 258, 257, 247, 268, 262 and 275 a second in the ten steps to 100,000. So the rate falls by 28% up to 50,000, and is then level.
+etcd's time for each rose from 15 to 21 ms, and the servers' from 9 to 11. The other two jobs ended during the seventh and ninth steps, which may have helped the last ones.
+
 ## An independent check
 
 **Leases.** We read the renewals that ride on the log's writes, and found no way for two servers to answer reads at once. The term counts from before the carrying write is sent, a renewal that was

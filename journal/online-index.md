@@ -53,6 +53,7 @@ The next build took 25 s and one attempt, but on a quieter machine, so that does
 | in portions | the same, but the host withheld 1,500 s of processor time | 154 s | 24 s, before the commit, and as long for reads | the same |
 | in portions | 7 cores, one server, 3,000 a second | 46 s | 2.6 s | 2.6 s |
 | in portions | the same | 42 s | 1.4 s | 1.4 s |
+| in portions, at 2ad54973 | 32 cores, a cluster with Ceph, 1 ms, 5,800 a second; the host withheld 550 s of processor time | 123 s | 2.65 s | 2.67 s |
 
 **The first run had more pages to discard than the log could list,** which was 98,304. The writes during its upload alone made 117,000 pages anew. So it staged the whole index again under its table's lock, for 23 s.
 The log now takes a bitmap of up to half a million. And the index goes up in portions of 256 MB with a catch-up after each, since a page that changes before it is staged costs nothing. The two were not measured apart.
@@ -60,6 +61,9 @@ The last round, which has the lock, then took 4 and 8 ms. The third run's file p
 
 **What is left comes after the commit.** In the fourth run every kind of transaction was slow for the next 6 s, and reads as much as writes, while a separate writer with a small cache waited 0.3 s.
 The likely cause is that so large a commit makes all 200 processes drop their caches. They need not hear of pages that were vacant before. That has not been tried.
+
+**The fifth run misses both aims,** which are 1 s for another table and 2 s for the index's own. It had `--seconds 150`. The database grew by 4.19 GB, the index was built online at the first try, and the file passed `integrity_check`.
+Every kind of transaction, reads too, had a p99 of 1.8 to 1.9 s and a longest wait of 2.6 to 2.7 s, which does not look like the table's lock. The script does not say when the waits came, so the host may have caused them as well as the commit.
 
 ## An independent check
 
