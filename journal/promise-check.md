@@ -392,3 +392,16 @@ An earlier, shorter round failed with 3,474 violations, all of one kind: with `P
 | `tests/programs/run` | 3467d10f | 12 of 12 passed |
 
 Not run: the project's own long fault check, power cuts, the TCL and Django suites, and the mutations of `break-rules`, whose patterns still apply.
+
+## After placement, layers by range, tree locks and ordered ids
+
+| build | seed | with | faults; commits | result |
+| --- | --- | --- | --- | --- |
+| 6369f391 | 83591 | an upgrade from 23cab19 | 350; 88,305 | No violation. The harness failed in the round that tests the checker itself. |
+| a712ad6f | 998736 | the same, and SQLite 3.44.0 in turns | 420; 388,860 | **One violation,** of a kind that was known. |
+
+In that one, `integrity_check` inside a transaction with `writers=one` gave [a busy error as a row](bugs/integrity-check-gives-busy-as-row.md). The digest of all rows that it had read was right.
+We then reproduced it on 3.44.0, with a commit between a transaction's first read and its check. 23cab19 gives the same row, and so does a local file in WAL mode. It was not fixed, and the round was not repeated.
+
+Neither run had a commit by an older extension, or an index of 3 GB. The check does not cover the second region, the feed or moves between cells.
+On a712ad6f, all 12 of `tests/programs/run` passed, and the 94 reproductions of bugs in 23cab19 and 9bf803e stayed fixed.
