@@ -1,4 +1,4 @@
-//! The programs of this release, and of the one before it.
+//! The programs of this release, and of the earlier ones that it works with.
 
 use std::path::PathBuf;
 use std::process::Command;
@@ -24,10 +24,10 @@ impl Release {
         Self { version: ProtocolVersion::CURRENT, binary: binary(), extension: extension() }
     }
 
-    /// The previous release, which is built from git's history the first time. In a checkout without that history
+    /// An earlier release, which is built from git's history the first time. In a checkout without that history
     /// this says that the test is skipped, and returns `None`.
-    pub fn previous() -> Option<Self> {
-        let version = ProtocolVersion::OLDEST;
+    pub fn earlier(version: u8) -> Option<Self> {
+        let version = ProtocolVersion(version);
         const NO_HISTORY: i32 = 3;
         let result = Command::new(repository().join("scripts/build-previous-release"))
             .arg(version.to_string())
@@ -43,17 +43,23 @@ impl Release {
     }
 }
 
-/// Makes a test out of each function that takes the previous release.
+/// Makes two tests out of each function that takes an earlier release: one for each that this release works with.
+///
+/// `version_4 = 4: a, b` makes them for that protocol version alone, in a module of that name.
 #[macro_export]
 macro_rules! test_previous_release {
-    ($($test:ident),+ $(,)?) => {
-        mod previous_release {
+    ($module:ident = $version:literal: $($test:ident),+ $(,)?) => {
+        mod $module {
             $(#[test]
             fn $test() {
-                if let Some(release) = $crate::Release::previous() {
+                if let Some(release) = $crate::Release::earlier($version) {
                     super::$test(release);
                 }
             })+
         }
+    };
+    ($($test:ident),+ $(,)?) => {
+        $crate::test_previous_release!(oldest_release = 4: $($test),+);
+        $crate::test_previous_release!(previous_release = 5: $($test),+);
     };
 }

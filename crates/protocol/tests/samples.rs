@@ -7,8 +7,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde::de::value::{Error, StrDeserializer};
 
-const VERSIONS: [ProtocolVersion; 4] =
-    [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4, ProtocolVersion::V5];
+const VERSIONS: [ProtocolVersion; 5] =
+    [ProtocolVersion::V2, ProtocolVersion::V3, ProtocolVersion::V4, ProtocolVersion::V5, ProtocolVersion::V6];
 
 fn frames<T: Serialize + DeserializeOwned>(version: u8, kind: &str) -> Vec<T> {
     let decode = |bytes: &[u8]| {
@@ -49,7 +49,8 @@ fn variants_after<T: DeserializeOwned>(last: &str) -> Vec<String> {
 /// The tests above then see to it that `version.rs` lists it.
 #[test]
 fn every_variant_that_version_4_lacks_has_a_sample() {
-    let samples = ["request", "response"].map(|kind| pagefold_samples::text(5, kind)).concat();
+    let of = |version| ["request", "response"].map(|kind| pagefold_samples::text(version, kind)).concat();
+    let samples = of(5) + &of(6);
     let new = [
         variants_after::<Request>("Noted"),
         variants_after::<Answer>("Admin"),
@@ -82,7 +83,7 @@ fn every_variant_that_version_4_lacks_has_a_sample() {
         variants_after::<recovery::Condition>("Destroyed"),
     ];
     for variant in new.concat() {
-        assert!(samples.contains(&format!("\"{variant}\"")), "crates/samples/version-5 has no {variant}");
+        assert!(samples.contains(&format!("\"{variant}\"")), "crates/samples/version-6 has no {variant}");
     }
 }
 
@@ -96,5 +97,5 @@ fn every_refusal_can_be_told_to_an_old_client() {
 
 #[test]
 fn the_greeting_keeps_its_bytes() {
-    assert_eq!(&frame::GREETING, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x05");
+    assert_eq!(&frame::GREETING, b"pagefold\x02\x0a\0\0\0\0\0\0\0\x01\0\0\0hello\x06");
 }
