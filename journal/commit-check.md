@@ -261,4 +261,9 @@ The replay with false hints once saved id 270 where SQLite gives 271 (seed 403).
 dropped from the list, the insert goes as rows, and raises the sequence to just what the pages hold. So the check finds nothing missing, though the id rests on the snapshot's sequence.
 An insert now goes as rows only if the list explains the sequence that it finds. We know of no way to lose a change but the test's own.
 
-An independent check read that comparison of the sequence, and found no fault: it can only refuse to follow a statement by rows.
+That cause came from reading. An independent check then staged it with the comparison taken out: one writer holds the next id, and the other's addition falls off
+its list. The second took the third id after the stored sequence, where SQLite gives the fourth, as in the replay's record.
+
+It also found the cure incomplete, since only a statement whose id SQLite picks was compared. One that *gives* its id overwrites the sequence too. Beside a writer who raised the sequence by 9,
+an addition of 2 and an id 10 above it left it 10 higher and not 11, in all 7 of 600 attempts that had lost just that change. The comparison is now made for every sequence that a statement may raise.
+The replay with false hints then passed with 36 new seeds, from 47000 on.

@@ -801,12 +801,15 @@ fn an_insert_hides_no_unlisted_change_of_its_sequence() {
     let (_pagefold, db, _) =
         two_writers("CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO t VALUES (1)");
     db.run("PRAGMA pagefold_falsify_hints = 1");
-    let both = "BEGIN IMMEDIATE; UPDATE sqlite_sequence SET seq = seq + 2; INSERT INTO t VALUES (NULL)";
-    let as_rows = (0..200).map(|_| {
-        let before = db.stat("row_statements");
-        [both, "ROLLBACK"].into_iter().for_each(|sql| _ = db.execute_batch(sql));
-        db.stat("row_statements") - before
-    });
-    // If the insert went as rows too, nothing would validate the sequence that its id came from.
-    assert_eq!(as_rows.max(), Some(1));
+    for id in ["NULL", "10"] {
+        let both =
+            format!("BEGIN IMMEDIATE; UPDATE sqlite_sequence SET seq = seq + 2; INSERT INTO t VALUES ({id})");
+        let as_rows = (0..200).map(|_| {
+            let before = db.stat("row_statements");
+            [&both, "ROLLBACK"].into_iter().for_each(|sql| _ = db.execute_batch(sql));
+            db.stat("row_statements") - before
+        });
+        // If the insert went as rows too, nothing would validate the sequence that it overwrites.
+        assert_eq!(as_rows.max(), Some(1), "with the id {id}");
+    }
 }

@@ -69,20 +69,18 @@ impl Highest {
         Ok(Self { last_rowid, sequence: sequence.flatten() })
     }
 
-    /// Whether its sequence is the `stored` one, or has been raised to where it is by one of these changes.
-    pub(crate) fn is_explained_by(self, stored: Self, changes: &[Change]) -> bool {
-        let Some((own, stored)) = self.sequence.zip(stored.sequence) else { return true };
-        let has_raised = |change: &Change| {
-            change.action == Action::Raise
-                && change.rowid == own.rowid
-                && record::values(&change.record).nth(1) == Some(Value::Integer(own.value))
-        };
-        own.value == stored.value || changes.iter().any(has_raised)
-    }
-
     pub fn max_rowid(self) -> i64 {
         self.sequence.map_or(self.last_rowid, |row| row.value.max(self.last_rowid))
     }
+}
+
+/// The value to which some changes raise a stored sequence.
+pub fn raised_value(stored: SequenceRow, changes: &[Change]) -> i64 {
+    let raises = changes.iter().filter(|it| it.action == Action::Raise && it.rowid == stored.rowid);
+    raises.fold(stored.value, |highest, raise| match record::values(&raise.record).nth(1) {
+        Some(Value::Integer(value)) => highest.max(value),
+        _ => highest,
+    })
 }
 
 /// Where the maximum rowid of a statement's new rowids is kept.

@@ -14,7 +14,7 @@ use pagefold_protocol::rows::{
 use pagefold_protocol::transaction::{AbortReason, Snapshot};
 
 use super::few_pages::FewPages;
-use super::ids::{Highest, Marks, Refusal, Wish, counter_of};
+use super::ids::{Highest, Marks, Refusal, Wish, counter_of, raised_value};
 use super::source::{BasePages, Layer, OnMiss, Source};
 use super::statement_scope::{StatementScope, UsedPages};
 use super::write_overlay::WriteOverlay;
@@ -450,14 +450,11 @@ impl<'a> Planner<'a> {
         {
             return Err(Unsupported::Feature("AUTOINCREMENT after a change to sqlite_sequence".into()).into());
         }
+        let sequences = self.stored_sequences(access_set, context)?;
         for assignment in &access_set.assignments {
             let (table, counter) = (assignment.table, counter_of(assignment, root));
             let stored = self.read(context, Layer::Snapshot, |source| Highest::of(&counter, source))?;
             let own = self.read(context, Layer::Own, |source| Highest::of(&counter, source))?;
-            // This statement overwrites the sequence, so the commit's check would not notice a change that the list lacks.
-            if !own.is_explained_by(stored, self.rows.log.changes()) {
-                return Err(Unsupported::Mismatch.into());
-            }
             // A statement that writes nothing has no commit at which an id that counts on others could be validated.
             let is_loose = self.rows.ids.is_loose(table);
             marks.are_allowed = (counter.sequence.is_some() || may_bear_mark)
@@ -483,12 +480,29 @@ impl<'a> Planner<'a> {
             return Err(FallbackReason::Lost);
         }
         // Where the application gives an id, the sequence stays as it is only if it is high enough already.
-        for pagefold_bytecode::Sequence { root, name, .. } in &access_set.sequences {
-            let row = self.read(context, Layer::Snapshot, |source| SequenceRow::find(*root, name, source))?;
-            let value = row.ok_or(Unsupported::Malformed)?.value;
-            self.rows.ids.rest_on(MaxRowid::AtLeast(Sequence { root: *root, name: name.clone() }, value));
-        }
+        sequences.into_iter().for_each(|(it, value)| self.rows.ids.rest_on(MaxRowid::AtLeast(it, value)));
         Ok(marks)
+    }
+
+    /// The snapshot's value of each sequence that the statement may raise, whoever picks its ids.
+    ///
+    /// Fails unless the list of changes explains what SQLite will find there. The statement overwrites that, so the commit's
+    /// check would not notice a change that the list lacks.
+    fn stored_sequences(
+        &mut self,
+        access_set: &AccessSet,
+        context: &mut dyn Context,
+    ) -> Result<Vec<(Sequence, i64)>, FallbackReason> {
+        let mut sequences = Vec::new();
+        for pagefold_bytecode::Sequence { root, name } in &access_set.sequences {
+            let mut find = |layer| self.read(context, layer, |source| SequenceRow::find(*root, name, source));
+            let stored = find(Layer::Snapshot)?.ok_or(Unsupported::Malformed)?;
+            if find(Layer::Own)?.map(|own| own.value) != Some(raised_value(stored, self.rows.log.changes())) {
+                return Err(Unsupported::Mismatch.into());
+            }
+            sequences.push((Sequence { root: *root, name: name.clone() }, stored.value));
+        }
+        Ok(sequences)
     }
 }
 
