@@ -40,6 +40,9 @@ SQLite does not come to the file for such a `COMMIT`. If the snapshot fails, the
 The same round (seed 1, `--only Server`) then kept all 17 checks, with 41 such transactions among its 78,740. And 26 ways to go on after a deferred `BEGIN IMMEDIATE` gave the answers
 of 23cab19, with and without `staleness=`: blobs, cursors, savepoints, virtual tables, `ATTACH`, changes of the schema, pragmas and a trace callback.
 
+The failing `COMMIT` was also tried on SQLite 3.40.1, 3.44.0, 3.51.3 and 3.55.0, with its database dropped and with its server dead. All four gave the same codes and texts and kept the
+transaction open, with and without a reset between tries. Once the server was back, the same statement committed.
+
 ## The figures
 
 Round trips for a commit of `hot` fell from 4.3 to 3.7. They fall by less than one since `book` begins with a price that is cached, and so had no request to share.

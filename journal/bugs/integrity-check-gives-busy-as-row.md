@@ -15,7 +15,11 @@ fixed, a write that changes nothing is validated, and this one lost.
 **Cost.** None.
 
 **With `writers=one`** that `INSERT` also waited for the lock, and gave the same row if another writer kept it. Outside a transaction it now takes none
-(`a_full_text_index_that_checks_itself_does_not_wait_for_the_one_writer`). Inside one it must, since SQLite tells of no later write. A local file in WAL mode gives that row
-in both cases: beside three writers it did so in 14,437 checks of 15,095.
+(`a_full_text_index_that_checks_itself_does_not_wait_for_the_one_writer`). A local file in WAL mode gives that row
+too: beside three writers it did so in 14,437 checks of 15,095.
 
-**Still open:** that case inside a transaction (`client/check_in_transaction_gives_busy_row`, which is expected to fail). The [independent check](../promise-check.md) met it once, on 9f678a3.
+**Inside a transaction** we long thought that it must take the lock, since SQLite asks for none at a later write. The [independent check](../promise-check.md) met that case twice.
+But the trace callback hears the later write start. So the transaction now stays a reader, and that write takes the lock, or is busy at its first page
+(`a_full_text_index_that_checks_itself_leaves_its_transaction_a_reader_until_it_writes`). Beside a cursor, which may hold that page, the error is `SQLITE_READONLY`.
+A blob is not heard, so one that is written after the check is validated without the lock.
+If the `INSERT` fails for any other reason, as in a transaction that has already failed, the check is interrupted.

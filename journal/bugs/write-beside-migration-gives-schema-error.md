@@ -18,8 +18,8 @@ tried. To the file, a failed change of the schema that the application repeats l
 
 The next check found [two more faults in those pauses](write-beside-migration-starves.md).
 
-**Still open** on heard connections too: the pauses between Debian's 25 tries come to 284 s. With a timeout of over 218 s, when the last pause begins, and a migration as long, the write still gets `SQLITE_SCHEMA`
-(`load/long_migration_gives_schema_error`). No fix was tried.
+The pauses between Debian's 25 tries then came to 284 s, so a write with a longer timeout still got `SQLITE_SCHEMA` beside a migration as long. They now go on growing, to 93 minutes in all,
+and a write is busy if its handler cuts short the pause before the last try. Beside a migration of four minutes, a write with a timeout of ten went through. Only a timeout and a migration of over 93 minutes can still give the error.
 
 **Test.** `a_write_that_finds_a_new_schema_at_every_try_waits_and_is_at_worst_busy`, and `a_try_that_has_paused_is_followed_by_one_that_does_not`.
 

@@ -13,7 +13,9 @@ use crate::host::Statement;
 
 const TRIES_WITHOUT_PAUSE: u32 = 5;
 const FIRST_PAUSE: Duration = Duration::from_millis(4);
-const MOST_DOUBLINGS: u32 = 14;
+/// Debian's SQLite makes one more after this many.
+const MOST_TRIES: u32 = 25;
+const MOST_DOUBLINGS: u32 = MOST_TRIES - TRIES_WITHOUT_PAUSE;
 
 /// The last write that has found a new schema.
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub struct Wait {
     pub so_far: Duration,
     /// `None` if it goes at once.
     pub pause: Option<Duration>,
+    /// Whether SQLite may give up if this try fails too. Without its whole pause, the write had better be busy.
+    pub may_be_last: bool,
 }
 
 impl Backoff {
@@ -53,7 +57,11 @@ impl Backoff {
     pub fn take_wait(&mut self, writer: Statement<'_>) -> Option<Wait> {
         let is_due = self.statement == writer.id() && std::mem::take(&mut self.is_due);
         let so_far = self.since.filter(|_| is_due && self.tries > 1)?.elapsed();
-        Some(Wait { so_far, pause: (self.tries % 2 == 1).then(|| pause_after(self.tries)) })
+        Some(Wait {
+            so_far,
+            pause: (self.tries % 2 == 1).then(|| pause_after(self.tries)),
+            may_be_last: self.tries >= MOST_TRIES,
+        })
     }
 }
 
@@ -69,6 +77,6 @@ mod tests {
     #[test]
     fn a_try_that_has_paused_is_followed_by_one_that_does_not() {
         assert!((0..50).all(|tries| pause_after(tries).is_zero() || pause_after(tries + 1).is_zero()));
-        assert!((0..25).map(pause_after).sum::<Duration>() > Duration::from_secs(60));
+        assert!((0..25).map(pause_after).sum::<Duration>() > Duration::from_secs(20 * 60));
     }
 }

@@ -42,6 +42,10 @@ impl Deferral {
         if host.autocommit() {
             let has_just_begun = statement.writes() && purpose::is_begin_immediate(statement);
             *self = Self { has_just_begun, ..Self::default() };
+            // A transaction in `temp` would keep this file's from being validated by rows.
+            if has_just_begun && host.others().any(|other| other.is_temp()) {
+                statement.leave_temp_alone();
+            }
         } else if std::mem::take(&mut self.has_just_begun) {
             if statement.commits() || statement.rolls_back() {
                 HAS_STOOD_ALONE.store(true, Relaxed);

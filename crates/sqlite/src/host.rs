@@ -715,6 +715,12 @@ impl Statement<'_> {
         Internals::of(self.api).layout().is_some_and(|it| unsafe { it.set_opens_files(self.raw, opens_them) })
     }
 
+    /// Keeps `BEGIN IMMEDIATE` from opening `temp`, if that can be done.
+    pub fn leave_temp_alone(self) {
+        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
+        Internals::of(self.api).layout().inspect(|it| unsafe { it.leave_temp_alone(self.raw) });
+    }
+
     /// Has `COMMIT` fail with a code and do nothing, or work again. False if that can't be done.
     pub fn set_failure(self, code: Option<c_int>) -> bool {
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.

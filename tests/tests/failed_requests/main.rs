@@ -165,6 +165,7 @@ cases! {
     what_a_pre_update_hook_is_shown_is_validated_though_it_was_set_inside_the_statement,
     a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict,
     a_full_text_index_that_checks_itself_does_not_wait_for_the_one_writer,
+    a_full_text_index_that_checks_itself_leaves_its_transaction_a_reader_until_it_writes,
     a_serialized_image_lacks_no_page_beside_a_cursor_or_a_trace_callback,
     a_serialized_image_lacks_no_page_beside_a_cursor_without_sqlites_private_memory,
     a_transaction_whose_rollback_we_have_interrupted_is_never_saved,

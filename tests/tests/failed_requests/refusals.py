@@ -569,7 +569,9 @@ def a_full_text_index_that_checks_itself_beside_a_cursor_meets_no_conflict():
             assert db.execute("PRAGMA integrity_check(t)").fetchall() == [("ok",)] and codes == [0], codes
 
 
-def a_full_text_index_that_checks_itself_does_not_wait_for_the_one_writer():
+@contextmanager
+def one_writer_with_index():
+    """A connection with `writers=one`, another, and a check by the first in which the index must not fail."""
     name, codes = new_database(LOG), []
     check_index = """INSERT INTO "main"."search"("search") VALUES('integrity-check');"""
     db = sqlite3.connect(uri(name) + "&writers=one", uri=True, isolation_level=None)
@@ -577,8 +579,45 @@ def a_full_text_index_that_checks_itself_does_not_wait_for_the_one_writer():
         db.create_function("is_sound", 0, lambda: codes.append(failure_of(db, check_index)) or 1)
         db.executescript("CREATE VIRTUAL TABLE search USING fts5(body); CREATE TABLE t(n CHECK (is_sound()))")
         db.executescript("PRAGMA ignore_check_constraints = on; INSERT INTO t VALUES (1); PRAGMA ignore_check_constraints = off")
+
+        def check():
+            codes.clear()
+            assert db.execute("PRAGMA integrity_check(t)").fetchall() == [("ok",)] and codes == [0], codes
+
+        yield db, other, check
+
+
+def a_full_text_index_that_checks_itself_does_not_wait_for_the_one_writer():
+    with one_writer_with_index() as (_, other, check):
         other.execute("BEGIN EXCLUSIVE")
-        assert db.execute("PRAGMA integrity_check(t)").fetchall() == [("ok",)] and codes == [0], codes
+        check()
+
+
+def a_full_text_index_that_checks_itself_leaves_its_transaction_a_reader_until_it_writes():
+    with one_writer_with_index() as (db, other, check):
+        other.execute("PRAGMA busy_timeout = 50")
+        for is_overtaken, writes in itertools.product([True, False], repeat=2):
+            # While that stays prepared, no transaction is shown padding.
+            db.execute("PRAGMA freelist_count").fetchall()
+            # A query that has been overtaken once would keep the other out.
+            assert failure_of(db, "BEGIN", f"{OPEN_QUERY} AS case_{is_overtaken}_{writes}") == 0
+            if is_overtaken:
+                assert failure_of(other, ADD, "INSERT INTO search VALUES ('new')") == 0
+            check()
+            assert db.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+            if writes and is_overtaken:
+                assert failure_of(db, ADD) & 0xFF == SQLITE_BUSY and failure_of(db, "ROLLBACK") == 0
+                continue
+            if writes:
+                assert failure_of(db, ADD) == 0 and failure_of(other, ADD) == SQLITE_BUSY
+            assert failure_of(db, "COMMIT") == 0
+        assert failure_of(db, "BEGIN") == 0
+        with closing(db.execute(OPEN_QUERY)):
+            assert failure_of(other, ADD) == 0
+            check()
+            assert failure_of(db, ADD), "the cursor has its page, and yet it must not run without the lock"
+        assert failure_of(db, "ROLLBACK", ADD) == 0
+        assert len(other.execute(OPEN_QUERY).fetchall()) == 8
 
 
 def a_schema_is_never_called_corrupt_after_a_refusal_or_a_lost_commit_beside_a_cursor():

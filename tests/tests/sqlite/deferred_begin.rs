@@ -106,3 +106,18 @@ fn one_that_could_not_have_begun_does_not_commit() {
     db.run("ROLLBACK; BEGIN");
     commit().expect("the statement is as it was");
 }
+
+#[test]
+fn a_temporary_database_that_is_not_used_costs_neither_rows_nor_a_round_trip() {
+    let pagefold = Pagefold::serve_with(&["--force-rows"]);
+    let db = pagefold.open("db");
+    db.run("CREATE TABLE counter(n); INSERT INTO counter VALUES (0); CREATE TEMP TABLE notes(n)");
+    let before = db.stat("row_statements");
+    (0..40).for_each(|_| db.run(&format!("BEGIN IMMEDIATE; {ADD}; COMMIT")));
+    assert_eq!(db.stat("row_statements") - before, 40);
+    assert_eq!(round_trips(&db, "BEGIN IMMEDIATE"), 0);
+    db.run(&format!("{ADD}; INSERT INTO notes VALUES (1); ROLLBACK"));
+    db.run(&format!("BEGIN IMMEDIATE; INSERT INTO notes VALUES (2); {ADD}; COMMIT"));
+    db.run("BEGIN IMMEDIATE; INSERT INTO notes VALUES (4); COMMIT");
+    assert_eq!((count(&db), db.number("SELECT sum(n) FROM notes")), (41, 6));
+}

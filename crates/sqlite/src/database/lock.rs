@@ -50,7 +50,11 @@ impl Database {
                 // This code fails the one statement, and rolls nothing back.
                 return Err(Failure::new(ffi::ERROR, TWO_DATABASES));
             }
-            self.begin_write().map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
+            self.begin_write().map_err(|error| {
+                // The error alone would be given as a finding.
+                self.host.filter(Host::is_checking_index).inspect(Host::interrupt);
+                self.machine.lock_failed(self.host.as_ref(), &error)
+            })?;
         }
         self.machine.note_lock(level);
         Ok(())
@@ -132,7 +136,7 @@ impl Database {
             && !would_fail
             && self.connection.page_count() > 0
             && !self.machine.is_locked()
-            && host.others().next().is_none()
+            && host.is_alone()
             && host.only_running().is_some()
             && host.is_sure_to_hear_end()
     }
@@ -172,7 +176,8 @@ impl Database {
         };
         let asked = Instant::now();
         let allowed = self.waiter.allows_of(wait.so_far + pause);
-        let pause = allowed.checked_sub(wait.so_far).ok_or(Failure::new(ffi::BUSY, SCHEMA_KEEPS_CHANGING))?;
+        let pause = allowed.checked_sub(wait.so_far).filter(|it| *it >= pause || !wait.may_be_last);
+        let pause = pause.ok_or(Failure::new(ffi::BUSY, SCHEMA_KEEPS_CHANGING))?;
         // The handler may really have slept.
         std::thread::sleep(pause.saturating_sub(asked.elapsed()));
         Ok(())
@@ -310,12 +315,11 @@ impl Database {
         self.connection.make_exclusive(false, &mut self.waiter)
     }
 
-    fn begin_write(&mut self) -> Result<(), Error> {
+    /// Makes the transaction a writer, under the lock if it must be. Says whether that is because it could not report a conflict.
+    fn become_writer(&mut self) -> Result<bool, Error> {
         if self.named() == Named::Yielding {
             self.connection.renew_lock_until(None);
         }
-        self.machine.check()?;
-        self.leftover.check()?;
         self.apply_writer_rule();
         let (host, writers) = (self.host.as_ref(), self.connection.writers());
         // A write that joins one which has stopped halfway can be refused only by the trace callback.
@@ -327,10 +331,8 @@ impl Database {
         });
         let is_asked_for =
             writers == Writers::One || host.is_some_and(|host| purpose::asks_for_lock(host, writers));
-        // This write only reads, and ends before any other can begin. A busy error would be given as a finding.
-        let is_check = host.is_some_and(|host| host.autocommit() && host.is_checking_index());
         let must_not_lose = host.is_some_and(|host| self.must_not_lose(host));
-        if needs_lock || (is_asked_for || must_not_lose) && !is_check {
+        if needs_lock || is_asked_for || must_not_lose {
             self.connection
                 .make_exclusive(is_asked_for, &mut self.waiter)
                 .inspect_err(|_| self.wants_exclusive = true)?;
@@ -341,7 +343,33 @@ impl Database {
                 false => {}
             }
         }
-        self.connection.begin_write()?;
+        self.connection.begin_write().map(|()| needs_lock)
+    }
+
+    /// A real write may be starting. If a check has opened the file for writing already, SQLite asks for no lock, so this does.
+    pub(super) fn follow_check(&mut self) {
+        if std::mem::take(&mut self.is_only_checking)
+            && let Err(error) = self.become_writer()
+        {
+            // So the statement comes to the file for its first page, and is busy there. But a cursor might hold all of them.
+            self.host.inspect(Host::release_memory);
+            let is_cursor = |it: Statement<'_>| it.is_waiting_query() && !it.looks_like_a_modules();
+            match self.host.is_some_and(|host| host.running().any(is_cursor)) {
+                true => self.machine.fail(error),
+                false => self.machine.heed(Err(error)),
+            }
+        }
+    }
+
+    fn begin_write(&mut self) -> Result<(), Error> {
+        self.machine.check()?;
+        self.leftover.check()?;
+        // Outside a transaction such a write ends before any other can begin. Inside one, the next has to be heard.
+        self.is_only_checking = self.host.is_some_and(|host| {
+            host.is_checking_index() && (host.autocommit() || self.machine.stepping().is_some())
+        });
+        let needs_lock = !self.is_only_checking && self.become_writer()?;
+        let host = self.host.as_ref();
         // A request for WAL may have gone unheard, and SQLite would have kept `OFF` for it.
         host.filter(|host| host.has_foreign_main()).and_then(Host::pager).inspect(|it| it.leave_off_mode());
         self.had_journal = host.and_then(Host::schema).is_some_and(|it| it.has_journal());
@@ -403,7 +431,7 @@ impl Database {
             self.leftover.note_write_end(&host, self.machine.stepping());
         }
         (self.unanswered, self.is_joined, self.image) = (None, false, None);
-        (self.first_refused, self.waits_for_second_phase) = (None, false);
+        (self.first_refused, self.waits_for_second_phase, self.is_only_checking) = (None, false, false);
         self.needs_every_read |= self.machine.note_unlock(level, is_mixed) && !self.hears_every_read;
         self.mailbox.set_padded(level != ffi::LOCK_NONE && self.connection.is_padded());
         self.waiter.renew();

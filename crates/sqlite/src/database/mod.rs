@@ -72,6 +72,8 @@ pub struct Database {
     is_joined: bool,
     /// Whether a write has just failed to get the database to itself, so that its next try should begin that way.
     wants_exclusive: bool,
+    /// Whether SQLite has opened a write only for a full-text index to check itself, so that the transaction is still a reader.
+    is_only_checking: bool,
     /// When this transaction was first refused `xLock(EXCLUSIVE)`.
     first_refused: Option<Instant>,
     /// Whether it has been seen that no local file which commits before this one has `journal_mode=OFF`.
@@ -134,6 +136,7 @@ impl Database {
             is_shared: false,
             is_joined: false,
             wants_exclusive: false,
+            is_only_checking: false,
             first_refused: None,
             earlier_files_have_journals: false,
             taken_for: None,

@@ -29,6 +29,7 @@ impl Database {
     /// nothing would show that SQLite has kept its snapshot. The end of a write always comes to the file.
     fn note_unheard_spell(&mut self) {
         self.host.inspect(|host| self.machine.note_unheard_spell(host));
+        self.follow_check();
         self.may_reach_sequences = true;
         self.connection.set_hides_sequences(false);
         if self.may_be_held_exclusively() && !self.machine.is_writing() {
@@ -128,6 +129,10 @@ impl Database {
             if self.writer_rule.chosen() == Writers::One && !self.machine.is_locked() {
                 self.choose_writers();
             }
+        }
+        let is_start = matches!(event, Event::Start | Event::NestedStart);
+        if self.is_only_checking && is_start && statement.writes() && !host.is_checking_index() {
+            self.follow_check();
         }
         self.backoff.hear(event, statement);
         self.costs.hear(event, statement, &mut self.connection);

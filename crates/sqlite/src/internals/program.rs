@@ -21,6 +21,9 @@ use crate::{ffi, query};
 /// A program that takes more memory than this, some 8,000 instructions, is not worth following.
 const LARGEST_LISTING: usize = 640 << 10;
 
+/// Its program where nothing is attached. It opens `main` for writing, and then `temp` if that exists.
+const BEGIN_IMMEDIATE: [&str; 6] = ["Init", "Transaction", "Transaction", "AutoCommit", "Halt", "Goto"];
+
 /// What differs between versions and builds of SQLite. `proof` finds it out.
 pub struct Layout {
     /// The bytes from one instruction to the next, and from one bound value to the next.
@@ -251,15 +254,25 @@ impl Layout {
     /// Has `BEGIN IMMEDIATE` open its databases as SQLite meant it to, or else go straight on to leave autocommit, which is all
     /// that a plain `BEGIN` does. False for any other program. The contract is that of [`Layout::listing`].
     pub unsafe fn set_opens_files(&self, statement: *mut ffi::Stmt, opens_them: bool) -> bool {
-        const PROGRAM: [&str; 6] = ["Init", "Transaction", "Transaction", "AutoCommit", "Halt", "Goto"];
         const AUTO_COMMIT: c_int = 3;
         const GOTO: c_int = 5;
         // SAFETY: the caller's promise. `Init` jumps to its second operand, after it has called the trace callback.
         unsafe {
-            let Some([init, ..]) = self.instructions_if(statement, PROGRAM) else { return false };
+            let Some([init, ..]) = self.instructions_if(statement, BEGIN_IMMEDIATE) else { return false };
             (*init).operands[1] = if opens_them { GOTO } else { AUTO_COMMIT };
         }
         true
+    }
+
+    /// Has `BEGIN IMMEDIATE` open `main` twice from now on, and leave `temp` to whichever statement uses it. Nobody else can lock
+    /// that. The contract is that of [`Layout::listing`].
+    pub unsafe fn leave_temp_alone(&self, statement: *mut ffi::Stmt) {
+        // SAFETY: the caller's promise. Opening a database that is open already does nothing.
+        unsafe {
+            if let Some([_, main, temp, ..]) = self.instructions_if(statement, BEGIN_IMMEDIATE) {
+                (*temp).operands = (*main).operands;
+            }
+        }
     }
 
     /// Has `COMMIT` go straight to its end and fail there, or else run as SQLite meant it to. False for any other program.
