@@ -3,7 +3,8 @@
 A transaction may do that only if it uses those tables for nothing else. So the indexes are held back while the migration only
 adds columns and tables. If it does no more, they are built last, and Django's check of all foreign keys is left out, since it
 can have broken none. Any other statement has them built at once, under their tables' locks. A write that goes straight to
-sqlite3's connection shows only in its count of changed rows, and brings back the check and the locks too.
+sqlite3's connection shows only in its count of changed rows, and brings back the check and the locks too. A table that is
+dropped or altered that way shows in the schema, and brings back the check.
 """
 
 import re
@@ -17,6 +18,7 @@ from django.db.backends.sqlite3 import schema
 _INDEX = re.compile(r"\s*CREATE (UNIQUE )?INDEX ", re.IGNORECASE)
 _OF_COLUMNS = re.compile(r' ON "[^"]+" \(("[^"]+"( ASC| DESC)?(, )?)+\)$')
 _ADDITION = re.compile(r'(?is)CREATE TABLE "[^"]+" \(|ALTER TABLE "[^"]+" ADD COLUMN (?!.*(DEFAULT|CHECK))')
+_ALTERED = re.compile(r'ALTER TABLE "([^"]+)"')
 _RECORD = 'INSERT INTO "django_migrations"'
 
 
@@ -26,6 +28,8 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
     _has_built = False
 
     def __enter__(self) -> Any:
+        # Before the transaction, whose first statement tells Pagefold that it is a migration.
+        self._untouched = self._tables()
         super().__enter__()
         self._watch = ExitStack()
         self._known_changes: int = self.connection.connection.total_changes
@@ -56,6 +60,8 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
             if not exc_type:
                 self.deferred_sql = []
                 self._build_online(indexes)
+                if self._untouched.items() - self._tables().items():
+                    self.connection.check_constraints()
         except BaseException as error:
             exc_type, exc_value, traceback = type(error), error, error.__traceback__
             raise
@@ -64,6 +70,8 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
             self.connection.enable_constraint_checking()
 
     def _before_statement(self, execute: Callable[..., Any], sql: str, *rest: Any) -> Any:
+        if altered := _ALTERED.match(sql):
+            self._untouched.pop(altered[1], None)
         if self._held is not None and not _ADDITION.match(sql):
             held, self._held = self._held, None
             if sql.startswith(_RECORD) and not self._has_unseen_writes():
@@ -77,6 +85,10 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
 
     def _has_unseen_writes(self) -> bool:
         return bool(self.connection.connection.total_changes > self._known_changes)
+
+    def _tables(self) -> dict[str, str]:
+        self.connection.ensure_connection()
+        return dict(self.connection.connection.execute("SELECT name, sql FROM sqlite_schema WHERE type = 'table'"))
 
     def _build_online(self, indexes: list[str]) -> None:
         for place, index in enumerate(indexes):

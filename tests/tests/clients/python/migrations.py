@@ -86,6 +86,7 @@ assert migrate("5", index("used", "n"), migrations.RunSQL("UPDATE shop_visit IND
 assert_fails(unique("guest"))
 assert_fails(index("vain", "n"), migrations.RunSQL("UPDATE shop_visit SET guest_id = 2"))
 assert_fails(index("vain", "n"), unseen("execute", ORPHAN))
+assert_fails(index("vain", "n"), unseen("execute", "DROP TABLE shop_guest"))
 # Django defers this one's index, and so records the migration only afterwards.
 assert_fails(unseen("execute", ORPHAN), migrations.AddField("Visit", "payer", guest(null=True)))
 
