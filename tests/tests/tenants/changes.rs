@@ -98,6 +98,21 @@ fn a_follower_finds_new_databases_and_holds_up_no_writer_while_nobody_reads() {
 }
 
 #[test]
+fn a_follower_that_starts_in_an_outage_waits_for_its_end() {
+    let mut fleet = Fleet::serve();
+    fleet.open("tenants/a").run(TABLE);
+    fleet.pagefold.kill();
+    let mut command = fleet.command(&format!("{FEED} --follow --json --from 0"));
+    command.env("PAGEFOLD_TIMEOUT", "1s").stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut follower = Running(command.spawn().unwrap());
+    let complaint = BufReader::new(follower.0.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    assert!(complaint.contains("did not serve"), "{complaint}");
+    fleet.pagefold.start();
+    let line = BufReader::new(follower.0.stdout.take().unwrap()).lines().next().expect("it gave up").unwrap();
+    assert_eq!(line.parse::<Value>().unwrap()["version"], 1);
+}
+
+#[test]
 fn an_expired_cursor_is_said_to_be_so() {
     let fleet = Fleet::serve();
     let db = fleet.open("tenants/a");

@@ -14,7 +14,7 @@ use anyhow::{anyhow, ensure};
 use indicatif::ProgressBar;
 use nix::fcntl::{FcntlArg, fcntl};
 use pagefold_client::feed::{Heads, Watch};
-use pagefold_client::{Error, Listing, Name};
+use pagefold_client::{Admin, Error, Listing, Name};
 use pagefold_format::{Timestamp, Version};
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
@@ -24,6 +24,7 @@ use super::schedule::{Cause, Schedule};
 use super::tail::{Broken, Feed, Reached, Tail};
 use crate::daemon::{allow_many_files, on_stop_signals};
 use crate::output::{self, Closed};
+use crate::pattern::Pattern;
 
 /// How many turns are under way at most, for each cause. Those that wait for a dead server hold up none of the others.
 const TURNS: usize = 12;
@@ -75,7 +76,42 @@ struct Fleet {
     ends: HashMap<Name, Version>,
     under_way: [usize; 2],
     failed: usize,
-    next_complaint: Instant,
+    complaints: Complaints,
+}
+
+/// Says now and then what is being waited out.
+struct Complaints {
+    next: Instant,
+}
+
+impl Complaints {
+    fn of(&mut self, error: &anyhow::Error, now: Instant) {
+        if now >= self.next {
+            output::complain(format!("{error:#}; trying again"));
+            self.next = now + COMPLAIN_EVERY;
+        }
+    }
+
+    fn of_listing(&mut self, error: Error, now: Instant) {
+        self.of(&anyhow!(error).context("cannot list the databases"), now);
+    }
+}
+
+/// The databases with which a feed begins. One that follows waits out an outage here too.
+pub fn list_first(admin: &Admin, pattern: &Pattern, follows: bool) -> Result<Vec<Listing>, Error> {
+    let mut complaints = Complaints { next: Instant::now() };
+    loop {
+        match pattern.list(admin) {
+            Err(error) if follows && !is_final(&error) => complaints.of_listing(error, Instant::now()),
+            outcome => return outcome,
+        }
+        thread::sleep(RETRY_OUTAGE);
+    }
+}
+
+/// Whether waiting would not help.
+fn is_final(error: &Error) -> bool {
+    matches!(error, Error::Denied(_) | Error::Invalid(_))
 }
 
 pub fn run(feed: Feed, names: Vec<Name>, follows: bool, began: Timestamp) -> anyhow::Result<()> {
@@ -92,7 +128,7 @@ pub fn run(feed: Feed, names: Vec<Name>, follows: bool, began: Timestamp) -> any
         ends: HashMap::new(),
         under_way: [0; 2],
         failed: 0,
-        next_complaint: now,
+        complaints: Complaints { next: now },
     };
     on_stop_signals(&[], move || _ = sender.send(Event::Interrupted))?;
     if follows {
@@ -171,10 +207,8 @@ impl Fleet {
             Event::Listed(Ok(listings)) => {
                 listings.into_iter().for_each(|it| self.schedule.add(it.name, None, now))
             }
-            Event::Listed(Err(error @ (Error::Denied(_) | Error::Invalid(_)))) => return Err(error.into()),
-            Event::Listed(Err(error)) => {
-                self.complain(&anyhow!(error).context("cannot list the databases"), now)
-            }
+            Event::Listed(Err(error)) if is_final(&error) => return Err(error.into()),
+            Event::Listed(Err(error)) => self.complaints.of_listing(error, now),
             Event::Interrupted => return Err(anyhow!("it was interrupted")),
         }
         Ok(())
@@ -199,8 +233,7 @@ impl Fleet {
         });
         let is_local =
             error.is::<Closed>() || error.is::<io::Error>() || matches!(error.downcast_ref(), Some(Io(_)));
-        let is_final =
-            error.is::<Broken>() || matches!(of_client, Some(Error::Denied(_) | Error::Invalid(_)));
+        let is_final = error.is::<Broken>() || of_client.is_some_and(is_final);
         if is_local || (is_final && self.follows) {
             return Err(error);
         }
@@ -212,17 +245,10 @@ impl Fleet {
             output::complain(format!("{error:#}; its commits wait until that is mended"));
             self.schedule.delay(name, now + RETRY_DAMAGE);
         } else {
-            self.complain(&error, now);
+            self.complaints.of(&error, now);
             self.schedule.delay(name, now + RETRY_OUTAGE);
         }
         Ok(())
-    }
-
-    fn complain(&mut self, error: &anyhow::Error, now: Instant) {
-        if now >= self.next_complaint {
-            output::complain(format!("{error:#}; trying again"));
-            self.next_complaint = now + COMPLAIN_EVERY;
-        }
     }
 
     fn start_workers(&self) -> Sender<Turn> {

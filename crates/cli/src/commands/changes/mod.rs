@@ -71,7 +71,7 @@ pub fn run(
         _ if snapshot => Place::Snapshot,
         from => Place::At(Start::Moment(from.unwrap_or(At::Time(now)))),
     };
-    for listing in pattern.list(&admin)? {
+    for listing in fleet::list_first(&admin, &pattern, follow)? {
         if cursor.place(&listing.name).is_none() {
             cursor.set(&listing.name, Some(start));
         }
