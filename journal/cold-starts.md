@@ -25,8 +25,15 @@ A test that a creation goes on without the names is replaced by one that it goes
 and a witness must find the last that it saw. A server also raises it after each name that it gives. One that finds a copy clears the record, so the other witnesses resign too. That costs a creation a read and a write.
 Names at first raised the same count as looks, and a test showed that a fresh copy soon passes that. They now have their own.
 
-**What is left.** Another server may create the name in the 2 s before the one that gave it looks again, or after that one has died, if it has itself read nothing that the copy lacks. It then sees just what it would
-if the name had never been made, as a program does whose folder of local files has been put back. Only asking the pack store at each creation could tell, and an outage of that must not stop creation. If the first database has reached the pack store, `recover` brings it back beside the second.
+**A witness that had read nothing which the copy lacks still missed it,** if the server that gave the name had died. No record can help there. But to put a copy back, every member must be stopped.
+
+| option | |
+| --- | --- |
+| Ask the pack store at each creation. | Not built. It needs a new object for each name, and tells nothing in an outage. |
+| Take a new Raft term for a cold start. | Not built. A rack that is lost brings both an election and a slow cell, and creation would stop. |
+| **Keep a connection to each member.** | Chosen: `store/etcd/vigil.rs`. A look counts only if one of them still answers. A new one counts only if it was made while an old one stood, so a rolling restart is no break. |
+
+Each look costs a call for each member's status, and waits for the first answer. A proxy that keeps its clients' connections open while etcd restarts, such as `etcd grpc-proxy`, would hide the break, and leave only the count.
 
 ## Pack stores
 
@@ -59,7 +66,14 @@ the same date, so chance is all that can differ between them. Refusing such a da
 
 ## A second independent check
 
-- What is left above now has a script, `swapped_catalog_gives_name_twice`. The copy need not be under 2 s old: a witness that is paused reads nothing, and stays one for 15 s.
+- The script `swapped_catalog_gives_name_twice` showed the last case above, before that was fixed. The copy need not be under 2 s old: a witness that is paused reads nothing, and stays one for 15 s.
 - By reading, `look` refuses nothing in restarts or power cuts that it should not. Many servers that all create names can push over 64 looks into 2 s. An idle witness then resigns without clearing the record, and is one again as soon as it sees the count rise.
 - The two tests of missing mounts now commit before the restart, since a server on a bare mount point opens no database. They still show that nothing is folded there and that every row is back. The one still commits without the mount where there is no restart,
   and still checks that no name is created. That such a server takes no commit has a test of its own.
+
+## An independent check of the connections
+
+- **Not every member must be stopped to put a copy back.** One that is left running still answers for its status, and so hid the break. A member now counts only while it names a leader, and a look waits through an election.
+  A read through Raft would show the same, but would add a round of the whole group to each look.
+- **A pause of 8 s counted as a restart,** though the manual allows an outage of 15 s. Every call timed out, and the old connections were thrown away. They are now kept until a new one stands.
+- By reading, a server whose idle connections a firewall has silently dropped waits about 12 s at its next creation. That takes a server of another group, which has created nothing for ten minutes.

@@ -37,10 +37,20 @@ Each of these lost packs or took a stranger's commit in a test, now in `recovery
 Supervised servers now use marks, and so ask and answer, on any bucket that they were given. Their own Ceph still has none, since it may be founded anew. A copy of their machines has a copy of that, so only a server that is given its key by hand meets the original's.
 Marks there would cost every server of a large cluster a listing every 2 s. So those servers note `supervised-packs` in their group instead, and any other server that finds the note makes no first mark until an operator has put `marks/GROUP/accepted` in the store.
 
-## What nothing can do
+## An original that is stopped
 
 To move a store, one stops the server, copies the folder, and starts it there with the same `--packs`. To rehearse wrongly, one does the very same. The two differ only in whether the original is started again later.
-A frozen machine likewise looks like one that is off, and a server of version 4 leaves no contact and answers no question. An original that is cut off from the pack store is just the case in which a recovery must go on.
+We took that for proof that nothing could be done, but it proves only that the server can't know. The operator does, and is at hand, since nothing else gives a store a new place.
+
+So a group also notes where its packs were. **If the commit store is in a new place and the pack store is not, and no peer answers, the server keeps out until `pagefold recover`.** That command already is the word that
+a cluster replaces whichever used the pack store before. An option of `serve` would stay in the configuration, and be copied along with it.
+
+A lone server's folder has two names: its path with the host's name, and its path with its inode and birth. It has moved only if both are new. So neither a reboot, nor a new container on the same volume, nor a folder that is put back in its place needs the word.
+
+## What nothing can do
+
+A copy in the very place of its original, as on a cloned machine or in another namespace with the same URLs, sees what the original sees after a restart. To keep it out, every restart would need an operator.
+A store on which only version 4 has run has no record of its place. And `recover` on a rehearsal's copy takes the pack store, as it would from an empty cluster.
 
 | option | why it was not built |
 | --- | --- |
@@ -53,10 +63,20 @@ A copy whose etcd has the original's URLs, and that can't call the original, see
 
 ## An independent check
 
-This was by reading, and found no loss beyond the known issues.
+This was by reading.
 
-- `forget_moved` deletes the runs in every group, even if only one cell's etcd has new URLs. Other servers note theirs again in their homes within 8 s, and until then a new link to one of them may be refused.
-  A server that starts while its home is down skips that step, so a copy that starts so keeps the original's runs until it restarts.
+- **A copy that started while a group was down kept the original's runs there,** and took commits from the original's clients. The check suspected it of the home, and tests showed it of any group, since the move was
+  dealt with once, at the start. Each group is now looked at before a server first reads or notes a run there (`forget_if_moved`). A server also reports only after that, or the next one would take it for a peer that had.
+  A move of one group still deletes the runs in the others. Servers note theirs again in their homes within 8 s, and until then a new link to one of them may be refused.
 - The test of a copy of a running cluster now copies the pack store too, since a server opens nothing on an empty one. It asserts all that it did.
 - `an_open_transaction_is_not_saved_in_a_copy_that_has_collected_its_version` once got an I/O error for busy. Its tunnel had not yet passed on the original's death, so the commit went out on the old link. A copy can't say what became of that, and
   `SQLITE_IOERR_FSYNC` was the true answer. A delay of 300 ms in the tunnel gave that error at the first try. The test now waits for the link to end, and asserts the same.
+
+## An independent check of moves
+
+None of these kept a lone server from its packs, within one boot: a relative `--data` or `--packs`, a symbolic link, a renamed folder, a new host name, and a copy put back in its place.
+A copy at a new path was kept out, also after `recover --dry-run`. `recover` let it in, and that outlasted a restart. With two cells and four servers, one `recover` did it when the first group, the second or both had new URLs.
+
+**A folder whose `--packs` named a place inside it was kept out on a new machine,** though its packs had come along. Such a server now needs no word. It still answers a copy that is given its packs.
+
+We guessed that a recovery would not reach another cell's group if only that had moved. A test of that passed without any change.

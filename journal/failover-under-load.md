@@ -137,8 +137,11 @@ compared each value with the highest that any process had been told was saved. I
 A lease that had lapsed for want of requests was revoked unless a watcher reached its holder within 0.4 s. Where idle links take a second to wake, the first client of a quiet server would have cost it all of its databases.
 Such a lease now asks for 1.5 s.
 
-Two narrow cases remain. A standby whose invitation is itself in the old copy has seen nothing later, so only the listing that follows its takeover finds out. And a short failover still counts as stuck in a process
-whose only other database in that group is.
+That left a hole, which a test then showed to be real. A standby whose invitation was itself in the old copy had seen nothing later, and served the old version until the listing that follows its takeover.
+So did one that had been cut off from before the copy was made until after it was put back. A standby now lists the checkpoints as it begins, and again after any 15 s without a look at the commit store. Until
+that has succeeded it is not warm, and takes over as a cold server does. To escape it, a copy must be made and put back within those 15 s; the listing after the takeover still finds that.
+
+One narrow case remains: a short failover still counts as stuck in a process whose only other database in that group is.
 
 A later check read the changes for idle leases, dormant databases and neighbours, and the supervisor's revocation, and found no way to two owners. The first three shorten no term.
 The last deletes only the leases of a process that has been seen to exit, and the next process has another prefix, so a deletion that arrives late harms nobody.

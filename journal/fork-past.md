@@ -49,7 +49,9 @@ What is found goes into the next manifest, so that later merges and recoveries l
 Two cases remain, and both need a wrong clock. A recovered database whose first commits are dated before its own creation hides them from scopes narrower than `*`.
 And commits that were dated ahead count as the fork's if its parent and its entry are both gone (`backups/old_fork_shows_misdated_commits`). Its bytes are then those of a fork
 that was made at an earlier version and made those commits itself. Two ways round that were weighed, and not built. To hide all the past of such a database would take their own history from the tenants of every
-database that is recovered by name from an old backup, under right clocks too. To bring in the log under `recover --only` would put all other databases' entries in a cluster for good.
+database that is recovered from an old backup, under right clocks too. To hide it only where dates run ahead needs a sign of that, and there is none.
+
+`recover --only` met this case for every old fork, since the whole log would put other databases' entries in a cluster for good. It now brings in just the entries of the forks that it recovers (`recover/fork_entries.rs`).
 
 ## What an independent check found
 

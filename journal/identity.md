@@ -91,7 +91,7 @@ same address, with 23cab19 on either side and through an upgrade. By reading: an
 
 ## What is left
 
-- **A copy that starts while its original is stopped or paused** can't be told from stores that have moved. [A copy of a cluster](copies-of-a-cluster.md) says what is done otherwise.
+- **A copy that starts while its original is stopped or paused** can't be told from stores that have moved, so [the operator must say](copies-of-a-cluster.md#an-original-that-is-stopped).
 - **An extension of version 4** compares nothing, and a store that was put back looks to its server like one that crashed. So no server can act in just that case. Every owner empties the cache of such a client
   when they first meet, which costs a cold cache at each failover. At first it did so only for versions that it had made itself, which missed a copy that had been restarted since. A link that was ahead of an owner
   is refused by it for good: before, it was let in once the copy drew level, and wrote a page of the lost history into the new one.

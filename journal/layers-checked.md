@@ -99,7 +99,11 @@ between machines. So `cluster retire-cell` empties the bucket, and the configura
 
 An independent check found that this lost an acknowledged commit. A layer chooses its cell when it is begun, so a large commit that outlasted the command put its last packs in the old bucket, after the copy. And a database that was erased after
 the copy kept its packs in the new one. Refusing puts in a closed cell would have failed that commit, and done nothing for the erasure. So a closed cell names its successor, and every put and delete is made in both.
-It is a known issue that `--cancel` still leaves what has been copied in the successor, where nothing deletes it.
+`--cancel` at first left the copies in the successor, where no erasure reached them, and where a second retirement would have taken them for current. To pass deletes on for ever would tie an open cell to another's outages.
+So it deletes them.
+
+It did that before it opened the cell, to be safe to repeat. An independent check found that a cancel then failed while the successor was down, which is when it is needed most, since every put in the closed cell fails too.
+It now stores a list of the cell's objects, opens the cell, and only then deletes the copies and the list. If the successor is down it says so, and the next cancel, or the next retirement into that cell, goes by the list.
 
 ## Folding and collection in `hot`
 

@@ -77,7 +77,7 @@ It read the guard, the fence, the closed times, the drops and the checks of toke
 - A drop deleted the old copy for good if its head was lower and earlier than the original's. A source that had come back on an old disk could pass that, and the follower had the only copy of what it had lost. The original must now have that very commit.
   A copy that stays also had the same date of drop as the new one, so `undrop` chose between them by chance.
 - A `follow` that restarted after `--source-is-down` failed, and so never fenced a source that was only cut off.
-- A `follow` that restarted after `--forget-follower`, as a service does, made itself the follower again. A drill would then have fenced the source. It now needs `--rejoin`.
+- A `follow` that restarted after `--forget-follower`, as a service does, made itself the follower again. A drill would then have fenced the source. It now needs `--rejoin`. At first that held only once the first copy was complete, which can take days.
 - A group that was added to a source, and was no server's home, closed no time. Its idle databases' lag rose without end, and `at=` was refused there.
 - The last read of a promotion vouched for the owner's date without closing it. If the promotion was called off and a clock was some seconds behind, a later commit got a time for which the follower had answered.
   It now closes the group's time, at one more read for each database.

@@ -37,7 +37,9 @@ look.
 
 An independent check found three more things that it left without a word: a live database of the name after `--id`, a drop whose time was up and which was
 no longer listed, and the packs of a lost or recovered database, which stay until `recover --release`. It now deletes the second, and tells of the others.
-It still does not see a dropped database that was lost with the commit store and has not been recovered. Only reading every checkpoint would find that.
+It also missed a dropped database that was lost with the commit store and had not been recovered. It now lists all checkpoints, reads those of the ids that the commit store lacks, and fails if one has the name.
+So each erasure costs a listing of every cell, and fails after its deletion while one is down.
+In an independent check, that failure took 20 s, where the command had succeeded in 0.1 s. It says that the database is deleted, as it does when a group is down, so it stays. A cell whose folder is not mounted lists as empty, and does not fail it.
 
 ## S3
 

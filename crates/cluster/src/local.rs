@@ -30,7 +30,7 @@ pub struct Local {
     pub groups: usize,
     /// The client URLs of each etcd group that someone else runs.
     pub etcd: Vec<String>,
-    /// A folder or an S3 bucket to use instead of starting Ceph.
+    /// A folder or an S3 bucket to use instead of starting Ceph, or a line with one for each etcd group.
     pub packs: Option<String>,
     /// Added to a server's port in the address that clients are told, for a relay to listen there.
     pub advertise_offset: u16,
@@ -121,13 +121,18 @@ impl Local {
 
     /// The pack store as the plan keeps it. A folder inside ours is relative, so that ours can be moved.
     fn packs(&self) -> Result<Option<String>> {
-        let Some(folder) = self.packs.as_ref().filter(|packs| !packs.contains("://")) else {
+        let Some(folders) = self.packs.as_ref().filter(|packs| !packs.contains("://")) else {
             return Ok(self.packs.clone());
         };
+        let folders = folders.split('\n').map(|folder| self.pack_folder(folder));
+        Ok(Some(folders.collect::<Result<Vec<_>>>()?.join("\n")))
+    }
+
+    fn pack_folder(&self, folder: &str) -> Result<String> {
         files::create_folder(folder.as_ref())?;
         let folder = fs::canonicalize(folder)?;
         let folder = folder.strip_prefix(self.data.canonicalize()?).unwrap_or(&folder);
-        Ok(Some(folder.to_str().context("the name of the folder for packs must be UTF-8")?.into()))
+        Ok(folder.to_str().context("the name of the folder for packs must be UTF-8")?.into())
     }
 
     /// Replicas remember each other's addresses, and data stays in the store that it was put in.

@@ -150,7 +150,10 @@ impl Plan {
         let index = self.machines.iter().position(|it| it.name == machine)?;
         match &self.own_packs {
             Some(bucket) if bucket.contains("://") => Some(bucket.clone()),
-            Some(folder) => Some(self.machines[index].data.join(folder).display().to_string()),
+            Some(folders) => {
+                let path = |folder| self.machines[index].data.join(folder).display().to_string();
+                Some(Vec::from_iter(folders.split('\n').map(path)).join("\n"))
+            }
             None if self.cells().len() == 1 => ceph::bucket_url(self.cell(index), index),
             None => {
                 let urls = (0..self.count_groups()).map(|group| ceph::bucket_url(self.cell_of(group), index));

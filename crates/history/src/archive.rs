@@ -319,14 +319,14 @@ impl Archive {
     async fn open(
         self: &Arc<Self>,
         store: Arc<dyn CommitStore>,
-        Follower { id, mut replayed, was_served_lately, furthest, .. }: Follower,
+        Follower { id, followed, was_served_lately, sightings, .. }: Follower,
         epoch: Epoch,
         label: Option<DatabaseLabel>,
     ) -> Result<History, Error> {
         let keys = Keys::of(id);
         // The successor of an owner that was at work a moment ago does not wait for the pack store.
         let mut folder = match &label {
-            Some(label) if replayed.is_none() => {
+            Some(label) if !sightings.is_informed() => {
                 let listing = self.checkpoints_to_go_on_from(id, epoch, label);
                 match was_served_lately {
                     true => tokio::time::timeout(PROMPT_LISTING, listing).await.unwrap_or(Ok(None))?,
@@ -335,9 +335,10 @@ impl Archive {
             }
             _ => None,
         };
+        let mut replayed = followed.end().await;
         Replayed::catch_up(&mut replayed, self, &*store, &keys, Log::Fenced).await?;
         let Replayed { stored, layer_refs, versions } = replayed.expect("it has caught up");
-        if let Some(label) = label.as_ref().filter(|_| furthest.is_beyond(&versions)) {
+        if let Some(label) = label.as_ref().filter(|_| sightings.contradicts(&versions)) {
             folder = self.checkpoints_to_go_on_from(id, epoch, label).await?;
         }
         let origins = crate::origins::find(self, &*store, &versions.manifest(), label.as_ref()).await;

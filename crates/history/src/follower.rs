@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefold_format::{DatabaseId, PageNo, Version};
 use pagefold_store::{CommitStore, Op, Write};
@@ -19,8 +20,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::keys::{self, Keys, only};
 use crate::layer::{Layer, LayerId, since_base};
-use crate::log::{self, Log};
-use crate::replayed::Replayed;
+use crate::log;
+use crate::replayed::Followed;
+use crate::sightings::Sightings;
 use crate::{Archive, Error, History, Versions};
 
 /// An owner waits this long for an answer to an announcement, and as long again for each [`COPY_RATE`] bytes.
@@ -48,37 +50,16 @@ pub struct Follower {
     store: Arc<dyn CommitStore>,
     pub(crate) id: DatabaseId,
     keys: Keys,
-    pub(crate) replayed: Option<Replayed>,
+    pub(crate) followed: Arc<Followed>,
+    versions: Option<Arc<Versions>>,
     pub(crate) was_served_lately: bool,
-    /// The furthest that it has seen the database get.
-    pub(crate) furthest: Progress,
+    pub(crate) sightings: Sightings,
     pub(crate) approach: Option<Approach>,
     copies: Copies,
     /// The pages that were written up to this version have been brought into the cache.
     built_through: Version,
     /// So have all before this one.
     next_page: u32,
-}
-
-/// How far a database has got. Neither number falls, unless the commit store is put back from a copy.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Progress {
-    sequence: u64,
-    head: Version,
-}
-
-impl Progress {
-    fn of(versions: &Versions) -> Self {
-        Self { sequence: versions.manifest().sequence, head: versions.head().version }
-    }
-
-    fn max(self, other: Self) -> Self {
-        Self { sequence: self.sequence.max(other.sequence), head: self.head.max(other.head) }
-    }
-
-    pub fn is_beyond(self, versions: &Versions) -> bool {
-        self.max(Self::of(versions)) != Self::of(versions)
-    }
 }
 
 /// The reads that a takeover makes before its first write. They can be made before the database has been won.
@@ -172,9 +153,10 @@ impl Follower {
             store: (archive.placement)(id),
             id,
             keys: Keys::of(id),
-            replayed: None,
+            followed: Followed::new(archive.clone(), (archive.placement)(id), Keys::of(id)),
+            versions: None,
             was_served_lately: false,
-            furthest: Progress::default(),
+            sightings: Sightings::default(),
             approach: None,
             copies: Copies::default(),
             built_through: Version(0),
@@ -209,9 +191,9 @@ impl Follower {
         Ok(!self.store.scan_keys(self.keys.announcements(), 1).await?.is_empty())
     }
 
-    /// What it has read, once it has found the manifest. They follow each later step, and a takeover.
+    /// What it has read, once it has caught up. They follow each later step, and a takeover.
     pub fn versions(&self) -> Option<&Arc<Versions>> {
-        self.replayed.as_ref().map(|replayed| &replayed.versions)
+        self.versions.as_ref()
     }
 
     /// Catches up, and says whether it is warm. It may be cancelled at any point, and repeated after any error:
@@ -221,13 +203,12 @@ impl Follower {
         let announcements = self.store.scan(self.keys.announcements(), MOST_ANNOUNCEMENTS).await?;
         let announced = announcements.iter().map(|(_, layer)| keys::decode::<Layer>(layer));
         let announced = announced.collect::<Result<Vec<_>, _>>()?;
-        Replayed::catch_up(&mut self.replayed, &self.archive, &*self.store, &self.keys, Log::Live).await?;
-        let versions = self.versions().expect("it has caught up").clone();
-        self.furthest = self.furthest.max(Progress::of(&versions));
+        let versions = self.versions.insert(self.followed.catch_up().await?).clone();
+        self.sightings.see(&self.archive, self.id, &versions);
 
         let layers = since_base(&versions.state.read().layers(), Version(u64::MAX)).to_vec();
         self.copies.start(&self.archive, layers, &announced);
-        _ = timeout(COPY_WAIT, self.copies.finish()).await;
+        _ = timeout(COPY_WAIT, join(self.copies.finish(), self.sightings.finish_listing())).await;
         let copied = announcements.iter().zip(&announced).filter(|(_, layer)| self.copies.has(layer));
         let ops: Vec<_> = copied.map(|((key, _), _)| Op::Delete(only(key))).collect();
         if !ops.is_empty() {
@@ -238,7 +219,12 @@ impl Follower {
         if is_copied && !self.copies.pace.is_leisurely.load(Relaxed) {
             self.build_written_pages(&versions).await?;
         }
-        Ok(is_copied)
+        Ok(is_copied && self.has_compared_stores())
+    }
+
+    /// Whether a takeover could do without listing the checkpoints.
+    pub fn has_compared_stores(&self) -> bool {
+        self.sightings.is_informed()
     }
 
     /// Brings the pages that have been written lately into the cache, where replay then keeps them current.

@@ -59,6 +59,7 @@ mod replayed;
 mod reread;
 mod revision;
 mod rewrite;
+mod sightings;
 mod spin_then_park;
 mod stage;
 mod state;

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
 use pagefold_format::Version;
 use pagefold_store::CommitStore;
 
@@ -10,6 +12,7 @@ use crate::keys::Keys;
 use crate::layer_refs::LayerRefs;
 use crate::log::{self, Log};
 use crate::manifest::Manifest;
+use crate::reread::Keeper;
 use crate::state::State;
 use crate::{Archive, Error, Versions, commits};
 
@@ -20,6 +23,47 @@ pub(crate) struct Replayed {
     pub stored: Bytes,
     pub layer_refs: LayerRefs,
     pub versions: Arc<Versions>,
+}
+
+/// A follower's [`Replayed`]. Its steps bring that up to date, and so does any read that finds a layer gone.
+pub(crate) struct Followed {
+    archive: Arc<Archive>,
+    store: Arc<dyn CommitStore>,
+    keys: Keys,
+    slot: tokio::sync::Mutex<Option<Replayed>>,
+}
+
+impl Followed {
+    pub fn new(archive: Arc<Archive>, store: Arc<dyn CommitStore>, keys: Keys) -> Arc<Self> {
+        Arc::new(Self { archive, store, keys, slot: Default::default() })
+    }
+
+    pub async fn catch_up(self: &Arc<Self>) -> Result<Arc<Versions>, Error> {
+        let versions = self.read_log().await?;
+        versions.follower.get_or_init(|| Arc::<Self>::downgrade(self));
+        Ok(versions)
+    }
+
+    /// What it has read, for a takeover.
+    pub async fn end(self: Arc<Self>) -> Option<Replayed> {
+        self.slot.lock().await.take()
+    }
+
+    async fn read_log(&self) -> Result<Arc<Versions>, Error> {
+        let mut slot = self.slot.lock().await;
+        Replayed::catch_up(&mut slot, &self.archive, &*self.store, &self.keys, Log::Live).await?;
+        Ok(slot.as_ref().expect("it has caught up").versions.clone())
+    }
+}
+
+impl Keeper for Followed {
+    fn settled_sequence(&self) -> BoxFuture<'_, Result<u64, Error>> {
+        async { Ok(self.read_log().await?.manifest().sequence) }.boxed()
+    }
+
+    fn confirm(&self) -> BoxFuture<'_, Result<(), Error>> {
+        ready(Err(Error::Deposed)).boxed()
+    }
 }
 
 impl Replayed {

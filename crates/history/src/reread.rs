@@ -4,7 +4,7 @@
 //! all go by what the commit store says, so each may delete a layer that a reader here is still using.
 //! That is not damage: the layer has been rewritten, or the database is no longer this owner's.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
 
@@ -13,13 +13,17 @@ use crate::{Error, Versions};
 /// Each attempt after the second takes a rewrite of its own to defeat.
 const MOST_ATTEMPTS: usize = 8;
 
-/// Whoever writes the manifest, and so knows when a layer is gone for a reason.
+/// Whoever writes the manifest or follows it, and so knows when a layer is gone for a reason.
 pub(crate) trait Keeper: Send + Sync {
     /// The manifest's sequence number, once the one in memory is the one in the store.
     fn settled_sequence(&self) -> BoxFuture<'_, Result<u64, Error>>;
 
-    /// Succeeds if nobody had taken over at some moment during the call.
+    /// Succeeds if nobody had taken over from it at some moment during the call.
     fn confirm(&self) -> BoxFuture<'_, Result<(), Error>>;
+}
+
+fn unsure(damage: &Error) -> Error {
+    Error::Unavailable(format!("either this follower is behind, or {damage}"))
 }
 
 impl Versions {
@@ -47,6 +51,7 @@ impl Versions {
     /// Only an owner can tell damage from what its successor has deleted.
     pub(crate) async fn unless_deposed(&self, error: Error) -> Error {
         match error {
+            Error::Damaged(_) if self.keeper.get().is_none() => unsure(&error),
             Error::Damaged(_) => async { self.keeper(&error)?.confirm().await }.await.err().unwrap_or(error),
             _ => error,
         }
@@ -54,7 +59,9 @@ impl Versions {
 
     /// The one to ask about what looks like `damage`.
     fn keeper(&self, damage: &Error) -> Result<Arc<dyn Keeper>, Error> {
-        let unsure = || Error::Unavailable(format!("either this follower is behind, or {damage}"));
-        self.keeper.get().ok_or_else(unsure)?.upgrade().ok_or(Error::Deposed)
+        match self.keeper.get() {
+            Some(owner) => owner.upgrade().ok_or(Error::Deposed),
+            None => self.follower.get().and_then(Weak::upgrade).ok_or_else(|| unsure(damage)),
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Commit times, time travel, and how far back the window reaches.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use pagefold_format::{Timestamp, Version, words};
@@ -79,6 +80,9 @@ impl Believed {
     }
 }
 
+/// Fails for a time by which the database may have had commits in another cluster.
+type TimeLimit = Arc<dyn Fn(Timestamp) -> Result<(), Error> + Send + Sync>;
+
 /// What this owner has said about time.
 pub(crate) struct Timeline {
     /// No later commit gets this time or an earlier one.
@@ -106,6 +110,7 @@ pub(crate) struct Timeline {
     doubts: Vec<Misdated>,
     /// In a mirror, the time up to which this owner has heard that it has every commit.
     pub mirrored_through: Timestamp,
+    limit: Option<TimeLimit>,
 }
 
 impl Timeline {
@@ -141,6 +146,7 @@ impl Timeline {
             leaps: manifest.extras.leaps.clone().unwrap_or(Leaps::none_until(manifest.believed.time)),
             doubts: Vec::new(),
             mirrored_through: Timestamp(0),
+            limit: None,
         };
         timeline.look_for_leaps(archive.trusted_clock(), believed.time);
         timeline
@@ -292,10 +298,17 @@ impl History {
             return Err(gap.refuse(&format!("what happened at {}", words::time(time))));
         }
         self.unless_unmirrored(time).await?;
+        let limit = self.timeline.lock().limit.clone();
+        limit.filter(|_| time > self.head().time).map_or(Ok(()), |limit| limit(time))?;
         self.close_time(time).await?;
         self.unless_misdated(time).await?;
         let commit = self.versions.last_commit(|_, at| at <= time).await?;
         commit.ok_or_else(|| Error::OutOfRange(format!("{} has just expired", words::time(time))))
+    }
+
+    /// Has [`Self::version_at`] answer for a time after the head only if this allows it.
+    pub fn limit_times(&self, limit: TimeLimit) {
+        self.timeline.lock().limit = Some(limit);
     }
 
     /// The oldest commit that the window lets a user open.

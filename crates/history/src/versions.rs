@@ -23,6 +23,8 @@ pub struct Versions {
     pub(crate) pins: Arc<Pins>,
     /// A follower has none until it takes over.
     pub(crate) keeper: OnceLock<Weak<dyn Keeper>>,
+    /// Until then, this catches up for a read whose layer the owner has deleted.
+    pub(crate) follower: OnceLock<Weak<dyn Keeper>>,
 }
 
 impl Versions {
@@ -33,6 +35,7 @@ impl Versions {
             pins: Pins::of(&state.manifest),
             state: SpinThenPark::new(RwLock::new(state)),
             keeper: OnceLock::new(),
+            follower: OnceLock::new(),
         }
     }
 

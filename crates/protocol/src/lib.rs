@@ -12,6 +12,7 @@ pub mod feed;
 pub mod frame;
 mod handle;
 pub mod identity;
+pub mod log_objects;
 mod message;
 mod name;
 pub mod obstacle;

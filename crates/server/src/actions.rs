@@ -20,12 +20,13 @@ use pagefold_format::{Label, Timestamp};
 use pagefold_history::Clock;
 use pagefold_protocol::admin::MAX_ENTRIES;
 use pagefold_protocol::audit::{Action, Bookmark, LogPart, Outcome};
+use pagefold_protocol::log_objects::FOLDER;
 use pagefold_protocol::{Name, Refusal};
 use pagefold_store::PackStore;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::batches::{Batches, FOLDER};
+use self::batches::Batches;
 use crate::authorization::subject_of;
 use crate::groups::Groups;
 use crate::keys::{Key, Records};

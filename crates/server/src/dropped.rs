@@ -6,13 +6,14 @@
 //! The ownership record and the name are in different groups, so neither change is atomic with the other. Each drop
 //! therefore frees the name exactly once. If the catalog has the name after that, someone has undone the drop.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pagefold_access::{Access, Grant};
 use pagefold_format::{DatabaseId, Timestamp};
-use pagefold_history::{Dropped, Error, Presence};
+use pagefold_history::{Dropped, Error, Folder, Presence};
 use pagefold_protocol::admin::{Listing, Manage};
-use pagefold_protocol::recovery::{self, Answer, State};
+use pagefold_protocol::recovery::{self, Answer, Condition, State};
 use pagefold_protocol::{Name, Refusal};
 
 use crate::authorization::{Requester, allow};
@@ -22,7 +23,7 @@ use crate::keys::Key;
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::ownership::{OwnershipRecord, OwnershipState};
-use crate::recovery::announce;
+use crate::recovery::{announce, examine};
 use crate::refusal;
 
 impl Node {
@@ -151,9 +152,10 @@ impl Node {
 
     /// Does now what the orphan scan would for a name's dropped databases, and lists those that it can't delete whole.
     async fn clear(&self, name: &Name) -> Result<Vec<(Listing, State)>, Refusal> {
-        let (mut left, mut after) = (Vec::new(), None);
+        let (mut left, mut known, mut after) = (Vec::new(), BTreeSet::new(), None);
         loop {
             let (databases, next) = self.inventory(after).await?;
+            known.extend(databases.iter().map(|(listing, _)| listing.id));
             for (listing, state) in databases.into_iter().filter(|(listing, _)| listing.name == *name) {
                 if self.clear_one(listing.id, state).await? {
                     left.push((listing, state));
@@ -161,9 +163,31 @@ impl Node {
             }
             after = next;
             if after.is_none() {
-                return Ok(left);
+                return self.unless_lost(name, &known).await.map(|()| left);
             }
         }
+    }
+
+    /// Fails if a recovery would bring back a database of this name, whose id is none of those that the commit store has.
+    async fn unless_lost(&self, name: &Name, known: &BTreeSet<DatabaseId>) -> Result<(), Refusal> {
+        let others = Folder::read_all_but(self.archive.pack_store(), known).await.map_err(refusal::of)?;
+        let newest = || {
+            others.values().filter_map(|(_, found)| found.checkpoints.iter().max_by_key(|it| it.sequence()))
+        };
+        for last in newest().filter(|it| it.label.name == name.as_str() && !it.is_tombstone()) {
+            let is_recovered = others.get(&last.id).is_some_and(|(folder, _)| folder.is_fenced());
+            // Another cluster may have recovered it from this one, and a recovery here would take it from that cluster.
+            if last.ancestors().iter().any(|id| known.contains(id)) {
+                continue;
+            }
+            if !is_recovered && examine(&self.groups, &self.archive, last.id).await? == Condition::Lost {
+                return Err(Refusal::Invalid(format!(
+                    "the pack store has a database named {name} that was lost with the commit store. To delete it, run \
+                     `pagefold recover`, and then this again"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Says whether something stays of a database that can't be brought back.

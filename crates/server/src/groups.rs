@@ -81,6 +81,10 @@ pub struct Group {
     pub store: Arc<dyn CommitStore>,
     pub records: Records,
     pub leases: Leases,
+    /// Where this server reaches it, if it is in etcd.
+    pub urls: Vec<String>,
+    /// Is set once it is known to hold no [runs](crate::identity) that were copied from another cluster.
+    pub has_own_runs: OnceLock<()>,
     /// The same store, over a connection that nothing else delays.
     log_store: Arc<dyn CommitStore>,
     log: OnceLock<Log>,
@@ -90,6 +94,7 @@ pub struct Group {
 impl Group {
     fn new(
         number: u16,
+        urls: Vec<String>,
         stores: [Arc<dyn CommitStore>; 3],
         Common { host, upgrade, conditions }: &Common,
     ) -> Arc<Self> {
@@ -105,14 +110,16 @@ impl Group {
         let for_renewals = records.through(lease_store);
         let leases =
             Leases::new(records.clone(), for_renewals, host.uptime, host.start_renewals, conditions.clone());
-        Arc::new(Self { number, store, records, leases, log_store, log: OnceLock::new(), host: *host })
+        let (log, has_own_runs) = Default::default();
+        Arc::new(Self { number, store, records, leases, urls, has_own_runs, log_store, log, host: *host })
     }
 
     fn etcd(number: u16, urls: &str, common: &Common) -> Result<Arc<Self>, StoreError> {
         let room = Room::watch(Etcd::new(urls)?);
         let connect =
             || Etcd::new(urls).map(|etcd| Arc::new(etcd.within(room.clone())) as Arc<dyn CommitStore>);
-        Ok(Self::new(number, [connect()?, connect()?, connect()?], common))
+        let urls = urls.split(',').map(|url| url.trim().to_owned()).collect();
+        Ok(Self::new(number, urls, [connect()?, connect()?, connect()?], common))
     }
 
     /// The log writer, which is started by the first database that needs it.
@@ -163,7 +170,7 @@ impl Groups {
         let (groups, unpublished): (Vec<_>, _) = match stores {
             CommitStores::Given(stores) => {
                 let group = |(number, store): (u16, Arc<_>)| {
-                    Group::new(number, [Arc::clone(&store), Arc::clone(&store), store], &common)
+                    Group::new(number, Vec::new(), [Arc::clone(&store), Arc::clone(&store), store], &common)
                 };
                 ((0..).zip(stores).map(group).collect(), Vec::new())
             }

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::gauge::Gauge;
 use crate::groups::Groups;
+use crate::identity;
 use crate::members::{HEARTBEAT, Members, QUICK_BEAT};
 use crate::owner_table::OwnerTable;
 use crate::placement::{Assessor, Headroom, Report, Server, ServerKey, Strain, Usage, host};
@@ -110,6 +111,8 @@ impl Heartbeat {
     }
 
     pub async fn report(&self, follows: Follows) -> Result<(), Refusal> {
+        // Whoever sees this report takes it that the group is no fresh copy.
+        identity::forget_if_moved(&self.members.home, &self.groups, &self.members).await?;
         let _reporting = self.reporting.lock().await;
         self.owners.accepting()?;
         let mut server = self.server();

@@ -50,6 +50,7 @@ pub struct Run {
     id: ServerId,
     address: String,
     groups: Arc<Groups>,
+    members: Arc<Members>,
     home: Arc<Group>,
     /// Runs that have been found in the commit store.
     peers: Cache<ServerId, ()>,
@@ -75,13 +76,46 @@ async fn forget_runs(group: &Group) -> Result<(), Refusal> {
     bounded(group.store.write(vec![all])).await.map(drop)
 }
 
+/// A group at new addresses may be a copy, whose original is stopped. So only a client's URL may lead to it.
+///
+/// This precedes every use of a group's runs, since the group may have been down when the server started.
+pub async fn forget_if_moved(group: &Group, groups: &Groups, members: &Members) -> Result<(), Refusal> {
+    if group.has_own_runs.get().is_some() {
+        return Ok(());
+    }
+    let whereabouts = Whereabouts::new(group, "runs", &group.urls);
+    let has_moved = || whereabouts.has_moved();
+    // Another may have dealt with the move while the peers were watched.
+    if has_moved().await? && !has_live_peer(group, members).await? && has_moved().await? {
+        tracing::warn!("the commit store has moved, so clients must find this cluster by their URLs again");
+        // Any other may be a copy too, at its old addresses. One that is down must hold nothing up.
+        let others = groups
+            .all()
+            .into_iter()
+            .filter(|it| it.number != group.number && it.has_own_runs.get().is_none());
+        join_all(others.map(async |other| forget_runs(&other).await)).await;
+        forget_runs(group).await?;
+    }
+    whereabouts.note().await?;
+    _ = group.has_own_runs.set(());
+    Ok(())
+}
+
+async fn has_live_peer(group: &Group, members: &Members) -> Result<bool, Refusal> {
+    let mut pool = members::all(group).await?;
+    pool.sort_by_key(|member| Reverse(member.reported));
+    let watches = pool.iter().take(PEERS_WATCHED).map(|it| members.goes_on_reporting(group, &it.address));
+    FuturesUnordered::from_iter(watches).try_any(ready).await
+}
+
 impl Run {
-    pub fn new(address: String, groups: Arc<Groups>, home: Arc<Group>) -> Self {
+    pub fn new(address: String, groups: Arc<Groups>, members: Arc<Members>) -> Self {
         Self {
             id: ServerId { position: members::position(&address), run: fastrand::u64(..) },
             address,
             groups,
-            home,
+            home: members.home.clone(),
+            members,
             peers: Cache::new(MOST_REMEMBERED),
             introductions: Semaphore::new(INTRODUCTIONS_AT_ONCE),
             rival: Mutex::default(),
@@ -91,40 +125,19 @@ impl Run {
     /// Makes this server's address its own, before it reports. [`Refusal::Invalid`] if a live server has it.
     ///
     /// A server's `place` is its machine and its socket. No two can have the same at once, so a restart need not wait.
-    pub async fn claim_address(
-        &self,
-        place: &str,
-        members: &Members,
-        whereabouts: &Whereabouts,
-    ) -> Result<(), Refusal> {
+    pub async fn claim_address(&self, place: &str) -> Result<(), Refusal> {
+        let members = &self.members;
         if self.is_alone() {
             return members.forget_all_but(&self.address).await;
         }
         let last = read(&self.home, self.id.position).await?;
-        if !last.runs.is_empty() && last.place != place && members.goes_on_reporting(&self.address).await? {
+        if !last.runs.is_empty()
+            && last.place != place
+            && members.goes_on_reporting(&self.home, &self.address).await?
+        {
             return Err(Refusal::Invalid(self.clash_with(&last.place)));
         }
-        if whereabouts.has_moved(&self.home).await? && !self.has_live_peer(members).await? {
-            self.forget_moved().await?;
-        }
-        whereabouts.note(&self.home).await?;
         self.note_in(&self.home, place).await
-    }
-
-    async fn has_live_peer(&self, members: &Members) -> Result<bool, Refusal> {
-        let mut pool = members::all(&self.home).await?;
-        pool.sort_by_key(|member| Reverse(member.reported));
-        let watches = pool.iter().take(PEERS_WATCHED).map(|it| members.goes_on_reporting(&it.address));
-        FuturesUnordered::from_iter(watches).try_any(ready).await
-    }
-
-    /// A commit store at new addresses may be a copy, whose original is stopped. So only a client's URL may lead to it.
-    async fn forget_moved(&self) -> Result<(), Refusal> {
-        tracing::warn!("the commit store has moved, so clients must find this cluster by their URLs again");
-        let others = self.groups.all().into_iter().filter(|group| group.number != self.home.number);
-        // One that is down must not keep a server from starting.
-        join_all(others.map(async |group| forget_runs(&group).await)).await;
-        forget_runs(&self.home).await
     }
 
     /// For a server that starts without its home: notes it in any group that answers.
@@ -202,7 +215,7 @@ impl Run {
         let mut groups = self.groups.all();
         groups.sort_by_key(|group| group.number != self.home.number);
         let find = async |server: ServerId, group: Arc<Group>| {
-            let runs = read(&group, server.position).await?.runs;
+            let runs = self.own_runs(&group, server.position).await?.runs;
             Ok::<_, Refusal>(runs.contains(&server.run).then_some(server))
         };
         let finds: Vec<_> = servers
@@ -224,8 +237,13 @@ impl Run {
         verdict.expect("there is a server and a group")
     }
 
+    async fn own_runs(&self, group: &Group, position: u64) -> Result<Runs, Refusal> {
+        forget_if_moved(group, &self.groups, &self.members).await?;
+        read(group, position).await
+    }
+
     async fn note_in(&self, group: &Group, place: &str) -> Result<(), Refusal> {
-        let Runs { place: last_place, mut runs } = read(group, self.id.position).await?;
+        let Runs { place: last_place, mut runs } = self.own_runs(group, self.id.position).await?;
         if runs.last() == Some(&self.id.run) {
             return Ok(());
         }

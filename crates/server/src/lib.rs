@@ -76,3 +76,4 @@ pub use pagefold_history::{DiskCache, Options};
 pub use placement::Usage;
 pub use server::{Config, Server, StartError};
 pub use visitors::{Visitor, Visitors};
+pub use whereabouts::Places;

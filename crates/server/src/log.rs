@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -102,6 +103,8 @@ impl Log {
 }
 
 async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) {
+    // Whether a write under way has failed. Those that follow it fail too, and if more were sent beside them, that would never end.
+    let has_failed = &AtomicBool::new(false);
     let (store, mut flights) = (&*store, FuturesOrdered::new());
     let (mut ready, mut urgency, mut pace) = (VecDeque::new(), Urgency::Low, Pace::default());
     loop {
@@ -112,7 +115,7 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
             Some((batches, outcome)) = flights.next() => {
                 let (batches, outcome): (Vec<Batch>, Result<Vec<bool>, _>) = (batches, outcome);
                 pace.ended(batches.len());
-                if outcome.as_ref().is_ok_and(|held| !held.contains(&false)) {
+                if is_whole(&outcome) {
                     durable = Some(batches);
                 } else {
                     acknowledge(land(store, batches, outcome).await, &shared);
@@ -127,12 +130,13 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
         }
         urgency = std::iter::from_fn(|| notices.hurries.try_recv().ok()).fold(urgency, Urgency::max);
         ready.extend(std::iter::from_fn(|| notices.ready.try_recv().ok()));
+        has_failed.fetch_and(!flights.is_empty(), Relaxed);
         let is_due = match urgency {
             Urgency::Low => {
                 flights.is_empty() && pace.resume_at(&ready).is_none_or(|at| at <= Instant::now())
             }
             Urgency::Usual => flights.is_empty(),
-            Urgency::High => flights.len() < MOST_IN_FLIGHT,
+            Urgency::High => flights.len() < MOST_IN_FLIGHT && !has_failed.load(Relaxed),
         };
         if is_due {
             pace.began(&ready);
@@ -142,6 +146,7 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
                 flights.push_back(
                     launch(async move {
                         let outcome = send(store, &batches).await;
+                        has_failed.fetch_or(!is_whole(&outcome), Relaxed);
                         (batches, outcome)
                     })
                     .await,
@@ -152,6 +157,11 @@ async fn run(store: Arc<dyn CommitStore>, mut notices: Notices, shared: Handle) 
         let settled = durable.into_iter().flatten().flat_map(|batch| settle(batch, Fate::Durable));
         acknowledge(settled.collect(), &shared);
     }
+}
+
+/// Whether all of a write is plainly durable.
+fn is_whole(outcome: &Result<Vec<bool>, StoreError>) -> bool {
+    outcome.as_ref().is_ok_and(|held| !held.contains(&false))
 }
 
 /// Starts a write, and returns the rest of it once the store's connection, which runs on this thread too, has sent it.

@@ -24,7 +24,7 @@ use crate::groups::{Group, Groups};
 use crate::keys::Key;
 use crate::ownership::OwnershipRecord;
 use crate::single_flight::SingleFlight;
-use crate::sole_use::{self, SoleUse};
+use crate::sole_use::{self, Permission, SoleUse};
 
 /// The folder of the objects by which a cluster knows its pack store.
 const MARKS: &str = "marks";
@@ -51,6 +51,8 @@ enum Finding {
     Absent(String),
     /// It is the pack store of the server that this is a copy of.
     Taken,
+    /// The commit store has either moved or been copied, and the pack store has not.
+    MayBeTaken,
 }
 
 /// What a group's databases say of a pack store that has no mark.
@@ -138,6 +140,18 @@ impl Marked {
         };
         let passed = try_join_all(self.groups.all().into_iter().map(check)).await.map(drop);
         passed.map_err(|error| Refusal::Unavailable(error.to_string()))
+    }
+
+    /// For a recovery, which is an operator's word that this cluster takes the place of any that used the pack store before.
+    pub async fn confirm_move(&self) {
+        let is_refused = |it: &Finding| matches!(it, Finding::Taken | Finding::MayBeTaken);
+        let Some(sole_use) = &self.sole_use else { return };
+        sole_use.confirm_move();
+        if self.findings.lock().get(&self.home).is_none_or(is_refused) {
+            // Each group then says so to its own servers.
+            let groups = self.groups.all();
+            join_all(groups.iter().map(|group| timeout(4 * CHECK_EVERY, self.check(group.number)))).await;
+        }
     }
 
     /// Marks anew each cell whose mark no server finds.
@@ -260,7 +274,9 @@ impl Marked {
 
     /// Fails if an object's cell was last found to be a wrong one, and still is.
     async fn unless_wrong(&self, name: &str) -> Result<(), PackError> {
-        while let (number, Some(Finding::Absent(_) | Finding::Taken)) = self.witness(name) {
+        while let (number, Some(Finding::Absent(_) | Finding::Taken | Finding::MayBeTaken)) =
+            self.witness(name)
+        {
             self.check(number).await?.mark()?;
         }
         Ok(())
@@ -343,12 +359,15 @@ impl Marked {
                     key.swap(Some(&note), Some(&found)).await.map_err(unavailable)?;
                 }
                 self.await_home(group.number).await;
-                if let Some(sole_use) = &self.sole_use
-                    && !sole_use.claim(group, &*self.store, &note.mark).await?
-                {
-                    return Ok(Finding::Taken);
-                }
-                return Ok(Finding::Present(note.mark));
+                let claim = match &self.sole_use {
+                    Some(sole_use) => sole_use.claim(group, &*self.store, &note.mark).await?,
+                    None => Permission::Granted,
+                };
+                return Ok(match claim {
+                    Permission::Granted => Finding::Present(note.mark),
+                    Permission::Taken => Finding::Taken,
+                    Permission::Unconfirmed => Finding::MayBeTaken,
+                });
             }
             // A server that has the groups in another order would put the mark in another's cell.
             group.check_number().await.map_err(unavailable)?;
@@ -450,6 +469,11 @@ impl Finding {
             Self::Taken => Err(unavailable(
                 "another server is using it, and one of the two has a copy of the other's --data or etcd. Restart this one \
                  with --packs at a copy of the pack store",
+            )),
+            Self::MayBeTaken => Err(unavailable(
+                "this server's --data or etcd is in a new place, so it may be a copy whose original still needs these packs. \
+                 If the original will never run again, run `pagefold recover`. Otherwise restart this one with --packs at a \
+                 copy of the pack store",
             )),
         }
     }

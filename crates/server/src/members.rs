@@ -43,6 +43,8 @@ const FEW: usize = 16;
 const LATELY: Duration = Duration::from_secs(15);
 /// After a power cut, the servers that start first wait this long for the others.
 const TO_START_AGAIN: Duration = Duration::from_secs(15);
+/// A server that takes this long to make its first report has found the commit store down too, however short its own absence was.
+const SLOW_START: Duration = Duration::from_secs(1);
 const MAX_MEMBERS: usize = 10_000;
 
 /// What a server says of itself.
@@ -97,7 +99,7 @@ pub struct Members {
     samples: Mutex<BTreeMap<u16, Sample>>,
     sampling: SingleFlight<u16, Result<(), Refusal>>,
     started: Instant,
-    /// The date of this server's last report before it crashed, if it did, and the date at which it started again.
+    /// The date of this server's last report before an outage, if there was one, and the date at which it started again.
     outage: OnceLock<Option<(Timestamp, Timestamp)>>,
     clock: Arc<dyn Clock>,
     /// For its trusted clock. By one that is ahead, all the others would be forgotten, and could not overrule it.
@@ -146,25 +148,27 @@ impl Members {
                 Err(Refusal::Damaged(_)) => None,
                 last => last?,
             };
-            _ = self.outage.set(last.map(|last| (last.reported, reported)));
+            let is_outage = |down: &Timestamp| {
+                apart(*down, reported) > LONGEST_BEAT || self.started.elapsed() > SLOW_START
+            };
+            _ = self.outage.set(last.map(|it| it.reported).filter(is_outage).map(|down| (down, reported)));
         }
         key.set(Some(&member)).await
     }
 
     /// When this server fell silent and when it started again, if it has only just done so after more than a moment.
     pub fn recent_outage(&self) -> Option<(Timestamp, Timestamp)> {
-        let (down, up) = (*self.outage.get()?)?;
-        (apart(down, up) > LONGEST_BEAT && apart(up, self.clock.wall()) < TO_START_AGAIN)
-            .then_some((down, up))
+        self.outage.get()?.filter(|(_, up)| apart(*up, self.clock.wall()) < TO_START_AGAIN)
     }
 
     /// Whether another server fell silent at the start of that outage with a database in use, and still is.
     pub async fn went_down_together(&self, home: &Group, other: &str, database: DatabaseId) -> bool {
-        let Some((down, _)) = self.recent_outage() else { return false };
+        let Some((down, up)) = self.recent_outage() else { return false };
         let Ok(Some(Member { reported, report, .. })) = key(home, position(other)).get().await else {
             return false;
         };
         apart(reported, down) < LONGEST_BEAT
+            && reported < up
             && report.databases.iter().any(|it| it.id == database && it.is_in_use)
     }
 
@@ -191,8 +195,8 @@ impl Members {
     }
 
     /// Whether a server is alive under this address. If it has reported lately, this waits for its next heartbeat.
-    pub async fn goes_on_reporting(&self, address: &str) -> Result<bool, Refusal> {
-        let (key, began) = (key(&self.home, position(address)), Instant::now());
+    pub async fn goes_on_reporting(&self, group: &Group, address: &str) -> Result<bool, Refusal> {
+        let (key, began) = (key(group, position(address)), Instant::now());
         let Some(first) = key.get().await?.filter(|it| !self.is_silent(it, STALE)) else { return Ok(false) };
         while began.elapsed() < LONGEST_BEAT {
             sleep(QUICK_BEAT).await;

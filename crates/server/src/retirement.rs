@@ -14,11 +14,19 @@ use pagefold_store::gauge::{ABOUT_THE_BUCKET, ASK_EVERY, CLOSED};
 use pagefold_store::{PackError, PackStore};
 
 use crate::authorization::denied;
+use crate::groups::Groups;
 use crate::sole_use::has;
 
 const PARALLEL_COPIES: usize = 8;
+/// The folder of the lists of what a cancelled retirement may have left in a successor.
+const COPIED: &str = "copied";
 
-pub async fn take_step(store: &dyn PackStore, grant: &Grant, step: Retirement) -> Result<(), Refusal> {
+pub async fn take_step(
+    store: &dyn PackStore,
+    groups: &Groups,
+    grant: &Grant,
+    step: Retirement,
+) -> Result<(), Refusal> {
     if !grant.databases.is_everything() || grant.access < Access::Admin {
         return Err(denied("retiring a cell needs an admin's token for all databases, *"));
     }
@@ -31,8 +39,15 @@ pub async fn take_step(store: &dyn PackStore, grant: &Grant, step: Retirement) -
     {
         return Err(Refusal::Invalid(format!("cell {into} can't both be retired and take another's place")));
     }
+    let is_of = |cell: u16| {
+        move |name: &str| {
+            let id = name.rsplit('/').skip(1).filter_map(|part| part.parse().ok()).last();
+            id.is_some_and(|id| store.cell_of_group(groups.number_of(id)) == usize::from(cell))
+        }
+    };
     match step {
         Retirement::Close { cell, into } => {
+            delete_copies(store, store_of(cell)?, is_of(cell), Some(into.into())).await.map_err(later)?;
             let group = store.group_in(into.into()).expect("every cell has a group");
             store_of(cell)?.put(CLOSED, group.to_string().into()).await.map_err(later)?;
             tokio::time::sleep(ASK_EVERY).await;
@@ -42,15 +57,75 @@ pub async fn take_step(store: &dyn PackStore, grant: &Grant, step: Retirement) -
             Err(Refusal::Invalid(format!("cell {cell} has been opened again")))
         }
         Retirement::Copy { cell, into } => copy(store_of(cell)?, store_of(into)?).await.map_err(later),
-        Retirement::Reopen(cell) => store_of(cell)?.delete(CLOSED).await.map_err(later),
+        Retirement::Reopen(cell) => {
+            reopen(store_of(cell)?, is_of(cell)).await.map_err(later)?;
+            delete_copies(store, store_of(cell)?, is_of(cell), None).await.map_err(|error| {
+                Refusal::Unavailable(format!(
+                    "cell {cell} takes new data again, but its successor still has copies; run this again once that \
+                     answers: {error}"
+                ))
+            })
+        }
     }
+}
+
+/// Opens a cell again, which must not need its successor. It first lists what that may have copies of, since no later
+/// delete reaches those.
+async fn reopen(cell: &dyn PackStore, is_its_own: impl Fn(&str) -> bool) -> Result<(), PackError> {
+    let successor = match cell.get(CLOSED).await {
+        Err(PackError::Missing(_)) => return Ok(()),
+        text => text?,
+    };
+    if let Ok(group) = String::from_utf8_lossy(&successor).parse::<u16>() {
+        let names = Vec::from_iter(names_in(cell, is_its_own).await?).join("\n");
+        cell.put(&format!("{COPIED}/{group}-{:016x}", fastrand::u64(..)), names.into()).await?;
+    }
+    cell.delete(CLOSED).await?;
+    tokio::time::sleep(ASK_EVERY).await;
+    Ok(())
+}
+
+/// Deletes the copies that a cell's cancelled retirements have left, in any successor or `only` in one.
+async fn delete_copies(
+    store: &dyn PackStore,
+    cell: &dyn PackStore,
+    is_its_own: impl Fn(&str) -> bool,
+    only: Option<usize>,
+) -> Result<(), PackError> {
+    for list in cell.list(COPIED).await? {
+        let group = list.name.split(['/', '-']).nth(1).and_then(|group| group.parse().ok());
+        let number = group.map(|it| store.cell_of_group(it)).filter(|it| only.is_none_or(|only| only == *it));
+        let Some(successor) = number.and_then(|it| store.cell(it)) else { continue };
+        // The two may be one bucket under two names.
+        if !list.is_unfinished() && !has(successor, &list.name).await? {
+            let mut originals = names_in(cell, &is_its_own).await?;
+            originals.extend(String::from_utf8_lossy(&cell.get(&list.name).await?).lines().map(String::from));
+            delete_all(successor, &names_in(successor, &is_its_own).await? & &originals).await?;
+        }
+        cell.delete(&list.name).await?;
+    }
+    Ok(())
+}
+
+async fn names_in(
+    store: &dyn PackStore,
+    is_wanted: impl Fn(&str) -> bool,
+) -> Result<BTreeSet<String>, PackError> {
+    let objects = store.list("").await?.into_iter();
+    Ok(objects.filter(|it| !it.is_unfinished() && is_wanted(&it.name)).map(|it| it.name).collect())
+}
+
+async fn delete_all(store: &dyn PackStore, names: BTreeSet<String>) -> Result<(), PackError> {
+    let deletes: Vec<_> = names.iter().map(|name| store.delete(name)).collect();
+    stream::iter(deletes).buffer_unordered(PARALLEL_COPIES).try_collect().await
 }
 
 async fn copy(from: &dyn PackStore, to: &dyn PackStore) -> Result<(), PackError> {
     let present: BTreeSet<_> = to.list("").await?.into_iter().map(|it| it.name).collect();
     let mut objects = from.list("").await?;
     objects.retain(|it| {
-        !it.is_unfinished() && !ABOUT_THE_BUCKET.contains(&&*it.name) && !present.contains(&it.name)
+        let is_about_bucket = ABOUT_THE_BUCKET.contains(&&*it.name) || it.name.starts_with(COPIED);
+        !it.is_unfinished() && !is_about_bucket && !present.contains(&it.name)
     });
     let copy_one = async |name: String| match from.get(&name).await {
         Err(PackError::Missing(_)) => Ok(()),

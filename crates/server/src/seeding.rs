@@ -6,7 +6,7 @@
 //! No record can say that it has been done, since an old copy would say the same. Only a *witness* can: a server that
 //! knows it, and has watched the group ever since. Witnesses keep raising a count there. So a server that sees the count
 //! rise needs no pack store, and becomes a witness itself. One that finds it lower or of another history, or can't read it
-//! for long, is one no more.
+//! for long, is one no more. Nor is one that has lost its connections to all of the group's members at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
@@ -18,6 +18,7 @@ use pagefold_history::{Archive, Checkpoint, Folder};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::recovery::Condition;
+use pagefold_store::etcd::Vigil;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -75,14 +76,25 @@ impl Witnessed {
     }
 }
 
+/// When the count was read.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Moment {
+    /// The server's uptime just before.
+    uptime: Duration,
+    /// The group's [breaks](Vigil::breaks) just after.
+    breaks: u64,
+}
+
 pub struct Seeder {
     groups: Arc<Groups>,
     catalog: Arc<Catalog>,
     archive: Arc<Archive>,
     marked: Arc<OnceLock<Arc<Marked>>>,
     seeding: SingleFlight<(), Result<(), Refusal>>,
-    /// While this server is a witness: the count that it last read, and its uptime just before.
-    witnessed: Mutex<Option<(Witnessed, Duration)>>,
+    /// While this server is a witness: the count that it last read, and when.
+    witnessed: Mutex<Option<(Witnessed, Moment)>>,
+    /// Of the first group, if that is in etcd.
+    vigil: Option<Vigil>,
     last_asked: Mutex<Option<Instant>>,
 }
 
@@ -98,7 +110,9 @@ impl Seeder {
         marked: Arc<OnceLock<Arc<Marked>>>,
     ) -> Self {
         let (seeding, witnessed, last_asked) = Default::default();
-        Self { groups, catalog, archive, marked, seeding, witnessed, last_asked }
+        let urls = groups.first().urls.join(",");
+        let vigil = (!urls.is_empty()).then(|| Vigil::new(urls));
+        Self { groups, catalog, archive, marked, seeding, witnessed, vigil, last_asked }
     }
 
     /// Fails unless the catalog has every name that the pack store has. `new` is the id that is to get a name.
@@ -114,6 +128,20 @@ impl Seeder {
 
     /// Stays a witness, or becomes one, until it is cancelled. So an outage that begins later stops no creation.
     pub async fn keep_watching(&self, is_at_home_in_first: bool) {
+        futures::join!(self.keep_testifying(is_at_home_in_first), self.keep_vigil());
+    }
+
+    async fn keep_vigil(&self) {
+        while let Some(vigil) = &self.vigil {
+            sleep(LOOK_EVERY).await;
+            let last = self.witnessed.lock().as_ref().map(|(_, at)| *at);
+            if last.is_some_and(|at| self.has_watched(at, at)) {
+                _ = vigil.reconnect().await;
+            }
+        }
+    }
+
+    async fn keep_testifying(&self, is_at_home_in_first: bool) {
         let mut reads_at = None;
         loop {
             sleep(LOOK_EVERY.mul_f64(0.75 + fastrand::f64() / 4.0)).await;
@@ -181,7 +209,7 @@ impl Seeder {
             return Ok(Some(known));
         }
         let (now, read) = self.read_count().await?;
-        let has_watched = self.uptime().saturating_sub(at) < LONGEST_BLINK;
+        let has_watched = self.has_watched(at, read);
         if has_watched && now.goes_on_from(&known) {
             if let Some(last) = self.witnessed.lock().as_mut().filter(|it| now.goes_on_from(&it.0)) {
                 *last = (now.clone(), read.max(last.1));
@@ -200,7 +228,7 @@ impl Seeder {
     async fn become_witness(&self) -> Result<(), Refusal> {
         let give_up = Instant::now() + TO_HEAR_A_WITNESS;
         let read = async {
-            let (before, _) = self.read_count().await?;
+            let (before, began) = self.read_count().await?;
             if let Err(why) = self.seed_from_own_store().await {
                 // A lone server has no witness to wait for.
                 if !self.groups.first().records.is_exclusive() {
@@ -212,8 +240,8 @@ impl Seeder {
                 )));
             }
             let after = self.read_count().await?;
-            if !after.0.goes_on_from(&before) {
-                return Err(Refusal::Later("the commit store has just gone back".into()));
+            if !after.0.goes_on_from(&before) || after.1.breaks != began.breaks {
+                return Err(Refusal::Later("the commit store has just restarted or gone back".into()));
             }
             *self.witnessed.lock() = Some(after.clone());
             self.raise(&after.0, after.0.after_look()).await.map(drop)
@@ -227,13 +255,13 @@ impl Seeder {
 
     /// Waits until the count rises.
     async fn hear_witness(&self) {
-        let mut last: Option<(Witnessed, Duration)> = None;
+        let mut last: Option<(Witnessed, Moment)> = None;
         loop {
             let now = self.read_count().await.ok();
             if let Some((now, (known, at))) = now.clone().zip(last)
                 && now.0.count > known.count
                 && now.0.goes_on_from(&known)
-                && self.uptime().saturating_sub(at) < LONGEST_BLINK
+                && self.has_watched(at, now.1)
             {
                 *self.witnessed.lock() = Some(now);
                 return;
@@ -243,15 +271,22 @@ impl Seeder {
         }
     }
 
-    async fn read_count(&self) -> Result<(Witnessed, Duration), Refusal> {
-        let (first, before) = (self.groups.first(), self.uptime());
-        match count(&first).get().await {
+    async fn read_count(&self) -> Result<(Witnessed, Moment), Refusal> {
+        let (first, uptime) = (self.groups.first(), self.uptime());
+        let count = match count(&first).get().await {
             // One damaged record must not stop all creation.
-            Err(Refusal::Damaged(_)) => {
-                count(&first).set(None).await.map(|()| (Witnessed::default(), before))
-            }
-            count => Ok((count?.unwrap_or_default(), before)),
-        }
+            Err(Refusal::Damaged(_)) => count(&first).set(None).await.map(|()| None)?,
+            count => count?,
+        };
+        let breaks = match &self.vigil {
+            Some(vigil) => vigil.breaks().await.map_err(|error| Refusal::Later(error.to_string()))?,
+            None => 0,
+        };
+        Ok((count.unwrap_or_default(), Moment { uptime, breaks }))
+    }
+
+    fn has_watched(&self, since: Moment, now: Moment) -> bool {
+        now.breaks == since.breaks && self.uptime().saturating_sub(since.uptime) < LONGEST_BLINK
     }
 
     fn uptime(&self) -> Duration {

@@ -21,7 +21,7 @@ use crate::marks::Marked;
 use crate::node::Node;
 use crate::owner::TurnSettings;
 use crate::sole_use::SoleUse;
-use crate::whereabouts::Whereabouts;
+use crate::whereabouts::Places;
 use crate::{Usage, gauge, monitor, net};
 
 /// Long enough for a commit store that was started at the same moment to elect a leader.
@@ -53,9 +53,8 @@ pub struct Config {
     pub home: u16,
     /// Where packs are kept. All servers must share it.
     pub packs: Arc<dyn PackStore>,
-    /// For a lone server whose packs are not in its folder: what tells that folder from any copy of it. It may change with
-    /// a reboot, which delays the first write to the pack store by some seconds.
-    pub folder_id: Option<String>,
+    /// Where the stores are, so that a copy of them can be told.
+    pub places: Places,
     /// The sizes of the caches.
     pub options: Options,
     /// How long a silent writer may keep others waiting.
@@ -95,7 +94,6 @@ impl Server {
         let cannot_listen = |error| StartError::Listen(config.listen, error);
         let listener = net::listen(config.listen).map_err(cannot_listen)?;
         let address = config.advertise.map_or_else(|| own_address(&listener), Ok).map_err(cannot_listen)?;
-        let [for_runs, for_packs] = ["runs", "packs"].map(|it| Whereabouts::new(&config.commits, it));
         let groups = Groups::new(config.commits, config.options.locator.clone(), Host::REAL)
             .map_err(|error| StartError::Store(error.to_string()))?;
         let no_home = || StartError::Store(format!("there is no group {} to be its home", config.home));
@@ -105,9 +103,9 @@ impl Server {
         let turns = TurnSettings { lease: turn_lease, forces_rows, schedules_at_random };
         // The supervisors' own Ceph may be founded anew.
         let may_be_wrong = supervisor.is_none() || config.packs_are_given || packs.may_be_unmounted();
-        let may_be_shared = config.folder_id.is_some() || !home.records.is_exclusive();
+        let may_be_shared = config.places.folder_id.is_some() || !home.records.is_exclusive();
         let sole_use = may_be_shared
-            .then(|| Arc::new(SoleUse::new(address.clone(), config.folder_id, for_packs, groups.first())));
+            .then(|| Arc::new(SoleUse::new(address.clone(), config.places, groups.first(), home.number)));
         let marked =
             may_be_wrong.then(|| Marked::new(packs.clone(), groups.clone(), home.number, sole_use.clone()));
         let packs = marked.clone().map_or(packs, |marked| marked as _);
@@ -117,7 +115,7 @@ impl Server {
         node.clocks.compare().await;
         let began = Instant::now();
         let place = format!("{} ({})", host_name(), listener.local_addr().map_err(cannot_listen)?);
-        let claim_address = || node.run.claim_address(&place, &node.members, &for_runs);
+        let claim_address = || node.run.claim_address(&place);
         while let Err(refusal) = claim_address().and_then(|()| node.announce()).await {
             if let Refusal::Invalid(why) = refusal {
                 return Err(StartError::Address(why));
@@ -260,7 +258,7 @@ mod tests {
             packs_are_given: false,
             commits: CommitStores::Given(vec![Arc::new(commits)]),
             home: 0,
-            folder_id: None,
+            places: Default::default(),
             packs: Arc::new(Objects::folder(&folder.path().join("packs")).unwrap()),
             options: Options::default(),
             turn_lease: Duration::from_millis(50),

@@ -10,9 +10,13 @@
 //!
 //! An original that is paused can do neither. So a server whose commit store has [moved](crate::whereabouts) also keeps out
 //! for as long as one of those that it calls takes the connection and says nothing.
+//!
+//! One that is stopped leaves no sign. So if the commit store is in a new place and the pack store is not, the server keeps
+//! out until an operator has said, by `pagefold recover`, that the original will not come back.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
@@ -27,7 +31,7 @@ use crate::contact::{AT_ONCE, Contact, Outcome, Question, read_contacts, secret_
 use crate::groups::Group;
 use crate::keys::Key;
 use crate::members;
-use crate::whereabouts::Whereabouts;
+use crate::whereabouts::{Places, Whereabouts};
 
 /// How often a server looks for a question.
 pub const LISTEN_EVERY: Duration = Duration::from_secs(2);
@@ -38,21 +42,32 @@ const PARTED: &str = "-parted";
 
 /// A server's claim to a pack store outside its folder.
 pub struct SoleUse {
-    /// A lone server has one. See [`Config::folder_id`](crate::Config::folder_id).
-    folder_id: Option<String>,
-    whereabouts: Whereabouts,
+    places: Places,
+    home: u16,
+    is_move_confirmed: AtomicBool,
     /// The group that has the cluster's secret.
     first: Arc<Group>,
     address: String,
     question: Question,
     /// Whether it may use each group's. A no stands when the original stops, which still needs its packs.
-    verdicts: Mutex<BTreeMap<u16, bool>>,
+    verdicts: Mutex<BTreeMap<u16, Permission>>,
     /// Is told when a call finds the original, whichever pack store that has.
     pub met_original: Notify,
 }
 
+/// Whether a server may change a pack store.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Permission {
+    Granted,
+    /// The server that this is a copy of is using it.
+    Taken,
+    /// One that is stopped may still need it.
+    Unconfirmed,
+}
+
 /// What the calls to the other users of a mark have shown.
 enum Calls {
+    Peer,
     NoOriginal,
     /// With the names of the contacts whose servers are the original's.
     Ask(Vec<String>),
@@ -121,16 +136,12 @@ pub async fn has(store: &dyn PackStore, name: &str) -> Result<bool, PackError> {
 }
 
 impl SoleUse {
-    pub fn new(
-        address: String,
-        folder_id: Option<String>,
-        whereabouts: Whereabouts,
-        first: Arc<Group>,
-    ) -> Self {
+    pub fn new(address: String, places: Places, first: Arc<Group>, home: u16) -> Self {
         let question = Question { position: members::position(&address), nonce: fastrand::u64(..) };
         Self {
-            folder_id,
-            whereabouts,
+            is_move_confirmed: places.holds_packs.into(),
+            places,
+            home,
             first,
             address,
             question,
@@ -141,47 +152,88 @@ impl SoleUse {
 
     /// Notes that this server's commit store is the one which uses the pack store.
     pub async fn take(&self, group: &Group) -> Result<(), PackError> {
-        if let Some(folder_id) = &self.folder_id {
+        if let Some(folder_id) = &self.places.folder_id {
             folder_key(group).set(Some(folder_id)).await.map_err(unavailable)?;
         }
-        self.whereabouts.note(group).await.map_err(unavailable)?;
-        self.verdicts.lock().insert(group.number, true);
+        self.note_places(group).await?;
+        self.verdicts.lock().insert(group.number, Permission::Granted);
         Ok(())
     }
 
-    /// The same, unless a server with another commit store is using the mark. Says whether none is.
-    pub async fn claim(&self, group: &Group, store: &dyn PackStore, mark: &str) -> Result<bool, PackError> {
+    /// Takes an operator's word that the commit store will not run again in any earlier place.
+    pub fn confirm_move(&self) {
+        self.is_move_confirmed.store(true, SeqCst);
+    }
+
+    /// Of a group's commits, and of its packs.
+    fn whereabouts<'a>(&'a self, group: &'a Group) -> [Whereabouts<'a>; 2] {
+        let commits = if group.urls.is_empty() { &self.places.folder } else { &group.urls };
+        [
+            Whereabouts::new(group, "packs", commits),
+            Whereabouts::new(group, "pack-stores", &self.places.packs),
+        ]
+    }
+
+    async fn note_places(&self, group: &Group) -> Result<(), PackError> {
+        // In this order, or a copy of both stores that stopped between the two would seem to have its original's packs.
+        for whereabouts in self.whereabouts(group) {
+            whereabouts.note().await.map_err(unavailable)?;
+        }
+        Ok(())
+    }
+
+    async fn is_move_unconfirmed(&self, group: &Group) -> Result<bool, Refusal> {
+        let [commits, packs] = self.whereabouts(group);
+        let is_at_home = self.verdicts.lock().get(&self.home) == Some(&Permission::Granted);
+        Ok(!is_at_home
+            && !packs.has_moved().await?
+            && commits.has_moved().await?
+            && !self.is_move_confirmed.load(SeqCst))
+    }
+
+    /// The same, unless a server with another commit store may be using the mark.
+    pub async fn claim(
+        &self,
+        group: &Group,
+        store: &dyn PackStore,
+        mark: &str,
+    ) -> Result<Permission, PackError> {
         if let Some(verdict) = self.verdicts.lock().get(&group.number) {
             return Ok(*verdict);
         }
-        let calls = match &self.folder_id {
+        let calls = match &self.places.folder_id {
             Some(own)
                 if folder_key(group).get().await.is_ok_and(|last| last.as_ref() == Some(own))
                     && other_users(store, mark, own).await?.is_empty() =>
             {
-                return Ok(true);
+                return self.note_places(group).await.map(|()| Permission::Granted);
             }
             Some(_) => Calls::Ask(Vec::new()),
             None => self.call(group, store, mark).await?,
         };
-        if let Calls::Ask(originals) = calls {
+        if let Calls::Ask(_) = calls {
             let (is_answered, is_paused) = futures::join!(
                 self.is_answered(group, store, mark),
                 self.may_have_paused_original(group, store)
             );
             if is_answered? {
-                self.verdicts.lock().insert(group.number, false);
-                return Ok(false);
+                self.verdicts.lock().insert(group.number, Permission::Taken);
+                return Ok(Permission::Taken);
             } else if is_paused? {
-                return Ok(false);
+                return Ok(Permission::Taken);
             }
+        }
+        if !matches!(calls, Calls::Peer) && self.is_move_unconfirmed(group).await.map_err(unavailable)? {
+            return Ok(Permission::Unconfirmed);
+        }
+        if let Calls::Ask(originals) = calls {
             // The pack store is a copy too, or else the original is cut off from it.
             for name in originals {
                 store.put(&format!("{name}{PARTED}"), store.get(&name).await.map_err(unavailable)?).await?;
                 store.delete(&name).await?;
             }
         }
-        if let Some(own) = &self.folder_id {
+        if let Some(own) = &self.places.folder_id {
             store
                 .put(&user(mark, own), "A Pagefold server with another folder must ask first.\n".into())
                 .await?;
@@ -189,7 +241,7 @@ impl SoleUse {
                 store.delete(&name).await?;
             }
         }
-        self.take(group).await.map(|()| true)
+        self.take(group).await.map(|()| Permission::Granted)
     }
 
     /// Unless the commit store has moved, a server that is paused is taken for a peer, which must hold nobody up.
@@ -198,7 +250,8 @@ impl SoleUse {
         group: &Group,
         store: &dyn PackStore,
     ) -> Result<bool, PackError> {
-        if self.folder_id.is_none() && !self.whereabouts.has_moved(group).await.map_err(unavailable)? {
+        let [commits, _] = self.whereabouts(group);
+        if self.places.folder_id.is_none() && !commits.has_moved().await.map_err(unavailable)? {
             return Ok(false);
         }
         let secret = secret_key(&self.first).get().await.ok().flatten();
@@ -243,7 +296,7 @@ impl SoleUse {
         let (mut originals, mut is_in_doubt) = (Vec::new(), false);
         while let Some((name, outcome)) = calls.next().await {
             match outcome {
-                Outcome::Done => return Ok(Calls::NoOriginal),
+                Outcome::Done => return Ok(Calls::Peer),
                 Outcome::Original => originals.push(name),
                 Outcome::Unknown | Outcome::Silent => is_in_doubt = true,
                 Outcome::Gone => {}

@@ -1,59 +1,65 @@
-//! Telling that an etcd group has moved, and so may be a copy.
+//! Telling that a store has moved, and so may be a copy.
 //!
-//! A group notes the URLs at which servers have reached it. A server that has none of those was given either the group at
-//! new addresses or a copy of it. That proves neither, so it only makes the server careful.
+//! A group notes the names, such as URLs, by which servers have reached each store. A server that has none of those was given
+//! either the store in a new place or a copy of it. That proves neither, so it only makes the server careful.
 
 use pagefold_protocol::Refusal;
 
-use crate::groups::{CommitStores, Group};
+use crate::groups::Group;
 use crate::keys::Key;
 
-const URLS_KEPT: usize = 64;
+const NAMES_KEPT: usize = 64;
 
-/// The URLs that this server was given for each group.
-pub struct Whereabouts {
-    urls: Vec<Vec<String>>,
-    /// Each part of a server has a record of its own, which it brings up to date once it has dealt with a move.
-    subject: &'static str,
+/// Where a server's stores are, other than in etcd.
+#[derive(Default)]
+pub struct Places {
+    /// For a lone server whose packs are not in their usual place: what tells its folder from any copy of it. It may change
+    /// with a reboot, which delays the first write to the pack store by some seconds.
+    pub folder_id: Option<String>,
+    /// Names of that folder. They may all change at once only if an operator moves or copies it.
+    pub folder: Vec<String>,
+    /// A name for each pack store, with no secret in it.
+    pub packs: Vec<String>,
+    /// Whether the folder has the packs inside after all, so that they have gone wherever it has.
+    pub holds_packs: bool,
 }
 
-impl Whereabouts {
-    pub fn new(stores: &CommitStores, subject: &'static str) -> Self {
-        let split = |urls: &String| urls.split(',').map(|url| url.trim().to_owned()).collect();
-        let urls = match stores {
-            CommitStores::Given(_) => Vec::new(),
-            CommitStores::Etcd(groups) => groups.iter().map(split).collect(),
-        };
-        Self { urls, subject }
+/// One of a group's records of names, and this server's names. Each part of a server has a record of its own, which it
+/// brings up to date once it has dealt with a move.
+pub struct Whereabouts<'a> {
+    key: Key<'a, Vec<String>>,
+    own: &'a [String],
+}
+
+impl<'a> Whereabouts<'a> {
+    pub fn new(group: &'a Group, subject: &str, own: &'a [String]) -> Self {
+        Self { key: Key::new(&group.records, format!("reached/{subject}")), own }
     }
 
-    pub async fn has_moved(&self, group: &Group) -> Result<bool, Refusal> {
-        let Some(own) = self.urls.get(usize::from(group.number)) else { return Ok(false) };
-        let noted = self.noted(group).await?;
-        Ok(!noted.is_empty() && !own.iter().any(|url| noted.contains(url)))
+    pub async fn has_moved(&self) -> Result<bool, Refusal> {
+        let noted = self.noted().await?;
+        Ok(!noted.is_empty() && !self.own.iter().any(|name| noted.contains(name)))
     }
 
-    pub async fn note(&self, group: &Group) -> Result<(), Refusal> {
-        let Some(own) = self.urls.get(usize::from(group.number)) else { return Ok(()) };
-        let mut noted = self.noted(group).await?;
-        if own.iter().all(|url| noted.contains(url)) {
+    pub async fn note(&self) -> Result<(), Refusal> {
+        let mut noted = self.noted().await?;
+        if self.own.iter().all(|name| noted.contains(name)) {
             return Ok(());
         }
-        noted.retain(|url| !own.contains(url));
-        noted.extend_from_slice(own);
-        noted.drain(..noted.len().saturating_sub(URLS_KEPT));
-        self.key(group).set(Some(&noted)).await
+        noted.retain(|name| !self.own.contains(name));
+        noted.extend_from_slice(self.own);
+        noted.drain(..noted.len().saturating_sub(NAMES_KEPT.max(self.own.len())));
+        self.key.set(Some(&noted)).await
     }
 
     /// A damaged record is as good as none, since it is written again.
-    async fn noted(&self, group: &Group) -> Result<Vec<String>, Refusal> {
-        match self.key(group).get().await {
+    async fn noted(&self) -> Result<Vec<String>, Refusal> {
+        if self.own.is_empty() {
+            return Ok(Vec::new());
+        }
+        match self.key.get().await {
             Err(Refusal::Damaged(_)) => Ok(Vec::new()),
             noted => noted.map(Option::unwrap_or_default),
         }
-    }
-
-    fn key<'a>(&self, group: &'a Group) -> Key<'a, Vec<String>> {
-        Key::new(&group.records, format!("reached/{}", self.subject))
     }
 }

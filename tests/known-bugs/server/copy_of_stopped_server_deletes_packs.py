@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-"""A server on a copy of the commit store, started with the original's --packs while that is stopped, deletes packs that it needs.
+"""A server on a copy of etcd that has the stopped original's URLs and --packs deletes packs that the original needs.
 
-Cause: it sees just what it would if the store had moved (journal/copies-of-a-cluster.md).
+Cause: it sees just what the original would after a restart (journal/copies-of-a-cluster.md).
 """
 import glob
 import os
@@ -20,6 +20,9 @@ store.send_signal(signal.SIGSTOP)
 subprocess.run(['cp', '-a', TMP + '/etcd7710', TMP + '/etcd7720'], check=True)
 store.send_signal(signal.SIGCONT)
 first.terminate(), first.wait()
-serve(7702, '--etcd', etcd(7720)[1], '--packs', TMP + '/packs', data=TMP + '/copy')
+store.kill(), store.wait()
+os.rename(TMP + '/etcd7710', TMP + '/original')
+os.rename(TMP + '/etcd7720', TMP + '/etcd7710')
+serve(7702, '--etcd', etcd(7710)[1], '--packs', TMP + '/packs', data=TMP + '/copy')
 pf('drop', 'shop', '--forever', '--yes')
 verdict(not all(map(os.path.exists, packs)), "`drop --forever` on the copy deleted the original's packs")

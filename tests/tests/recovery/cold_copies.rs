@@ -1,5 +1,11 @@
 //! An old copy of the commit store is put back, beside a pack store that has gone on.
 
+use pagefold_store::etcd::{Credentials, MemberClient, Vigil};
+use pagefold_tests::Sql;
+use rustix::process::Signal;
+use tokio::runtime::Runtime;
+
+use crate::rehearsals::Etcd;
 use crate::*;
 
 /// A server that has databases of one row, and a copy of its commit store.
@@ -67,6 +73,63 @@ fn a_name_that_was_forgotten_cannot_be_created_before_the_recovery() {
     add_row(&pagefold, "newer");
     assert!(recover(&pagefold, &[]).keys().eq(["new"]));
     assert_eq!(rows(&pagefold, "new"), "1");
+}
+
+#[test]
+fn nor_can_it_by_a_server_that_has_run_on_while_etcd_was_swapped_for_a_fresh_copy() {
+    let (packs, mut etcd) = (tempfile::tempdir().unwrap(), Etcd::start());
+    let other = etcd.serve(packs.path());
+    other.command(&["create", "earlier"]);
+    other.signal(Signal::STOP);
+    let (snapshot, mut giver) = (etcd.snapshot(), etcd.serve(packs.path()));
+    giver.open("shop").run("CREATE TABLE t AS SELECT 1");
+    giver.command(&["gc", "shop"]);
+    giver.kill();
+    etcd.put_back(snapshot);
+    other.signal(Signal::CONT);
+    eventually("it created names again", || attempt(&other, &["create", "later"]).0);
+    assert!(shell(&other, "shop", "SELECT count(*) FROM sqlite_schema").is_none());
+}
+
+fn has_leader(runtime: &Runtime, member: &Etcd) -> bool {
+    let client = MemberClient::new(&member.url, &Credentials::from_env()).unwrap();
+    runtime.block_on(client.metrics()).is_ok_and(|it| it.get("etcd_server_has_leader") == Some(1.0))
+}
+
+#[test]
+fn a_member_that_was_left_running_does_not_hide_that_its_group_was_replaced() {
+    let (runtime, [mut replaced, left]) = (Runtime::new().unwrap(), Etcd::pair());
+    eventually("they elected", || has_leader(&runtime, &replaced) && has_leader(&runtime, &left));
+    let vigil = Vigil::new(format!("{},{}", replaced.url, left.url));
+    let before = runtime.block_on(vigil.breaks()).unwrap();
+    replaced.put_back(tempfile::tempdir().unwrap());
+    eventually("they parted", || has_leader(&runtime, &replaced) && !has_leader(&runtime, &left));
+    assert_ne!(runtime.block_on(vigil.breaks()).unwrap(), before);
+}
+
+#[test]
+fn a_pause_of_all_members_is_no_restart() {
+    let (runtime, etcd) = (Runtime::new().unwrap(), Etcd::start());
+    eventually("it started", || has_leader(&runtime, &etcd));
+    let vigil = Vigil::new(etcd.url.clone());
+    let before = runtime.block_on(vigil.breaks()).unwrap();
+    etcd.signal(Signal::STOP);
+    _ = runtime.block_on(vigil.reconnect());
+    etcd.signal(Signal::CONT);
+    assert_eq!(runtime.block_on(vigil.breaks()).unwrap(), before);
+}
+
+#[test]
+fn an_erasure_fails_for_a_dropped_database_of_its_name_that_was_forgotten() {
+    let mut pagefold = copied(&["other"]);
+    add_row(&pagefold, "shop");
+    pagefold.command(&["drop", "shop"]);
+    put_copy_back(&mut pagefold);
+    add_row(&pagefold, "shop");
+    let erase = ["drop", "shop", "--forever", "--yes"];
+    assert!(complaint(&pagefold, &erase).contains("was lost with the commit store"));
+    pagefold.command(&["recover"]);
+    pagefold.command(&erase);
 }
 
 #[test]

@@ -13,8 +13,6 @@ fn drill_in(page: &str) -> String {
 #[test]
 fn the_operators_drill_works_twice_in_one_shell_and_folder() {
     let drill = drill_in("docs/recovery.md");
-    assert_eq!(drill, drill_in("docs/repairs.md"));
-
     let (pagefold, ports) = (Pagefold::serve(), Ports::claim());
     pagefold.open("shop").run("CREATE TABLE t AS SELECT 7 AS x");
     let path = format!("{}:{}", binary().parent().unwrap().display(), std::env::var("PATH").unwrap());

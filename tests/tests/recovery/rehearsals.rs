@@ -14,7 +14,7 @@ pub struct Etcd {
     child: Child,
     folder: tempfile::TempDir,
     pub url: String,
-    _ports: Ports,
+    ports: Ports,
 }
 
 impl Etcd {
@@ -24,23 +24,55 @@ impl Etcd {
 
     fn start_in(folder: tempfile::TempDir) -> Self {
         let ports = Ports::claim();
+        let (child, url) = Self::spawn(&folder, &ports, &[]);
+        Self { child, folder, url, ports }
+    }
+
+    /// The two members of one group instead.
+    pub fn pair() -> [Self; 2] {
+        let all = [Ports::claim(), Ports::claim()];
+        let members = all.each_ref().map(|it| format!("{}=http://127.0.0.1:{}", it.first, it.first + 1));
+        all.map(|ports| {
+            let folder = tempfile::tempdir().unwrap();
+            let flags = ["--name", &ports.first.to_string(), "--initial-cluster", &members.join(",")];
+            let (child, url) = Self::spawn(&folder, &ports, &flags);
+            Self { child, folder, url, ports }
+        })
+    }
+
+    fn spawn(folder: &tempfile::TempDir, ports: &Ports, more: &[&str]) -> (Child, String) {
         let [url, peer] = [0, 1].map(|offset| format!("http://127.0.0.1:{}", ports.first + offset));
         let mut etcd = Command::new("etcd");
         etcd.args(["--data-dir", text(folder.path()), "--initial-cluster", &format!("default={peer}")])
             .args(["--listen-client-urls", &url, "--advertise-client-urls", &url])
             .args(["--listen-peer-urls", &peer, "--initial-advertise-peer-urls", &peer])
-            .args(["--max-request-bytes=9437184", "--max-txn-ops=4096"]);
-        let child = etcd.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-        Self { child, folder, url, _ports: ports }
+            .args(["--max-request-bytes=9437184", "--max-txn-ops=4096"])
+            .args(more);
+        (etcd.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap(), url)
+    }
+
+    /// A copy of its disk.
+    pub fn snapshot(&self) -> tempfile::TempDir {
+        let folder = tempfile::tempdir().unwrap();
+        self.signal(Signal::STOP);
+        copy(self.folder.path(), folder.path());
+        self.signal(Signal::CONT);
+        folder
     }
 
     /// Another, on a snapshot of this one's disk.
     pub fn copy(&self) -> Self {
-        let (folder, pid) = (tempfile::tempdir().unwrap(), Pid::from_child(&self.child));
-        kill_process(pid, Signal::STOP).unwrap();
-        copy(self.folder.path(), folder.path());
-        kill_process(pid, Signal::CONT).unwrap();
-        Self::start_in(folder)
+        Self::start_in(self.snapshot())
+    }
+
+    /// Kills it, and starts it at the same address on another disk.
+    pub fn put_back(&mut self, snapshot: tempfile::TempDir) {
+        self.child.kill().and_then(|()| self.child.wait()).unwrap();
+        (self.child, self.folder) = (Self::spawn(&snapshot, &self.ports, &[]).0, snapshot);
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
     }
 
     pub fn serve(&self, packs: &Path) -> Pagefold {
@@ -50,10 +82,7 @@ impl Etcd {
 
     /// The same, at the address of a server that has stopped.
     fn serve_in_place_of(&self, old: &Pagefold, packs: &Path) -> Successor {
-        let mut serve = old.client(binary());
-        serve.args(["serve", "--etcd", &self.url, "--packs", text(packs), "--data", text(&old.path("next"))]);
-        serve.args(["--listen", &format!("127.0.0.1:{}", old.port())]);
-        let successor = Successor(serve.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        let successor = Successor::start(old, &["--etcd", &self.url, "--packs", text(packs)]);
         eventually("it started", || attempt(old, &["list"]).0);
         successor
     }
@@ -66,6 +95,16 @@ impl Drop for Etcd {
 }
 
 struct Successor(Child);
+
+impl Successor {
+    fn start(old: &Pagefold, args: &[&str]) -> Self {
+        let mut serve = old.client(binary());
+        serve.arg("serve").args(args).args(["--data", text(&old.path("next"))]);
+        serve.args(["--listen", &format!("127.0.0.1:{}", old.port())]);
+        let log = fs::File::create(old.path("next.log")).unwrap();
+        Self(serve.stdout(log).stderr(Stdio::null()).spawn().unwrap())
+    }
+}
 
 impl Drop for Successor {
     fn drop(&mut self) {
@@ -107,6 +146,7 @@ fn waits_for_paused(mut original: Pagefold, packs: &Path, start_copy: impl FnOnc
     assert!(!deletes_packs(&rehearsal, packs));
     eventually("status told of it", || attempt(&rehearsal, &["status"]).1.contains(TAKEN));
     original.kill();
+    eventually("it took its place", || attempt(&rehearsal, &["recover"]).0);
     eventually("it went on", || try_shell(&rehearsal, "new", "CREATE TABLE IF NOT EXISTS t(a)").is_ok());
     rehearsal.command(&["gc", "new"]);
 }
@@ -129,6 +169,49 @@ fn so_does_a_copy_of_a_paused_cluster() {
     waits_for_paused(original, packs.path(), || copied.serve(packs.path()));
 }
 
+/// A copy starts while its original is stopped, which must then have lost nothing.
+fn spares_stopped(mut original: Pagefold, packs: &Path, start_copy: impl FnOnce() -> Pagefold) {
+    original.stop();
+    let rehearsal = start_copy();
+    assert!(!deletes_packs(&rehearsal, packs));
+    eventually("status told of it", || attempt(&rehearsal, &["status"]).1.contains("is in a new place"));
+    original.start();
+    original.open("shop").run("INSERT INTO t VALUES (2)");
+    original.command(&["gc", "shop"]);
+    original.command(&["verify", "shop"]);
+}
+
+#[test]
+fn a_copy_of_a_stopped_lone_server_leaves_the_pack_store_alone() {
+    let packs = tempfile::tempdir().unwrap();
+    let original = with_shop(serve_on(packs.path()));
+    let mut rehearsal = lone_copy_of(&original, packs.path());
+    spares_stopped(original, packs.path(), || {
+        rehearsal.start();
+        rehearsal
+    });
+}
+
+#[test]
+fn so_does_a_copy_of_a_stopped_cluster() {
+    let (packs, etcd) = (tempfile::tempdir().unwrap(), Etcd::start());
+    let (original, copied) = (with_shop(etcd.serve(packs.path())), etcd.copy());
+    spares_stopped(original, packs.path(), || copied.serve(packs.path()));
+}
+
+#[test]
+fn a_folder_that_has_its_packs_inside_needs_no_recovery_in_a_new_place() {
+    let (mut old, packs) = (Pagefold::serve(), "next/store");
+    let mut first = with_shop(serve_on(&old.path(packs)));
+    first.stop();
+    copy(&first.data(), &old.path("next"));
+    old.stop();
+    let _moved = Successor::start(&old, &["--packs", text(&old.path(packs))]);
+    eventually("it started", || attempt(&old, &["list"]).0);
+    eventually("it stored packs", || attempt(&old, &["create", "new"]).0);
+    old.command(&["verify", "shop"]);
+}
+
 #[test]
 fn a_server_whose_only_peer_is_paused_stores_packs() {
     let (packs, etcd) = (tempfile::tempdir().unwrap(), Etcd::start());
@@ -146,6 +229,7 @@ fn a_lone_server_that_restarts_finds_that_a_copy_has_taken_its_pack_store() {
     let mut moved = lone_copy_of(&original, packs.path());
     original.stop();
     moved.start();
+    moved.command(&["recover"]);
     moved.open("new").run("CREATE TABLE t(a)");
     original.start();
     assert!(!deletes_packs(&original, packs.path()));
@@ -170,4 +254,38 @@ fn a_copy_of_a_stopped_cluster_serves_its_clients_only_at_the_addresses_in_their
     assert!(db.execute_batch("INSERT INTO t VALUES (3)").is_err());
     let _moved = copied.serve_in_place_of(&named, &copied_packs);
     eventually("it followed its URL", || db.execute_batch("INSERT INTO t VALUES (3)").is_ok());
+}
+
+fn a_copy_that_starts_without_a_group_is_a_stranger(down: usize) {
+    let (folder, groups) = (tempfile::tempdir().unwrap(), [Etcd::start(), Etcd::start()]);
+    let [packs, copied_packs] = ["packs", "copied"].map(|name| folder.path().join(name));
+    fs::create_dir(&packs).unwrap();
+    let args = ["--etcd", &groups[0].url, "--etcd", &groups[1].url, "--packs", text(&packs)];
+    let (mut retired, mut named) = (with_shop(Pagefold::serve_with(&args)), Pagefold::serve_with(&args));
+    let db = connect(&format!("{}&timeout=5s", named.uri("shop"))).unwrap();
+    db.run("INSERT INTO t VALUES (2)");
+    retired.stop();
+    assert_eq!(db.number("SELECT count(*) FROM t"), 2);
+    named.kill();
+    let copied = groups.each_ref().map(Etcd::copy);
+    copied[down].signal(Signal::STOP);
+    copy(&packs, &copied_packs);
+
+    let args = ["--etcd", &copied[0].url, "--etcd", &copied[1].url, "--packs", text(&copied_packs)];
+    let _stranger = Successor::start(&retired, &args);
+    let log = || fs::read_to_string(retired.path("next.log")).unwrap();
+    eventually("it started", || log().contains(&format!(":{}", retired.port())));
+    copied[down].signal(Signal::CONT);
+    assert_eq!(shell(&retired, "shop", "SELECT count(*) FROM t").unwrap(), "2");
+    assert!(db.execute_batch("INSERT INTO t VALUES (3)").is_err());
+}
+
+#[test]
+fn so_does_a_copy_that_starts_while_its_home_is_down() {
+    a_copy_that_starts_without_a_group_is_a_stranger(0);
+}
+
+#[test]
+fn so_does_a_copy_that_starts_while_another_group_is_down() {
+    a_copy_that_starts_without_a_group_is_a_stranger(1);
 }

@@ -242,12 +242,14 @@ fn upgrade(server: &mut Guarded) {
 
 /// Empties the server, and brings back from `backup` the fork alone.
 fn recover_fork(server: &mut Guarded) {
-    server.pagefold.stop();
-    fs::remove_dir_all(server.pagefold.data()).unwrap();
-    server.pagefold.start_release(&Release::current());
-    server.command(&server.keys.token("*", "admin"), "recover --from backup").unwrap();
-    let blame = server.command(&server.keys.token("ours/*", "read"), "blame ours/copy t 1").unwrap();
-    assert!(blame.contains("own") && !blame.contains("secret"), "{blame}");
+    for command in ["recover --from backup", "recover --from backup --only ours/copy"] {
+        server.pagefold.stop();
+        fs::remove_dir_all(server.pagefold.data()).unwrap();
+        server.pagefold.start_release(&Release::current());
+        server.command(&server.keys.token("*", "admin"), command).unwrap();
+        let blame = server.command(&server.keys.token("ours/*", "read"), "blame ours/copy t 1").unwrap();
+        assert!(blame.contains("own") && !blame.contains("secret"), "{blame}");
+    }
 }
 
 fn back_up_without_parents(server: &Guarded) {

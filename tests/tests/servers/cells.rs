@@ -9,6 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use pagefold_tests::{Pagefold, Ports, Release, Sql, connect, files_in};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use serde_json::Value;
 
 use crate::own_etcd::{OwnEtcd, small_etcd};
@@ -135,6 +136,67 @@ fn a_cell_is_retired_under_load_with_its_forks_and_dropped_databases() {
     let last = Pagefold::serve_with(&["--packs", &cells.cell(0)]);
     last.command(&["recover"]);
     check(&last);
+}
+
+const RETIRE: [&str; 5] = ["cluster", "retire-cell", "1", "--into", "0"];
+const CANCEL: [&str; 4] = ["cluster", "retire-cell", "1", "--cancel"];
+
+/// Retires cell 1, and has `cancel_and_erase` undo that and run a command which erases a dropped database.
+fn leaves_no_copy(cancel_and_erase: impl FnOnce(&TwoCells, &Pagefold, &[&str])) {
+    let cells = TwoCells::new();
+    let pagefold = cells.serve([0, 1]);
+    let create = |name: &String| pagefold.open(name).run("CREATE TABLE t AS SELECT randomblob(2000000)");
+    let mut names = (0..).map(|number| format!("shop{number}")).inspect(create);
+    let [moved, dropped, erased] =
+        [(); 3].map(|()| names.find(|name| group_of(&pagefold, name) == 1).unwrap());
+    let id = crate::admin(&pagefold.url).info(&erased).unwrap().listing.id.to_string();
+    for name in [&dropped, &erased] {
+        pagefold.command(&["drop", name, "--yes"]);
+    }
+    pagefold.command(&RETIRE);
+    cancel_and_erase(&cells, &pagefold, &["drop", &erased, "--forever", "--yes"]);
+    assert_eq!([0, 1].map(|cell| packs_in(&Path::new(&cells.cell(cell)).join(&id))), [0, 0]);
+    pagefold.command(&["undrop", &dropped]);
+    for name in [&moved, &dropped] {
+        pagefold.command(&["verify", name]);
+    }
+}
+
+#[test]
+fn a_retirement_that_is_cancelled_leaves_no_copy_of_what_is_erased_later() {
+    leaves_no_copy(|_, pagefold, erase| {
+        pagefold.command(&CANCEL);
+        pagefold.command(erase);
+    });
+}
+
+fn cancel_while_successor_is_down(cells: &TwoCells, pagefold: &Pagefold) {
+    let (successor, away) = (cells.cell(0), cells.cell(9));
+    // In the folder's place this link leads to itself, so every call fails.
+    std::os::unix::fs::symlink(&successor, &away).unwrap();
+    let swap = || renameat_with(CWD, &successor, CWD, &away, RenameFlags::EXCHANGE).unwrap();
+    swap();
+    let cancel = pagefold.client(pagefold_tests::binary()).args(CANCEL).output().unwrap();
+    assert!(!cancel.status.success() && !Path::new(&cells.cell(1)).join("closed").exists(), "{cancel:?}");
+    swap();
+}
+
+#[test]
+fn a_cancel_opens_the_cell_while_its_successor_is_down_and_the_next_deletes_the_copies() {
+    leaves_no_copy(|cells, pagefold, erase| {
+        cancel_while_successor_is_down(cells, pagefold);
+        pagefold.command(erase);
+        pagefold.command(&CANCEL);
+    });
+}
+
+#[test]
+fn so_does_the_next_retirement() {
+    leaves_no_copy(|cells, pagefold, erase| {
+        cancel_while_successor_is_down(cells, pagefold);
+        pagefold.command(erase);
+        pagefold.command(&RETIRE);
+    });
 }
 
 /// The address of a link to a port that carries 1 MB a second, from when it has carried 16 MB until `is_slow` is unset.

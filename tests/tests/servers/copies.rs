@@ -310,7 +310,9 @@ fn a_copy_leaves_the_pack_store_of_its_running_original_alone_and_a_moved_folder
     original.stop();
     restart_on(&mut rehearsal, &original.data());
     book(&afresh(&rehearsal.url), "bob");
+    rehearsal.command(&["recover"]);
     rehearsal.command(&["gc", "shop"]);
+    assert_eq!(booked(&afresh(&rehearsal.url)), "ann,bob");
     assert!(status(&rehearsal).iter().all(|it| it.healthy));
 }
 

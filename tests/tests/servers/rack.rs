@@ -170,7 +170,7 @@ impl Rack {
             advertise: None,
             commits: CommitStores::Given(vec![cable.clone()]),
             home: 0,
-            folder_id: None,
+            places: Default::default(),
             packs: self.packs.clone(),
             options: Options { clock: self.clock.clone(), ..Options::default() },
         };

@@ -135,6 +135,7 @@ fn the_digests_of_an_old_folder_start_at_the_upgrade_and_earlier_files_are_compa
 pagefold_tests::test_previous_release!(
     a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_back,
     a_local_cluster_of_the_previous_release_starts_again_under_this_one,
+    a_lone_server_keeps_a_pack_store_outside_its_folder_through_the_upgrade,
 );
 
 fn a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_back(previous: Release) {
@@ -151,11 +152,31 @@ fn a_lone_server_is_upgraded_under_load_and_the_old_one_cannot_have_its_folder_b
 }
 
 fn a_local_cluster_of_the_previous_release_starts_again_under_this_one(previous: Release) {
+    upgrade_in_place(|packs| Pagefold::cluster_release(&previous, packs));
+}
+
+fn a_lone_server_keeps_a_pack_store_outside_its_folder_through_the_upgrade(previous: Release) {
+    upgrade_in_place(|packs| Pagefold::serve_release(&previous, packs));
+}
+
+/// An upgrade must not be taken for a move of the commit store, after which no pack is stored until a recovery.
+fn upgrade_in_place(start_previous: impl FnOnce(&[&str]) -> Pagefold) {
     let packs = tempfile::tempdir().unwrap();
-    let mut cluster = Pagefold::cluster_release(&previous, &["--packs", packs.path().to_str().unwrap()]);
-    cluster.open("shop").run("CREATE TABLE t(x); INSERT INTO t VALUES (7)");
-    cluster.stop();
-    cluster.start_release(&Release::current());
-    assert_eq!(cluster.open("shop").number("SELECT x FROM t"), 7);
-    wait_until_upgraded(&cluster);
+    let mut pagefold = start_previous(&["--packs", packs.path().to_str().unwrap()]);
+    pagefold.open("shop").run("CREATE TABLE t(x); INSERT INTO t VALUES (6)");
+    pagefold.command(&["fork", "shop", "fork"]);
+    pagefold.open("shop").run("UPDATE t SET x = 7");
+    pagefold.stop();
+    pagefold.start_release(&Release::current());
+    assert_eq!(pagefold.open("shop").number("SELECT x FROM t"), 7);
+    wait_until_upgraded(&pagefold);
+
+    for name in ["shop", "fork"] {
+        pagefold.open(name).run("UPDATE t SET x = 8");
+        pagefold.command(&["gc", name]);
+        pagefold.command(&["verify", name]);
+        let past = connect(&format!("{}&version=2", pagefold.uri(name))).unwrap();
+        assert_eq!(past.number("SELECT x FROM t"), 6);
+    }
+    pagefold.command(&["create", "new"]);
 }

@@ -140,7 +140,7 @@ pub fn serve(folder: &Path, options: Options) {
         packs_are_given: false,
         commits: CommitStores::Given(vec![commits.clone()]),
         home: 0,
-        folder_id: None,
+        places: Default::default(),
         packs: packs.clone(),
         options: Options { clock: clock.clone(), pin_grace: Duration::ZERO, ..options.clone() },
     };

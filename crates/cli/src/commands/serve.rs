@@ -1,15 +1,15 @@
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use bytesize::ByteSize;
 use futures::FutureExt;
 use pagefold_client::RENEW_AFTER;
 use pagefold_cluster::Surroundings;
-use pagefold_server::{CommitStores, Config, DiskCache, Examiner, Options, Server};
+use pagefold_server::{CommitStores, Config, DiskCache, Examiner, Options, Places, Server};
 use pagefold_store::{Cells, Embedded, Etcd, Objects, files, space};
 
 use super::machine_metrics;
@@ -156,6 +156,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     })
 }
 
+/// A bucket is known by its name alone, whatever gateway leads to it.
+fn name_of_pack_store(location: &str) -> std::io::Result<String> {
+    if let Some(bucket) = location.strip_prefix("s3://") {
+        let bucket = bucket.split('?').next().and_then(|it| it.rsplit('@').next()).unwrap_or_default();
+        return Ok(bucket.trim_end_matches('/').into());
+    }
+    let folder = std::fs::canonicalize(location).or_else(|_| std::path::absolute(location))?;
+    Ok(folder.display().to_string())
+}
+
 fn examiner(surroundings: Surroundings, name: String, warning: Option<String>) -> Examiner {
     let examine = move |with_stores| {
         let findings = surroundings.clone().examine(name.clone(), with_stores);
@@ -198,15 +208,25 @@ impl Args {
         Ok(())
     }
 
-    /// See [`Config::folder_id`]. A disk's snapshot has the same inodes, so it takes the device and the boot as well.
-    fn folder_id(&self) -> std::io::Result<Option<String>> {
+    fn places(&self) -> std::io::Result<Places> {
         let (data, packs) = (self.data.metadata()?, self.data.join("packs").symlink_metadata());
         let are_inside = self.packs.is_none() && packs.is_ok_and(|it| it.is_dir() && it.dev() == data.dev());
+        let locations = self.surroundings().packs.unwrap_or_default();
+        let packs = locations.lines().map(name_of_pack_store).collect::<Result<Vec<_>, _>>()?;
         if are_inside || !self.etcd.is_empty() {
-            return Ok(None);
+            return Ok(Places { packs, ..Places::default() });
         }
+        // A disk's snapshot has the same inodes, so it takes the device and the boot as well.
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-        Ok(Some(format!("{} {} {}", boot.trim(), data.dev(), data.ino())))
+        let folder_id = Some(format!("{} {} {}", boot.trim(), data.dev(), data.ino()));
+        // A container's host name changes by itself, and a folder that is put back in its place has a new inode.
+        let (path, host) = (self.data.canonicalize()?, std::fs::read_to_string("/proc/sys/kernel/hostname")?);
+        let birth = data.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+        let folder = [host.trim(), &format!("{} {}", data.ino(), birth.as_nanos())];
+        let folder = folder.map(|it| format!("{it} {}", path.display())).into();
+        let is_inside =
+            |it: &Path| it.starts_with(&path) && it.metadata().is_ok_and(|it| it.dev() == data.dev());
+        Ok(Places { folder_id, folder, holds_packs: packs.iter().map(Path::new).all(is_inside), packs })
     }
 
     fn config(self) -> anyhow::Result<Config> {
@@ -229,7 +249,7 @@ impl Args {
             None => Arc::new(Objects::folder(&self.data.join("packs"))?),
         };
         Ok(Config {
-            folder_id: self.folder_id().context("cannot tell --data from a copy of it")?,
+            places: self.places().context("cannot tell --data from a copy of it")?,
             listen: self.listen,
             advertise: self.advertise,
             supervisor: self.supervisor,

@@ -133,7 +133,7 @@ impl Archive {
     }
 
     /// All of a database's checkpoints, even if the commit store has forgotten that they have gone to another cell.
-    pub(super) async fn list_for_owner(
+    pub(crate) async fn list_for_owner(
         &self,
         id: DatabaseId,
         epoch: Epoch,

@@ -115,6 +115,11 @@ impl Checkpoint {
         &self.manifest.extras.ancestors
     }
 
+    /// Whether it is a fork that has a record of where its own history begins.
+    pub fn records_its_fork(&self) -> bool {
+        !self.manifest.extras.origins.is_empty()
+    }
+
     /// The database's first id, which is the same after any number of recoveries.
     pub fn origin(&self) -> DatabaseId {
         self.ancestors().first().copied().unwrap_or(self.id)

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use bytes::Bytes;
 use pagefold_format::{PageNo, Version};
 use pagefold_history::{Archive, DiskCache, Error, Follower};
 use pagefold_store::{CommitStore, Op, PackStore, Write};
 use tempfile::TempDir;
 
+use crate::checkpoints;
 use crate::world::{DAY, Database, World};
 
 /// A server with a disk of its own.
@@ -73,12 +75,7 @@ async fn a_follower_reads_exactly_beside_its_owners_maintenance() {
         assert!(matches!(versions.read(PageNo::FIRST, head).await, Err(Error::OutOfRange(_))));
         warm(&mut follower).await;
         for version in [head, Version(rng.u64(..=head.0))] {
-            // If the owner has deleted a layer since the last step, it must say to try again, and answer after the next.
-            if let Err(error) = db.check_unless_refused(&versions, version).await {
-                assert!(matches!(error, Error::Unavailable(_)), "{error}");
-                warm(&mut follower).await;
-                db.check_in(&versions, version).await;
-            }
+            db.check_in(&versions, version).await;
         }
     }
     promote(&mut db, &server, follower).await;
@@ -201,24 +198,66 @@ async fn a_follower_that_has_died_only_delays_a_fold_and_leaves_no_key_behind() 
     assert!(!world.keys().await.iter().any(|key| key.contains("/next/")));
 }
 
+async fn copy_commit_store(world: &World) -> Vec<(Bytes, Bytes)> {
+    world.stores.commits.scan("a".into().."z".into(), 1000).await.unwrap()
+}
+
+async fn put_back(world: &World, copy: Vec<(Bytes, Bytes)>) {
+    let puts = copy.into_iter().map(|(key, value)| Op::Put(key, value)).collect();
+    for ops in [vec![Op::Delete("a".into().."z".into())], puts] {
+        world.stores.commits.write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_has_seen_nothing_later_than_an_old_copy_of_the_commit_store_does_not_serve_that() {
+    for case in ["begins afterwards", "begins afterwards and can't list yet", "was cut off in between"] {
+        let world = World::new();
+        let (mut db, server) = (checkpoints::create(&world).await, world.server());
+        db.load(10).await;
+        let mut follower = Follower::new(&server, db.id);
+        if case == "was cut off in between" {
+            warm(&mut follower).await;
+        }
+        let copy = copy_commit_store(&world).await;
+        db.edit([2]).await;
+        db.history.fold().await.unwrap();
+        db.history.checkpoint().await.unwrap();
+        db.history.close();
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        put_back(&world, copy).await;
+
+        if case.ends_with("can't list yet") {
+            world.stores.packs_down.store(true, SeqCst);
+            assert!(!matches!(follower.step().await, Ok(true)));
+            world.stores.packs_down.store(false, SeqCst);
+        } else {
+            warm(&mut follower).await;
+        }
+        let outcome = server.take_over_from(follower, Some(checkpoints::label())).await;
+        let outcome = outcome.map(|history| history.head().version);
+        assert!(
+            matches!(&outcome, Err(Error::Damaged(why)) if why.contains("gone back")),
+            "{case}: {outcome:?}"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_follower_drops_what_it_has_read_of_a_history_that_the_store_has_lost() {
     // The history that takes its place is behind it, level with it, and ahead of it.
     for new_commits in [0, 2, 4] {
-        let (world, everything) = (World::new(), || "a".into().."z".into());
-        let (mut db, server, store) = (world.create(1).await, world.server(), &world.stores.commits);
+        let world = World::new();
+        let (mut db, server) = (world.create(1).await, world.server());
         db.load(10).await;
-        let (copy, versions) = (store.scan(everything(), 1000).await.unwrap(), db.versions.clone());
+        let (copy, versions) = (copy_commit_store(&world).await, db.versions.clone());
         db.edit([2]).await;
         db.edit([3]).await;
         let mut follower = Follower::new(&server, db.id);
         warm(&mut follower).await;
 
         db.history.close();
-        let puts = copy.into_iter().map(|(key, value)| Op::Put(key, value)).collect();
-        for ops in [vec![Op::Delete(everything())], puts] {
-            store.write(vec![Write { guards: Vec::new(), ops }]).await.unwrap();
-        }
+        put_back(&world, copy).await;
         db.versions = versions;
         db.move_to(world.server()).await;
         for _ in 0..new_commits {

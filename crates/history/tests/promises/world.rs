@@ -447,19 +447,10 @@ impl Database {
 
     /// Compares a version's pages, as somebody reads them, with those that were committed.
     pub async fn check_in(&self, read: &Versions, version: Version) {
-        self.check_unless_refused(read, version).await.unwrap();
-    }
-
-    /// The same, but only a wrong answer panics.
-    pub async fn check_unless_refused(
-        &self,
-        read: &Versions,
-        version: Version,
-    ) -> Result<(), pagefold_history::Error> {
         let (commit, pages) = &self.versions[version.0 as usize];
-        assert_eq!(read.commit(version).await?, *commit);
+        assert_eq!(read.commit(version).await.unwrap(), *commit);
         let numbers: Vec<_> = (1..commit.shape.page_count + 3).rev().map(PageNo).collect();
-        for (page, stored) in numbers.iter().zip(read.read_many(&numbers, version).await?) {
+        for (page, stored) in numbers.iter().zip(read.read_many(&numbers, version).await.unwrap()) {
             assert_eq!(
                 stored.as_ref().map(|stored| &stored.page),
                 pages.get(&page.0),
@@ -470,8 +461,7 @@ impl Database {
             }
         }
         let free: PageSet = (1..=commit.shape.page_count).filter(|page| !pages.contains_key(page)).collect();
-        assert_eq!(*read.free_pages(version).await?, free, "free pages at {version}");
-        Ok(())
+        assert_eq!(*read.free_pages(version).await.unwrap(), free, "free pages at {version}");
     }
 
     /// Compares a version's author and digests with those that its whole content and its predecessor give.

@@ -3,6 +3,7 @@
 //! Every step is safe to repeat, and what is done can be told from the stores. So a recovery that was interrupted is
 //! completed by running another.
 
+mod fork_entries;
 mod others;
 mod outage;
 mod plan;
@@ -256,6 +257,12 @@ async fn survey_and_recover(
     // First, since an old fork learns from the log where its own history begins.
     if let Some(from) = from.filter(|_| !options.dry_run && options.only.is_empty()) {
         recovery.attempt("some of the cluster's log", copy_shared(&**from, cluster)).await;
+    } else if let Some(from) = from.filter(|_| !options.dry_run) {
+        let unsure = databases
+            .values()
+            .filter_map(|tips| tips.iter().find(|(source, it)| !source.is_own && !it.records_its_fork()));
+        let labels = unsure.map(|(_, tip)| &tip.label).collect();
+        recovery.attempt("some of the cluster's log", fork_entries::copy(&**from, cluster, labels)).await;
     }
     recovery.bring_back(&databases).await?;
     if !options.dry_run {

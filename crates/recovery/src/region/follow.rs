@@ -156,7 +156,8 @@ impl Pair {
 
 /// Fails, before anything is changed, if the source would refuse the follower or was told to forget it.
 fn check_pairing(source: &Overview, follower: &Overview, rejoins: bool) -> Result<(), Error> {
-    let has_followed = follower.progress.is_some()
+    // A source whose ties have never changed has forgotten nobody. The first `follow` was then cut short.
+    let has_followed = (follower.progress.is_some() || source.ties.serial > 0)
         && follower.ties.followed().is_some_and(|it| it.identity == source.identity);
     Err(Error::Refused(match (source.ties.followed(), &source.ties.follower) {
         _ if source.identity == follower.identity => {

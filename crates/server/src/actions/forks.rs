@@ -9,9 +9,9 @@ use pagefold_history::{DatabaseLabel, Error, LONGEST_FORK, LoggedFork};
 use pagefold_protocol::Refusal;
 use pagefold_protocol::admin::MAX_ENTRIES;
 use pagefold_protocol::audit::{Action, Outcome};
+use pagefold_protocol::log_objects::FOLDER;
 
 use super::Actions;
-use super::batches::FOLDER;
 
 /// A takeover waits no longer for the log, which may be in another group and cell than its database.
 const TIMEOUT: Duration = Duration::from_secs(3);

@@ -238,8 +238,11 @@ impl Node {
         let Some(ownership) = OwnershipRecord::key(&group, database).get().await? else { return Ok(()) };
         match &ownership.state {
             // An owner that is alive is not asked for anything.
-            OwnershipState::Held { server, lease, .. } if !is_own(&group, &ownership.state) => {
-                if self.judge(&group, *lease, server, std::slice::from_ref(server)).await? != Verdict::Over {
+            OwnershipState::Held { server, home, lease, .. } if !is_own(&group, &ownership.state) => {
+                if self.is_left_to_last_owner(*home, server, database).await
+                    || self.judge(&group, *lease, server, std::slice::from_ref(server)).await?
+                        != Verdict::Over
+                {
                     return Ok(());
                 }
             }

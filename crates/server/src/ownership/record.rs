@@ -35,6 +35,9 @@ use crate::request::Profile;
 const RACES: usize = 3;
 /// Clients stop waiting for a takeover that is as slow as this, and come back in their own time.
 const SLOW_TAKEOVER: Duration = Duration::from_secs(1);
+/// While etcd elects a leader, clients suspect every server. A question that has waited this long for an owner's lease to end
+/// must not keep the database from its standby. If that one has failed too, the client says so again.
+const SUSPICION_LASTS: Duration = Duration::from_millis(100);
 const TO_ASK_ABOUT_OWNER: Duration = Duration::from_secs(1);
 const TO_ASK_PACK_STORE: Duration = Duration::from_millis(500);
 
@@ -181,7 +184,14 @@ impl Node {
                     let early = OptionFuture::from(
                         (!chosen && suspects.contains(server)).then_some(standby.as_mut()),
                     );
-                    match futures::join!(self.judge(&group, *lease, server, &suspects), early).0? {
+                    let asked = Instant::now();
+                    let verdict =
+                        self.judge(&group, *lease, server, &suspects).map(|it| (it, asked.elapsed()));
+                    let ((verdict, took), _) = futures::join!(verdict, early);
+                    if took > SUSPICION_LASTS {
+                        suspects.retain(|it| it == server || is_leaving && *it == self.address);
+                    }
+                    match verdict? {
                         Verdict::Over => {}
                         Verdict::Unused
                             if self.could_another_open(&group, database, *nonce).await?
@@ -236,6 +246,14 @@ impl Node {
             }
             None => false,
         }
+    }
+
+    /// Whether, just after a power cut, a database is to stay with another server that had it before.
+    pub(super) async fn is_left_to_last_owner(&self, home: u16, owner: &str, database: DatabaseId) -> bool {
+        owner != self.address
+            && self.members.recent_outage().is_some()
+            && (self.is_coming_back(home, owner, database).await
+                || self.is_back(home, owner, database, false).await)
     }
 
     /// Whether a database's last owner is running again. It still has the packs on its disk, and the plan had put it there.
@@ -395,11 +413,13 @@ impl Node {
     ) -> Result<Result<(Arc<History>, Arc<PageSet>), Refusal>, Refusal> {
         let open = async {
             let database = ownership.listing.id;
-            let follower = match (self.standbys.promote(database).await, old) {
-                (Some(follower), _) if follower.versions().is_some() => follower,
-                (_, OwnershipState::Held { server, home, .. }) => Follower::new(&self.archive, database)
-                    .served_lately(self.members.has_seen_serving(*home, server, database).await),
-                _ => Follower::new(&self.archive, database),
+            let promoted = self.standbys.promote(database).await;
+            let follower = promoted.unwrap_or_else(|| Follower::new(&self.archive, database));
+            let follower = match old {
+                OwnershipState::Held { server, home, .. } if !follower.has_compared_stores() => {
+                    follower.served_lately(self.members.has_seen_serving(*home, server, database).await)
+                }
+                _ => follower,
             };
             let history =
                 self.archive.take_over_from(follower.after(approach), Some(ownership.label())).await?;

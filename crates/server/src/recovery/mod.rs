@@ -97,7 +97,12 @@ impl Node {
                     agreed: trusted_clock.agreed(),
                 });
             }
-            Request::Lock => Lock::of(&self.groups, store).await?.take().await?,
+            Request::Lock => {
+                if let Some(marked) = self.marked.get() {
+                    marked.confirm_move().await;
+                }
+                Lock::of(&self.groups, store).await?.take().await?
+            }
             Request::Unlock => Lock::of(&self.groups, store).await?.release().await?,
             Request::ReplaceLostStore => self.replace_lost_store(None).await?,
             Request::ReplaceStoreIfCovered(heads) => {

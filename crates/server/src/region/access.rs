@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use pagefold_history::Intake;
+use pagefold_format::{Timestamp, words};
+use pagefold_history::{Error, Intake};
 use pagefold_protocol::region::Promotion;
 use pagefold_protocol::transaction::Answer;
 use pagefold_protocol::{At, Refusal};
@@ -13,6 +14,9 @@ use crate::owner::Owner;
 use crate::refusal;
 use crate::reply::Reply;
 use crate::request::{CommitStep, Read, Step, Turn};
+
+const DOUBT: &str = "this cluster has been down, and takes no writes until it hears that its follower was not promoted; run \
+    `pagefold follow` there, or `pagefold promote --follower-was-not-promoted` here";
 
 /// What each owner has for this.
 #[derive(Default)]
@@ -30,10 +34,17 @@ impl OwnerPart {
 
 impl Region {
     /// For an owner that has raised its epoch, and is about to serve, with the record that its group has had since. False if the database has to be opened once more.
-    pub async fn prepare(&self, record: Option<super::Record>, owner: &Owner) -> Result<bool, Refusal> {
+    pub async fn prepare(
+        self: &Arc<Self>,
+        record: Option<super::Record>,
+        owner: &Owner,
+    ) -> Result<bool, Refusal> {
         if let Some(record) = record {
             owner.history().close_for_mirror(record.closed);
         }
+        let region = self.clone();
+        let group = self.groups.number_of(owner.ownership().listing.id);
+        owner.history().limit_times(Arc::new(move |time| region.admit_time(group, time)));
         owner.region.is_read_only.store(self.is_read_only.load(SeqCst), SeqCst);
         let is_mirror = owner.history().mirrored_through().is_some();
         if is_mirror && self.ties().followed().is_none() {
@@ -99,6 +110,22 @@ impl Region {
         self.unless_outdated(owner).and_then(|()| self.check_writable())
     }
 
+    /// Fails for a time by which a follower that was promoted may have had commits of its own.
+    fn admit_time(&self, group: u16, time: Timestamp) -> Result<(), Error> {
+        if self.closed.lock().get(&group).is_some_and(|closed| time <= *closed) {
+            Ok(())
+        } else if self.ties.lock().is_fenced {
+            Err(Error::OutOfRange(format!(
+                "this cluster is fenced, and its follower may have taken its place by {}; ask that, or open a version",
+                words::time(time)
+            )))
+        } else if self.guard.is_sure() {
+            Ok(())
+        } else {
+            Err(Error::Unavailable(DOUBT.into()))
+        }
+    }
+
     /// Fails unless a name may be given out.
     pub async fn admit_name(&self) -> Result<(), Refusal> {
         self.refresh().await.and_then(|_| self.check_writable())
@@ -126,11 +153,7 @@ impl Region {
     }
 
     fn doubt(&self) -> Refusal {
-        Refusal::Later(
-            "this cluster has been down, and takes no writes until it hears that its follower was not promoted; run \
-             `pagefold follow` there, or `pagefold promote --follower-was-not-promoted` here"
-                .into(),
-        )
+        Refusal::Later(DOUBT.into())
     }
 }
 

@@ -10,6 +10,7 @@ mod requests;
 mod source;
 mod ties;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -37,6 +38,7 @@ pub struct Record {
     /// It rises for as long as a source is sure that it has not been replaced. See [`guard`].
     pulse: u64,
     /// The follower may have been told that the group's databases get no commit with this time or an earlier one.
+    /// It had not been promoted by then.
     closed: Timestamp,
 }
 
@@ -59,13 +61,17 @@ pub struct Region {
     is_read_only: AtomicBool,
     /// The uptime at which the first group last said that there was no follower.
     was_alone: Mutex<Option<u64>>,
+    /// Each group's [`Record::closed`], as this server last saw it.
+    closed: Mutex<BTreeMap<u16, Timestamp>>,
+    /// The serial of a fence, and the date at which this server was first asked for last commits under it.
+    drained: Mutex<(u64, Timestamp)>,
     guard: Guard,
     pins: Pins,
 }
 
 impl Region {
     pub fn new(groups: Arc<Groups>) -> Self {
-        let (ties, has_changed, is_read_only, was_alone, pins) = Default::default();
+        let (ties, has_changed, is_read_only, was_alone, closed, drained, pins) = Default::default();
         Self {
             guard: Guard::new(groups.host().uptime),
             groups,
@@ -73,6 +79,8 @@ impl Region {
             has_changed,
             is_read_only,
             was_alone,
+            closed,
+            drained,
             pins,
         }
     }
@@ -85,7 +93,10 @@ impl Region {
     pub async fn read(&self, group: &Group) -> Result<Option<Record>, Refusal> {
         let asked = self.guard.now();
         let record = key(group).get().await?;
-        record.iter().for_each(|record| self.learn(&record.ties));
+        if let Some(record) = &record {
+            self.closed.lock().insert(group.number, record.closed);
+            self.learn(&record.ties);
+        }
         if group.number == 0 && self.ties.lock().follower.is_none() {
             *self.was_alone.lock() = Some(asked);
         }

@@ -22,6 +22,8 @@ use crate::reader::snapshot_of;
 const CLOSE_EVERY: u64 = 200_000;
 /// A closed time that is further ahead than this, in microseconds, came from a wrong date, and no owner heeds it.
 const FURTHEST_AHEAD: u64 = 300_000_000;
+/// The pulse changes the same record.
+const TRIES_TO_CLOSE: usize = 4;
 const PIN_LASTS: Duration = Duration::from_secs(30);
 
 /// Keeps the commits that copies have yet to get, so that one which is behind can catch up however short the window is.
@@ -52,8 +54,10 @@ impl Node {
 
     async fn heads_in(&self, group: &Group) -> Result<Vec<Head>, Refusal> {
         let Some(lease) = group.leases.own() else { return Ok(Vec::new()) };
+        let may_be_replaced = self.region.ties().is_fenced || !self.region.guard.is_sure();
+        let recent = self.archive.trusted_clock().date().0.saturating_sub(CLOSE_EVERY);
         // First, so that whoever succeeds an owner that is still here afterwards finds it.
-        let closed = self.close_time(group).await?;
+        let closed = self.close_time(group, Timestamp(if may_be_replaced { 0 } else { recent })).await?;
         let head = |owner: &Owner| {
             let (database, history) = (owner.ownership().listing.id, owner.history());
             let (head, through) = history.close_for_mirror(closed);
@@ -66,16 +70,29 @@ impl Node {
         Ok(if group.leases.is_over(lease.id).await? { Vec::new() } else { heads })
     }
 
-    /// A recent time that the group's record has closed.
-    async fn close_time(&self, group: &Group) -> Result<Timestamp, Refusal> {
+    /// A date after the fence, and before the promotion.
+    fn date_of_drain(&self) -> Timestamp {
+        let (serial, mut drained) = (self.region.ties().serial, self.region.drained.lock());
+        if drained.0 != serial {
+            *drained = (serial, self.archive.trusted_clock().date());
+        }
+        drained.1
+    }
+
+    /// The time that the group's record has closed, after one try to make that no earlier than `wanted`.
+    async fn close_time(&self, group: &Group, wanted: Timestamp) -> Result<Timestamp, Refusal> {
         let (stored, ties) = (self.region.read(group).await?, self.region.ties());
         // A group that was added after the follower has no record yet.
         let first = ties.follower.is_some().then(|| Record { ties, ..Record::default() });
         let Some(old) = stored.clone().or(first) else { return Ok(Timestamp(0)) };
         let date = self.archive.trusted_clock().date();
-        let is_recent = (date.0.saturating_sub(CLOSE_EVERY)..date.0 + FURTHEST_AHEAD).contains(&old.closed.0);
+        let is_recent = (wanted.0..date.0 + FURTHEST_AHEAD).contains(&old.closed.0);
         let new = Record { closed: date, ..old.clone() };
-        Ok(if !is_recent && key(group).swap(stored.as_ref(), Some(&new)).await? { date } else { old.closed })
+        if is_recent || !key(group).swap(stored.as_ref(), Some(&new)).await? {
+            return Ok(old.closed);
+        }
+        self.region.closed.lock().insert(group.number, date);
+        Ok(date)
     }
 
     pub(super) async fn read_for_follower(
@@ -91,7 +108,14 @@ impl Node {
         let mut through = None;
         if is_last {
             // The fence may be lifted, and the next owner's clock be behind.
-            let closed = self.close_time(&*self.groups.of(owner.ownership().listing.id).await?).await?;
+            let (group, fenced) = (self.groups.of(owner.ownership().listing.id).await?, self.date_of_drain());
+            let mut closed = Timestamp(0);
+            for _ in 0..TRIES_TO_CLOSE {
+                closed = self.close_time(&group, fenced).await?;
+                if closed >= fenced {
+                    break;
+                }
+            }
             through = Some(owner.history().close_for_mirror(closed).1);
         }
         let answer = self.ship(owner, after, most_bytes.min(BATCH_BYTES), through).await;

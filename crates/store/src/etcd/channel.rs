@@ -5,6 +5,7 @@
 
 use std::fmt::Display;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -61,6 +62,7 @@ pub struct Channel {
     place: usize,
     tls: Option<Tls>,
     connection: Mutex<Option<SendRequest<Bytes>>>,
+    connections_made: AtomicU64,
 }
 
 struct Tls {
@@ -101,7 +103,13 @@ impl Channel {
             }
             _ => return Err(malformed()),
         };
-        Ok(Self { address: format!("{host}:{port}"), place: 0, tls, connection: Mutex::default() })
+        Ok(Self {
+            address: format!("{host}:{port}"),
+            place: 0,
+            tls,
+            connection: Mutex::default(),
+            connections_made: 0.into(),
+        })
     }
 
     /// One for each member. A lone name stands for a whole group, with a member at each of its addresses.
@@ -167,6 +175,10 @@ impl Channel {
         self.in_doubt(why)
     }
 
+    pub fn connections_made(&self) -> u64 {
+        self.connections_made.load(SeqCst)
+    }
+
     async fn ready(&self) -> Result<SendRequest<Bytes>, Box<dyn std::error::Error>> {
         let open = self.connection().clone();
         if let Some(open) = open
@@ -175,6 +187,7 @@ impl Channel {
             return Ok(sender);
         }
         let sender = timeout(CONNECT_LIMIT, async { handshake(self.open("h2").await?).await }).await??;
+        self.connections_made.fetch_add(1, SeqCst);
         *self.connection() = Some(sender.clone());
         Ok(sender.ready().await?)
     }

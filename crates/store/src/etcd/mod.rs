@@ -6,6 +6,7 @@ mod member;
 mod queue;
 mod room;
 mod tls;
+mod vigil;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ pub use self::member::{MAX_REQUEST_BYTES, MemberClient, Metrics, Size, entry_del
 use self::queue::ReadQueue;
 pub use self::room::{QUOTA_BYTES, Room};
 pub use self::tls::Credentials;
+pub use self::vigil::Vigil;
 use self::wire::{
     Compare, DeleteRangeRequest, KeyValue, PutRequest, RangeRequest, RequestOp, ResponseHeader,
     StatusRequest, TxnRequest, TxnResponse,

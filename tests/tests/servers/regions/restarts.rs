@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use pagefold_protocol::region::{Answer, Change, Promotion, Request};
+use pagefold_protocol::region::{Answer, Change, Peer, Promotion, Request};
 use pagefold_tests::{Following, Pagefold, Sql, binary, retry};
 use rustix::process::Signal;
 
@@ -57,6 +57,21 @@ fn a_follow_that_restarts_does_not_bring_back_a_forgotten_follower() {
     assert!(!Following::start(&source.url, &follower.url).end());
     assert!(!run(&source.url, "status").contains("is followed"));
     Following::start_as(follower.client(binary()).args(["follow", "--rejoin"]), &source.url).catch_up();
+}
+
+#[test]
+fn nor_one_that_was_forgotten_during_its_first_copy() {
+    let [source, follower] = [(); 2].map(|()| Pagefold::serve());
+    let ask = |it: &Pagefold, request| crate::admin(&it.url).ask_region(None, request).unwrap();
+    let peer = |it: &Pagefold| {
+        let Answer::Overview(overview) = ask(it, Request::Describe) else { panic!() };
+        Peer { identity: overview.identity, url: it.url.clone() }
+    };
+    ask(&follower, Request::Change(Change::Follow(peer(&source))));
+    ask(&source, Request::Change(Change::AddFollower(peer(&follower))));
+    run(&source.url, "promote --forget-follower");
+    assert!(!Following::start(&source.url, &follower.url).end());
+    assert!(!run(&source.url, "status").contains("is followed"));
 }
 
 #[test]

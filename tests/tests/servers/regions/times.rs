@@ -3,7 +3,7 @@
 use pagefold_protocol::region::{Answer, BATCH_BYTES, Change, Request, Step};
 use pagefold_tests::{Following, Pagefold, Sql, WrongClock, connect};
 
-use super::{now, run};
+use super::{attempt_within, now, run};
 use crate::cells::{TwoCells, group_of};
 use crate::{admin, eventually};
 
@@ -42,4 +42,33 @@ fn a_promotion_that_is_called_off_has_vouched_for_no_time_that_a_later_commit_ge
     source.open("shop").run("INSERT INTO t VALUES (1)");
     let time = super::commits(&source.url, "shop").remove(0)["time"].take();
     assert!(time.as_str() > Some(&pagefold_format::words::time(after.through)));
+}
+
+#[test]
+fn a_source_answers_for_no_time_by_which_its_follower_may_have_commits_of_its_own() {
+    for is_down in [false, true] {
+        let (mut source, follower) = (Pagefold::serve(), Pagefold::serve());
+        source.open("shop").run("CREATE TABLE t AS SELECT 1");
+        let (following, mut before) = (Following::start(&source.url, &follower.url), now());
+        eventually("it had come", || connect(&format!("{}&at={before}", follower.uri("shop"))).is_ok());
+        drop(following);
+        if is_down {
+            source.kill();
+            attempt_within("3s", &follower.url, "promote --source-is-down").unwrap();
+            source.start();
+        } else {
+            before = now();
+            run(&follower.url, "promote");
+        }
+        follower.open("shop").run("DELETE FROM t");
+        let (uri, after) = (source.uri("shop"), now());
+        let rows = |time| {
+            connect(&format!("{uri}&at={time}&timeout=2s")).ok().map(|db| db.number("SELECT count(*) FROM t"))
+        };
+        assert_eq!([&before, &after].map(rows), [Some(1), None]);
+        run(&follower.url, "promote");
+        source.kill();
+        source.start();
+        assert_eq!([&before, &after].map(rows), [Some(1), None]);
+    }
 }

@@ -59,7 +59,7 @@ fn config() -> Config {
         supervisor: None,
         packs_are_given: false,
         home: 0,
-        folder_id: None,
+        places: Default::default(),
         commits: CommitStores::Given(vec![Arc::new(Memory::default())]),
         packs: Arc::new(Objects::memory()),
         options: Options::default(),

@@ -133,11 +133,14 @@ async fn after_a_power_cut_the_first_server_to_start_waits_a_while_for_the_last_
         let stores = Stores::new();
         let (all, database) = three(&stores).await;
         use_for(20, &all[0], database).await;
+        Client::connect(&all[0].0, Arc::default()).commit(database, rewrite(1, 1, &[1], 1, 2)).await;
         drop(all);
         sleep(Duration::from_secs(30)).await;
         let (b, c) = (run(&stores, "b").await, run(&stores, "c").await);
         assert!(matches!(find(database, &[&b, &c], "a").await, Err(Refusal::Later(_))));
         if returns {
+            // The others have scanned the logs by then.
+            sleep(Duration::from_secs(13)).await;
             let a = run(&stores, "a").await;
             assert_eq!(find(database, &[&b, &c, &a], "a").await.unwrap(), "a");
         } else {
@@ -145,6 +148,33 @@ async fn after_a_power_cut_the_first_server_to_start_waits_a_while_for_the_last_
             assert_ne!(find(database, &[&b, &c], "a").await.unwrap(), "a");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_is_back_at_once_but_has_to_wait_for_its_store_takes_that_for_a_power_cut_too() {
+    let stores = Stores::new();
+    let (all, database) = three(&stores).await;
+    use_for(20, &all[0], database).await;
+    drop(all);
+    let b = unannounced(&stores, "b", vec![stores.commits.clone()]);
+    sleep(Duration::from_millis(1200)).await;
+    b.announce().await.unwrap();
+    let way = b.route(database, vec!["a".into()], false, Access::Admin).await;
+    assert!(matches!(way, Err(Refusal::Later(_))), "{way:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_was_suspected_before_the_lease_ended_is_passed_over_only_if_it_still_is() {
+    let stores = Stores::new();
+    let ([a, b, c], database) = three(&stores).await;
+    use_for(20, &a, database).await;
+    let (standby, other) = if b.0.standbys.follows().is_empty() { (c, b) } else { (b, c) };
+    let standby_address = standby.0.address.clone();
+    drop((a, standby));
+    sleep(Duration::from_millis(100)).await;
+    let ask = || other.0.route(database, vec!["a".into(), standby_address.clone()], false, Access::Admin);
+    assert_eq!(ask().await, Ok(Destination::Candidate(standby_address.clone())));
+    assert_eq!(ask().await, Ok(Destination::Owner(other.0.address.clone())));
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,11 +4,15 @@ use std::sync::atomic::AtomicUsize;
 
 use super::*;
 use crate::heartbeat::MOST_REPORTED;
+use crate::log::Urgency;
 
 #[derive(Default)]
 struct Counted {
-    store: Memory,
+    store: Arc<Memory>,
     writes: AtomicUsize,
+    failed: AtomicUsize,
+    /// How long each of the next writes is on its way, the last first.
+    delays: parking_lot::Mutex<Vec<Duration>>,
 }
 
 #[async_trait::async_trait]
@@ -23,7 +27,17 @@ impl CommitStore for Counted {
 
     async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
         self.writes.fetch_add(1, Relaxed);
-        self.store.write(writes).await
+        let delay = self.delays.lock().pop();
+        let Some(delay) = delay else { return self.store.write(writes).await };
+        // A write that has been sent arrives, whether or not its sender is looking.
+        let store = self.store.clone();
+        let arrival = tokio::spawn(async move {
+            sleep(delay).await;
+            store.write(writes).await
+        });
+        let held = arrival.await.unwrap()?;
+        self.failed.fetch_add(held.contains(&false).into(), Relaxed);
+        Ok(held)
     }
 }
 
@@ -55,4 +69,28 @@ async fn databases_that_are_only_read_cost_no_writes_however_many_they_are() {
         counts.push(store.writes.load(Relaxed));
     }
     assert!(counts[1] < counts[0] + MOST_REPORTED, "{counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_overtakes_another_does_not_make_all_later_ones_fail() {
+    const COMMITS: usize = 200;
+    let (store, stores) = (Arc::<Counted>::default(), Stores::new());
+    let node = unannounced(&stores, "a", vec![store.clone()]);
+    node.announce().await.unwrap();
+    let mut client = Client::connect(&node, Arc::default());
+    let database = client.create("shop").await;
+    let log = node.groups.known(database).unwrap().log();
+    store.failed.store(0, Relaxed);
+    *store.delays.lock() = [3; COMMITS].into_iter().chain([8]).map(Duration::from_millis).collect();
+    for _ in 0..COMMITS {
+        let mut commit = resize(1, 1);
+        (commit.footprint.reshapes, commit.footprint.exact) = (false, false);
+        client.send(Request::Transaction(database, Handle(0), Step::Commit(commit)));
+        log.hurry(Urgency::High);
+        sleep(Duration::from_millis(1)).await;
+    }
+    for _ in 0..COMMITS {
+        client.assert_saved().await;
+    }
+    assert!(matches!(store.failed.load(Relaxed), 1..=2), "{:?} have failed", store.failed);
 }
