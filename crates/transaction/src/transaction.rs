@@ -5,6 +5,7 @@ use pagefold_protocol::protection::TreeSet;
 use pagefold_protocol::rows::{PredicateLock, ValidationMode};
 use pagefold_protocol::transaction::{AbortReason, Position, Snapshot};
 
+use crate::file::RowReads;
 use crate::post_commit::PostCommitCursor;
 use crate::status::Mode;
 use crate::write_set::WriteSet;
@@ -232,15 +233,8 @@ impl Transaction {
 
     /// Lets the context wait for other writers, after which the snapshot may have moved.
     pub fn between_pages<T>(&mut self, wait: impl FnOnce(&mut Movable<'_>) -> T) -> T {
-        let before = self.file.snapshot.version;
         let rows = if let Phase::Rows(rows) = &mut self.phase { Some(&mut **rows as _) } else { None };
-        let result = wait(&mut Movable { file: &mut self.file, rows });
-        if let Some((rows, _)) =
-            self.rows_mut().filter(|(rows, file)| file.snapshot.version != before && !rows.has_begun())
-        {
-            rows.forget_pages();
-        }
-        result
+        wait(&mut Movable { file: &mut self.file, rows })
     }
 
     /// What to tell the owner in a request for the exclusive lock. That may come with a later snapshot, for a padded view
@@ -252,29 +246,28 @@ impl Transaction {
         if self.rows().is_some_and(|rows| rows.ids().rests_on_allocations()) {
             return Err(Error::Busy("a statement that was open at a rollback must be reset first".into()));
         }
-        let FileState { snapshot, view, read_set, .. } = &self.file;
-        // A view that is not padded fits another version only if that has the same length, and neither has a free list.
-        let may_fit = view.is_exact() && view.shape().free_count == 0;
-        // The request says nothing of rows.
-        let has_only_pages = self.rows().is_none_or(|rows| !rows.has_begun() && !rows.is_in_statement());
-        let can_move = (may_move && self.file.can_move || may_fit) && has_only_pages;
-        Ok(Position {
-            snapshot: snapshot.version,
-            reads: if can_move { read_set.reads().clone() } else { Default::default() },
-            ceiling: if can_move { view.shape().page_count } else { 0 },
-            losses: 0,
-        })
+        let ceiling = if may_move || self.file.view.is_exact() { self.ceiling_for_lock() } else { 0 };
+        let reads = if ceiling > 0 { self.file.read_set.reads().clone() } else { PageSet::new() };
+        Ok(Position { snapshot: self.file.snapshot.version, reads, ceiling, losses: 0 })
     }
 
-    /// Goes on from the snapshot that came with the lock. Fails if the view does not fit that.
+    /// The longest file that could come with the lock. 0 if it must stay.
+    fn ceiling_for_lock(&self) -> u32 {
+        let FileState { view, can_move, .. } = &self.file;
+        // A view that is not padded fits another version only if that has the same length, and neither has a free list.
+        let may_fit = *can_move || view.is_exact() && view.shape().free_count == 0;
+        // The request names nothing but the read set.
+        let has_only_pages =
+            |it: &RowTransaction| !it.has_begun() && it.is_at_rest() && it.anchors(&self.file).is_empty();
+        if may_fit && self.rows().is_none_or(has_only_pages) { view.shape().page_count } else { 0 }
+    }
+
+    /// Goes on from the snapshot that came with the lock. Fails if it can't move there.
     pub fn move_under_lock(&mut self, snapshot: Snapshot, context: &mut dyn Context) -> Result<(), Error> {
-        if snapshot.version != self.file.snapshot.version {
-            if self.file.view.is_exact() && snapshot.shape != self.file.view.shape() {
-                return Err(Error::overtaken());
-            }
-            self.between_pages(|file| file.move_unchecked(snapshot, context));
-        }
-        Ok(())
+        let is_there = snapshot.version == self.file.snapshot.version
+            || snapshot.shape.page_count <= self.ceiling_for_lock()
+                && self.between_pages(|file| file.follow(snapshot, context))?;
+        if is_there { Ok(()) } else { Err(Error::overtaken()) }
     }
 }
 

@@ -72,6 +72,11 @@ impl View {
         self.is_exact
     }
 
+    /// Whether it could show a version of this shape.
+    pub(crate) fn fits(&self, shape: Shape) -> bool {
+        if self.is_exact { shape == self.shape } else { shape.page_count <= self.shape.page_count }
+    }
+
     /// The free pages, if they are known.
     pub(crate) fn free_pages(&self) -> Option<&Arc<PageSet>> {
         self.free.as_ref().map(|free| &free.now)

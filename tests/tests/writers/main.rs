@@ -8,6 +8,7 @@ mod late_commits;
 mod lone_statements;
 mod loose_rowids;
 mod merges;
+mod moving_snapshots;
 mod one_writer;
 mod online_index;
 mod open_statements;

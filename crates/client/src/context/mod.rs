@@ -117,7 +117,7 @@ impl TransactionContext<'_> {
             Answer::Granted { moved, page, piggybacked_pages, escalated_locks } => {
                 if let Some((snapshot, changes)) = moved {
                     self.session.advance(&changes);
-                    file.move_with_ranges(snapshot, self)?;
+                    file.move_to(snapshot, self)?;
                     if file.snapshot().version != snapshot.version {
                         return Ok(None);
                     }

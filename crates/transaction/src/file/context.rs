@@ -141,7 +141,10 @@ pub(crate) trait RowReads {
     /// Whether it has read or written anything as rows.
     fn has_begun(&self) -> bool;
 
-    /// The trees in which it has.
+    /// Whether it is between two statements, and has been promised nothing of its snapshot.
+    fn is_at_rest(&self) -> bool;
+
+    /// The trees that it has used as rows.
     fn trees(&self) -> TreeSet;
 
     /// Whether SQLite has no page but the first.
@@ -150,8 +153,11 @@ pub(crate) trait RowReads {
     /// Pages are being changed behind SQLite's back, so that those in its journal no longer fit.
     fn outlive_journal(&mut self);
 
-    /// The pages that must not change for it to move, besides its read set, and the longest file that it could move to.
-    fn anchors(&self, file: &FileState) -> (PageSet, u32);
+    /// The stored pages outside its read set that SQLite may have, or that its own pages were made from.
+    fn anchors(&self, file: &FileState) -> PageSet;
+
+    /// How many pages at the end of a padded view it keeps for itself.
+    fn scratch_pages(&self) -> u32;
 
     /// Whether its rows are the same in a later version, in which those pages are. If so, it goes on from there.
     fn follow(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<bool, Error>;
@@ -163,41 +169,51 @@ impl Movable<'_> {
         self.rows.as_ref().is_some_and(|rows| rows.has_begun())
     }
 
+    /// The longest file that it could move to, if its read set, its anchors and its rows are the same there. 0 if it must stay.
+    ///
+    /// Every move rests on this, and it stays unless a rule here lets it go.
+    fn longest_file(&self) -> u32 {
+        let FileState { view, snapshot, can_move, is_settled, .. } = &*self.file;
+        let rows = self.rows.as_deref();
+        if *is_settled || rows.is_some_and(|rows| !rows.is_at_rest()) {
+            0
+        } else if *can_move {
+            view.shape().page_count.saturating_sub(rows.map_or(0, RowReads::scratch_pages))
+        } else if view.is_exact() && snapshot.shape.free_count == 0 {
+            // It fits another version only if that has the same length, and neither has a free list.
+            snapshot.shape.page_count
+        } else {
+            0
+        }
+    }
+
+    fn anchors(&self) -> PageSet {
+        self.rows.as_ref().map(|rows| rows.anchors(self.file)).unwrap_or_default()
+    }
+
     /// The longest file that it could move to, if none of the pages in its read set has changed. 0 if it must stay.
     ///
     /// A request for a page lock says nothing of ranges, so it must not move a snapshot from which any has been read.
     pub fn ceiling(&self) -> u32 {
-        if self.file.can_move && !self.has_read_rows() { self.file.view.shape().page_count } else { 0 }
+        self.ceiling_with_ranges().filter(|_| !self.has_read_rows()).unwrap_or(0)
+    }
+
+    /// Its ceiling for [`Movable::move_to`]. `None` if it rests on pages that are not in its read set.
+    pub fn ceiling_with_ranges(&self) -> Option<u32> {
+        match if self.file.can_move { self.longest_file() } else { 0 } {
+            0 => Some(0),
+            ceiling => self.anchors().is_empty().then_some(ceiling),
+        }
     }
 
     /// Goes on from a later version, in which the owner has found every page of the read set to be the same.
-    pub fn move_to(&mut self, snapshot: Snapshot, context: &mut dyn Context) {
-        if snapshot.shape.page_count > self.ceiling() {
-            return self.lose(AbortReason::CannotMove, context);
-        }
-        self.move_unchecked(snapshot, context);
-    }
-
-    /// Its ceiling for [`Movable::move_with_ranges`]. `None` if its rows rest on pages that are not in its read set.
-    pub fn ceiling_with_ranges(&self) -> Option<u32> {
-        match &self.rows {
-            Some(rows) if rows.has_begun() && self.file.can_move && !self.file.is_settled => {
-                let (anchors, ceiling) = rows.anchors(self.file);
-                anchors.is_empty().then_some(ceiling)
-            }
-            _ => Some(self.ceiling()),
-        }
-    }
-
-    /// The same as [`Movable::move_to`] for one that may have read ranges. It stays where it is if they have changed.
-    pub fn move_with_ranges(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<(), Error> {
-        let fits = Some(later.shape.page_count) <= self.ceiling_with_ranges();
-        let Some(rows) = self.rows.as_mut().filter(|rows| rows.has_begun()) else {
-            self.move_to(later, context);
-            return Ok(());
-        };
-        if fits && rows.follow(later, context)? {
-            self.move_unchecked(later, context);
+    ///
+    /// If it can't, one that has read rows stays where it is, and any other has lost.
+    pub fn move_to(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<(), Error> {
+        if Some(later.shape.page_count) <= self.ceiling_with_ranges() {
+            self.follow(later, context)?;
+        } else if !self.has_read_rows() {
+            self.lose(AbortReason::CannotMove, context);
         }
         Ok(())
     }
@@ -222,16 +238,7 @@ impl Movable<'_> {
 
     /// What the owner must know for [`Movable::move_with_rows`].
     pub fn footing(&self, context: &mut dyn Context) -> Result<Footing, Error> {
-        let FileState { view, snapshot, read_set, can_move, is_settled, .. } = &*self.file;
-        let (mut anchors, ceiling) = match &self.rows {
-            _ if *is_settled => (PageSet::new(), 0),
-            Some(rows) if rows.has_begun() && *can_move => rows.anchors(self.file),
-            // It fits another version only if that has the same length, and neither has a free list.
-            _ if view.is_exact() && snapshot.shape.free_count == 0 => {
-                (PageSet::new(), snapshot.shape.page_count)
-            }
-            _ => (PageSet::new(), self.ceiling()),
-        };
+        let (read_set, mut anchors, ceiling) = (&self.file.read_set, self.anchors(), self.longest_file());
         let sequences =
             self.sequence_table().map(|it| it.pages(self, context)).transpose()?.unwrap_or_default();
         match self.can_renew_sequences() {
@@ -244,21 +251,17 @@ impl Movable<'_> {
 
     /// Goes on from a later version in which the owner has found its footing to be the same, if its rows are too.
     pub fn move_with_rows(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<(), Error> {
-        let view = &self.file.view;
-        if later.shape.page_count > self.footing(context)?.ceiling
-            || view.is_exact() && later.shape != view.shape()
-        {
+        if later.shape.page_count > self.longest_file() || !self.file.view.fits(later.shape) {
             return Ok(());
         }
         let table = self.sequence_table().filter(|_| self.can_renew_sequences());
         let renewal = table.map(|it| it.renewal(self, later, context)).transpose()?;
-        let rows = self.rows.as_mut().filter(|rows| rows.has_begun());
-        if !matches!(renewal, Some(None)) && rows.map_or(Ok(true), |rows| rows.follow(later, context))? {
-            self.move_unchecked(later, context);
-            if let Some((renewal, rows)) = renewal.flatten().zip(self.rows.as_mut()) {
-                rows.outlive_journal();
-                renewal.install(self.file)?;
-            }
+        if !matches!(renewal, Some(None))
+            && self.follow(later, context)?
+            && let Some((renewal, rows)) = renewal.flatten().zip(self.rows.as_mut())
+        {
+            rows.outlive_journal();
+            renewal.install(self.file)?;
         }
         Ok(())
     }
@@ -271,10 +274,15 @@ impl Movable<'_> {
             && self.rows.as_ref().is_some_and(|rows| rows.has_empty_cache())
     }
 
-    /// The same for a caller who has seen that the view fits that version.
-    pub(crate) fn move_unchecked(&mut self, snapshot: Snapshot, context: &mut dyn Context) {
-        self.file.snapshot = snapshot;
-        context.observe(Event::Moved(snapshot.version));
+    /// Goes on from a later version in which its pages are the same, if its view fits and its rows are too. Says whether it has.
+    pub(crate) fn follow(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<bool, Error> {
+        let follows = self.file.view.fits(later.shape)
+            && self.rows.as_mut().map_or(Ok(true), |rows| rows.follow(later, context))?;
+        if follows {
+            self.file.snapshot = later;
+            context.observe(Event::Moved(later.version));
+        }
+        Ok(follows)
     }
 
     /// It reads on from the snapshot that it has, and fails at its commit.

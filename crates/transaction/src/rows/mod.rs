@@ -212,11 +212,6 @@ impl RowTransaction {
         self.overlay.generation() > 0
     }
 
-    /// The snapshot has moved while nothing had been read as rows.
-    pub(crate) fn forget_pages(&mut self) {
-        self.base = BasePages::default();
-    }
-
     /// Fails if it has changed nothing, and yet is not as good as a reader of its snapshot. That is so if it was given
     /// an exact id that counts on commits still to come, even one that it has undone.
     pub(crate) fn check_as_reader(

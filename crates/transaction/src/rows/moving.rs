@@ -33,15 +33,26 @@ impl RowReads for RowTransaction {
         self.overlay.outlive_journal();
     }
 
-    fn anchors(&self, file: &FileState) -> (PageSet, u32) {
-        if self.running.is_some() || !self.playback.is_empty() || self.is_predicate_locked {
-            return (PageSet::new(), 0);
-        }
-        let pages = (self.overlay.sources() | &self.cache.given) - file.read_set.reads();
-        (pages, file.view.shape().page_count.saturating_sub(SCRATCH_PAGES))
+    fn is_at_rest(&self) -> bool {
+        self.running.is_none() && self.playback.is_empty() && !self.is_predicate_locked
+    }
+
+    fn anchors(&self, file: &FileState) -> PageSet {
+        let mut pages = (self.overlay.sources() | &self.cache.given) - file.read_set.reads();
+        pages.remove_range(file.snapshot.shape.page_count.saturating_add(1)..);
+        file.view.free_pages().inspect(|free| pages -= &***free);
+        pages
+    }
+
+    fn scratch_pages(&self) -> u32 {
+        if self.has_begun() || self.overlay.is_synthetic() { SCRATCH_PAGES } else { 0 }
     }
 
     fn follow(&mut self, later: Snapshot, context: &mut dyn Context) -> Result<bool, Error> {
+        if !self.has_begun() && self.overlay.sources().is_empty() {
+            self.base = Default::default();
+            return Ok(true);
+        }
         if self.first_stale_tree(later, context)?.is_some() {
             return Ok(false);
         }

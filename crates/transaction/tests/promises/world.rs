@@ -123,7 +123,7 @@ impl PageSource for Owner {
     fn lock_page(&mut self, file: &mut Movable<'_>, _: PageNo) -> Result<Option<Page>, Error> {
         self.ceiling = file.ceiling();
         match self.next_turn.take() {
-            Some(Ok(snapshot)) => file.move_to(snapshot, self),
+            Some(Ok(snapshot)) => file.move_to(snapshot, self)?,
             Some(Err(reason)) => file.lose(reason, self),
             None => {}
         }
