@@ -32,8 +32,7 @@ pub fn parse_time(text: &str, now: SystemTime) -> Option<Timestamp> {
 }
 
 /// How other tools print a time, once a zone of UTC has been written as `+0000`.
-const FOREIGN_FORMS: [&str; 8] = [
-    "@%s%.f",
+const FOREIGN_FORMS: [&str; 7] = [
     "%a %b %d %H:%M:%S %z %Y",    // date
     "%a %b %d %I:%M:%S %p %z %Y", // date, in the United States
     "%a %d %b %H:%M:%S %z %Y",    // date, in Britain
@@ -44,9 +43,24 @@ const FOREIGN_FORMS: [&str; 8] = [
 ];
 
 fn parse_instant(text: &str) -> Option<jiff::Timestamp> {
-    // JavaScript and Go add the zone's name to its offset.
+    if let Some(seconds) = text.strip_prefix('@') {
+        let is_number = seconds.chars().all(|c| c.is_ascii_digit() || c == '.' || c == ',');
+        return jiff::Timestamp::from_duration(format!("PT{seconds}S").parse().ok().filter(|_| is_number)?)
+            .ok();
+    }
+    // JavaScript and Go add the zone's name to its offset. With no offset, the name can't be left out.
     let mut words = Vec::from_iter(text.split(" (").next()?.split(' '));
-    if matches!(words[..], [.., offset, name] if offset.starts_with(['+', '-']) && name.chars().all(char::is_alphabetic))
+    if let Some((_, name)) = text.split_once(" (") {
+        let (name, last) = (name.strip_suffix(')')?, words.last()?);
+        let zone = last
+            .split_once(':')
+            .filter(|_| !last.starts_with(['+', '-', 'G']))
+            .map_or(*last, |(_, rest)| rest);
+        let has_zone =
+            text.contains(':') && (zone.contains(['+', '-', 'Z']) || ["UTC", "GMT"].contains(last));
+        words.extend((!has_zone).then_some(name));
+    }
+    if matches!(words[..], [.., offset, name] if offset.starts_with(['+', '-']) && name.len() > 2 && name.chars().all(char::is_alphabetic))
     {
         words.pop();
     }
@@ -124,6 +138,8 @@ mod tests {
             "2027-01-04 04:00:00 -0500",
             "2027-01-04 10:00:00.0 +0100 CET",
             "@1799053200",
+            "2027-01-04 09:00:00 (UTC)",
+            "2027-01-04 10:00:00 +01:00 (CET)",
             "Mon Jan  4 09:00:00 UTC 2027",
             "Mon Jan  4 09:00:00 AM UTC 2027",
             "Mon  4 Jan 09:00:00 GMT 2027",
@@ -136,6 +152,7 @@ mod tests {
             assert_eq!(parsed(text).as_deref(), Some("2027-01-04T09:00:00.000000Z"), "{text}");
         }
         assert_eq!(parsed("2027-01-04 09:00:00.125").unwrap(), "2027-01-04T09:00:00.125000Z");
+        assert_eq!(parsed("@1799053200.750001999").unwrap(), "2027-01-04T09:00:00.750001Z");
         assert_eq!(parsed("+1d").unwrap(), "2027-01-05T09:05:00.000000Z");
         assert_eq!(parsed("2027-01-04").unwrap(), "2027-01-04T00:00:00.000000Z");
         for text in [
@@ -149,6 +166,11 @@ mod tests {
             "1969-12-31",
             "2027-01-04T09:00:00",
             "01/04/2027",
+            "@1H5",
+            "2027-01-04 09:00:00 (CET)",
+            "2027-01-04 (CET)",
+            "2027-01-04 09:00:00 (UTC+1)",
+            "2027-01-04 09:00:00 +0000 PM",
             "2027-01-04 09:00:00 CST",
             "Mon, 04 Jan 2027 09:00:00 CET",
             "Mon Jan 4 09:00:00 2027",
