@@ -47,6 +47,7 @@ macro_rules! functions {
 
 functions! {
     sqlite3_auto_extension(*const c_void) -> c_int;
+    sqlite3_bind_parameter_count(Handle) -> c_int;
     sqlite3_busy_timeout(Handle, c_int) -> c_int;
     sqlite3_close(Handle) -> c_int;
     sqlite3_column_count(Handle) -> c_int;
@@ -130,8 +131,17 @@ impl Library {
     }
 }
 
-/// Answers SQLite's action code and its first two arguments with `SQLITE_OK`, `SQLITE_IGNORE` or `SQLITE_DENY`.
-pub type Authorize = Box<dyn Fn(c_int, Option<&str>, Option<&str>) -> c_int>;
+/// SQLite's action code, its two arguments, and the database that it is in.
+#[derive(Clone, Copy)]
+pub struct Asked<'a> {
+    pub action: c_int,
+    pub first: Option<&'a str>,
+    pub second: Option<&'a str>,
+    pub schema: Option<&'a str>,
+}
+
+/// Answers with `SQLITE_OK`, `SQLITE_IGNORE` or `SQLITE_DENY`.
+pub type Authorize = Box<dyn Fn(Asked) -> c_int>;
 
 pub struct Connection<'a> {
     library: &'a Library,
@@ -152,11 +162,14 @@ impl Connection<'_> {
             action: c_int,
             a: Text,
             b: Text,
-            _: Text,
+            schema: Text,
             _: Text,
         ) -> c_int {
             // SAFETY: the connection keeps the closure, and SQLite passes strings or null.
-            unsafe { (*asked.cast::<Authorize>())(action, text(a).as_deref(), text(b).as_deref()) }
+            let (authorize, texts) =
+                unsafe { (&*asked.cast::<Authorize>(), [text(a), text(b), text(schema)]) };
+            let [first, second, schema] = texts.each_ref().map(Option::as_deref);
+            authorize(Asked { action, first, second, schema })
         }
         self.asked = authorize.map(Box::new);
         let (callback, asked) = match &self.asked {
@@ -275,6 +288,11 @@ impl Statement<'_> {
     pub fn writes(&self) -> bool {
         // SAFETY: the statement is prepared.
         unsafe { (self.db.library.sqlite3_stmt_readonly)(self.handle) == 0 }
+    }
+
+    pub fn has_parameters(&self) -> bool {
+        // SAFETY: the statement is prepared.
+        unsafe { (self.db.library.sqlite3_bind_parameter_count)(self.handle) != 0 }
     }
 
     pub fn is_explain(&self) -> bool {

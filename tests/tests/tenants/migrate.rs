@@ -26,7 +26,13 @@ impl Fleet {
     }
 
     fn write(&self, name: &str, sql: &str) {
-        fs::write(self.pagefold.path("steps").join(name), sql).unwrap();
+        let path = self.pagefold.path("steps").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, sql).unwrap();
+    }
+
+    fn delete(&self, name: &str) {
+        fs::remove_file(self.pagefold.path("steps").join(name)).unwrap();
     }
 
     fn prices(&self) -> Vec<u64> {
@@ -133,4 +139,136 @@ fn a_step_can_use_an_extension_and_begin_with_the_usual_pragmas() {
     assert_eq!(fleet.prices(), [9]);
     fleet.write("11_more.sql", "SELECT load_extension('./fee.so')");
     fleet.assert_refused(&format!("{MIGRATE} --load ./fee.so"), "not authorized");
+}
+
+#[test]
+fn a_file_that_may_not_be_a_step_or_not_all_of_one_is_refused_by_name() {
+    const WIPE: &str = "DELETE FROM prices";
+    let fleet = Fleet::serve().with_tenants(1);
+    fleet.write("10_cents_up.sql", CENTS);
+    for (name, sql, words) in [
+        ("10_units_down.sql", WIPE, "no number sets"),
+        ("10_zurueck.sql", WIPE, "no number sets"),
+        ("11_gone_down.sql", WIPE, "as if it undid"),
+        ("11_prices.revert.sql", WIPE, "as if it undid"),
+        ("reset.sql", WIPE, "not numbered in the same way"),
+        ("afterMigrateError.sql", WIPE, "callback"),
+        ("B11__start.sql", WIPE, "baseline"),
+        ("R__view.sql", WIPE, "repeats it"),
+        ("later/11_more.sql", WIPE, "subfolder"),
+        ("11_code.py", "", "only .sql files"),
+        ("11_both.sql", "SELECT 1;\n-- rambler down\nDELETE FROM prices", "would be applied too"),
+        ("11_mac.sql", "-- note\rDELETE FROM log;\n", "end in CR alone"),
+        ("11_open.sql", "/* note\nDELETE FROM log;\n", "no */"),
+        ("11_marked.sql", "\u{feff}", "it is empty"),
+        ("11_test.sql", "--changeset ada:1 context:test\nDELETE FROM prices", "would not be obeyed"),
+    ] {
+        fleet.write(name, sql);
+        [name, words].iter().for_each(|words| fleet.assert_refused(MIGRATE, words));
+        fleet.delete(name);
+    }
+    assert_eq!(fleet.prices(), [7]);
+    fleet.write("11_unbound.sql", "UPDATE prices SET price = :price");
+    fleet.assert_refused(MIGRATE, "has a parameter");
+    assert_eq!(fleet.prices(), [700]);
+}
+
+#[test]
+fn steps_go_by_the_value_of_their_numbers_unless_their_dates_disagree() {
+    let fleet = Fleet::serve();
+    for (number, (first, second, price)) in [
+        ("999999999_a.sql", "1000000000_b.sql", "701"),
+        ("1_a.sql", "1.1_b.sql", "701"),
+        ("V1_1__a.sql", "V1.2__b.sql", "701"),
+        ("2027/V1__a.sql", "V2__b.sql", "701"),
+        ("1_a/UP.SQL", "2_b/up.sql", "701"),
+        ("2_a_upgrade.sql", "2_a_downgrade.sql", "700"),
+        ("20270101120000_a.sql", "20270102_b.sql", "7"),
+        ("15-01-2027_a.sql", "01-02-2027_b.sql", "7"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let db = fleet.open(&format!("tenants/{number}"));
+        db.run("CREATE TABLE prices(price); INSERT INTO prices VALUES (7)");
+        fleet.write(first, CENTS);
+        fleet.write(second, "UPDATE prices SET price = price + 1");
+        let done = fleet.command(&format!("migrate tenants/{number} steps")).output().unwrap();
+        assert_eq!(
+            (&*db.text("SELECT price || '' FROM prices"), done.status.success()),
+            (price, price != "7"),
+            "{first}"
+        );
+        [first, second].iter().for_each(|name| fleet.delete(name));
+    }
+}
+
+#[test]
+fn a_step_whose_file_is_deleted_keeps_its_place_and_is_missed_after_a_restore() {
+    let fleet = Fleet::serve().with_tenants(2);
+    fleet.write("11_cents.sql", CENTS);
+    fleet.run(MIGRATE);
+    ["9_start.sql", "11_cents.sql"].iter().for_each(|name| fleet.delete(name));
+    fleet.write("10_fee.sql", "UPDATE prices SET price = price + 1");
+    fleet.assert_refused(MIGRATE, "sorts before 11_cents.sql");
+    fleet.delete("10_fee.sql");
+    fleet.write("12_fee.sql", "UPDATE prices SET price = price + 1");
+    fleet.run("restore tenants/0 --at 1");
+    for command in [
+        MIGRATE,
+        "migrate tenants/* steps --status",
+        "migrate tenants/* steps --canary 1",
+        "migrate tenants/0 steps",
+    ] {
+        fleet.assert_refused(command, "it lacks 11_cents.sql");
+    }
+    assert_eq!(fleet.prices(), [7, 701]);
+    fleet.write("11_cents.sql", CENTS);
+    fleet.run(MIGRATE);
+    assert_eq!(fleet.prices(), [701, 701]);
+}
+
+#[test]
+fn a_step_is_not_applied_to_a_record_that_has_changed_since_it_was_read() {
+    let fleet = Fleet::serve().with_tenants(1);
+    fleet.write("10_other_run.sql", "INSERT INTO pagefold_migrations VALUES ('12_later.sql', '', '')");
+    fleet.write("11_cents.sql", CENTS);
+    fleet.assert_refused(MIGRATE, "its record of 12_later.sql has changed");
+    assert_eq!(fleet.prices(), [7]);
+}
+
+#[test]
+fn a_step_can_attach_and_detach_a_file_which_a_rehearsal_leaves_alone() {
+    let fleet = Fleet::serve().with_tenants(1);
+    let archive = rusqlite::Connection::open(fleet.pagefold.path("archive.db")).unwrap();
+    archive.run("CREATE TABLE old(price)");
+    for sql in [
+        "ATTACH './new.db' AS x",
+        "ATTACH './archive.db' AS x; INSERT INTO old SELECT * FROM prices; DETACH x",
+    ] {
+        fleet.write("10_archive.sql", &format!("{sql};\n-- Rollback:\n/*\nDELETE FROM old;\n*/"));
+        fleet.assert_refused(&format!("{MIGRATE} --dry-run"), "a rehearsal cannot");
+    }
+    assert!(!fleet.pagefold.path("new.db").exists());
+    fleet.run(MIGRATE);
+    assert_eq!(archive.text("SELECT group_concat(price) FROM old"), "7");
+    fleet.write("11_more.sql", "ATTACH './archive.db' AS x; DETACH x; DROP TABLE old");
+    fleet.assert_refused(MIGRATE, "has detached");
+    fleet.write("11_more.sql", "ATTACH 'tenants/' || 'new' AS x");
+    fleet.assert_refused(MIGRATE, "ATTACH needs a path");
+    assert!(!fleet.run("list").contains("tenants/new"));
+}
+
+#[test]
+fn a_first_step_shapes_an_empty_database() {
+    let fleet = Fleet::serve();
+    fleet.run("create tenants/0");
+    fleet.write(
+        "1_a.sql",
+        "PRAGMA page_size = 8192; PRAGMA auto_vacuum = 2; PRAGMA encoding = 'UTF-16le'; CREATE TABLE t(a)",
+    );
+    fleet.run(MIGRATE);
+    let shape = "SELECT page_size || auto_vacuum || encoding FROM pragma_page_size, pragma_auto_vacuum, pragma_encoding";
+    assert_eq!(fleet.open("tenants/0").text(shape), "81922UTF-16le");
+    assert_eq!(fleet.lines("changes tenants/0 --from 0").len(), 1);
 }

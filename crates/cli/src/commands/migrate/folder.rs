@@ -1,22 +1,21 @@
-//! The files of a migration.
+//! The files of a migration. Each is a step with one place in the order, or is known not to be a step, or is refused.
 
+use std::cmp::Ordering;
 use std::collections::HashSet;
-use std::fs;
 use std::path::Path;
+use std::{fs, io};
 
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
 
+use super::naming::{Rank, flyway_kind, own_folder};
+use super::undoing;
+use crate::commands::sql::text::{self, Piece};
 use crate::output;
 
-/// A shorter number in a name is padded to this, so that `9_` comes before `10_`. Dates sort as they are.
-const DIGITS: usize = 8;
-/// Prisma, Drizzle and Diesel give each step a folder, with one of these in it.
-const STEP_IN_A_FOLDER: [&str; 2] = ["migration.sql", "up.sql"];
-/// How other tools mark the SQL that undoes a step, in a file's name or in a comment.
-const UNDOING: [&str; 5] = ["down", "downs", "undo", "rollback", "revert"];
-/// What else such a comment may say, as in `-- +goose Down`.
-const TOOLS: [&str; 3] = ["migrate", "migration", "goose"];
+/// The endings of steps that only another tool can run.
+const FOREIGN: &str = "cjs clj cs ddl erb exs go groovy gz j2 java jinja js kt lua mjs php pl py rb rs sh tmpl tpl ts xml yaml yml";
 
 /// One file.
 #[derive(Serialize, Deserialize)]
@@ -24,106 +23,173 @@ pub struct Step {
     pub name: String,
     pub hash: String,
     pub sql: String,
+    /// Why it may not be applied, though a database that has had it is in order.
+    #[serde(skip)]
+    pub flaw: Option<String>,
 }
 
 /// The steps in their order.
 pub fn read(folder: &Path) -> anyhow::Result<Vec<Step>> {
-    let mut names = Vec::new();
-    for entry in
-        fs::read_dir(folder).with_context(|| format!("cannot read the folder {}", folder.display()))?
-    {
-        let name = entry?.file_name().to_string_lossy().into_owned();
-        let own = name.to_ascii_lowercase().ends_with(".sql").then(|| name.clone());
-        let inner = STEP_IN_A_FOLDER.map(|file| format!("{name}/{file}"));
-        names.extend(inner.into_iter().find(|inner| folder.join(inner).is_file()).or(own));
+    let all = sql_files(folder).with_context(|| format!("cannot read the folder {}", folder.display()))?;
+    let stems = HashSet::from_iter(all.iter().map(|path| undoing::stem(path)));
+    let (mut left_out, paths): (Vec<_>, Vec<_>) =
+        all.iter().map(String::as_str).partition(|path| undoing::is_undo_file(path, &all, &stems));
+    let has_step =
+        |stem: &str| [".up.sql", ".sql"].iter().any(|ending| paths.contains(&&*format!("{stem}{ending}")));
+    left_out
+        .retain(|path| !path.ends_with("/down.sql") && !path.strip_suffix(".down.sql").is_some_and(has_step));
+    if !left_out.is_empty() {
+        output::warn(&[format!("these undo a step, and are left out: {}", left_out.join(", "))]);
     }
-    names.retain(|name| !name.starts_with('.'));
-    let all = HashSet::from_iter(names.iter().map(|name| words(name)));
-    let left_out = Vec::from_iter(names.extract_if(.., |name| undoes_a_step(name, &all)));
-    let unusual = Vec::from_iter(left_out.into_iter().filter(|name| !name.ends_with(".down.sql")));
-    if !unusual.is_empty() {
-        output::warn(&[format!("these undo a step, and are left out: {}", unusual.join(", "))]);
+    ensure!(!paths.is_empty(), "{} has no .sql file", folder.display());
+    let read = |path: &str| {
+        let file = folder.join(path);
+        let step = step_name(path).and_then(|name| Step::read(&file, name, &all));
+        step.with_context(|| format!("cannot use {}", file.display()))
+    };
+    let steps = in_order(paths.into_iter().map(read).collect::<Result<_, _>>()?)?;
+    ensure_as_in_journal(folder, &steps).map(|()| steps)
+}
+
+/// Their paths within the folder. Hidden files are editors' and archivers'.
+fn sql_files(folder: &Path) -> anyhow::Result<Vec<String>> {
+    ensure!(fs::metadata(folder)?.is_dir(), "it is not a folder");
+    let (walk, mut paths) =
+        (WalkDir::new(folder).min_depth(1).follow_links(true).sort_by_file_name(), Vec::new());
+    let is_hidden =
+        |path: &Path| path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
+    for entry in walk.into_iter().filter_entry(|entry| !is_hidden(entry.path())) {
+        let entry = match entry {
+            Err(error) if error.depth() > 0 && error.path().is_some_and(is_hidden) => continue,
+            Ok(entry) if entry.file_type().is_dir() => continue,
+            entry => entry?,
+        };
+        let path = entry.path().strip_prefix(folder)?.to_string_lossy().into_owned();
+        let file = entry.file_name().to_string_lossy().to_ascii_lowercase();
+        let Some((stem, ending)) = file.trim_end().rsplit_once('.') else { continue };
+        let is_numbered = stem.trim_start_matches('v').starts_with(|c: char| c.is_ascii_digit());
+        let is_foreign = FOREIGN.split(' ').any(|it| it == ending)
+            || (stem.ends_with(".sql") && ["conf", "txt"].contains(&ending));
+        ensure!(
+            !(is_foreign && (is_numbered || ["up", "migration"].contains(&stem))),
+            "{path} is named like a step, but only .sql files can be applied; move it out"
+        );
+        paths.extend((ending == "sql").then_some(path));
     }
-    ensure!(!names.is_empty(), "{} has no .sql file", folder.display());
-    names.sort_by_cached_key(|name| (padded(name), name.clone()));
-    let read = |name: String| {
-        let path = folder.join(&name);
-        Step::read(&path, name).with_context(|| format!("cannot use {}", path.display()))
-    };
-    names.into_iter().map(read).collect()
+    Ok(paths)
 }
 
-fn words(text: &str) -> Vec<String> {
-    text.split(|c: char| !c.is_alphanumeric()).filter(|it| !it.is_empty()).map(str::to_lowercase).collect()
+/// The name under which a file is recorded. Only Flyway looks for steps at any depth, and lets them move.
+fn step_name(path: &str) -> anyhow::Result<&str> {
+    let file = path.rsplit('/').next().unwrap_or(path);
+    let event = file.strip_prefix("before").or(file.strip_prefix("after"));
+    ensure!(
+        !event.is_some_and(|event| event.starts_with(char::is_uppercase)),
+        "it is a callback of Flyway's, and not a step; move it out"
+    );
+    match flyway_kind(file) {
+        Some("R") => bail!("Flyway repeats it whenever it changes, but a step runs once; give it a version"),
+        Some("B") => {
+            bail!("it is a baseline, which stands for other steps; keep either it, as a V file, or them")
+        }
+        Some(_) => Ok(file),
+        None if own_folder(path).unwrap_or(path).contains('/') => bail!(
+            "a step in a subfolder must be its up.sql or migration.sql, or Flyway's; move it up, or out"
+        ),
+        None => Ok(path),
+    }
 }
 
-/// Flyway's `V1_2__name.sql` is made of a letter, a version and a description.
-fn flyway(name: &str) -> Option<(&str, &str, &str)> {
-    let (head, description) = name.split_once("__")?;
-    let (letter, version) = head.split_at_checked(1)?;
-    (["V", "U"].contains(&letter) && version.starts_with(|c: char| c.is_ascii_digit())).then_some((
-        letter,
-        version,
-        description,
-    ))
+fn in_order(steps: Vec<Step>) -> anyhow::Result<Vec<Step>> {
+    let mut ranked = Vec::from_iter(steps.into_iter().map(|step| (Rank::of(&step.name), step)));
+    if let Some((_, odd)) = ranked.iter().find(|(rank, _)| rank.compare(&ranked[0].0).is_none()) {
+        bail!(
+            "{} and {} are not numbered in the same way, so their order is unknown; number both alike, or move out what is \
+             not a step",
+            ranked[0].1.name,
+            odd.name
+        );
+    }
+    ranked.sort_by(|(a, first), (b, second)| {
+        a.compare(b).unwrap_or(Ordering::Equal).then(first.name.cmp(&second.name))
+    });
+    for [(early, Step { name: first, .. }), (late, Step { name: second, .. })] in ranked.array_windows() {
+        ensure!(first != second, "{first} is in two subfolders; name the one that is meant");
+        ensure!(
+            flyway_kind(first).is_some() || !early.may_be_dated_after(late),
+            "{first} comes before {second} by its number, but perhaps not by its date; write both dates alike, year first"
+        );
+    }
+    Ok(ranked.into_iter().map(|(_, step)| step).collect())
 }
 
-/// `3_scale.down.sql` does. So does `3_scale_down.sql` beside `3_scale.sql` or `3_scale_up.sql`, but alone it is a step.
-fn undoes_a_step(name: &str, all: &HashSet<Vec<String>>) -> bool {
-    let own = words(name);
-    let has_twin = |at: usize| {
-        let twin = |word| [&own[..at], &words(word), &own[at + 1..]].concat();
-        UNDOING.contains(&&*own[at]) && ["", "up", "do"].into_iter().any(|word| all.contains(&twin(word)))
-    };
-    name.to_lowercase().split('.').skip(1).any(|part| UNDOING.contains(&part))
-        || flyway(name).is_some_and(|(letter, ..)| letter == "U")
-        || (0..own.len()).any(has_twin)
-}
-
-/// A comment such as `-- Down` or `-- migrate:down`, if SQL follows it.
-fn undo_mark(sql: &str) -> Option<&str> {
-    let is_mark = |line: &&str| {
-        let words = words(line.strip_prefix("--").unwrap_or_default());
-        match &Vec::from_iter(words.iter().map(String::as_str))[..] {
-            [word] | [word, "migration"] => UNDOING.contains(word),
-            ["create", "above", "drop", "below"] => true,
-            [tool, word, ..] => TOOLS.contains(tool) && UNDOING.contains(word),
-            [] => false,
+/// Drizzle applies only what its journal lists, and in that order.
+fn ensure_as_in_journal(folder: &Path, steps: &[Step]) -> anyhow::Result<()> {
+    const JOURNAL: &str = "meta/_journal.json";
+    let journal: serde_json::Value = match fs::read_to_string(folder.join(JOURNAL)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        text => {
+            text?.trim_start_matches('\u{feff}').parse().with_context(|| format!("cannot read {JOURNAL}"))?
         }
     };
-    let mut lines = sql.lines().map(str::trim);
-    lines.find(is_mark).filter(|_| lines.any(|line| !line.is_empty() && !line.starts_with("--")))
+    let mut tags = journal["entries"].as_array().into_iter().flatten().map(|entry| entry["tag"].as_str());
+    for Step { name, .. } in steps {
+        ensure!(
+            tags.any(|tag| tag == name.strip_suffix(".sql")),
+            "{JOURNAL} lacks {name}, or has it in another place"
+        );
+    }
+    Ok(())
 }
 
 impl Step {
-    fn read(path: &Path, name: String) -> anyhow::Result<Self> {
+    fn read(path: &Path, name: &str, all: &[String]) -> anyhow::Result<Self> {
         let sql = fs::read_to_string(path)?;
-        ensure!(!sql.contains('\0'), "it has a NUL, at which SQLite would stop reading");
-        // Either would be recorded as applied, though it has done nothing.
-        ensure!(!sql.trim().is_empty(), "it is empty; if that is meant, write a comment in it");
-        ensure!(
-            sql.contains('\n') || !sql.contains('\r'),
-            "its lines end in CR alone, which does not end a comment; save it with LF"
-        );
-        if let Some(mark) = undo_mark(&sql) {
-            bail!("what follows `{mark}` would be applied too; move it to a file that ends in .down.sql");
-        }
         // A checkout on Windows is the same file.
         let hash =
             blake3::hash(sql.trim_start_matches('\u{feff}').replace("\r\n", "\n").trim_end().as_bytes());
-        Ok(Self { name, hash: hash.to_string(), sql })
+        let flaw =
+            ensure_sound(name, &sql, all).err().map(|why| format!("cannot use {}: {why}", path.display()));
+        Ok(Self { name: name.into(), hash: hash.to_string(), sql, flaw })
     }
 }
 
-fn padded(name: &str) -> Vec<u8> {
-    let pad = |run: &[u8]| {
-        let zeros = if run[0].is_ascii_digit() { DIGITS.saturating_sub(run.len()) } else { 0 };
-        [&b"0".repeat(zeros), run].concat()
-    };
-    // Version 1 comes before 1.1.
-    let name =
-        flyway(name).map_or(name.into(), |(letter, version, rest)| format!("{letter}{version} {rest}"));
-    name.as_bytes().chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit()).flat_map(pad).collect()
+/// Fails if running all of the file may not be what its author meant.
+fn ensure_sound(name: &str, sql: &str, all: &[String]) -> anyhow::Result<()> {
+    text::ensure_whole(sql)?;
+    ensure!(
+        text::pieces(sql).any(|piece| !matches!(piece, Piece::Code(";"))),
+        "it is empty; if that is meant, write a comment in it"
+    );
+    ensure!(
+        !undoing::may_be_undo_file(name, all),
+        "it is named as if it undid a step that is not there; move it out, or rename it if it is a step"
+    );
+    if let Some(mark) = undoing::undo_mark(sql) {
+        bail!(
+            "what follows `{mark}` would be applied too; move it to a file that ends in .down.sql, or take out that \
+             comment if it is a part of the step"
+        );
+    }
+    ensure!(
+        flyway_kind(name).is_none() || !text::code(sql).any(|code| code.contains("${")),
+        "Flyway would fill in its ${{placeholder}}; write the value, or '$' || '{{' if it is none"
+    );
+    for piece in text::pieces(sql) {
+        let Piece::Comment(comment) = piece else { continue };
+        let said = comment[2..].trim().to_ascii_lowercase();
+        let is_conditional =
+            [" context", " dbms:", " labels:", " ignore:", " runalways:"].iter().any(|it| said.contains(it));
+        let is_directive = ["precondition-", "+goose envsub on", "atlas:txtar", "atlas:checkpoint"]
+            .iter()
+            .any(|it| said.starts_with(it));
+        ensure!(
+            !(is_directive || (said.starts_with("changeset ") && is_conditional)),
+            "`{}` tells another tool what to run, and would not be obeyed; leave only the SQL that is meant",
+            comment.trim()
+        );
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -135,11 +201,15 @@ mod tests {
         for (steps, others) in [
             (
                 "1_a.up.sql 2_scale_down.sql 3_undo_log.sql",
-                "0_gone.down.sql 1_a.down.sql ._1_a.sql old/1_a.sql",
+                "0_gone.down.sql 1_a.down.sql ._1_a.sql .old/1_a.sql",
             ),
             ("1-a-up.sql 2_b.sql 3.do.c.sql", "1-a-down.sql 2_b_rollback.sql 2_b.rollback.sql 3.undo.c.sql"),
             ("1_undo_log_up.sql 2_scale_down.sql", "1_undo_log_down.sql 2_scale_down_rollback.sql"),
             ("V1__a.sql V1.1__b.sql V2__shut_down.sql V10__d.sql", "U1__drop_a.sql"),
+            ("1_a.sql 1.1_b.sql 1.1b_c.sql 1_2_d.sql 2_2fa.sql 999999999.sql 1000000000.sql", "down/1_a.sql"),
+            ("V1_1__a.sql V1.2__b.sql", "README.md"),
+            ("a_start.sql b_more.sql", "b_more_downgrade.sql"),
+            ("1_a/UP.SQL 2_b/migration.sql", "1_a/DOWN.SQL 2_b/down.sql"),
             ("2024_a/migration.sql 2025_b/up.sql", "2025_b/down.sql migration_lock.toml"),
         ] {
             let folder = tempfile::tempdir().unwrap();
@@ -152,14 +222,5 @@ mod tests {
                 steps
             );
         }
-    }
-
-    #[test]
-    fn sql_that_undoes_a_step_is_found_in_its_file() {
-        for mark in ["-- Down", "--DOWN:", "-- !Downs", "-- //@UNDO", "-- Down Migration", "-- +goose Down"] {
-            assert_eq!(undo_mark(&format!("CREATE TABLE t(a);\n{mark}\n---\nDROP TABLE t")), Some(mark));
-            assert_eq!(undo_mark(&format!("CREATE TABLE t(a);\n{mark}\n-- DROP TABLE t\n")), None);
-        }
-        assert_eq!(undo_mark("-- Undo the mistake of step 3\nDROP TABLE t"), None);
     }
 }

@@ -1,5 +1,8 @@
 mod folder;
 mod ledger;
+mod naming;
+mod readiness;
+mod undoing;
 
 use std::path::PathBuf;
 
@@ -8,17 +11,16 @@ use pagefold_client::{Admin, At, Error, Name};
 use serde_json::json;
 
 use self::folder::Step;
-use self::ledger::Ledger;
+use self::readiness::{Readiness, Surveyed};
 use super::sql::{Engine, process};
 use crate::each::{Done, Each, Tally};
 use crate::options::admin;
 use crate::output::{self, Format};
 use crate::pattern::{Pattern, REHEARSAL};
-use crate::survey;
 
 /// Apply each .sql file of a folder once to each of many databases
 ///
-/// The files go in the order of their names, and each is one transaction, as with `pagefold sql`. A database records them in
+/// The files go in the order of their numbers, and each is one transaction, as with `pagefold sql`. A database records them in
 /// its table pagefold_migrations, in the same commit. So the command can be killed and run again, or run twice at once.
 ///
 /// If a file was changed or renamed after it was applied, nothing is done.
@@ -45,30 +47,35 @@ pub struct Args {
 
 pub fn run(Args { pattern, dir, canary, dry_run, status, engine, each }: Args) -> anyhow::Result<()> {
     if let Some(name) = &engine.only {
-        return process::serve(|steps| ledger::apply(&engine, name, steps));
+        return process::serve(|work| ledger::apply(&engine, name, work));
     }
     let (steps, admin) = (folder::read(&dir)?, admin()?);
     engine.check()?;
-    let mut names = pattern.require(&admin)?;
-    let others = names.split_off(canary.map_or(names.len(), |count| names.len().min(count as usize))).len();
-    let ledgers = names.iter().zip(survey::collect(&names, Ledger::read));
+    let names = pattern.require(&admin)?;
+    let surveyed = names.iter().zip(readiness::survey(&admin, &names, &steps)?);
     if status {
-        return show(&each.format, &steps, ledgers);
+        return show(&each.format, &steps, surveyed);
     }
+    let others = canary.map_or(0, |count| names.len().saturating_sub(count as usize));
     let (mut due, mut settled) = (Vec::new(), Vec::new());
-    for (name, ledger) in ledgers {
-        let pending = ledger.map(|ledger| ledger.pending(&steps));
-        match pending.map(|pending| pending.with_context(|| format!("nothing was done, because of {name}"))) {
-            Ok(Ok([])) => settled.push((name.to_string(), Ok(Done::already()))),
-            Ok(pending) => due.push((name.to_string(), pending?)),
-            Err(error) => settled.push((name.to_string(), Err(error))),
+    for (name, surveyed) in surveyed.take(names.len() - others) {
+        let name = name.to_string();
+        match surveyed {
+            Ok((_, Readiness::Due([]))) => settled.push((name, Ok(Done::already()))),
+            Ok((ledger, Readiness::Due(pending))) => {
+                due.push((name, (Vec::from_iter(ledger.0.into_keys()), pending)))
+            }
+            Ok((_, Readiness::Misfit(error))) => {
+                return Err(error.context(format!("nothing was done, because of {name}")));
+            }
+            Ok((_, Readiness::Unfit(error))) | Err(error) => settled.push((name, Err(error))),
         }
     }
     if dry_run {
         remove_rehearsals(&admin, &pattern)?;
     }
-    let work = |name: &str, pending: &[Step]| {
-        let apply = |name: &str| process::apply(name, &serde_json::to_string(pending)?);
+    let work = |name: &str, work: (Vec<String>, &[Step])| {
+        let apply = |name: &str| process::apply(name, &serde_json::to_string(&work)?);
         if dry_run { rehearse(&admin, name, apply) } else { apply(name) }
     };
     each.for_light_work().run_after(settled, due, work, |Tally { done, already, failed }| {
@@ -103,18 +110,19 @@ fn remove_rehearsals(admin: &Admin, pattern: &Pattern) -> anyhow::Result<()> {
 fn show<'a>(
     format: &Format,
     steps: &[Step],
-    ledgers: impl Iterator<Item = (&'a Name, anyhow::Result<Ledger>)>,
+    ledgers: impl Iterator<Item = (&'a Name, Surveyed<'a>)>,
 ) -> anyhow::Result<()> {
     let rows = Vec::from_iter(ledgers.map(|(name, ledger)| {
-        let (state, problem) = match ledger.as_ref().map(|ledger| ledger.pending(steps)) {
-            Ok(Ok([])) => ("current", None),
-            Ok(Ok(_)) => ("behind", None),
-            Ok(Err(misfit)) => ("refused", Some(format!("{misfit:#}"))),
+        let (state, problem) = match ledger.as_ref().map(|(_, readiness)| readiness) {
+            Ok(Readiness::Due([])) => ("current", None),
+            Ok(Readiness::Due(_)) => ("behind", None),
+            Ok(Readiness::Misfit(why) | Readiness::Unfit(why)) => ("refused", Some(format!("{why:#}"))),
             Err(error) => ("unknown", Some(format!("{error:#}"))),
         };
         let names = steps.iter().map(|step| &step.name);
-        let (had, pending): (Vec<&String>, Vec<&String>) =
-            ledger.map(|ledger| names.partition(|name| ledger.0.contains_key(*name))).unwrap_or_default();
+        let (had, pending): (Vec<&String>, Vec<&String>) = ledger
+            .map(|(ledger, _)| names.partition(|name| ledger.0.contains_key(*name)))
+            .unwrap_or_default();
         json!({
             "database": name,
             "state": state,

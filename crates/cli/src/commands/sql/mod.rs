@@ -1,6 +1,8 @@
+mod attachments;
 pub mod online;
 pub mod process;
 mod statements;
+pub mod text;
 mod transactions;
 
 use std::ffi::c_int;
@@ -9,12 +11,13 @@ use std::{fs, io};
 
 use anyhow::{Context, anyhow, ensure};
 use pagefold_format::Label;
-use rusqlite::ffi::{SQLITE_AUTH, SQLITE_BUSY, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
 
 use crate::each::{Done, Each, Rows, UnknownOutcome};
 use crate::library::{self, Connection, Library};
 use crate::options::admin;
 use crate::pattern::Pattern;
+use attachments::Attachments;
 use statements::Script;
 
 /// How long one database's other writers are waited for.
@@ -22,7 +25,6 @@ const BUSY_TIMEOUT_MS: c_int = 60_000;
 
 const UNWRITTEN: &str =
     "it has never been written, as after an interrupted import; if it is meant, name it in full";
-const NOT_ALLOWED: &str = "ROLLBACK needs --no-transaction, and ATTACH a path that starts with / or ./";
 
 /// Apply a file of SQL to many databases, and say how each went
 ///
@@ -93,9 +95,10 @@ impl Engine {
         library.register().map(|()| library)
     }
 
-    pub fn run(&self, db: &mut Connection, script: &str) -> anyhow::Result<Rows> {
+    /// A rehearsal may change no file that it attaches.
+    pub fn run(&self, db: &mut Connection, script: &str, is_rehearsal: bool) -> anyhow::Result<Rows> {
         self.extend(db)?;
-        Script::new(self.sqlite.is_some()).run(db, script)
+        Script::new(self.sqlite.is_some()).run(db, script, Attachments::new(is_rehearsal))
     }
 }
 
@@ -112,7 +115,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let script =
         if file.as_os_str() == "-" { io::read_to_string(io::stdin()) } else { fs::read_to_string(&file) };
     let script = script.with_context(|| format!("cannot read {}", file.display()))?;
-    ensure!(!script.contains('\0'), "{} has a NUL, at which SQLite would stop reading", file.display());
+    text::ensure_whole(&script).with_context(|| format!("cannot use {}", file.display()))?;
     let names = pattern.require(&admin()?)?;
     engine.check()?;
     each.run(names.into_iter().map(|name| (name.to_string(), ())).collect(), |name, ()| {
@@ -126,12 +129,13 @@ fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<Done> {
         Label::truncated(&format!("pagefold sql {}", args.file.file_name().unwrap_or_default().display()));
     let mut db = open(&library, name, &note)?;
     ensure!(args.pattern.name().is_some() || version(&db)? != "0", UNWRITTEN);
-    let run = |db: &mut Connection| args.engine.run(db, script);
+    let run = |db: &mut Connection| args.engine.run(db, script, false);
     let rows = if args.no_transaction {
         process::announce_saving()?;
         run(&mut db).context("what it had committed before is kept")?
     } else {
         let attempt = |db: &mut Connection, begin| {
+            shape(db, script)?;
             execute(db, begin)?;
             let rows = run(db).context("nothing was changed")?;
             commit(db).map(|()| rows)
@@ -154,6 +158,21 @@ fn apply(args: &Args, name: &str, script: &str) -> anyhow::Result<Done> {
 
 fn version(db: &Connection) -> Result<String, library::Error> {
     db.text("PRAGMA pagefold_version")
+}
+
+/// Lets the pragmas at a script's start shape a database that has no page yet. Once a transaction has begun, it is too late.
+pub fn shape(db: &Connection, script: &str) -> anyhow::Result<()> {
+    let is_any = |word: &str, words| pagefold_callbacks::sql::is_any(word.as_bytes(), words);
+    let mut code = text::code(script);
+    while let Some(verb) = code.find(|it| *it != ";").filter(|verb| is_any(verb, &["pragma"])) {
+        let rest = Vec::from_iter(code.by_ref().take_while(|it| *it != ";"));
+        let shapes = rest.iter().any(|word| is_any(word, &["page_size", "auto_vacuum", "encoding"]));
+        if shapes && db.text("PRAGMA page_count").map_err(|error| explain(db, error))? == "0" {
+            // These take effect as they are prepared. Running one would make a commit.
+            db.statements(&format!("{verb} {}", rest.join(" "))).try_for_each(|(_, it)| it.map(drop))?;
+        }
+    }
+    Ok(())
 }
 
 pub fn commit(db: &Connection) -> anyhow::Result<()> {
@@ -181,7 +200,6 @@ pub fn explain(db: &Connection, error: library::Error) -> anyhow::Error {
     match (error.code & 0xff, error.code) {
         (_, SQLITE_IOERR_FSYNC) => with_reason().context(UnknownOutcome),
         (SQLITE_BUSY | SQLITE_IOERR, _) => with_reason(),
-        (SQLITE_AUTH, _) => anyhow!(NOT_ALLOWED),
         _ => error.into(),
     }
 }

@@ -1,6 +1,6 @@
 //! Running a script's statements one by one, so that nothing that they find is lost and nothing is computed on a guess.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::ffi::c_int;
 use std::rc::Rc;
@@ -8,6 +8,7 @@ use std::rc::Rc;
 use anyhow::{anyhow, bail, ensure};
 use rusqlite::ffi;
 
+use super::attachments::Attachments;
 use super::transactions::{Heard, Transactions};
 use super::{Passing, execute, explain};
 use crate::computed;
@@ -55,17 +56,33 @@ impl Script {
     }
 
     /// Returns the rows that it gives. If a transaction is open, the script's own run inside that one.
-    pub fn run(mut self, db: &mut Connection, script: &str) -> anyhow::Result<Rows> {
+    pub fn run(
+        mut self,
+        db: &mut Connection,
+        script: &str,
+        attachments: Attachments,
+    ) -> anyhow::Result<Rows> {
         let mut nested = (!db.is_autocommit()).then(Transactions::default);
         let shared = Rc::new(RefCell::new((Heard::default(), Changes::default())));
         let (theirs, is_nested) = (shared.clone(), nested.is_some());
-        db.set_authorizer(Some(Box::new(move |action, first, second| {
+        let (refusal, attachments) = (Rc::new(Cell::new(None)), RefCell::new(attachments));
+        let refused = refusal.clone();
+        db.set_authorizer(Some(Box::new(move |asked| {
             let (heard, changes) = &mut *theirs.borrow_mut();
-            changes.note(action, first, second);
-            if is_nested { heard.authorize(action, first, second) } else { ffi::SQLITE_OK }
+            changes.note(asked.action, asked.first, asked.second);
+            if !is_nested {
+                return ffi::SQLITE_OK;
+            }
+            let answer = attachments.borrow_mut().authorize(asked).transpose();
+            let answer = answer.unwrap_or_else(|| heard.authorize(asked));
+            answer.inspect_err(|why| refused.set(Some(*why))).unwrap_or(ffi::SQLITE_DENY)
         })));
         let mut run = |statement: Result<Statement, _>| {
             let statement = statement.map_err(|error| explain(db, error))?;
+            ensure!(
+                !statement.has_parameters(),
+                "it has a parameter, such as :name or ?, which would be NULL; write the value"
+            );
             let ((heard, changes), writes) = (shared.take(), statement.writes());
             if statement.is_explain() {
                 self.finish(db, statement)?;
@@ -78,7 +95,8 @@ impl Script {
             Ok(())
         };
         for (offset, statement) in db.statements(script) {
-            run(statement).map_err(|error| with_line(error, script, offset))?;
+            let outcome = run(statement).map_err(|error| refusal.take().map_or(error, |why| anyhow!(why)));
+            outcome.map_err(|error| with_line(error, script, offset))?;
         }
         let is_open = nested.map_or(!db.is_autocommit(), |nested| nested.is_open());
         ensure!(!is_open, "the file ends inside a transaction, which was rolled back");

@@ -5,9 +5,9 @@
 use std::ffi::c_int;
 
 use anyhow::{Context, ensure};
-use rusqlite::ffi::{self, SQLITE_DENY, SQLITE_IGNORE, SQLITE_OK};
+use rusqlite::ffi::{self, SQLITE_IGNORE, SQLITE_OK};
 
-use crate::library::Connection;
+use crate::library::{Asked, Connection};
 
 /// What the authorizer has learned of a statement.
 #[derive(Default)]
@@ -26,9 +26,10 @@ enum Request {
 }
 
 impl Heard {
-    pub fn authorize(&mut self, action: c_int, first: Option<&str>, second: Option<&str>) -> c_int {
+    /// The authorizer's answer, or why the statement is refused.
+    pub fn authorize(&mut self, Asked { action, first, second, .. }: Asked) -> Result<c_int, &'static str> {
         let (request, answer) = match (action, first, second) {
-            (ffi::SQLITE_TRANSACTION, Some("ROLLBACK"), _) => return SQLITE_DENY,
+            (ffi::SQLITE_TRANSACTION, Some("ROLLBACK"), _) => return Err("ROLLBACK needs --no-transaction"),
             (ffi::SQLITE_TRANSACTION, Some("BEGIN"), _) => (Request::Begin, SQLITE_IGNORE),
             (ffi::SQLITE_TRANSACTION, ..) => (Request::Commit, SQLITE_IGNORE),
             (ffi::SQLITE_SAVEPOINT, Some("BEGIN"), Some(name)) => {
@@ -43,17 +44,15 @@ impl Heard {
             }
             // SQLite would refuse it inside our transaction, whose commit is durable whatever it says.
             (ffi::SQLITE_PRAGMA, Some(name), Some(_)) if name.eq_ignore_ascii_case("synchronous") => {
-                return SQLITE_IGNORE;
+                return Ok(SQLITE_IGNORE);
             }
-            // Any other name would create a Pagefold database, whatever became of the transaction.
-            (ffi::SQLITE_ATTACH, Some(file), _) if !file.starts_with(['/', '.', ':']) => return SQLITE_DENY,
             _ => {
                 self.reads |= action == ffi::SQLITE_READ;
-                return SQLITE_OK;
+                return Ok(SQLITE_OK);
             }
         };
         self.request = Some(request);
-        answer
+        Ok(answer)
     }
 }
 

@@ -1,0 +1,185 @@
+//! Recognising the SQL that undoes a step.
+//!
+//! Only a name that leaves no doubt gets a file left out. Anything else that looks like undoing gets it refused, since a
+//! wrong refusal costs a new name or a reworded comment, and a wrong guess costs rows.
+
+use std::collections::HashSet;
+
+use super::naming::{Rank, flyway_kind, words};
+use crate::commands::sql::text::{Piece, pieces};
+
+const UNDOING: &str =
+    "down downs downgrade dn undo rollback revert reverse backward backwards backout teardown uninstall";
+const DOING: &str = "up ups upgrade do forward forwards apply deploy install";
+/// These add nothing to a comment that has one of the words above.
+const FILLERS: &str = "above and begin below changes end for here it migrate migration migrations of only part run \
+                       script section sql start statements step the this to";
+
+fn is_among(list: &str, word: &str) -> bool {
+    list.split(' ').any(|it| it == word)
+}
+
+/// The words of a file's path, without its ending.
+pub fn stem(name: &str) -> Vec<String> {
+    words(name.rsplit_once('.').map_or(name, |(stem, _)| stem))
+}
+
+/// Whether a file undoes a step for certain. `stems` are those of all the `names` in the folder.
+pub fn is_undo_file(name: &str, names: &[String], stems: &HashSet<Vec<String>>) -> bool {
+    let (own, lower) = (stem(name), name.to_lowercase());
+    let has_twin = |at: usize| {
+        let twin = |word: &str| [&own[..at], &words(word), &own[at + 1..]].concat();
+        // `3_undo_log.sql` beside `3_log.sql` may well be a step.
+        let bare = (at + 1 == own.len()).then_some(["", "migration"]).into_iter().flatten();
+        is_among(UNDOING, &own[at]) && DOING.split(' ').chain(bare).any(|word| stems.contains(&twin(word)))
+    };
+    let has_part = |name: &str, list| name.to_lowercase().split('.').skip(1).any(|part| is_among(list, part));
+    let is_its_step = |other: &String| {
+        has_part(other, DOING) && Rank::of(other).compare(&Rank::of(name)).is_some_and(|it| it.is_eq())
+    };
+    [".down.sql", ".rollback.sql"].iter().any(|ending| lower.ends_with(ending))
+        || name.rsplit('/').next().and_then(flyway_kind) == Some("U")
+        || lower.split_once('/').is_some_and(|(folder, _)| is_among(UNDOING, folder))
+        || (has_part(name, UNDOING) && !has_part(name, DOING) && names.iter().any(is_its_step))
+        || (0..own.len()).any(has_twin)
+}
+
+/// Whether a step is named as the undo file of a missing step would be. `others` are the folder's other files.
+pub fn may_be_undo_file(name: &str, others: &[String]) -> bool {
+    let (own, lower) = (stem(name), name.to_lowercase());
+    let ending = |name: &str| {
+        Some(name.to_lowercase().strip_suffix(".sql")?.rsplit_once(['_', '-', ' '])?.1.to_owned())
+    };
+    let is_undone = |other: &String| stem(other).split_last().is_some_and(|(_, rest)| rest == own);
+    let is_forward = |other: &String| ending(other).is_some_and(|word| is_among(DOING, &word));
+    let has_part = |list| lower.split('.').skip(1).any(|part| is_among(list, part));
+    let ends_so = ending(name).is_some_and(|word| is_among(UNDOING, &word));
+    flyway_kind(name).is_none()
+        && !has_part(DOING)
+        && (has_part(UNDOING) || (ends_so && others.iter().any(is_forward)))
+        && !others.iter().any(is_undone)
+}
+
+/// The comment with which the undoing half of a file seems to begin.
+pub fn undo_mark(sql: &str) -> Option<&str> {
+    marked_half(sql).or_else(|| unmarked_half(sql)).map(str::trim)
+}
+
+/// A comment's words, with `MigrateDown` as two and `roll back` as one.
+fn remark(comment: &str) -> Vec<String> {
+    let mut spaced = String::new();
+    for c in comment.chars() {
+        spaced.extend((c.is_uppercase() && spaced.ends_with(char::is_lowercase)).then_some(' '));
+        spaced.push(c);
+    }
+    words(&words(&spaced).join(" ").replace("roll back", "rollback").replace("drop below", "down"))
+}
+
+/// Whether a comment's line is a heading or a tool's directive with one of these words, and not a sentence that has one.
+fn is_heading(line: &str, list: &str) -> bool {
+    let text = line.trim().trim_start_matches("/*").trim_end_matches("*/");
+    let text = text.strip_prefix("--").or(text.strip_prefix("* ")).unwrap_or(text).trim();
+    let is_brief = |part: &str| {
+        let all = remark(part);
+        let others = all.iter().filter(|word| !is_among(list, word) && !is_among(FILLERS, word)).count();
+        all.iter().any(|word| is_among(list, word)) && others <= 1
+    };
+    let is_set_off =
+        text.starts_with(['+', '!', '@', '#', '=', '/', '[', '<', '*']) || text.starts_with("--");
+    let leads = |word: &String| is_among(list, word) && is_among("up down downgrade rollback", word);
+    text.split([':', ',', '(', ')', '\'', '"']).flat_map(|part| part.split(" - ")).any(is_brief)
+        || remark(text).first().is_some_and(leads)
+        || (is_set_off && remark(text).iter().any(|word| is_among(list, word)))
+}
+
+fn marked_half(sql: &str) -> Option<&str> {
+    let (mut mark, mut has_upper_half, mut is_liquibase) = (None, false, false);
+    for piece in pieces(sql) {
+        match piece {
+            Piece::Code(code) if code != ";" && mark.is_some() => return mark,
+            Piece::Code(_) => {}
+            Piece::Comment(comment) => {
+                for line in comment.lines() {
+                    let said = remark(line);
+                    is_liquibase |= said.starts_with(&words("liquibase formatted sql"));
+                    let follows_up = has_upper_half && said.iter().any(|word| is_among(UNDOING, word));
+                    // Liquibase keeps the undoing SQL in the comment itself.
+                    let is_inline = is_liquibase && said.first().is_some_and(|word| word == "rollback");
+                    mark = mark.or((!is_inline && (follows_up || is_heading(line, UNDOING))).then_some(line));
+                    has_upper_half |= is_heading(line, "up ups upgrade forward");
+                }
+            }
+        }
+    }
+    None
+}
+
+/// A comment in any words, after which the file drops what it has only just made and has made no use of.
+fn unmarked_half(sql: &str) -> Option<&str> {
+    let (mut unused, mut statement, mut comment) = (HashSet::new(), Vec::new(), None);
+    for piece in pieces(sql).chain([Piece::Code(";")]) {
+        match piece {
+            Piece::Comment(text) if statement.is_empty() && !text.contains("statement-breakpoint") => {
+                comment = comment.or(Some(text));
+            }
+            Piece::Comment(_) => {}
+            Piece::Code(";") => {
+                let has = |word| statement.iter().any(|it| it == word);
+                match Vec::from_iter(statement.iter().map(String::as_str))[..] {
+                    _ if has("select") || has("rename") => unused.clear(),
+                    ["create", kind, name, ..] | ["alter", "table", kind, "add", name, ..] if !has(".") => {
+                        unused.insert([kind, name].map(String::from));
+                        comment = None;
+                    }
+                    ["drop", kind, name] | ["alter", "table", kind, "drop", name] => {
+                        if unused.remove(&[kind, name].map(String::from)) && comment.is_some() {
+                            return comment;
+                        }
+                    }
+                    ["insert", ..] => unused.retain(|[kind, _]| kind != "trigger"),
+                    [] | ["begin" | "commit" | "pragma", ..] => {}
+                    _ => unused.clear(),
+                }
+                statement.clear();
+            }
+            Piece::Code(code) => {
+                let word = code.trim_matches(['"', '`', '[', ']']).to_lowercase();
+                statement.extend((!is_among("if not exists column virtual", &word)).then_some(word));
+            }
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sql_that_undoes_a_step_is_found_in_its_file() {
+        let marks = "-- Down|--DOWN:|-- !Downs|-- //@UNDO|-- Down Migration|-- +goose Down|-- rambler down|/* Down */|\
+                     -- Down script|-- DOWN (rollback)|---- create above / drop below ----|-- migrate:down transaction:false|\
+                     -- To roll back, run:|-- Rollback: remove the table|-- ==== REVERT THE ROOMS TABLE ====|-- @MigrateDown|\
+                     -- Undo the changes above|-- SQL section 'Down' is executed when this migration is rolled back";
+        for mark in marks.split('|') {
+            assert_eq!(undo_mark(&format!("CREATE TABLE t(a);\n{mark}\n---\nDROP TABLE t")), Some(mark));
+            assert_eq!(undo_mark(&format!("UPDATE t SET a = 1; {mark}\nUPDATE t SET a = 0")), Some(mark));
+            assert_eq!(undo_mark(&format!("CREATE TABLE t(a);\n{mark}\n-- DROP TABLE t\n")), None);
+            assert_eq!(undo_mark(&format!("CREATE TABLE t(a);\n{mark}\n/*\nDROP TABLE t;\n*/")), None);
+        }
+        for sql in [
+            "CREATE TABLE t(a);\n-- Zurück\nDROP TABLE IF EXISTS \"t\"",
+            "ALTER TABLE t ADD b;\n-- Zurück\nALTER TABLE t DROP COLUMN b;",
+        ] {
+            assert_eq!(undo_mark(sql), Some("-- Zurück"));
+        }
+        for sql in [
+            "-- Undo the mistake of step 3\nDROP TABLE t",
+            "SELECT 1;\n-- Round the prices down to whole cents\nUPDATE t SET a = 1",
+            "INSERT INTO t VALUES ('\n-- Down\n'); SELECT 1",
+            "CREATE TABLE s(a); INSERT INTO t SELECT * FROM s;\n-- Tidy\nDROP TABLE s",
+        ] {
+            assert_eq!(undo_mark(sql), None, "{sql}");
+        }
+    }
+}

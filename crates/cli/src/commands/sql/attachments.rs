@@ -1,0 +1,55 @@
+//! The files that a script attaches inside our transaction.
+
+use std::ffi::c_int;
+use std::path::Path;
+
+use rusqlite::ffi::{self, SQLITE_IGNORE};
+
+use crate::library::Asked;
+
+const NOT_A_PATH: &str = "without --no-transaction, ATTACH needs a path in quotes that starts with / or ./";
+const NOT_A_NAME: &str = "without --no-transaction, DETACH needs a plain name";
+const DETACHED: &str = "it uses a file that it has detached; write main. before a table that both have";
+const REHEARSED: &str = "a rehearsal cannot make or change a file that it attaches";
+
+pub struct Attachments {
+    is_rehearsal: bool,
+    has_file: bool,
+    /// SQLite lets go of no file inside a transaction, so these stay attached until its end.
+    detached: Vec<String>,
+}
+
+impl Attachments {
+    pub fn new(is_rehearsal: bool) -> Self {
+        Self { is_rehearsal, has_file: false, detached: Vec::new() }
+    }
+
+    /// The authorizer's answer if this has one, or why the statement is refused.
+    pub fn authorize(&mut self, asked: Asked) -> Result<Option<c_int>, &'static str> {
+        let schema = if asked.action == ffi::SQLITE_ALTER_TABLE { asked.first } else { asked.schema };
+        let is_attached = schema.is_some_and(|it| !["main", "temp"].contains(&it));
+        match (asked.action, asked.first) {
+            (ffi::SQLITE_ATTACH, Some(":memory:")) => {}
+            (ffi::SQLITE_ATTACH, file) => {
+                // Any other name would create a Pagefold database, whatever became of the transaction.
+                let file = file.filter(|file| file.starts_with(['/', '.'])).ok_or(NOT_A_PATH)?;
+                if self.is_rehearsal && !Path::new(file).exists() {
+                    return Err(REHEARSED);
+                }
+                self.has_file = true;
+            }
+            (ffi::SQLITE_DETACH, name) => {
+                self.detached.push(name.ok_or(NOT_A_NAME)?.into());
+                return Ok(Some(SQLITE_IGNORE));
+            }
+            _ if schema.is_some_and(|it| self.detached.iter().any(|name| name.eq_ignore_ascii_case(it))) => {
+                return Err(DETACHED);
+            }
+            (ffi::SQLITE_READ, _) => {}
+            (ffi::SQLITE_PRAGMA, _) if asked.second.is_none() => {}
+            _ if self.is_rehearsal && self.has_file && is_attached => return Err(REHEARSED),
+            _ => {}
+        }
+        Ok(None)
+    }
+}
