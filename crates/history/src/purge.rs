@@ -32,6 +32,7 @@ impl History {
     /// Removes from the packs, the checkpoints and this server's disk every byte that no kept version has. A pack that a
     /// fork uses stays until that has been purged too.
     pub async fn purge(&self) -> Result<(), Error> {
+        self.catch_up_with_source().await?;
         self.fold().await?;
         let mut replaced: BTreeSet<_> = self.manifest().all_layers().map(|layer| layer.id).collect();
         Box::pin(self.tidy_now(Wanted::ToPurge)).await?;

@@ -268,6 +268,10 @@ impl History {
             return Ok(through);
         }
         let (date, sure) = (self.steady_date(), self.sure_time());
+        let limit = self.timeline.lock().limit.clone();
+        if limit.is_some_and(|limit| limit(date).is_err()) {
+            return Ok(self.head().time.max(self.manifest().closed_time));
+        }
         if date <= after(sure, SMALL_STEP) {
             return self.close_time(date).await.map(|()| date);
         }
@@ -358,8 +362,11 @@ impl History {
     }
 
     /// Collection need not keep what was superseded at or before this time.
+    ///
+    /// A mirror's stands still while it hears nothing, since its source may have got a hold or a longer window.
     pub(crate) fn horizon(&self) -> Timestamp {
-        self.start_of_window(self.believed().time)
+        let now = self.believed().time;
+        self.start_of_window(self.mirrored_through().map_or(now, |heard| heard.min(now)))
     }
 
     /// Under a hold, the window reaches back to all that there is.

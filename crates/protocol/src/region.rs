@@ -106,6 +106,12 @@ pub enum Request {
     Vouch(Vec<Head>),
     /// In a follower: notes up to when it has all of every database, for `pagefold status`.
     NoteProgress(Timestamp),
+    /// As `Change`, if the ties still have this [`Ties::serial`]. So one that is read late undoes nothing. It ends no [`Doubt`].
+    ChangeFrom(u64, Change),
+    /// In a source whose ties have a fence and still this serial: keeps [`Change::Resume`] from lifting that. It gives the [`Overview`].
+    Seal(u64),
+    /// In a follower: gives a dropped copy the date at which its original was dropped once more.
+    Redate(DatabaseId, Timestamp),
 }
 
 /// What only a database's owner does.
@@ -163,7 +169,7 @@ pub enum Answer {
 /// Who a cluster is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Overview {
-    /// Only a copy of its commit store has the same.
+    /// Only a copy of its commit store has the same, or a source that was recovered on its pack store.
     pub identity: u64,
     /// What it is to other regions.
     pub ties: Ties,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admin::{self, Cluster, Manage};
 use crate::rows::{AllocationKind, MaxRowid, Needs, Rows};
-use crate::{Answer, Ids, Refusal, Request, Setting, recovery, transaction, version_4};
+use crate::{Answer, Ids, Refusal, Request, Setting, recovery, region, transaction, version_4, version_5};
 
 /// A version of the protocol. Each release that adds a message or a stored record has a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,6 +55,9 @@ impl<T: Borrow<transaction::Request>> Request<T> {
             Self::Cluster(Cluster::RouteHolder { .. } | Cluster::Examine { .. }) => V5,
             Self::Cluster(Cluster::Watch(_)) | Self::Manage(_, Manage::Feed(_)) => V5,
             Self::Cluster(Cluster::Usage(_)) | Self::Manage(_, Manage::Usage) => V5,
+            Self::Cluster(Cluster::Region(
+                region::Request::ChangeFrom(..) | region::Request::Seal(_) | region::Request::Redate(..),
+            )) => ProtocolVersion::V6,
             Self::Cluster(Cluster::Region(_)) | Self::Manage(_, Manage::Region(_)) => V5,
             Self::Cluster(Cluster::Placement) | Self::Manage(_, Manage::Unassign) => V5,
             Self::Cluster(Cluster::Forget(_) | Cluster::Retire(_)) | Self::Manage(_, Manage::Storage(_)) => {
@@ -72,7 +75,12 @@ impl<T: Borrow<transaction::Request>> Request<T> {
 
     /// The oldest version whose servers can be asked this, be it in their own way.
     pub fn oldest_server(&self) -> ProtocolVersion {
-        version_4::write_request(self).map_or_else(|| self.since(), |older| older.since())
+        self.in_older_words().map_or_else(|| self.since(), |older| older.since())
+    }
+
+    /// What to send in its place to a server that lacks it, if there is another way.
+    pub fn in_older_words(&self) -> Option<Request> {
+        version_4::write_request(self).or_else(|| version_5::write_request(self))
     }
 }
 

@@ -136,6 +136,8 @@ pub(crate) fn write_refusal(refusal: Refusal) -> Refusal {
         Refusal::NoRoom => Refusal::Later(NO_ROOM.into()),
         Refusal::AwaitingHolder => Refusal::Later(AWAITING_HOLDER.into()),
         Refusal::Crowded(Crowding::Requests, _) => Refusal::Overloaded,
+        // `Unavailable` would have the application try again for ever.
+        Refusal::ReadOnly => Refusal::Denied(refusal.to_string()),
         other => Refusal::Unavailable(other.to_string()),
     }
 }

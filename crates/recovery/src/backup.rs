@@ -27,6 +27,7 @@ use crate::remembering::Remembering;
 use crate::runs::{Idle, Run};
 use crate::scrub::{Cursor, is_due, is_small};
 use crate::survey::{BACKUP_MARKER, SHUTS_OUT_VERSION_3, Survey};
+use crate::twins::Successors;
 use crate::{Cluster, Error, Progress, SHARED_FOLDERS, clock, copy_shared};
 
 const PARALLEL_DATABASES: usize = 16;
@@ -57,6 +58,8 @@ struct Pass<'a> {
     copies: Copies,
     now: Now,
     verify: bool,
+    /// Whether the cluster has all that was committed in any region before this began.
+    is_current: bool,
     /// The layers to read again that have not been found sound yet.
     to_read: RefCell<BTreeSet<LayerFolder>>,
     /// Held while copying to a folder, so that what a database and its forks share is copied once.
@@ -78,6 +81,7 @@ pub async fn backup(
     progress: &Progress,
 ) -> Result<BackedUp, Error> {
     let (began, now, to) = (Instant::now(), cluster.now().await?, &Remembering::new(to));
+    let shortfall = cluster.shortfall(now.latest).await?;
     let lock = Lock::take(to, Activity::Copying).await?;
     let mut doubt = None;
     let copy = async {
@@ -115,12 +119,13 @@ pub async fn backup(
             copies: Copies::of(before.all()),
             now,
             verify,
+            is_current: shortfall.is_none(),
             to_read: RefCell::default(),
             homes: RefCell::default(),
             seen: RefCell::default(),
             idle: before.runs.idle().into(),
             progress,
-            done: RefCell::default(),
+            done: BackedUp { problems: Vec::from_iter(shortfall), ..BackedUp::default() }.into(),
         };
         pass.run().await.map(|()| pass.done.into_inner())
     };
@@ -268,23 +273,20 @@ impl Pass<'_> {
     }
 
     async fn copy_checkpoint_of_dropped(&self, id: DatabaseId) -> Result<(), Error> {
-        match self.in_cluster(id).await?.filter(|checkpoint| checkpoint.dropped().is_some()) {
+        match self.cluster.newest_checkpoint(id).await?.filter(|checkpoint| checkpoint.dropped().is_some()) {
             Some(tombstone)
                 if tombstone.is_tombstone() && self.before.tips(tombstone.origin()).is_empty() =>
             {
                 self.replace(tombstone.origin(), &[tombstone]).await
             }
-            Some(tombstone) if tombstone.is_tombstone() => self.keep(tombstone.origin(), &[tombstone]).await,
+            Some(tombstone) if tombstone.is_tombstone() => {
+                self.keep(tombstone.origin(), &[tombstone], None).await
+            }
             Some(checkpoint) => self.add(&checkpoint).await,
             None => Err(pagefold_history::Error::Damaged(
                 "it has neither a name nor a record of its drop".into(),
             ))?,
         }
-    }
-
-    /// An id's newest checkpoint in the cluster's pack store.
-    async fn in_cluster(&self, id: DatabaseId) -> Result<Option<Checkpoint>, Error> {
-        Ok(Folder::list(self.cluster, id).await?.read(self.cluster).await?.checkpoints.into_iter().next())
     }
 
     /// The checkpoints with data that the backup had of a database.
@@ -346,21 +348,36 @@ impl Pass<'_> {
                 && !self.before.ids_of(*origin).any(|id| present.contains(&id))
         };
         let absent: Vec<_> = self.before.origins().filter(is_absent).collect();
-        // A database may have been dropped under an id that the backup has never seen.
-        let mut source = Survey::default();
+        // A database may have been dropped under an id that the backup has never seen, or go on as its twin.
+        let (mut source, mut copied) = (Survey::default(), Survey::default());
         if absent.iter().any(|origin| self.kept_of(*origin).iter().any(|it| it.dropped().is_none())) {
-            source = Survey::of(self.cluster).await?;
+            (source, copied) = futures::try_join!(Survey::of(self.cluster), Survey::of(self.to))?;
         }
+        let in_cluster = Successors::among(source.origins().flat_map(|origin| source.tips(origin)));
+        let in_backup = Successors::among(self.seen.borrow().iter().flat_map(|origin| copied.tips(*origin)));
         let keep = async |origin| {
-            let tips: Vec<_> = source.tips(origin).into_iter().cloned().collect();
-            self.keep(origin, if tips.iter().all(Checkpoint::is_tombstone) { &tips } else { &[] }).await
+            let (mut tips, mut successor) = (source.tips(origin), None);
+            let undropped = self.before.tips(origin).into_iter().find(|it| it.dropped().is_none());
+            if let Some(old) = undropped.filter(|_| tips.is_empty() && self.is_current) {
+                tips.extend(in_cluster.of(old));
+                successor = in_backup.of(old).filter(|it| !it.is_tombstone());
+            }
+            let is_ended = tips.iter().all(|it| it.is_tombstone());
+            self.keep(origin, &Vec::from_iter(tips.into_iter().filter(|_| is_ended).cloned()), successor)
+                .await
         };
         stream::iter(absent).map(keep).buffer_unordered(PARALLEL_DATABASES).try_collect().await
     }
 
-    /// Keeps a database that the cluster has not. Its window begins if the cluster has `tombstones` of it. One that is
-    /// just missing is kept for good, since the cluster may have lost it, or be another cluster.
-    async fn keep(&self, origin: DatabaseId, tombstones: &[Checkpoint]) -> Result<(), Error> {
+    /// Keeps a database that the cluster has not. Its window begins if the cluster has `tombstones` of it, or if the backup
+    /// has a `successor` of it from the cluster. One that is just missing is kept for good, since the cluster may have lost
+    /// it, or be another cluster.
+    async fn keep(
+        &self,
+        origin: DatabaseId,
+        tombstones: &[Checkpoint],
+        successor: Option<&Checkpoint>,
+    ) -> Result<(), Error> {
         let mut kept: Vec<_> =
             self.before.tips(origin).into_iter().filter(|it| it.is_tombstone()).cloned().collect();
         for mut old in self.kept_of(origin) {
@@ -372,7 +389,14 @@ impl Pass<'_> {
                 }
                 None => {}
             }
-            let may_go = old.dropped().is_some() || !tombstones.is_empty();
+            if let Some(successor) = successor.filter(|_| old.dropped().is_none()) {
+                let has_diverged = !successor.includes(self.to, &old).await?;
+                old.retire(has_diverged, self.now);
+                if has_diverged {
+                    self.warn_of_other_history(&old);
+                }
+            }
+            let may_go = old.dropped().is_some() || !tombstones.is_empty() || successor.is_some();
             if may_go && old.kept_until() <= Some(self.now.certain) {
                 kept.push(old.expired(self.now));
             } else {

@@ -7,8 +7,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use pagefold_client::{Admin, Error};
-use pagefold_format::Locator;
-use pagefold_history::{Clock, Now, SystemClock};
+use pagefold_format::{DatabaseId, Locator};
+use pagefold_history::{Checkpoint, Clock, Folder, Now, SystemClock};
 use pagefold_protocol::recovery::{Answer, READ_BYTES, Request, UPLOAD_BYTES};
 use pagefold_store::{PackEntry, PackError, PackStore};
 use tokio::sync::Semaphore;
@@ -52,6 +52,11 @@ impl Cluster {
             Ok(_) => Err(Error::unexpected_answer()),
             Err(error) => Err(error),
         }
+    }
+
+    /// An id's newest checkpoint in its pack store.
+    pub(crate) async fn newest_checkpoint(&self, id: DatabaseId) -> Result<Option<Checkpoint>, crate::Error> {
+        Ok(Folder::list(self, id).await?.read(self).await?.checkpoints.into_iter().next())
     }
 
     /// Makes one of the client's blocking calls.

@@ -16,6 +16,7 @@ mod rescue;
 mod runs;
 mod scrub;
 mod survey;
+mod twins;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 

@@ -118,6 +118,7 @@ impl Node {
     pub async fn reserve(&self, name: &Name, group: &Group, id: DatabaseId) -> Result<Listing, Refusal> {
         futures::try_join!(group.check_number(), self.region.admit_name())?;
         group.records.catch_up().await?;
+        self.region.tell(group).await?;
         self.seeder.seed_if_due(id).await?;
         let listing = Listing { name: name.clone(), id, group: group.number, created: self.clock.wall() };
         let ownership = OwnershipRecord { listing, state: OwnershipState::Unnamed };

@@ -153,7 +153,8 @@ impl Node {
         request: Manage,
     ) -> Result<Answer, Refusal> {
         owner.lease().check()?;
-        if request.needs_count() {
+        let is_change = request.needs_count();
+        if is_change {
             self.region.admit_change(owner)?;
         }
         let (name, counting) = (&owner.ownership().listing.name, requester.counting);
@@ -176,10 +177,11 @@ impl Node {
         };
         let action = action_of(&request, &requester.grant, owner.history());
         let work = Box::pin(self.carry_out(requester, owner, request, mandate));
-        match action {
+        let answer = match action {
             Some((verb, detail)) => self.actions.record(&requester.grant, name, verb, detail, work).await,
             None => work.await,
-        }
+        };
+        if is_change { self.region.confirm_change().and(answer) } else { answer }
     }
 
     async fn carry_out(

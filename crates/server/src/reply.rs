@@ -8,10 +8,11 @@ use pagefold_access::Grant;
 use pagefold_format::Author;
 use pagefold_history::Reservation;
 use pagefold_protocol::identity::ProcessId;
-use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, version_4};
+use pagefold_protocol::{Answer, ProtocolVersion, Refusal, Response, frame, transaction, version_4};
 
 use crate::budget::Charge;
 use crate::overload::WorkPermit;
+use crate::region::Guard;
 use crate::stages::{Stage, StageTimer};
 use crate::throttle::Throttle;
 use crate::traffic::Traffic;
@@ -59,6 +60,8 @@ pub struct Reply {
     pub author: Author,
     /// And, for a commit, its room in the log.
     pub reservation: Option<Reservation>,
+    /// A commit is acknowledged only while this is sure that no other region has taken over.
+    pub guard: Option<Arc<Guard>>,
     pub timer: StageTimer,
     /// Where the size of its answer counts.
     pub traffic: Option<Arc<Traffic>>,
@@ -79,6 +82,7 @@ impl Reply {
             grant: None,
             process: None,
             reservation: None,
+            guard: None,
             timer: StageTimer::start(),
             traffic: None,
             author: Author::default(),
@@ -124,6 +128,11 @@ impl Reply {
             Ok(answer) if answer.since() > self.version => {
                 // It would break the connection that all of the client's threads share.
                 tracing::error!(version = %self.version, "an answer was too new for its client");
+                Err(Refusal::Abandoned)
+            }
+            Ok(Answer::Transaction(transaction::Answer::Saved { .. }))
+                if self.guard.as_ref().is_some_and(|guard| !guard.is_sure()) =>
+            {
                 Err(Refusal::Abandoned)
             }
             Ok(Answer::Transaction(mut answer)) if self.empties_cache => {

@@ -35,6 +35,10 @@ impl OwnEtcd {
         Self { url, child: command.spawn().unwrap(), command, _own: (folder, ports) }
     }
 
+    pub fn signal(&self, signal: rustix::process::Signal) {
+        rustix::process::kill_process(rustix::process::Pid::from_child(&self.child), signal).unwrap();
+    }
+
     fn kill(&mut self) {
         self.child.kill().unwrap();
         self.child.wait().unwrap();

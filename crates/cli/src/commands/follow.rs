@@ -31,7 +31,7 @@ pub struct Args {
     /// One or more of the source's servers
     #[arg(long, value_name = "URL")]
     from: String,
-    /// Copy a database afresh even if the follower has commits that the source has lost. The old copy is dropped
+    /// Drop a copy even if it has commits that the source has lost, and copy afresh what the source has of that database
     #[arg(long)]
     replace_diverged: bool,
     /// Follow a source again that has been told to forget this follower

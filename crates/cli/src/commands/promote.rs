@@ -39,9 +39,10 @@ pub fn run(
 ) -> Result<()> {
     block_on(async {
         let cluster = Cluster::new(admin()?);
-        let ties = cluster.overview().await?.ties;
+        let overview = cluster.overview().await?;
+        let ties = overview.ties.clone();
         if follower_was_not_promoted || forget_follower {
-            cluster.resume(forget_follower).await?;
+            cluster.resume(&overview, forget_follower).await?;
             return output::print(match ties.follower.filter(|_| !forget_follower) {
                 Some(follower) => format!("This cluster takes writes, and is followed by {}.", follower.url),
                 None => "This cluster takes writes, and has no follower.".into(),
@@ -57,7 +58,7 @@ pub fn run(
 }
 
 fn report(
-    Promoted { is_whole, has_all_before, databases, problems }: Promoted,
+    Promoted { is_whole, is_fenced, has_all_before, databases, problems }: Promoted,
     format: &Format,
 ) -> Result<()> {
     let rows = databases.iter().map(|(name, last, through)| {
@@ -67,7 +68,8 @@ fn report(
     if format.json {
         format.rows(rows.collect())?;
     } else if is_whole {
-        output::print(format!("Promoted {count}, with every commit. The source is fenced."))?;
+        let rest = if is_fenced { ". The source is fenced" } else { " that the source then had" };
+        output::print(format!("Promoted {count}, with every commit{rest}."))?;
     } else {
         format.rows(rows.collect())?;
         let since = has_all_before.map(|time| format!(" that was created from {} on", output::time(time)));
@@ -78,7 +80,7 @@ fn report(
     }
     ensure!(
         problems.is_empty(),
-        "some are not writable yet; run this again:\n  {}",
+        "the promotion is not complete; run this again:\n  {}",
         output::lines(&problems)
     );
     Ok(())

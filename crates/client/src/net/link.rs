@@ -144,8 +144,8 @@ impl Link {
     }
 
     fn encode(&self, id: u32, request: &Request<impl Step>) -> Result<Vec<u8>, FrameError> {
-        match version_4::write_request(request) {
-            Some(older) if self.version < ProtocolVersion::V5 => frame::encode(id, &older),
+        match request.in_older_words() {
+            Some(older) if self.version < request.since() => frame::encode(id, &older),
             _ => frame::encode(id, request),
         }
     }

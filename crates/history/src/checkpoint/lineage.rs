@@ -2,6 +2,8 @@
 //!
 //! Ids, versions and sequence numbers cannot tell. A disk that is put back gives them all out again, and a drill
 //! makes a descendant of a database that goes on. So the one is asked whether it has the other's newest commit.
+//!
+//! A database and its copy in another region are *twins*. They share no id, only their label.
 
 use std::sync::Arc;
 
@@ -38,6 +40,16 @@ impl Checkpoint {
     pub fn last_write(&self) -> Version {
         let recoveries = self.manifest.extras.gaps.iter().rev().filter(|gap| gap.is_recovery());
         recoveries.fold(self.head().version, |last, gap| if gap.resumes == last { gap.after } else { last })
+    }
+
+    /// Whether one of the two was copied from the other for another region, or both from a third.
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        self.label == other.label && self.origin() != other.origin()
+    }
+
+    /// Whether this may have come from `other`. Twins do not record which came first.
+    fn may_descend_from(&self, other: &Self) -> bool {
+        self.id != other.id && self.ancestors().contains(&other.id) || self.is_twin_of(other)
     }
 
     /// Whether this has `earlier`'s newest commit, and has taken its place. Its own packs are in `store`.
@@ -85,7 +97,7 @@ impl Checkpoint {
     pub fn ends(&self, other: &Self) -> bool {
         let is_later = match self.id == other.id {
             true => self.sequence() >= other.sequence(),
-            false => self.ancestors().contains(&other.id) && !self.is_outlived_by(other),
+            false => self.may_descend_from(other) && !self.is_outlived_by(other),
         };
         self.is_tombstone() && is_later && !self.has_lost(other.head().version) && !other.has_diverged()
     }
@@ -108,8 +120,14 @@ impl Checkpoint {
         self.manifest.extras.gaps.last().is_some_and(|gap| gap.is_recovery() && gap.after == version)
     }
 
-    /// Whether a recovery put this in `other`'s place after that was last seen. This need not have been seen since.
+    /// Whether a recovery or a promotion put this in `other`'s place after that was last seen. This need not have been
+    /// seen since.
     pub fn succeeds(&self, other: &Self) -> bool {
+        if self.is_twin_of(other) {
+            let mirror = |it: &Self| it.manifest.extras.mirror;
+            let promoted = mirror(self).filter(|it| it.last.is_some()).map(|it| it.through);
+            return promoted > mirror(other).map(|it| it.through).max(Some(other.last_change()));
+        }
         let recovery = self.manifest.extras.gaps.iter().rfind(|gap| gap.is_recovery());
         self.ancestors().contains(&other.id)
             && self.sequence() > other.sequence()
@@ -119,8 +137,7 @@ impl Checkpoint {
     /// Whether `other` was still going on, idle or not, after this had been recovered from it.
     fn is_outlived_by(&self, other: &Self) -> bool {
         let mut recoveries = self.manifest.extras.gaps.iter().filter(|gap| gap.is_recovery());
-        self.id != other.id
-            && self.ancestors().contains(&other.id)
+        self.may_descend_from(other)
             && recoveries
                 .find(|gap| gap.after >= other.head().version)
                 .is_some_and(|gap| other.through > gap.resumed)
@@ -146,7 +163,9 @@ impl Checkpoint {
         let is_kin = self.id == other.id || self.ancestors().contains(&other.id);
         let has_diverged =
             other.has_diverged() || manifest.extras.lent.contradict(&other.manifest.extras.lent);
-        let presumed = |has| if is_kin && !has_diverged { has } else { Has::No };
+        // A backup compares twins as it retires one.
+        let was_compared = self.is_twin_of(other) && other.retired.is_some_and(|it| !it.has_diverged);
+        let presumed = |has| if is_kin && !has_diverged || was_compared { has } else { Has::No };
         if version > self.head().version || self.has_lost(version) {
             return Ok(Has::No);
         } else if version == Version(0) {

@@ -139,7 +139,9 @@ impl Checkpoint {
             .gaps
             .iter()
             .find(|gap| (gap.after..gap.resumes).contains(&self.head().version));
-        unfolded.map_or(self.through, |gap| gap.through)
+        // A mirror may have been dropped long after it last heard from its source.
+        let heard = self.dropped().and(self.mirrored_through()).unwrap_or(self.through);
+        unfolded.map_or(self.through.min(heard), |gap| gap.through)
     }
 
     /// The last time at which it is known to have had an owner, or a recovery at work on it.

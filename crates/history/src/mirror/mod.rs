@@ -18,10 +18,12 @@ use serde::{Deserialize, Serialize};
 pub use self::receive::Intake;
 pub use self::send::Shipment;
 use crate::clock::{SKEW, after};
-use crate::{Commit, Error, History};
+use crate::{Checkpoint, Commit, Error, History};
 
 /// A new owner of an idle mirror may know less than the last did, by up to this long.
 const SAVE_EVERY: Duration = Duration::from_secs(120);
+/// How long a purge waits for a mirror to hear from its source.
+const TO_HEAR: Duration = Duration::from_secs(10);
 
 /// What the manifest of a mirror says, or of one that has been promoted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +32,13 @@ pub(crate) struct Mirror {
     pub through: Timestamp,
     /// Once it has been promoted, the last of those.
     pub last: Option<(Version, Timestamp)>,
+}
+
+impl Checkpoint {
+    /// If it is of a mirror that has not been promoted, the time up to which that had stored that it has every commit.
+    pub fn mirrored_through(&self) -> Option<Timestamp> {
+        Some(self.manifest.extras.mirror.filter(|it| it.last.is_none())?.through.max(self.head().time))
+    }
 }
 
 impl History {
@@ -72,6 +81,18 @@ impl History {
             manifest.extras.mirror.iter_mut().for_each(|it| it.through = it.through.max(through));
         })
         .await
+    }
+
+    /// Waits until a mirror has heard of all up to now. Before that it keeps what a hold or a longer window may have come to cover.
+    pub(crate) async fn catch_up_with_source(&self) -> Result<(), Error> {
+        let now = self.believed().time();
+        let heard = async {
+            while self.mirrored_through().is_some_and(|through| through < now) {
+                tokio::time::sleep(TO_HEAR / 100).await;
+            }
+        };
+        let why = "this follower is behind its source, which may have placed a hold; run `pagefold follow`, and then this again";
+        tokio::time::timeout(TO_HEAR, heard).await.map_err(|_| Error::Invalid(why.into()))
     }
 
     /// Fails if this is a mirror that may yet get a commit with `time` or an earlier one.

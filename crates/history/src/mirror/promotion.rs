@@ -13,12 +13,15 @@ use crate::{Commit, Error, Gap, History, log};
 impl History {
     /// Ends the mirroring, and with it this epoch. If the mirror is `whole`, that is the source's date after its last commit.
     ///
-    /// Otherwise the source may have more. As after a recovery, those versions and times become a gap.
+    /// Otherwise the source may have more. As after a recovery, those versions and times become a gap. So they do in a mirror
+    /// that was dropped before it had heard of all that came before the drop.
     pub async fn promote(&self, whole: Option<Timestamp>) -> Result<(), Error> {
         let _settled = self.settled().await?;
         // Before the head, which then has every commit up to it.
         let Some(through) = self.mirrored_through() else { return Ok(()) };
         let (head, date) = (self.head(), self.archive.trusted_clock().date());
+        let whole =
+            whole.filter(|_| self.manifest().extras.dropped.is_none_or(|dropped| dropped.at <= through));
         let through = through.max(head.time).max(whole.unwrap_or_default().min(after(date, SMALL_STEP)));
         let logged = self.store.get(self.keys.head.clone()).await?;
         let last = logged.as_deref().map(keys::decode::<Head>).transpose()?.and_then(|it| it.last);

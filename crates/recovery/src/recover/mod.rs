@@ -29,7 +29,7 @@ use self::plan::Plan;
 use crate::histories::{Source, Tip};
 use crate::rescue::{Choice, Rescue, rebuild, salvage};
 use crate::survey::Survey;
-use crate::{Cluster, Error, Progress, copy_shared};
+use crate::{Cluster, Error, Progress, copy_shared, twins};
 
 const PARALLEL_DATABASES: usize = 32;
 const PARALLEL_COPIES: usize = 16;
@@ -229,13 +229,17 @@ async fn survey_and_recover(
     };
     recovery.note_outage();
 
-    let mut databases = BTreeMap::<DatabaseId, Tips>::new();
+    let (mut databases, in_other) =
+        (BTreeMap::<DatabaseId, Tips>::new(), twins::Successors::among(other_survey.all()));
     for source in other.into_iter().chain([own]) {
         for origin in source.survey.origins() {
             let tips = source.survey.tips(origin);
             // With another source, the rest of the pack store may be some other cluster's.
-            let is_ours =
-                tips.iter().any(|it| named.contains_key(&it.id) || recovery.inventory.contains_key(&it.id));
+            let is_ours = tips.iter().any(|it| {
+                named.contains_key(&it.id)
+                    || recovery.inventory.contains_key(&it.id)
+                    || in_other.of(it).is_some()
+            });
             if !source.is_own || other.is_none() || is_ours || databases.contains_key(&origin) {
                 databases.entry(origin).or_default().extend(tips.into_iter().map(|tip| (source, tip)));
             } else {
@@ -243,6 +247,7 @@ async fn survey_and_recover(
             }
         }
     }
+    twins::join(&mut databases);
     recovery.note_unreadable(other.unwrap_or(own).survey, &databases, &named).await?;
     if other.is_some() && options.release {
         recovery.note_unreadable(own.survey, &databases, &BTreeMap::new()).await?;

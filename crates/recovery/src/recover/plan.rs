@@ -171,8 +171,9 @@ impl Recovery<'_> {
             .iter()
             .filter(|(_, it)| it.retired.is_some() && it.id != newest.id && !newest.begins_with(it))
         {
+            let event = if newest.is_twin_of(kept) { "a change of region" } else { "a recovery" };
             self.warn(format!(
-                "{} has been through a recovery. The backup also has it as it was before, in {}",
+                "{} has been through {event}. The backup also has it as it was before, in {}",
                 kept.label.name,
                 describe(kept)
             ));

@@ -8,7 +8,7 @@ use pagefold_history::{Checkpoint, Dropped, Has, Supply};
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::State;
-use pagefold_protocol::region::{Answer, Place, Request, Step};
+use pagefold_protocol::region::{Answer, Head, Place, Request, Step};
 use tokio::time::sleep;
 
 use super::census::{Original, Subject};
@@ -32,16 +32,40 @@ impl Pair {
                 return Err(Error::Refused("the source has lost it; see `pagefold recover`".into()));
             }
             Original::Dropped(original, dates) => self.drop_whole(subject, original, *dates).await?,
-            Original::Gone => {
-                if let Some(copy) = subject.live_copy() {
-                    self.set_aside(copy, None).await?;
-                }
-            }
+            Original::Erased(_) | Original::Unlisted => self.do_without_original(subject).await?,
         }
         for (copy, _) in subject.copies.iter().filter(|(_, state)| *state == State::Recovering) {
             self.follower.ask(Request::Abandon(copy.id)).await?;
         }
         Ok(None)
+    }
+
+    /// Drops a copy only if the source has a record of its original's drop, or on the operator's word.
+    async fn do_without_original(&self, subject: &Subject) -> Result<(), Error> {
+        let Some(copy) = subject.live_copy() else {
+            // The original may have been brought back, written to and dropped again since.
+            if let Some(copy) = last_dropped(subject)
+                && let Some(at) = self.date_of_erasure(&subject.original, copy).await?
+            {
+                self.follower.ask(Request::Redate(copy.id, at)).await?;
+            }
+            return Ok(());
+        };
+        match (self.date_of_erasure(&subject.original, copy).await?, &subject.original) {
+            (None, Original::Unlisted) if !self.replaces_diverged => Err(Error::Refused(
+                "the source has neither it nor a record of its drop; run `pagefold recover` there, or export it from the \
+                 follower and then run `pagefold follow` with --replace-diverged"
+                    .into(),
+            )),
+            (at, _) => self.set_aside(copy, at.map(|at| (at, at))).await,
+        }
+    }
+
+    async fn date_of_erasure(&self, original: &Original, copy: &Listing) -> Result<Option<Timestamp>, Error> {
+        let Original::Erased(id) = original else {
+            return self.in_source.erased_at(&self.source, copy).await;
+        };
+        Ok(self.source.newest_checkpoint(*id).await?.and_then(|it| it.dropped()).map(|it| it.at))
     }
 
     async fn find_copy(&self, subject: &Subject, original: &Listing) -> Result<Listing, Error> {
@@ -123,29 +147,54 @@ impl Pair {
         original: &Listing,
         dates: (Timestamp, Timestamp),
     ) -> Result<(), Error> {
+        let checkpoint = last_checkpoint(&self.source, original.id).await;
         if let Some(copy) = subject.live_copy() {
+            if let Ok(checkpoint) = &checkpoint {
+                self.vouch_for(original, copy, checkpoint).await?;
+            }
             self.set_aside(copy, Some(dates)).await?;
         }
-        let mut checkpoint = last_checkpoint(&self.source, original.id).await?;
-        let mut prefix = None;
+        let (mut checkpoint, mut prefix) = (checkpoint?, None);
         if let Some(copy) = subject.live_copy().or(last_dropped(subject)) {
             let own = last_checkpoint(&self.follower, copy.id).await?;
-            if own.head() == checkpoint.head() {
+            let dropped = own.dropped().map(|it| it.at).unwrap_or_default();
+            if own.head() == checkpoint.head() && dropped >= dates.0 {
                 return Ok(());
             }
             // Otherwise the old copy may have commits that the source has lost. It stays, as the earlier of two drops.
             prefix = (checkpoint.continues(&self.source, &own).await? == Has::Yes).then_some(copy.id);
-            let at = dates.0.max(Timestamp(own.dropped().map_or(0, |it| it.at.0 + 1)));
+            let at = dates.0.max(Timestamp(dropped.0 + 1));
             checkpoint.set_dropped(checkpoint.dropped().map(|it| Dropped { at, ..it }));
+            checkpoint.through = checkpoint.through.max(at);
+        }
+        // An operator may erase it in the follower first.
+        let is_erased = async || {
+            Ok::<_, Error>(self.in_follower.erased_at(&self.follower, original).await? >= Some(dates.0))
+        };
+        if is_erased().await? {
+            return Ok(());
         }
         // A dropped database has no owner to send the last commits, but all of it is in packs.
-        let _turn = self.seeds.acquire().await;
-        self.follower.ask(Request::Publish(self.adopt(original, &checkpoint, None).await?)).await?;
+        let turn = self.seeds.acquire().await;
+        let id = self.adopt(original, &checkpoint, None).await?;
+        drop(turn);
+        if is_erased().await? {
+            return self.follower.ask(Request::Abandon(id)).await.map(drop);
+        }
+        self.follower.ask(Request::Publish(id)).await?;
         // One that the source has recovered may lack some of the old copy's earlier commits.
         match prefix.filter(|_| checkpoint.ancestors().is_empty()) {
             Some(id) => Ok(self.follower.call(move |admin| admin.purge(id)).await?),
             None => Ok(()),
         }
+    }
+
+    /// Tells a copy that it is whole up to the drop, if it has the head of its original's `last` checkpoint.
+    async fn vouch_for(&self, original: &Listing, copy: &Listing, last: &Checkpoint) -> Result<(), Error> {
+        let owner = Stream::open(self, original.clone(), copy.clone()).await?.holding.owner;
+        let position = Position { version: last.head().version, time: last.head().time };
+        let head = Head { database: copy.id, position, through: last.complete_through(), policy: 0 };
+        self.follower.ask_server(&owner, Request::Vouch(vec![head])).await.map(drop)
     }
 
     async fn set_aside(&self, copy: &Listing, dates: Option<(Timestamp, Timestamp)>) -> Result<(), Error> {

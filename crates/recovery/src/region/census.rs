@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pagefold_client::Name;
-use pagefold_format::Timestamp;
+use pagefold_format::{DatabaseId, Timestamp};
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::recovery::State;
 use pagefold_protocol::region::Overview;
@@ -23,9 +23,11 @@ pub struct Subject {
 
 #[derive(Clone, Default, PartialEq)]
 pub enum Original {
-    /// It has been deleted, or its drop can no longer be undone.
+    /// The source's commit store has no record of it. That is so both long after a drop and after a loss.
     #[default]
-    Gone,
+    Unlisted,
+    /// It has been deleted, or its drop can no longer be undone.
+    Erased(DatabaseId),
     /// At one time, and until another.
     Dropped(Listing, (Timestamp, Timestamp)),
     /// The source has lost it, and has not recovered it yet.
@@ -53,6 +55,8 @@ impl Pair {
         let names = if needs_names { self.source.call(|admin| admin.list()).await? } else { Vec::new() };
         // Last, since a URL can come to lead to another cluster, whose lack of a database says nothing.
         let overview = self.source_with(identity).await?;
+        self.in_source.note(&originals);
+        self.in_follower.note(&copies);
 
         let mut subjects = BTreeMap::<Key, Subject>::new();
         for (listing, state) in copies.into_iter().filter(|(_, state)| *state != State::Destroyed) {
@@ -63,13 +67,20 @@ impl Pair {
         }
         let named = BTreeSet::from_iter(names.iter().map(|listing| listing.id));
         for (listing, state) in originals {
-            let original = &mut subjects.entry(key(&listing)).or_default().original;
+            let subject = subjects.entry(key(&listing)).or_default();
+            let (has_copy, original) = (subject.live_copy().is_some(), &mut subject.original);
             *original = match (state, &original) {
                 (State::Live, _) => Original::Live(listing),
                 (State::Unnamed, _) if named.contains(&listing.id) => Original::Live(listing),
-                (State::Recovering, Original::Gone) => Original::Lost,
-                (State::Dropped { at, until }, Original::Gone | Original::Lost) if until > overview.date => {
+                // Without a copy there is nothing to follow until the recovery succeeds, which it may never do.
+                (State::Recovering, Original::Unlisted | Original::Erased(_)) if has_copy => Original::Lost,
+                (State::Dropped { at, .. }, Original::Dropped(_, (later, _))) if at < *later => continue,
+                (_, Original::Live(_)) => continue,
+                (State::Dropped { at, until }, _) if until > overview.date => {
                     Original::Dropped(listing, (at, until))
+                }
+                (State::Dropped { .. } | State::Destroyed, Original::Unlisted) => {
+                    Original::Erased(listing.id)
                 }
                 _ => continue,
             };

@@ -57,6 +57,8 @@ pub struct Lag {
 #[derive(Default)]
 struct Entry {
     is_live: bool,
+    /// Whether the source has dropped it, and the follower may yet lack some of it.
+    is_drop_due: bool,
     has_copy: bool,
     is_running: bool,
     /// When its last task ended. An earlier census does not show what that did.
@@ -91,25 +93,40 @@ struct Following {
 /// Makes an empty cluster a follower, or goes on with one, and shows the lag twice a second. The URLs are the source's and the
 /// follower's. It returns once the follower has been promoted and the source is fenced.
 pub async fn follow(pair: Pair, [from, to]: [String; 2], show: impl FnMut(Lag)) -> Result<(), Error> {
-    let follower = pair.follower.overview().await?;
-    let is_its_source = follower.ties.source.as_ref().is_some_and(|it| it.url == from);
-    if is_its_source && follower.ties.promotion == Some(Promotion::Partial) {
-        pair.fence_when_it_answers(follower.identity).await;
-        return Ok(());
-    }
-    let source = loop {
-        let is_known = is_its_source && follower.ties.promotion.is_none();
-        match pair.source.overview().await {
-            Err(Error::Cluster(pagefold_client::Error::Unavailable(why))) if is_known => {
+    let mut is_waiting = false;
+    let (source, follower) = loop {
+        // In this order, since the follower may be promoted while the source is waited for.
+        let source = pair.source.overview().await;
+        let follower = match pair.follower.overview().await {
+            Err(Error::Cluster(pagefold_client::Error::Unavailable(_))) if is_waiting => {
+                sleep(COUNT_EVERY).await;
+                continue;
+            }
+            follower => follower?,
+        };
+        let is_its_source = follower.ties.source.as_ref().is_some_and(|known| {
+            known.url == from || source.as_ref().is_ok_and(|source| source.identity == known.identity)
+        });
+        match (source, follower.ties.promotion) {
+            (_, Some(promotion)) if is_its_source && (promotion == Promotion::Partial || is_waiting) => {
+                pair.fence_when_it_answers(&follower).await;
+                return Ok(());
+            }
+            (Err(Error::Cluster(pagefold_client::Error::Unavailable(why))), None) if is_its_source => {
                 (pair.warn)(format!("waiting for the source: {why}"));
+                is_waiting = true;
                 sleep(COUNT_EVERY).await;
             }
-            source => break source.map_err(|why| Error::Refused(format!("cannot ask the source: {why}")))?,
+            (Err(why), _) => return Err(Error::Refused(format!("cannot ask the source: {why}"))),
+            (Ok(source), _) => break (source, follower),
         }
     };
     check_pairing(&source, &follower, pair.rejoins)?;
-    pair.follower.change(Change::Follow(Peer { identity: source.identity, url: from })).await?;
-    pair.source.change(Change::AddFollower(Peer { identity: follower.identity, url: to })).await?;
+    let follow = Change::Follow(Peer { identity: source.identity, url: from });
+    let follower = pair.follower.change_from(&follower, follow).await?;
+    pair.source
+        .change_from(&source, Change::AddFollower(Peer { identity: follower.identity, url: to }))
+        .await?;
     let (entries, listeners, watched, unsent, counted, outage) = Default::default();
     let (due_turns, blind_turns) = (Semaphore::new(DUE_TURNS), Semaphore::new(BLIND_TURNS));
     let identity = follower.identity;
@@ -135,17 +152,22 @@ pub async fn follow(pair: Pair, [from, to]: [String; 2], show: impl FnMut(Lag)) 
         }
     };
     if LocalSet::new().run_until(work).await? == Promotion::Partial {
-        this.pair.fence_when_it_answers(identity).await;
+        this.pair.fence_when_it_answers(&follower).await;
     }
     Ok(())
 }
 
 impl Pair {
-    async fn fence_when_it_answers(&self, follower: u64) {
+    async fn fence_when_it_answers(&self, follower: &Overview) {
         (self.warn)(
             "the follower has been promoted; this will fence the source if that answers again".into(),
         );
-        while let Err(error) = self.source.change(Change::Fence(follower)).await {
+        let fence = async || {
+            // One that has lost its commit store is another cluster until it has been recovered.
+            self.source_with(follower.ties.source.as_ref().map_or(0, |it| it.identity)).await?;
+            self.source.change(Change::Fence(follower.identity)).await
+        };
+        while let Err(error) = fence().await {
             if let Error::Cluster(pagefold_client::Error::Invalid(_)) = error {
                 return (self.warn)(format!("the source is not fenced: {error}"));
             }
@@ -222,6 +244,8 @@ impl Following {
             let entry =
                 entries.entry(key.clone()).or_insert_with(|| Entry { through: key.1, ..Entry::default() });
             entry.is_live = matches!(subject.original, Original::Live(_) | Original::Lost);
+            entry.is_drop_due = matches!(subject.original, Original::Dropped(..))
+                && entry.settled.as_ref().is_none_or(|it| it.original != subject.original);
             if entry.is_running || entry.ended > Some(counted) {
                 continue;
             } else if entry.settled.as_ref() == Some(&subject) {
@@ -362,8 +386,8 @@ impl Following {
     fn lag(&self) -> Option<Lag> {
         let ((date, counted), entries) = (self.counted.get()?, self.entries.borrow());
         let live = entries.iter().filter(|(_, entry)| entry.is_live);
-        let slowest =
-            live.clone().filter(|(_, entry)| entry.through < date).min_by_key(|(_, entry)| entry.through);
+        let due = entries.iter().filter(|(_, entry)| entry.is_live || entry.is_drop_due);
+        let slowest = due.filter(|(_, entry)| entry.through < date).min_by_key(|(_, entry)| entry.through);
         let through = slowest.map_or(date, |(_, entry)| entry.through);
         let problems = entries.values().filter_map(|entry| entry.problem.clone());
         Some(Lag {

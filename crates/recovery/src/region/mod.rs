@@ -8,6 +8,8 @@ mod arrange;
 mod census;
 mod follow;
 mod promote;
+mod remains;
+mod shortfall;
 mod stream;
 
 use std::cell::RefCell;
@@ -20,6 +22,7 @@ use tokio::sync::Semaphore;
 
 pub use self::follow::{Lag, follow};
 pub use self::promote::{Promoted, promote};
+use self::remains::Remains;
 use crate::{Cluster, Error, Progress};
 
 /// How many databases have their packs copied at a time.
@@ -30,7 +33,7 @@ const PARALLEL_LARGE_SEEDS: usize = 8;
 pub struct Pair {
     source: Cluster,
     follower: Cluster,
-    /// Whether a copy makes way for a new one even if it has commits that the source has lost.
+    /// Whether a copy is dropped, or makes way for a new one, even if it has commits that the source has lost.
     pub replaces_diverged: bool,
     /// Whether to follow a source again that has been told to forget this follower.
     pub rejoins: bool,
@@ -41,6 +44,8 @@ pub struct Pair {
     large_seeds: Semaphore,
     /// For each of the source's servers, the room for the bytes that have been asked of it.
     windows: RefCell<HashMap<String, Rc<Semaphore>>>,
+    in_source: Remains,
+    in_follower: Remains,
 }
 
 impl Pair {
@@ -56,6 +61,8 @@ impl Pair {
             seeds: Semaphore::new(PARALLEL_SEEDS),
             large_seeds: Semaphore::new(PARALLEL_LARGE_SEEDS),
             windows: RefCell::default(),
+            in_source: Remains::default(),
+            in_follower: Remains::default(),
         }
     }
 }
@@ -67,8 +74,21 @@ impl Cluster {
     }
 
     /// Has a source take writes again on an operator's word that its follower was not promoted, and perhaps `forgets` that.
-    pub async fn resume(&self, forgets: bool) -> Result<(), Error> {
-        self.change(if forgets { Change::ForgetFollower } else { Change::Resume }).await.map(drop)
+    pub async fn resume(&self, seen: &Overview, forgets: bool) -> Result<(), Error> {
+        let change = if forgets { Change::ForgetFollower } else { Change::Resume };
+        let Overview { ties, server, .. } = self.change_from(seen, change).await?;
+        // The word is tied to a moment, so that it counts for nothing if it is read after a pause or a restart.
+        if let Some(follower) = ties.follower
+            && let Answer::Heads(_, Some(doubt)) = self.ask_server(&server, Request::Heads).await?
+        {
+            self.ask_server(&server, Request::Reassure(follower.identity, doubt)).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if another change has been made since the cluster was `seen`.
+    async fn change_from(&self, seen: &Overview, change: Change) -> Result<Overview, Error> {
+        overview(self.ask(Request::ChangeFrom(seen.ties.serial, change)).await?)
     }
 
     async fn change(&self, change: Change) -> Result<Overview, Error> {

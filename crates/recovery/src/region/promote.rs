@@ -1,21 +1,24 @@
 //! Having a follower take its source's place.
 //!
-//! One write to the follower's first group decides it. Before that the source is fenced and drained, and after it each copy is
-//! made writable, as its next owner would do unasked.
+//! One write to the follower's first group decides it. Before that the source is fenced and drained, and its fence is sealed.
+//! After it each copy is made writable, as its next owner would do unasked.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use pagefold_client::Name;
-use pagefold_format::Timestamp;
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_history::Checkpoint;
 use pagefold_protocol::admin::Listing;
 use pagefold_protocol::feed::Position;
-use pagefold_protocol::recovery::State;
-use pagefold_protocol::region::{Answer, Change, DOWN_AFTER, Promotion, Request, Step};
+use pagefold_protocol::recovery::{self, State};
+use pagefold_protocol::region::{Answer, Change, DOWN_AFTER, Overview, Promotion, Request, Step};
 use tokio::time::{sleep, timeout};
 
 use super::census::{Key, Original, Subject};
-use super::{Pair, is_gone, unexpected};
+use super::{Pair, is_gone, overview, unexpected};
 use crate::{Error, copy_shared};
 
 const PARALLEL_DATABASES: usize = 256;
@@ -23,17 +26,18 @@ const PARALLEL_DATABASES: usize = 256;
 const DRAINS: usize = 3;
 /// A source that is said to be down, and answers all the same, is read for no longer than this.
 const LAST_CHANCE: Duration = Duration::from_secs(20);
-const TO_COPY_ACTIONS: Duration = Duration::from_secs(10);
 
 /// What a promotion has done.
 pub struct Promoted {
     /// Whether the source has no commit that the follower lacks.
     pub is_whole: bool,
-    /// Otherwise, a database is known to have a copy only if it was created before this.
+    /// Whether the source has said, after the promotion, that it is fenced.
+    pub is_fenced: bool,
+    /// Unless it is whole, a database is known to have a copy only if it was created before this.
     pub has_all_before: Option<Timestamp>,
     /// Each copy's last commit from the source, and up to when it is known to have them all, in order of name.
     pub databases: Vec<(Name, Position, Timestamp)>,
-    /// Why some copies are not writable yet.
+    /// What is still to be done, such as making some copies writable.
     pub problems: Vec<String>,
 }
 
@@ -52,23 +56,34 @@ pub async fn promote(pair: &Pair, source_is_down: bool) -> Result<Promoted, Erro
             Err(error) => (pair.do_without(error), false),
         },
     };
+    // Before an application can take their names, and again once no `follow` can free another.
+    if own.ties.promotion.is_none() {
+        pair.name_replacements().await?;
+    }
     let promotion = pair.follower.change(Change::Promote(promotion)).await?.ties.promotion;
+    pair.name_replacements().await?;
     let mut promoted = Promoted {
         is_whole: promotion != Some(Promotion::Partial),
+        is_fenced: false,
         has_all_before: own.progress,
         databases: Vec::new(),
         problems: Vec::new(),
     };
     pair.open_all(&mut promoted, own.ties.promotion.is_none()).await?;
-    if own.ties.promotion == Some(Promotion::Partial)
-        && let Err(error) = pair.source.change(Change::Fence(own.identity)).await
-    {
-        pair.do_without(error);
+    if is_reached || own.ties.promotion.is_some() {
+        match pair.source.change(Change::Fence(own.identity)).await {
+            Ok(_) => promoted.is_fenced = true,
+            Err(error) if is_reached && promoted.is_whole => {
+                promoted.problems.push(format!("the source may not be fenced any more: {error}"));
+            }
+            Err(error) => _ = pair.do_without(error),
+        }
     }
-    if is_reached
-        && !matches!(timeout(TO_COPY_ACTIONS, copy_shared(&pair.source, &pair.follower)).await, Ok(Ok(())))
+    if promoted.is_fenced
+        && let Err(error) = copy_shared(&pair.source, &pair.follower).await
     {
-        (pair.warn)("the last entries of the source's log of actions are not copied".into());
+        let problem = format!("the last entries of the source's log of actions are not copied: {error}");
+        if promoted.is_whole { promoted.problems.push(problem) } else { (pair.warn)(problem) }
     }
     Ok(promoted)
 }
@@ -87,8 +102,8 @@ impl Pair {
             Error::Refused(format!("nothing is promoted, since the follower cannot catch up: {error}"))
         })?;
         let rest = async {
-            self.source.change(Change::Fence(follower)).await?;
-            self.drain(source, true).await
+            let seen = self.source_with(source).await?;
+            self.drain_for_good(&self.source.change_from(&seen, Change::Fence(follower)).await?).await
         };
         rest.await.map_err(|error| {
             Error::Refused(format!(
@@ -116,12 +131,28 @@ impl Pair {
     async fn take_what_there_is(&self, source: u64, follower: u64) -> Promotion {
         let fenced =
             self.source.change(Change::Fence(follower)).await.map_err(|error| self.do_without(error));
-        match timeout(LAST_CHANCE, self.drain(source, fenced.is_ok())).await {
-            Ok(Ok(date)) if fenced.is_ok() => return Promotion::Whole(date),
+        let drain = async {
+            match fenced {
+                Ok(fenced) => self.drain_for_good(&fenced).await.map(Promotion::Whole),
+                Err(partial) => self.drain(source, false).await.map(|()| partial),
+            }
+        };
+        match timeout(LAST_CHANCE, drain).await {
+            Ok(Ok(promotion)) => return promotion,
             Ok(Err(error)) => (self.warn)(format!("the source may have more: {error}")),
-            Ok(Ok(_)) | Err(_) => {}
+            Err(_) => {}
         }
         Promotion::Partial
+    }
+
+    /// Takes the last commits of a source that was `fenced`, and seals that fence. Returns the source's date after them.
+    async fn drain_for_good(&self, fenced: &Overview) -> Result<Timestamp, Error> {
+        self.drain(fenced.identity, true).await?;
+        let sealed = overview(self.source.ask(Request::Seal(fenced.ties.serial)).await?)?;
+        let has_held = (sealed.identity, &sealed.ties) == (fenced.identity, &fenced.ties);
+        has_held
+            .then_some(sealed.date)
+            .ok_or_else(|| Error::Refused("the source's fence may have been lifted meanwhile".into()))
     }
 
     fn do_without(&self, error: Error) -> Promotion {
@@ -129,8 +160,8 @@ impl Pair {
         Promotion::Partial
     }
 
-    /// Brings every copy up to its original, and returns the source's date after that.
-    async fn drain(&self, source: u64, is_last: bool) -> Result<Timestamp, Error> {
+    /// Brings every copy up to its original.
+    async fn drain(&self, source: u64, is_last: bool) -> Result<(), Error> {
         let drain_one = async |((name, _), subject): (Key, Subject)| {
             let drain = async {
                 let mut stream = self.arrange(&subject).await?;
@@ -157,7 +188,7 @@ impl Pair {
                 );
             }
             if problems.is_empty() {
-                return Ok(self.source_with(source).await?.date);
+                return Ok(());
             }
         }
         let others =
@@ -165,12 +196,32 @@ impl Pair {
         Err(Error::Refused(problems.swap_remove(0) + &others.unwrap_or_default()))
     }
 
+    /// Completes the work of a `follow` that was cut off between making a copy and naming it. It may have dropped the old one.
+    async fn name_replacements(&self) -> Result<(), Error> {
+        let mut copies = self.follower.call(|admin| admin.inventory()?.whole()).await?;
+        copies.sort_by_key(|(copy, _)| Reverse(copy.created));
+        let live = copies.iter().filter(|(_, state)| *state == State::Live);
+        let mut taken = BTreeSet::from_iter(live.map(|(copy, _)| &copy.name));
+        for (copy, _) in copies.iter().filter(|(_, state)| *state == State::Recovering) {
+            let Some(adopted) = self.adopted(copy.id).await? else { continue };
+            if adopted.dropped().is_some() || taken.insert(&copy.name) {
+                self.follower.step(recovery::Request::Publish(copy.id)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The checkpoint of a database that is half made, if it is a copy and has all of its packs.
+    async fn adopted(&self, id: DatabaseId) -> Result<Option<Checkpoint>, Error> {
+        Ok(self.follower.newest_checkpoint(id).await?.filter(|it| it.mirrored_through().is_some()))
+    }
+
     /// Unless the promotion `is_new`, a database that is half made may be a recovery's.
     async fn open_all(&self, promoted: &mut Promoted, is_new: bool) -> Result<(), Error> {
         let open = async |(copy, state): (Listing, State)| {
             let answer = match state {
                 State::Live => self.follower.ask_owner(&copy, Step::Promote).await,
-                State::Recovering if is_new => {
+                State::Recovering if is_new || matches!(self.adopted(copy.id).await, Ok(Some(_))) => {
                     (self.warn)(format!("a copy of {} was not complete, and is given up", copy.name));
                     self.follower.ask(Request::Abandon(copy.id)).await
                 }

@@ -454,6 +454,7 @@ impl Node {
         };
         let (ownership, group) = (&unopened.ownership, self.groups.of(database).await?);
         allow(grant, &ownership.listing.name, Profile::of_chore(request).access)?;
+        self.region.admit_drop_of_unopened()?;
         if !self.begin_change(requester, &ownership.listing, request).await? {
             return Ok(Answer::Done);
         }

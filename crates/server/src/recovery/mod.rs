@@ -69,7 +69,7 @@ impl Node {
                 return examine(&self.groups, &self.archive, database).await.map(Answer::Condition);
             }
             Request::Reserve { name, created, lost } => {
-                self.region.admit_recovery().await?;
+                self.admit_recovery(lost).await?;
                 let lost = Listing { name, id: lost, group: self.groups.number_of(lost), created };
                 return self.reserve_successor(lost).await.map(Answer::Reserved);
             }

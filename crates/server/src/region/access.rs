@@ -77,7 +77,8 @@ impl Region {
     }
 
     /// Gives back a step of a transaction as the owner is to carry it out, unless it has dealt with that itself.
-    pub fn screen(&self, owner: &Arc<Owner>, step: Step, reply: Reply) -> Option<(Step, Reply)> {
+    pub fn screen(&self, owner: &Arc<Owner>, step: Step, mut reply: Reply) -> Option<(Step, Reply)> {
+        reply.guard = matches!(step, Step::Commit(_)).then(|| self.guard.clone());
         let refusal = match (self.unless_outdated(owner), owner.region.is_read_only(), step) {
             (Err(refusal), ..) => refusal,
             (_, false, Step::Commit(CommitStep::Save { .. })) if !self.guard.is_sure() => self.doubt(),
@@ -108,6 +109,16 @@ impl Region {
     /// Fails unless an admin may change this owner's database.
     pub fn admit_change(&self, owner: &Owner) -> Result<(), Refusal> {
         self.unless_outdated(owner).and_then(|()| self.check_writable())
+    }
+
+    /// Leaves the outcome of such a change open if the cluster has been down since it began.
+    pub fn confirm_change(&self) -> Result<(), Refusal> {
+        self.guard.is_sure().then_some(()).ok_or(Refusal::Abandoned)
+    }
+
+    /// Fails unless a database that can't be opened may be dropped. In a follower that has it copied afresh.
+    pub fn admit_drop_of_unopened(&self) -> Result<(), Refusal> {
+        if self.ties().followed().is_some() { Ok(()) } else { self.check_writable() }
     }
 
     /// Fails for a time by which a follower that was promoted may have had commits of its own.

@@ -30,11 +30,11 @@ impl Node {
         unfit: Option<DatabaseId>,
     ) -> Result<DatabaseId, Refusal> {
         // Forks stay with the databases whose layers they share.
-        let (all, ties) = (self.groups.all(), self.region.ties());
+        let all = self.groups.all();
         let group = &all[usize::from(original.group) % all.len()];
         group.check_number().await?;
         group.records.catch_up().await?;
-        self.region.update(group, |old| Ok(if old.serial == 0 { &ties } else { old }.clone())).await?;
+        self.region.tell(group).await?;
         let (secret, mut id) = (self.groups.identity().await?, original.id);
         loop {
             id = group.database_id(xxh3_64_with_seed(&id.0.to_le_bytes(), secret));
@@ -109,6 +109,21 @@ impl Node {
         self.unless_taken(&ownership.listing).await
     }
 
+    pub(super) async fn redate_copy(&self, id: DatabaseId, at: Timestamp) -> Result<(), Refusal> {
+        let group = self.groups.of(id).await?;
+        let old = self.settle_drop(&group, self.record_of(id).await?).await?;
+        if let OwnershipState::Discarded(dropped) = old.state
+            && dropped.at < at
+        {
+            let new = old.with(OwnershipState::Discarding(Dropped { at, ..dropped }));
+            if !OwnershipRecord::key(&group, id).swap(Some(&old), Some(&new)).await? {
+                return Err(Refusal::Later("the drop is being changed or undone".into()));
+            }
+            self.settle_drop(&group, new).await?;
+        }
+        Ok(())
+    }
+
     async fn unless_taken(&self, Listing { name, id, .. }: &Listing) -> Result<(), Refusal> {
         match self.look_up(name).await? {
             Some(other) if other != *id => {
@@ -141,14 +156,20 @@ impl Node {
         Ok(checkpoint.encode())
     }
 
-    /// A hold does not prevent this, since a copy has to make way if its original has been recovered. It stays for that long.
+    /// A hold does not prevent this, since a copy has to make way if its original has been recovered. It stays for that long, and
+    /// for a whole window from now if the original's has passed.
     pub(super) async fn set_aside(
         &self,
         owner: &Arc<Owner>,
         dates: Option<(Timestamp, Timestamp)>,
     ) -> Result<(), Refusal> {
         let history = owner.history();
-        let mut dropped = dates.map_or(history.drop_now(), |(at, until)| Dropped { at, until: Some(until) });
+        // A promotion goes by this to tell whether the copy was whole when it was dropped.
+        history.save_mirrored().await.map_err(refusal::of)?;
+        let mut dropped = history.drop_now();
+        if let Some((at, until)) = dates {
+            dropped = Dropped { at, until: if until > at { Some(until) } else { dropped.until } };
+        }
         dropped.until = dropped.until.max(history.hold());
         let dropped = self.catalog.with_unused_date(owner.ownership().listing.id, dropped).await?;
         let released = self.handovers.release(owner, OwnershipState::Discarding(dropped)).await;

@@ -6,6 +6,7 @@
 mod access;
 mod copies;
 mod guard;
+mod recovered;
 mod requests;
 mod source;
 mod ties;
@@ -25,7 +26,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 pub use self::access::OwnerPart;
-use self::guard::Guard;
+pub use self::guard::Guard;
+#[cfg(test)]
+pub use self::recovered::Source;
 use self::source::Pins;
 use crate::groups::{Group, Groups};
 use crate::keys::Key;
@@ -44,6 +47,11 @@ pub struct Record {
 
 fn key(group: &Group) -> Key<'_, Record> {
     Key::new(&group.records, "region".into())
+}
+
+/// The serial of a fence on which a promotion counts. Only forgetting the follower lifts that one.
+fn seal(first: &Group) -> Key<'_, u64> {
+    Key::new(&first.records, "region-sealed".into())
 }
 
 /// Up to when a follower has all of every database.
@@ -65,7 +73,7 @@ pub struct Region {
     closed: Mutex<BTreeMap<u16, Timestamp>>,
     /// The serial of a fence, and the date at which this server was first asked for last commits under it.
     drained: Mutex<(u64, Timestamp)>,
-    guard: Guard,
+    guard: Arc<Guard>,
     pins: Pins,
 }
 
@@ -73,7 +81,7 @@ impl Region {
     pub fn new(groups: Arc<Groups>) -> Self {
         let (ties, has_changed, is_read_only, was_alone, closed, drained, pins) = Default::default();
         Self {
-            guard: Guard::new(groups.host().uptime),
+            guard: Guard::new(groups.host().uptime).into(),
             groups,
             ties,
             has_changed,
@@ -95,7 +103,7 @@ impl Region {
         let record = key(group).get().await?;
         if let Some(record) = &record {
             self.closed.lock().insert(group.number, record.closed);
-            self.learn(&record.ties);
+            self.learn(&record.ties, self.alone_before(&record.ties).await);
         }
         if group.number == 0 && self.ties.lock().follower.is_none() {
             *self.was_alone.lock() = Some(asked);
@@ -108,11 +116,19 @@ impl Region {
         self.read(&self.groups.first()).await.map(|_| self.ties())
     }
 
-    fn learn(&self, new: &Ties) {
+    /// If these ties bring news of a follower, a moment at which there was none. A commit store that had lost them said so falsely.
+    async fn alone_before(&self, new: &Ties) -> Option<u64> {
+        let (known, was_alone) = (self.ties(), *self.was_alone.lock());
+        let was_alone = was_alone.filter(|_| known.follower.is_none() && new.follower.is_some())?;
+        let recovered = recovered::key(&self.groups.first()).get().await.ok()?;
+        recovered.is_none_or(|it| it.ties.serial <= known.serial).then_some(was_alone)
+    }
+
+    fn learn(&self, new: &Ties, was_alone: Option<u64>) {
         let mut known = self.ties.lock();
         if new.serial > known.serial {
             match (&known.follower, &new.follower) {
-                (None, Some(_)) => self.guard.raise(*self.was_alone.lock()),
+                (None, Some(_)) => self.guard.raise(was_alone),
                 (_, None) => self.guard.take_down(),
                 (Some(_), Some(_)) => {}
             }
@@ -122,34 +138,59 @@ impl Region {
         }
     }
 
-    /// Changes the ties. It succeeds only once every group has them, but tells all that it can in any case.
-    async fn change(&self, change: &Change) -> Result<(), Refusal> {
-        let asked = self.guard.now();
+    /// Changes the ties, if they have any `serial` that is given. It succeeds only once every group has them, but tells all
+    /// that it can in any case.
+    async fn change(&self, change: &Change, serial: Option<u64>) -> Result<(), Refusal> {
+        let (asked, first) = (self.guard.now(), self.groups.first());
         self.groups.every_store().await?;
-        self.update(&self.groups.first(), |ties| ties::after(ties, change)).await?;
-        let (ties, groups) = (self.ties(), self.groups.all());
-        let newer = |old: &Ties| Ok(if old.serial < ties.serial { &ties } else { old }.clone());
-        let spread = join_all(groups.iter().map(|group| self.update(group, newer))).await;
-        if let Change::Resume = change {
-            self.guard.reassure(asked);
-        }
-        spread.into_iter().collect()
-    }
-
-    async fn update(
-        &self,
-        group: &Group,
-        change: impl Fn(&Ties) -> Result<Ties, Refusal>,
-    ) -> Result<(), Refusal> {
         loop {
-            let stored = self.read(group).await?;
+            let (stored, sealed) = (self.read(&first).await?, seal(&first).get().await?);
             let old = stored.clone().unwrap_or_default();
-            let new = Record { ties: change(&old.ties)?, ..old.clone() };
-            if new.ties == old.ties || key(group).swap(stored.as_ref(), Some(&new)).await? {
-                self.learn(&new.ties);
-                return Ok(());
+            let new = Record {
+                ties: ties::after_checked(&old.ties, change, serial, sealed.is_some())?,
+                ..old.clone()
+            };
+            let swaps = [
+                key(&first).change(stored.as_ref(), Some(&new)),
+                seal(&first).change(sealed.as_ref(), sealed.as_ref().filter(|_| new.ties.is_fenced)),
+            ];
+            if new.ties == old.ties || first.records.swap_all(&swaps).await? {
+                self.learn(&new.ties, Some(asked));
+                break;
             }
         }
+        let told = join_all(self.groups.all().iter().map(|group| self.tell(group))).await;
+        if let (Change::Resume, None) = (change, serial) {
+            self.guard.reassure(asked);
+        }
+        told.into_iter().collect()
+    }
+
+    /// Seals the fence, if the ties have one and this serial.
+    async fn seal(&self, serial: u64) -> Result<(), Refusal> {
+        let first = self.groups.first();
+        while let Some(record) =
+            self.read(&first).await?.filter(|it| it.ties.is_fenced && it.ties.serial == serial)
+            && seal(&first).get().await?.is_none()
+        {
+            seal(&first).create_and_swap(&serial, &key(&first), Some(&record), &record).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives a group the ties that this server knows, unless it has them. One that was added later must have them before
+    /// it has a database, whose owner reads no other group.
+    pub async fn tell(&self, group: &Group) -> Result<(), Refusal> {
+        while self.ties().serial > 0 {
+            let stored = self.read(group).await?;
+            let (old, ties) = (stored.clone().unwrap_or_default(), self.ties());
+            if old.ties.serial >= ties.serial
+                || key(group).swap(stored.as_ref(), Some(&Record { ties, ..old })).await?
+            {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// How far a follower is behind at `date`, if this is one and the first group can say.

@@ -2,36 +2,45 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagefold_access::{Access, Grant};
+use pagefold_format::DatabaseId;
 use pagefold_protocol::feed::Position;
 use pagefold_protocol::recovery::State;
 use pagefold_protocol::region::{Answer, Change, Overview, Peer, Request, Step};
 use pagefold_protocol::{ProtocolVersion, Refusal};
+use tokio::time::timeout;
 
 use super::{Region, progress};
 use crate::node::Node;
 use crate::owner::Owner;
 use crate::refusal;
 
+const TO_STORE_TIES: Duration = Duration::from_secs(1);
+
 impl Node {
     pub async fn answer_for_region(&self, grant: &Grant, request: Request) -> Result<Answer, Refusal> {
         self.require_upgrade(ProtocolVersion::V5, "a second region").await?;
-        if let Request::Reserve { .. } | Request::Adopt(..) | Request::Publish(_) | Request::Undrop(_) =
-            request
+        if let Request::Reserve { .. }
+        | Request::Adopt(..)
+        | Request::Publish(_)
+        | Request::Undrop(_)
+        | Request::Redate(..) = request
         {
             self.region.require_following().await?;
         }
         match request {
             Request::Describe => return self.overview().await,
-            Request::Change(change) => {
-                if let Change::Follow(source) = &change {
-                    self.check_fit_to_follow(source).await?;
+            Request::Change(change) => return self.change_ties(&change, None).await,
+            Request::ChangeFrom(serial, change) => return self.change_ties(&change, Some(serial)).await,
+            Request::Seal(serial) => {
+                if self.upgrade.is_complete(ProtocolVersion::V6) {
+                    self.region.seal(serial).await?;
                 }
-                tracing::warn!(?change, "the cluster's ties to another region are being changed");
-                self.region.change(&change).await?;
                 return self.overview().await;
             }
+            Request::Redate(id, at) => self.redate_copy(id, at).await?,
             Request::Heads => return Ok(self.heads().await),
             Request::Reassure(follower, doubt) => {
                 let is_ours = self.region.ties().follower.is_some_and(|it| it.identity == follower);
@@ -104,11 +113,36 @@ impl Node {
         self.owner(database).ok_or(Refusal::NotOwner)
     }
 
+    async fn change_ties(&self, change: &Change, serial: Option<u64>) -> Result<Answer, Refusal> {
+        if let Change::Follow(source) = change {
+            self.check_fit_to_follow(source).await?;
+        }
+        tracing::warn!(?change, "the cluster's ties to another region are being changed");
+        self.region.change(change, serial).await?;
+        match change {
+            Change::Follow(_) | Change::Promote(_) => {}
+            Change::AddFollower(_) => self.store_ties().await?,
+            // These must work while the pack store is down. A recovery that misses one still knows of the follower, and waits.
+            Change::Fence(_) | Change::Resume | Change::ForgetFollower => {
+                if timeout(TO_STORE_TIES, self.store_ties()).await != Ok(Ok(())) {
+                    tracing::warn!("the pack store has not been told of that");
+                }
+            }
+        }
+        self.overview().await
+    }
+
+    /// Fails in a follower, since a recovery would give it commits that its source lacks.
+    pub async fn admit_recovery(&self, lost: DatabaseId) -> Result<(), Refusal> {
+        match self.region.refresh().await?.followed() {
+            Some(_) => self.region.check_writable(),
+            None => self.recover_ties(lost).await,
+        }
+    }
+
     async fn overview(&self) -> Result<Answer, Refusal> {
-        let (secret, ties) = futures::try_join!(self.groups.identity(), self.region.refresh())?;
+        let (identity, ties) = futures::try_join!(self.region_identity(), self.region.refresh())?;
         let progress = if ties.source.is_some() { progress(&self.groups.first()).get().await? } else { None };
-        let hash = blake3::derive_key("pagefold region", &secret.to_le_bytes());
-        let identity = u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes"));
         let (date, server) = (self.archive.trusted_clock().date(), self.address.clone());
         Ok(Answer::Overview(Overview { identity, ties, date, progress, server }))
     }
@@ -139,10 +173,5 @@ impl Region {
     async fn require_following(&self) -> Result<(), Refusal> {
         let is_following = self.refresh().await?.followed().is_some();
         is_following.then_some(()).ok_or_else(|| Refusal::Invalid("this cluster follows no other".into()))
-    }
-
-    /// A recovery would give a follower commits that its source lacks.
-    pub async fn admit_recovery(&self) -> Result<(), Refusal> {
-        if self.refresh().await?.followed().is_some() { self.check_writable() } else { Ok(()) }
     }
 }

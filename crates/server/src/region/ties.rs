@@ -4,7 +4,7 @@ use pagefold_protocol::Refusal;
 use pagefold_protocol::region::{Change, Peer, Ties};
 
 /// The ties after a change. Making one again changes nothing.
-pub fn after(old: &Ties, change: &Change) -> Result<Ties, Refusal> {
+fn after(old: &Ties, change: &Change) -> Result<Ties, Refusal> {
     let is = |peer: &Option<Peer>, identity| peer.as_ref().is_some_and(|it| it.identity == identity);
     let refuse = |why: &str| Err(Refusal::Invalid(why.into()));
     let mut new = old.clone();
@@ -35,6 +35,29 @@ pub fn after(old: &Ties, change: &Change) -> Result<Ties, Refusal> {
     }
     new.serial += u64::from(new != *old);
     Ok(new)
+}
+
+/// The same, for a change that was meant for the ties with some `serial`, and a fence that perhaps `is_sealed`.
+pub fn after_checked(
+    old: &Ties,
+    change: &Change,
+    serial: Option<u64>,
+    is_sealed: bool,
+) -> Result<Ties, Refusal> {
+    let new = after(old, change)?;
+    let is_lifted = old.is_fenced && !new.is_fenced;
+    let why = match serial {
+        Some(serial) if serial != old.serial && new != *old => {
+            "the cluster's ties to the other region have changed meanwhile; see `pagefold status`"
+        }
+        _ if is_lifted && is_sealed && new.follower.is_some() => {
+            "the follower has been promoted, or may be at any moment; run `pagefold promote` there. If it will never be \
+             used, pass --forget-follower here"
+        }
+        None if is_lifted => "use a newer `pagefold` to lift a fence",
+        _ => return Ok(new),
+    };
+    Err(Refusal::Invalid(why.into()))
 }
 
 #[cfg(test)]

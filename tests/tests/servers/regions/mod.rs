@@ -1,6 +1,9 @@
 //! A second region: two clusters, with `pagefold follow` and `pagefold promote` between them.
 
+mod backups;
 mod copying;
+mod drops;
+mod fence;
 mod load;
 mod promotion;
 mod restarts;
@@ -10,7 +13,7 @@ use std::process::Command;
 use std::time::UNIX_EPOCH;
 
 use pagefold_format::{Timestamp, words};
-use pagefold_tests::{Sql, binary, code, connect};
+use pagefold_tests::{Following, Pagefold, Sql, binary, code, connect};
 use rusqlite::{Connection, ffi};
 use serde_json::Value;
 
@@ -48,6 +51,29 @@ fn assert_fails(url: &str, words: &str, reason: &str) {
 #[track_caller]
 fn open(url: &str, name: &str) -> Connection {
     connect(&uri(name, url)).unwrap()
+}
+
+/// A source whose database `shop` has the number 1, and a follower that has copied it. `follow` is not running.
+fn followed() -> [Pagefold; 2] {
+    let [source, follower] = [(); 2].map(|()| Pagefold::serve());
+    source.open("shop").run("CREATE TABLE t AS SELECT 1 AS a");
+    Following::start(&source.url, &follower.url).catch_up();
+    [source, follower]
+}
+
+#[track_caller]
+fn sum(cluster: &Pagefold, name: &str) -> i64 {
+    cluster.open(name).number("SELECT sum(a) FROM t")
+}
+
+fn names(cluster: &Pagefold) -> Vec<String> {
+    crate::admin(&cluster.url).list().unwrap().iter().map(|it| it.name.to_string()).collect()
+}
+
+fn lose_commit_store(cluster: &mut Pagefold) {
+    cluster.kill();
+    std::fs::remove_dir_all(cluster.data().join("commits")).unwrap();
+    cluster.start();
 }
 
 fn now() -> String {

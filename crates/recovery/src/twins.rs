@@ -1,0 +1,57 @@
+//! Which of a database's [twins](Checkpoint::is_twin_of) has taken the others' place. A backup that has gone on through a
+//! promotion has both.
+
+use std::collections::BTreeMap;
+
+use pagefold_format::{DatabaseId, Timestamp};
+use pagefold_history::Checkpoint;
+
+use crate::histories::Tip;
+
+/// For each label, the tip that stands for the database: one that is live, or else the last that was dropped.
+pub struct Successors<'a>(BTreeMap<(String, Timestamp), &'a Checkpoint>);
+
+impl<'a> Successors<'a> {
+    pub fn among(tips: impl Iterator<Item = &'a Checkpoint>) -> Self {
+        let mut tips = Vec::from_iter(tips);
+        tips.sort_by_key(|it| {
+            let dropped = it.dropped().map(|dropped| dropped.at);
+            (!it.is_tombstone(), it.retired.is_none(), dropped.is_none(), dropped, it.through)
+        });
+        Self(tips.into_iter().map(|it| (key(it), it)).collect())
+    }
+
+    /// The tip that stands for this one's database, unless that has the same first id.
+    pub fn of(&self, tip: &Checkpoint) -> Option<&'a Checkpoint> {
+        self.0.get(&key(tip)).copied().filter(|successor| successor.is_twin_of(tip))
+    }
+}
+
+fn key(tip: &Checkpoint) -> (String, Timestamp) {
+    (tip.label.name.clone(), tip.label.created)
+}
+
+/// Given each first id's tips, adds those of a twin that was left behind to its successor's, so that they come back as one database.
+///
+/// A twin that is dropped stays apart, as does one in the cluster's own pack store: a follower has both while it replaces a copy.
+pub fn join(databases: &mut BTreeMap<DatabaseId, Vec<Tip<'_>>>) {
+    let successors = |is_own: bool| {
+        Successors::among(
+            databases.values().flatten().filter(|(source, _)| source.is_own == is_own).map(|it| it.1),
+        )
+    };
+    let (own, others) = (successors(true), successors(false));
+    let successor_of = |tips: &[Tip]| {
+        let mut kept = tips.iter().map(|(_, tip)| *tip).filter(|it| !it.is_tombstone());
+        let first = kept.clone().next()?;
+        let stays_apart = tips.iter().any(|(source, _)| source.is_own)
+            || kept.any(|it| it.dropped().is_some() && it.retired.is_none());
+        own.of(first).or(others.of(first)).filter(|_| !stays_apart).map(Checkpoint::origin)
+    };
+    let joins =
+        Vec::from_iter(databases.iter().filter_map(|(origin, tips)| Some((*origin, successor_of(tips)?))));
+    for (origin, successor) in joins {
+        let tips = databases.remove(&origin).into_iter().flatten().filter(|(_, it)| !it.is_tombstone());
+        databases.entry(successor).or_default().extend(tips);
+    }
+}

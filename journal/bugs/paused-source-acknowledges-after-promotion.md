@@ -1,0 +1,15 @@
+# A paused source acknowledged a commit after a forced promotion
+
+**Found by** an independent test of the operator's commands.
+
+**How it showed.** The commit was under way at the pause, and the new region lacked it.
+
+**Cause.** The guard was asked only as a commit came in.
+
+**Fix.** It is asked again as any answer says that a commit is saved, also to a client that asks after one, and after an admin's change.
+
+A source that is only cut off still goes on. It can't tell a follower that was promoted from one that was lost, so either it stops whenever `follow` or the second region is away, or the operator's word counts. A lease that `follow` renews would be the first. It was not built, since the manual lets `follow` be down for any length of time.
+
+**Test.** `a_source_that_wakes_after_a_promotion_acknowledges_no_commit_that_was_under_way`.
+
+**Cost.** A shared count of references and one atomic load for each commit; not measured. Such a commit ends with an unknown outcome.

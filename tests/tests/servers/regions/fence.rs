@@ -1,0 +1,211 @@
+//! Only one region acknowledges commits, whatever is paused, read late or recovered.
+
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::process::Stdio;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use pagefold_protocol::region::{Answer, Change, Overview, Promotion, Request};
+use pagefold_tests::{Following, Pagefold, Release, Sql, binary, retry};
+use rustix::process::Signal;
+
+use super::{
+    assert_fails, assert_in_doubt, assert_read_only, attempt, followed, is_rerun_with_short_timeout,
+    lose_commit_store, names, run, sum,
+};
+use crate::admin;
+use crate::copies::afresh;
+use crate::own_etcd::small_etcd;
+
+#[track_caller]
+fn ask(cluster: &Pagefold, request: Request) -> Overview {
+    let Answer::Overview(overview) = admin(&cluster.url).ask_region(None, request).unwrap() else { panic!() };
+    overview
+}
+
+fn fence(source: &Pagefold, follower: &Pagefold) -> Overview {
+    ask(source, Request::Change(Change::Fence(ask(follower, Request::Describe).identity)))
+}
+
+/// A proxy that keeps all that its clients have sent.
+struct Recorder {
+    url: String,
+    port: u16,
+    sent: Arc<Mutex<Vec<Vec<u8>>>>,
+}
+
+impl Recorder {
+    fn before(server: &Pagefold) -> Self {
+        let (listener, port) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.port());
+        let this = Self {
+            url: format!("pagefold://{}", listener.local_addr().unwrap()),
+            port,
+            sent: Arc::default(),
+        };
+        let sent = this.sent.clone();
+        thread::spawn(move || {
+            for (number, mut client) in listener.incoming().flatten().enumerate() {
+                let (mut server, sent) = (TcpStream::connect(("127.0.0.1", port)).unwrap(), sent.clone());
+                let (mut from, mut to) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+                sent.lock().unwrap().push(Vec::new());
+                thread::spawn(move || io::copy(&mut from, &mut to));
+                thread::spawn(move || {
+                    let mut bytes = [0; 4096];
+                    while let Ok(count @ 1..) = client.read(&mut bytes) {
+                        sent.lock().unwrap()[number].extend(&bytes[..count]);
+                        _ = server.write_all(&bytes[..count]);
+                    }
+                });
+            }
+        });
+        this
+    }
+
+    /// Delivers it all again, as connections do that had stalled.
+    fn replay(&self) {
+        for bytes in self.sent.lock().unwrap().iter() {
+            let mut server = TcpStream::connect(("127.0.0.1", self.port)).unwrap();
+            server.write_all(bytes).unwrap();
+            thread::sleep(Duration::from_secs(1));
+        }
+    }
+}
+
+#[test]
+fn a_follow_that_waits_for_its_source_through_a_promotion_fences_it() {
+    let [mut source, follower] = followed();
+    source.kill();
+    let (mut said, errors) = io::pipe().unwrap();
+    let mut follow = follower.client(binary());
+    follow.arg("follow").env("PAGEFOLD_TIMEOUT", "3s").stderr(Stdio::from(errors));
+    let following = Following::start_as(&mut follow, &source.url);
+    said.read_exact(&mut [0]).unwrap();
+    ask(&follower, Request::Change(Change::Promote(Promotion::Partial)));
+    source.start();
+    assert!(following.end());
+    assert_fails(&source.url, "create late", "fenced");
+}
+
+#[test]
+fn an_operators_word_that_is_read_late_lifts_no_fence_and_ends_no_doubt() {
+    if is_rerun_with_short_timeout() {
+        return;
+    }
+    let [mut source, follower] = followed();
+    let recorder = Recorder::before(&source);
+    run(&recorder.url, "promote --follower-was-not-promoted");
+    source.kill();
+    source.start();
+    recorder.replay();
+    assert_in_doubt(&source.url, "shop");
+    fence(&source, &follower);
+    recorder.replay();
+    assert_fails(&source.url, "create late", "fenced");
+}
+
+#[test]
+fn a_request_of_follow_that_is_read_late_brings_back_no_forgotten_follower() {
+    let [source, follower] = [(); 2].map(|()| Pagefold::serve());
+    let recorder = Recorder::before(&source);
+    Following::start(&recorder.url, &follower.url).catch_up();
+    run(&source.url, "promote --forget-follower");
+    recorder.replay();
+    assert_eq!(ask(&source, Request::Describe).ties.follower, None);
+}
+
+#[test]
+fn a_fence_is_either_lifted_or_counted_on_by_a_promotion() {
+    let [source, follower] = followed();
+    let lifted = fence(&source, &follower).ties.serial;
+    run(&source.url, "promote --follower-was-not-promoted");
+    fence(&source, &follower);
+    assert_ne!(ask(&source, Request::Seal(lifted)).ties.serial, lifted);
+    run(&source.url, "promote --follower-was-not-promoted");
+    source.open("shop").run("INSERT INTO t VALUES (2)");
+
+    assert!(run(&follower.url, "promote").contains("is fenced"));
+    assert_fails(&source.url, "promote --follower-was-not-promoted", "has been promoted");
+    assert_read_only(&source.open("shop"), "DELETE FROM t");
+    assert_eq!(sum(&follower, "shop"), 3);
+
+    run(&source.url, "promote --forget-follower");
+    source.open("shop").run("DELETE FROM t");
+    assert!(!run(&follower.url, "promote").contains("is fenced"));
+}
+
+#[test]
+fn a_source_that_wakes_after_a_promotion_acknowledges_no_commit_that_was_under_way() {
+    if pagefold_tests::is_rerun_with("PAGEFOLD_TIMEOUT", "6s") {
+        return;
+    }
+    let (etcd, packs) = (small_etcd(), tempfile::tempdir().unwrap());
+    let source = Pagefold::serve_with(&["--etcd", &etcd.url, "--packs", packs.path().to_str().unwrap()]);
+    let (follower, db) = (Pagefold::serve(), source.open("shop"));
+    db.run("CREATE TABLE t(a)");
+    Following::start(&source.url, &follower.url).catch_up();
+    db.run("BEGIN; INSERT INTO t VALUES (1)");
+    etcd.signal(Signal::STOP);
+    let commit = thread::spawn(move || db.execute_batch("COMMIT"));
+    thread::sleep(Duration::from_millis(100));
+    source.signal(Signal::STOP);
+    run(&follower.url, "promote --source-is-down");
+    etcd.signal(Signal::CONT);
+    source.signal(Signal::CONT);
+    assert!(commit.join().unwrap().is_err());
+}
+
+#[test]
+fn a_fence_outlasts_the_loss_of_the_commit_store() {
+    let [mut source, follower] = followed();
+    run(&source.url, "gc shop");
+    run(&follower.url, "promote");
+    for _ in 0..2 {
+        lose_commit_store(&mut source);
+        run(&source.url, "recover --yes");
+        assert_read_only(&afresh(&source.url), "DELETE FROM t");
+        assert!(run(&follower.url, "promote").contains("is fenced"));
+    }
+}
+
+#[test]
+fn a_source_that_is_recovered_in_place_waits_for_its_follower_and_is_followed_again() {
+    let [mut source, follower] = followed();
+    source.open("erased").run("CREATE TABLE t(a)");
+    run(&source.url, "gc shop");
+    Following::start(&source.url, &follower.url).catch_up();
+    run(&source.url, "drop erased --forever --yes");
+    lose_commit_store(&mut source);
+    run(&source.url, "recover --yes");
+    assert_fails(&source.url, "create late", "was not promoted");
+
+    let following = Following::start(&source.url, &follower.url);
+    let db = afresh(&source.url);
+    retry(&db, || db.execute_batch("INSERT INTO t VALUES (2)"));
+    following.catch_up();
+    assert!(attempt(&follower.url, "promote").unwrap().contains("is fenced"));
+    assert_eq!((names(&follower).len(), sum(&follower, "shop")), (1, 3));
+}
+
+pagefold_tests::test_previous_release!(oldest_release = 4: an_old_extension_is_not_told_to_try_a_follower_again);
+pagefold_tests::test_previous_release!(previous_release = 5: an_old_source_is_followed_resumed_and_fenced);
+
+fn an_old_extension_is_not_told_to_try_a_follower_again(old: Release) {
+    let [_source, follower] = followed();
+    let load = format!(".load {}", old.extension.display());
+    let steps = [":memory:", &load, ".open file:shop?vfs=pagefold", "DELETE FROM t"];
+    let said = String::from_utf8(follower.client("sqlite3").args(steps).output().unwrap().stderr).unwrap();
+    assert!(said.contains("denied"), "{said}");
+}
+
+fn an_old_source_is_followed_resumed_and_fenced(old: Release) {
+    let (source, follower) = (Pagefold::serve_release(&old, &[]), Pagefold::serve());
+    Following::start(&source.url, &follower.url).catch_up();
+    fence(&source, &follower);
+    run(&source.url, "promote --follower-was-not-promoted");
+    source.open("shop").run("CREATE TABLE t AS SELECT 1 AS a");
+    assert!(run(&follower.url, "promote").contains("is fenced"));
+    assert_read_only(&source.open("shop"), "DELETE FROM t");
+    assert_eq!(sum(&follower, "shop"), 1);
+}
