@@ -3,6 +3,8 @@
 
 const { AsyncLocalStorage } = require("node:async_hooks");
 const Database = require("better-sqlite3");
+const { attempts, noteWrite } = require("./attempt");
+const { busy } = require("./errors");
 const { Beginning } = require("./places");
 const { watchTypeORM } = require("./typeorm");
 
@@ -24,8 +26,10 @@ const { watchTypeORM } = require("./typeorm");
 
 const UNNAMED_BEGIN = /^\s*BEGIN(\s+(?:DEFERRED|IMMEDIATE))?(?:\s+TRANSACTION)?(?=\s*(;|$))/i;
 const SAVEPOINT = /^\s*SAVEPOINT\b/i;
+const COMMIT = /^\s*(COMMIT|END)\b|;\s*COMMIT[;\s]*$/i;
 const ENDING = /^\s*(COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT)\b[^;]*[;\s]*$/i;
 const PLAIN_BEGIN = /^\s*BEGIN(?!\s+(IMMEDIATE|EXCLUSIVE))[^;]*[;\s]*$/i;
+const NO_WRITE = /^\s*(SELECT|BEGIN|COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT|PRAGMA(?![^;]*\b(user_version|application_id)\b))\b[^;]*[;\s]*$/i;
 const BEGIN_CONCURRENT = "BEGIN IMMEDIATE TRANSACTION concurrent";
 const FIRST_OF_TYPEORM = "PRAGMA foreign_keys = ON";
 
@@ -46,12 +50,16 @@ const programsStatements = new WeakSet();
 const haveTheirWait = new WeakSet();
 /** @type {Set<() => void>} */
 const sleepers = new Set();
+/**
+ * The connections on which code is running that counts on a transaction, each with whatever will end that.
+ * @type {WeakMap<Database.Database, object>}
+ */
+const enclosed = new WeakMap();
+/** @type {WeakMap<Database.Database, boolean>} */
+const arePagefold = new WeakMap();
 const state = { isLocking: false, sharesTransactions: false };
 
 const { exec, prepare } = Database.prototype;
-
-/** @param {string} message */
-const busy = (message) => new Database.SqliteError(message, "SQLITE_BUSY");
 
 /**
  * Knex's pool lends a connection to one transaction at a time.
@@ -74,7 +82,10 @@ function currentRequest() {
  * A local file has no answer to that.
  * @param {Database.Database} db
  */
-const isPagefold = (db) => db.prepare("PRAGMA pagefold_database").reader;
+function isPagefold(db) {
+  if (db.open && !arePagefold.has(db)) arePagefold.set(db, db.prepare("PRAGMA pagefold_database").reader);
+  return Boolean(arePagefold.get(db));
+}
 
 /**
  * @param {Database.Database} db
@@ -128,6 +139,13 @@ function makeWay(db, transaction) {
  * @param {(sql: string) => R} run
  */
 function watch(db, sql, isPrograms, run) {
+  if (!NO_WRITE.test(sql)) noteWrite(db.name, db);
+  if (enclosed.has(db) && !db.inTransaction && (!NO_WRITE.test(sql) || SAVEPOINT.test(sql))) {
+    throw new Database.SqliteError("the transaction has ended, so this write would be saved without the rest", "SQLITE_ABORT");
+  }
+  if (COMMIT.test(sql) && enclosed.has(db) && enclosed.get(db) === attempts.getStore()) {
+    throw new TypeError("a transaction's function can't commit; that is done once it has returned");
+  }
   const request = currentRequest();
   if (transactions().get(db)?.isAbandoned && !ENDING.test(sql)) db.exec("ROLLBACK");
   const transaction = transactions().get(db);
@@ -226,4 +244,4 @@ Object.assign(Database.prototype, {
  */
 const beginAlone = (db, sql) => watch(db, sql, false, () => exec.call(db, sql));
 
-module.exports = { BEGIN_CONCURRENT, beginAlone, busy, currentRequest, nextEnd, state, transactions, turns };
+module.exports = { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, isPagefold, nextEnd, state, transactions, turns };

@@ -2,7 +2,7 @@
 // overloaded, its transactions wait here, and only one at a time looks for a moment whether it serves again.
 
 const { setTimeout: sleep } = require("node:timers/promises");
-const { busy } = require("./driver");
+const { busy } = require("./errors");
 
 /** @typedef {import("better-sqlite3").Database} Database */
 

@@ -1,40 +1,21 @@
 // The one thing that is run again: a function that is one transaction, and was handed over for that.
 
-const { AsyncLocalStorage } = require("node:async_hooks");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { isAsyncFunction, isGeneratorFunction } = require("node:util").types;
-const { BEGIN_CONCURRENT, beginAlone, busy, currentRequest, nextEnd, state, transactions } = require("./driver");
+const { NEEDS_LOCK, attempts, noteWrite, watchStreams } = require("./attempt");
+const { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, nextEnd, state, transactions } = require("./driver");
+const { busy, isBusy } = require("./errors");
 const { beginUnlessHindered, isHindered, pause } = require("./hindered");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
  * @typedef {import("./index").Knex} Knex
- * @typedef {{ hasLock: boolean, needsLock: boolean, hasEffects: boolean, deadline: number }} Attempt
+ * @typedef {import("./attempt").Attempt} Attempt
  */
 
 const LONGEST_PAUSE_MS = 100;
 const CANNOT_AWAIT = "a transaction's function can't await on a connection that other requests share";
 const NESTED = "pagefold.transaction can't be inside another transaction on its connection; call the function itself there";
-const NEEDS_LOCK = "the transaction must begin again under the lock";
-
-/** @type {AsyncLocalStorage<Attempt>} */
-const attempts = new AsyncLocalStorage();
-
-/**
- * Looks through the errors that an ORM has wrapped round the driver's.
- * @param {any} error
- * @returns {boolean}
- */
-const isBusy = (error) =>
-  Boolean(error) && (String(error.code).startsWith("SQLITE_BUSY") || isBusy(error.cause ?? error.driverError ?? error.original));
-
-function noteEffects() {
-  const attempt = attempts.getStore();
-  if (!attempt) return;
-  attempt.needsLock = !attempt.hasLock;
-  if (attempt.needsLock) throw busy(NEEDS_LOCK);
-  attempt.hasEffects = true;
-}
 
 /** @param {Attempt} attempt */
 const beginning = ({ hasLock }) => (hasLock ? "BEGIN EXCLUSIVE" : BEGIN_CONCURRENT);
@@ -66,13 +47,17 @@ const waitBefore = (db, attempt) => (mustWait(db, attempt) ? nextEnd() : isHinde
  */
 function transaction(source, work, { timeout = 10_000 } = {}) {
   if (source.isTransaction) throw new TypeError(NESTED);
-  if (source.client?.driverName === "better-sqlite3") return repeat((attempt) => inKnex(source, work, attempt), timeout);
+  if (source.client?.driverName === "better-sqlite3") {
+    noteWrite(source.client.connectionSettings?.filename ?? "");
+    return repeat((attempt) => inKnex(source, work, attempt), timeout);
+  }
   /** @type {Database} */
   const db = source.$client ?? source;
   if (typeof db.inTransaction !== "boolean") throw new TypeError("pagefold.transaction needs better-sqlite3, or Drizzle or Knex on it");
   if (isAsyncFunction(work) || isGeneratorFunction(work)) throw new TypeError(CANNOT_AWAIT);
   const open = transactions().get(db);
   if (open && (!open.mayAwait || (open.request && open.request === currentRequest()))) throw new TypeError(NESTED);
+  noteWrite(db.name, db);
   return repeat((attempt) => atOnce(db, work, attempt), timeout);
 }
 
@@ -83,6 +68,7 @@ function transaction(source, work, { timeout = 10_000 } = {}) {
 async function repeat(run, timeout) {
   const deadline = performance.now() + timeout;
   let hasLock = false;
+  watchStreams();
   for (let longestPause = 0; ; longestPause = Math.min(2 * longestPause + 1, LONGEST_PAUSE_MS)) {
     /** @type {Attempt} */
     const attempt = { hasLock, needsLock: false, hasEffects: false, deadline };
@@ -111,12 +97,16 @@ async function atOnce(db, work, attempt) {
   if (db.inTransaction) throw busy("the connection is in another request's transaction");
   beginUnlessHindered(db, () => beginAlone(db, beginning(attempt)));
   try {
+    attempt.db = db;
+    enclosed.set(db, attempt);
     const result = work();
     if (typeof result?.then === "function") throw new TypeError(CANNOT_AWAIT);
     if (attempt.needsLock) throw busy(NEEDS_LOCK);
+    enclosed.delete(db);
     db.exec("COMMIT");
     return result;
   } finally {
+    enclosed.delete(db);
     if (db.inTransaction) db.exec("ROLLBACK");
   }
 }
@@ -130,32 +120,23 @@ async function atOnce(db, work, attempt) {
 async function inKnex(knex, work, attempt) {
   /** @type {Database} */
   const connection = await knex.client.acquireConnection();
-  /** @type {unknown} */
-  let failure;
   /** @param {unknown} trx */
   const container = async (trx) => {
-    try {
-      // Knex can only send a plain BEGIN, which has done nothing yet.
-      connection.exec("ROLLBACK");
-      for (let wait; (wait = waitBefore(connection, attempt)); ) await wait;
-      beginUnlessHindered(connection, () => connection.exec(beginning(attempt)));
-      const result = await work(trx);
-      while (!attempt.hasLock && mustWait(connection, attempt)) await nextEnd();
-      if (attempt.needsLock) throw busy(NEEDS_LOCK);
-      return result;
-    } catch (error) {
-      failure = error;
-      throw error;
-    }
+    // Knex can only send a plain BEGIN, which has done nothing yet.
+    connection.exec("ROLLBACK");
+    for (let wait; (wait = waitBefore(connection, attempt)); ) await wait;
+    beginUnlessHindered(connection, () => connection.exec(beginning(attempt)));
+    attempt.db = connection;
+    const result = await work(trx);
+    while (!attempt.hasLock && mustWait(connection, attempt)) await nextEnd();
+    if (attempt.needsLock) throw busy(NEEDS_LOCK);
+    return result;
   };
   try {
     return await knex.transaction(container, { connection });
-  } catch (error) {
-    // If no transaction is left, Knex reports the failure of its ROLLBACK instead.
-    throw failure ?? error;
   } finally {
     try {
-      // It sends none after a COMMIT that has failed.
+      // On a local file Knex sends none after a COMMIT that has failed.
       if (connection.inTransaction) connection.exec("ROLLBACK");
     } finally {
       await knex.client.releaseConnection(connection);
@@ -163,4 +144,4 @@ async function inKnex(knex, work, attempt) {
   }
 }
 
-module.exports = { isBusy, noteEffects, transaction };
+module.exports = { transaction };

@@ -1,10 +1,18 @@
 // TypeORM counts the levels of its transactions for all its callers together, and changes the count only after an `await`.
 // If two begin or end at once it loses count, and commits nothing more. So this has them begin and end one at a time.
+// It also keeps the count right after a step has failed.
 
-/** @typedef {(this: { driver: { databaseConnection: object } }, ...args: unknown[]) => Promise<unknown>} Step */
+const { afterCommit } = require("./errors");
+
+/**
+ * @typedef {object} Runner
+ * @property {{ databaseConnection: import("better-sqlite3").Database }} driver
+ * @property {number} transactionDepth
+ * @property {boolean} isTransactionActive
+ * @typedef {(this: Runner, ...args: unknown[]) => Promise<unknown>} Step
+ */
 
 const RUNNER = /[\\/]typeorm[\\/]driver[\\/]better-sqlite3[\\/]BetterSqlite3QueryRunner\.js$/;
-const STEPS = ["startTransaction", "commitTransaction", "rollbackTransaction"];
 
 /**
  * The connections to Pagefold that may be TypeORM's, each with the end of the last step that is under way or waiting.
@@ -13,12 +21,50 @@ const STEPS = ["startTransaction", "commitTransaction", "rollbackTransaction"];
 const lastSteps = new WeakMap();
 /** @type {WeakSet<object>} */
 const wrapped = new WeakSet();
+/**
+ * Those whose last COMMIT has failed, and that the program has not yet rolled back.
+ * @type {WeakSet<Runner>}
+ */
+const losers = new WeakSet();
+
+/**
+ * TypeORM would take each later transaction for a part of this one, and never commit it.
+ * @param {Runner} runner
+ */
+function endIfForgotten(runner) {
+  const db = runner.driver.databaseConnection;
+  if (!losers.has(runner) || runner.transactionDepth !== 1) return;
+  if (db.inTransaction) db.exec("ROLLBACK");
+  Object.assign(runner, { transactionDepth: 0, isTransactionActive: false });
+}
+
+/** @type {Record<string, (runner: Runner, step: () => Promise<unknown>) => Promise<unknown>>} */
+const STEPS = {
+  startTransaction: (runner, step) =>
+    step().catch((error) => {
+      runner.isTransactionActive = runner.transactionDepth > 0;
+      throw error;
+    }),
+  commitTransaction(runner, step) {
+    const isOutermost = runner.transactionDepth === 1;
+    return step().catch((error) => {
+      if (isOutermost && runner.transactionDepth === 0) throw afterCommit(error);
+      if (isOutermost && error?.query === "COMMIT") {
+        losers.add(runner);
+        setImmediate(endIfForgotten, runner);
+      }
+      throw error;
+    });
+  },
+  rollbackTransaction: (runner, step) => (losers.delete(runner) && !runner.isTransactionActive ? Promise.resolve() : step()),
+};
 
 /**
  * @param {Step} step
+ * @param {(typeof STEPS)[string]} around
  * @returns {Step}
  */
-function inTurn(step) {
+function inTurn(step, around) {
   return function (...args) {
     const db = this.driver.databaseConnection;
     if (!lastSteps.has(db)) return step.apply(this, args);
@@ -31,7 +77,7 @@ function inTurn(step) {
     const run = () => {
       // Only a subscriber makes a step outlast the promises that are ready to run, and that may be waiting for the next step.
       queueMicrotask(() => process.nextTick(endTurn));
-      return step.apply(this, args).finally(endTurn);
+      return around(this, () => step.apply(this, args)).finally(endTurn);
     };
     const before = lastSteps.get(db);
     lastSteps.set(db, turn);
@@ -49,7 +95,7 @@ function watchTypeORM(db) {
     const runners = require.cache[file]?.exports.BetterSqlite3QueryRunner?.prototype;
     if (!runners || wrapped.has(runners)) continue;
     wrapped.add(runners);
-    for (const name of STEPS) runners[name] = inTurn(runners[name]);
+    for (const [name, around] of Object.entries(STEPS)) runners[name] = inTurn(runners[name], around);
   }
 }
 

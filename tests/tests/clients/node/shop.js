@@ -6,7 +6,7 @@ const { beforeEach } = require("node:test");
 const Database = require("better-sqlite3");
 const pagefold = require("pagefold");
 
-pagefold.load({ files: "shop.db=shop", writers: process.env.PAGEFOLD_WRITERS ?? "many" });
+pagefold.load({ files: "shop.db=shop,ledger.db=ledger", writers: process.env.PAGEFOLD_WRITERS ?? "many" });
 const connect = (timeout = 30_000) => new Database("shop.db", { timeout });
 const [db, onlooker] = [connect(), connect()];
 db.exec(`

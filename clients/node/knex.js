@@ -1,0 +1,73 @@
+// Knex fulfils the promise of `trx.commit()` whatever COMMIT says, and then pools the connection with no ROLLBACK. On a local
+// file a conflict comes sooner, but here it comes at COMMIT. So this rejects that promise, and rolls back first.
+
+const { EventEmitter } = require("node:events");
+const Database = require("better-sqlite3");
+const { enclosed, isPagefold } = require("./driver");
+const { codeOf } = require("./errors");
+
+/**
+ * @typedef {{ query(...args: unknown[]): Promise<unknown> }} Client
+ * @typedef {Client & { trxClient: Client, outerTx?: Transaction }} Transaction
+ */
+
+// How Knex marks the statements that end a transaction, nested or not.
+const [COMMITS, ROLLS_BACK] = [1, 2];
+
+/**
+ * Why a transaction could not begin or commit.
+ * @type {WeakMap<Transaction, unknown>}
+ */
+const failures = new WeakMap();
+
+/**
+ * Stands in for the method by which a transaction sends the statements that begin and end it.
+ * @this {Transaction}
+ * @param {unknown} db
+ * @param {string} sql
+ * @param {number} [ending]
+ * @param {unknown} [value]
+ */
+function query(db, sql, ending, value) {
+  /** @type {() => Promise<unknown>} */
+  const plainly = () => Object.getPrototypeOf(this).query.call(this, db, sql, ending, value);
+  if (!(db instanceof Database && isPagefold(db))) return plainly();
+  const client = this.trxClient;
+  const send = client.query;
+  client.query = async (...args) => {
+    const isOutermostEnd = ending && enclosed.get(db) === this && enclosed.delete(db);
+    try {
+      // The failure of a needless ROLLBACK would hide the error that has ended the transaction.
+      if (ending === ROLLS_BACK && !db.inTransaction) return undefined;
+      const result = await send.apply(client, args);
+      if (!ending && !this.outerTx) enclosed.set(db, this);
+      return result;
+    } catch (error) {
+      if (isOutermostEnd || codeOf(error)) failures.set(this, error);
+      if (isOutermostEnd && db.inTransaction) db.exec("ROLLBACK");
+      throw error;
+    }
+  };
+  try {
+    const outcome = plainly().then((result) => (ending === COMMITS && failures.has(this) ? Promise.reject(failures.get(this)) : result));
+    // A caller that does not await this one learns from the transaction's own promise.
+    outcome.catch(() => {});
+    return outcome;
+  } finally {
+    client.query = send;
+  }
+}
+
+/** Knex's transaction is an emitter that gives itself a `trxClient`. That finds it in any copy of Knex, even a bundled one. */
+function watchKnex() {
+  const ordinary = { configurable: true, writable: true };
+  Object.defineProperty(EventEmitter.prototype, "trxClient", {
+    configurable: true,
+    set(value) {
+      Object.defineProperty(this, "trxClient", { ...ordinary, enumerable: true, value });
+      if ("txid" in this && typeof this.query === "function") Object.defineProperty(this, "query", { ...ordinary, value: query });
+    },
+  });
+}
+
+module.exports = { watchKnex };

@@ -1,0 +1,140 @@
+// What a caller is told is what was saved, once, however the transaction ends.
+
+const assert = require("node:assert/strict");
+const { once } = require("node:events");
+const { Readable } = require("node:stream");
+const { text } = require("node:stream/consumers");
+const { test } = require("node:test");
+const { setImmediate: nextTurn } = require("node:timers/promises");
+const Database = require("better-sqlite3");
+const pagefold = require("pagefold");
+const { assertSoldOnce, column, connect, db, log, openKnex, openTypeORM, sell, sellThroughKnex, tally } = require("./shop");
+
+const ledger = new Database("ledger.db").exec("CREATE TABLE log(line)");
+const takeLedger = () => ledger.prepare("DELETE FROM log").run().changes;
+const ENDS_TRANSACTION = "INSERT OR ROLLBACK INTO stock VALUES (1, 0)";
+
+function withKnex(name, body) {
+  test(name, async (t) => {
+    const knex = openKnex();
+    t.after(() => knex.destroy());
+    await body(knex);
+  });
+}
+
+withKnex("a handle's commit that loses is rejected, as often as it is asked", async (knex) => {
+  tally.expectedLosses = 2;
+  for (const begin of [() => knex.transaction(), () => knex.transactionProvider()()]) {
+    const trx = await begin();
+    await sellThroughKnex(trx);
+    await assert.rejects(trx.commit(), pagefold.isBusy);
+    await assert.rejects(trx.commit(), pagefold.isBusy);
+    await trx.rollback();
+  }
+  assert.deepEqual(column("SELECT buyer FROM sales"), ["rival", "rival"]);
+});
+
+withKnex("so is one inside a callback, and one that nobody awaits ends no process", async (knex) => {
+  tally.expectedLosses = 2;
+  let isConfirmed = false;
+  await assert.rejects(knex.transaction(async (trx) => (await sellThroughKnex(trx), await trx.commit(), (isConfirmed = true))), pagefold.isBusy);
+  await assert.rejects(knex.transaction((trx) => void sellThroughKnex(trx).then(() => void trx.commit())), pagefold.isBusy);
+  assert.equal(isConfirmed, false);
+});
+
+withKnex("nothing is confirmed or saved after an error has ended the transaction, nested or not", async (knex) => {
+  const trx = await knex.transaction();
+  const inner = await trx.transaction();
+  await inner("log").insert({ line: 1 });
+  await assert.rejects(inner.raw(ENDS_TRANSACTION));
+  const told = [];
+  for (const step of [inner.commit, () => trx("log").insert({ line: 2 }), trx.commit]) told.push(await step().then(() => "saved", () => "failed"));
+  assert.deepEqual([told, column("SELECT * FROM log")], [["failed", "failed", "failed"], []]);
+});
+
+withKnex("a loser leaves its connection fit for the next request, with foreign keys on", async (knex) => {
+  tally.expectedLosses = 1;
+  await assert.rejects(knex.transaction(sellThroughKnex, { enforceForeignCheck: false }), pagefold.isBusy);
+  await pagefold.transaction(knex, sellThroughKnex);
+  assertSoldOnce();
+  assert.deepEqual(await knex.raw("PRAGMA foreign_keys"), [{ foreign_keys: 1 }]);
+});
+
+for (const [how, charge] of Object.entries({
+  "a statement": () => log(1, ledger),
+  "a script": () => ledger.exec("SELECT 1; INSERT INTO log VALUES (1)"),
+  "the driver's transaction": ledger.transaction(() => log(1, ledger)),
+  "a function of its own": () => void pagefold.transaction(ledger, () => log(1, ledger)),
+})) {
+  test(`a function that writes another database by ${how} takes the lock first`, async () => {
+    takeLedger();
+    await pagefold.transaction(db, () => (charge(), sell()));
+    assertSoldOnce();
+    assert.equal(takeLedger(), 1);
+  });
+}
+
+test("one that has written on a second connection to its own database is not called again", async () => {
+  tally.expectedLosses = 1;
+  await assert.rejects(pagefold.transaction(db, () => (log(1, connect()), sell())), pagefold.isBusy);
+  assert.deepEqual(column("SELECT * FROM log"), [1]);
+});
+
+test("one that only reads another database is", async () => {
+  tally.expectedLosses = 1;
+  await pagefold.transaction(db, () => (ledger.transaction(() => ledger.prepare("SELECT * FROM log").all())(), sell()));
+  assertSoldOnce();
+});
+
+test("a function that has ended its transaction saves no part of its work", async () => {
+  await assert.rejects(pagefold.transaction(db, () => (log(1), assert.throws(() => db.exec(ENDS_TRANSACTION)), log(2))));
+  await assert.rejects(pagefold.transaction(db, () => (log(3), db.exec("COMMIT"))));
+  assert.deepEqual(column("SELECT * FROM log"), []);
+});
+
+withKnex("one that iterates over an older stream takes the lock first", async (knex) => {
+  const body = Readable.from(["ann"]);
+  await pagefold.transaction(knex, async (trx) => (await trx("log").insert({ line: await text(body) }), sellThroughKnex(trx)));
+  assertSoldOnce();
+  assert.deepEqual(column("SELECT * FROM log"), ["ann"]);
+});
+
+withKnex("one that has listened to it is not called again, unless the stream is its own", async (knex) => {
+  tally.expectedLosses = 2;
+  const older = Readable.from(["ann"]);
+  const save = async (trx, body) => {
+    let line = "";
+    if (!body.readableEnded) await once(body.on("data", (it) => (line += it)), "end");
+    await trx("log").insert({ line });
+    await sellThroughKnex(trx);
+  };
+  await assert.rejects(pagefold.transaction(knex, (trx) => save(trx, older)), pagefold.isBusy);
+  await pagefold.transaction(knex, (trx) => save(trx, Readable.from(["bob"])));
+  assertSoldOnce();
+  assert.deepEqual(column("SELECT * FROM log"), ["bob"]);
+});
+
+test("TypeORM's commit is not called busy for what a subscriber meets after it", async () => {
+  const [source, holder, hasty] = [await openTypeORM(), connect(), connect(20)];
+  source.subscribers.push({ afterTransactionCommit: () => (holder.exec("BEGIN EXCLUSIVE"), log(2, hasty)) });
+  const error = await source.transaction((it) => it.query("INSERT INTO log VALUES (1)")).catch((it) => it);
+  holder.exec("ROLLBACK");
+  assert.deepEqual([pagefold.isBusy(error), error.code, column("SELECT * FROM log")], [false, "PAGEFOLD_ALREADY_SAVED", [1]]);
+});
+
+test("TypeORM goes on committing after a failed commit that nobody has rolled back", async () => {
+  tally.expectedLosses = 1;
+  const source = await openTypeORM();
+  const [runner, own] = [source.createQueryRunner(), source.driver.databaseConnection];
+  await runner.startTransaction();
+  own.exec("ROLLBACK").exec("BEGIN TRANSACTION concurrent");
+  sell(own);
+  await assert.rejects(runner.commitTransaction(), pagefold.isBusy);
+  await nextTurn();
+  await source.query("SELECT * FROM log").catch(() => {});
+  await assert.rejects(source.transaction(async () => assert.fail("declined")));
+  await source.transaction((it) => it.query("INSERT INTO log VALUES (1)"));
+  const saved = column("SELECT * FROM log");
+  await source.destroy();
+  assert.deepEqual(saved, [1]);
+});
