@@ -7,6 +7,7 @@ Importing this registers Pagefold's VFS with Python's own `sqlite3`.
 """
 
 import functools
+import json
 import sqlite3
 from collections.abc import Callable
 from datetime import datetime
@@ -14,16 +15,28 @@ from typing import Any, ParamSpec, TypeVar, cast, overload
 from urllib.parse import quote, urlencode
 
 from . import _attempt, _locking
-from ._attempt import is_busy, note_effects
+from ._attempt import AlreadySavedError, is_busy, note_effects
 from ._load import EXTENSION, load
 from ._locking import lock_transactions, reading
 
-__all__ = ["EXTENSION", "connect", "is_busy", "lock_transactions", "note_effects", "reading", "retry", "transaction", "uri"]
+__all__ = [
+    "EXTENSION",
+    "AlreadySavedError",
+    "connect",
+    "is_busy",
+    "lock_transactions",
+    "note_effects",
+    "reading",
+    "retry",
+    "transaction",
+    "uri",
+]
 
 _P = ParamSpec("_P")
 _T = TypeVar("_T")
 
 _PARAMETERS = ("at", "version", "staleness", "writers", "url", "token", "mode")
+_NUMBER = "PRAGMA pagefold_transaction"
 
 load()
 
@@ -58,9 +71,18 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
         attempt.is_bare = True
         with attempt.beginning():
             db.execute(attempt.begin_statement(db))
+        number, commits, changes = _locking.ask(db, _NUMBER), _commits(db), db.total_changes
         try:
-            result = attempt.call(work)
-            db.execute("COMMIT")
+            try:
+                result = attempt.call(work)
+            finally:
+                # As by `with db:`.
+                attempt.has_committed = _commits(db) not in (commits, None)
+            has_ended = number and not (db.in_transaction and _locking.ask(db, _NUMBER) in (number, None))
+            if has_ended and not attempt.has_committed and db.total_changes != changes:
+                raise sqlite3.OperationalError(_attempt.ROLLED_BACK)
+            if db.in_transaction or not number:
+                db.execute("COMMIT")
             return result
         except sqlite3.Error as error:
             # SQLite's own words are only "database is locked" or "disk I/O error".
@@ -72,7 +94,13 @@ def transaction(db: sqlite3.Connection, work: Callable[[], _T], *, timeout: floa
             if db.in_transaction:
                 db.execute("ROLLBACK")
 
-    return _attempt.repeat(run, timeout)
+    return _attempt.repeat(run, work, timeout)
+
+
+def _commits(db: sqlite3.Connection) -> int | None:
+    """How often the connection has saved something. A local file does not say."""
+    stats = _locking.ask(db, "PRAGMA pagefold_stats")
+    return int(json.loads(stats)["commits"]) if stats else None
 
 
 @overload

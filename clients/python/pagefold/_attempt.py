@@ -12,11 +12,14 @@ from types import CoroutineType, GeneratorType
 from typing import TypeVar
 
 from . import _bound, _locking, _threads
+from ._inputs import Inputs, UsedUp
 from ._load import take_commits
 
 T = TypeVar("T")
 
 _LONGEST_PAUSE = 0.1
+
+ROLLED_BACK = "the transaction has ended inside its function, as when a caught error has rolled it back, and nothing is saved"
 
 # The attempts that the running code is part of, from the outside in.
 _lineage: ContextVar[tuple["Attempt", ...]] = ContextVar("pagefold_attempts", default=())
@@ -29,10 +32,14 @@ class _NeedsLock(BaseException):
     """Unwinds an attempt, past the program's `except Exception`."""
 
 
+class AlreadySavedError(sqlite3.OperationalError):
+    """The transaction is saved, and a statement after its commit has failed. That one's error is the cause."""
+
+
 class Attempt:
     """One call of the function."""
 
-    def __init__(self, has_lock: bool = False, whole: _bound.Call | None = None) -> None:
+    def __init__(self, has_lock: bool = False, whole: _bound.Call | None = None, inputs: Inputs | None = None) -> None:
         #: Marks the objects that it makes. A copy of one may come from another process.
         self.id = secrets.randbits(64)
         self.has_lock, self.needs_lock = has_lock, False
@@ -40,6 +47,8 @@ class Attempt:
         #: It is on a bare connection, so no ORM refuses its older objects.
         self.is_bare = False
         self._whole = whole or _bound.Call()
+        self.inputs = inputs or Inputs()
+        self.was_called = self.has_committed = self._is_calling = False
         self.helpers = _threads.Helpers()
         self._has_effects = self._is_over = False
         self._thread = threading.get_native_id()
@@ -66,7 +75,12 @@ class Attempt:
     def call(self, work: Callable[[], T]) -> T:
         """Calls the function. The commit must come next."""
         self._whole.note_progress()
-        result = work()
+        self.was_called = self._is_calling = True
+        self._has_effects |= self.inputs.are_fleeting
+        try:
+            result = work()
+        finally:
+            self._is_calling = False
         if isinstance(result, CoroutineType | GeneratorType):
             result.close()
             raise TypeError("a transaction's function must do its work before it returns, so it can't be async or a generator")
@@ -77,7 +91,7 @@ class Attempt:
 
     def end(self) -> None:
         """It has committed, so whatever follows is no part of it."""
-        self._has_effects = self._is_over = True
+        self.has_committed = self._has_effects = self._is_over = True
 
     def note_effect(self) -> None:
         self._has_effects = True
@@ -163,29 +177,54 @@ def _lock(attempts: list[Attempt]) -> None:
             raise _NeedsLock
 
 
+def check_open(db: sqlite3.Connection) -> None:
+    """A function may have caught the error that ended its transaction. What it did next would be saved without the rest."""
+    if any(it.db is db and it._is_calling and not (it.is_bare or it.has_committed or db.in_transaction) for it in _attempts()):
+        raise sqlite3.OperationalError(ROLLED_BACK)
+
+
+def note_commit(db: sqlite3.Connection) -> None:
+    for attempt in _attempts():
+        attempt.has_committed |= attempt.db is db and attempt.was_called
+
+
 def prepare(db: sqlite3.Connection, sql: str, *, may_save_objects: bool = False) -> str:
     """Comes before each statement of a framework's. A write on another connection is an effect, since no rollback undoes it."""
     attempts = _attempts()
+    check_open(db)
     if attempts and all(it.db is not db or it.is_bare and may_save_objects for it in attempts) and _locking.is_write(sql):
         _lock(attempts)
     return _locking.prepare(db, sql)
 
 
-def repeat(run: Callable[[Attempt], T], timeout: float) -> T:
-    """Calls `run`, which makes one whole transaction, until that commits. No call begins after `timeout` seconds."""
+def repeat(run: Callable[[Attempt], T], work: object, timeout: float) -> T:
+    """Calls `run`, which makes one whole transaction of `work`, until that commits. No call begins after `timeout` seconds."""
     _lock(_attempts())
     _threads.follow(_helpers, _count_commits)
-    whole = _bound.Call()
+    whole, inputs = _bound.Call(), Inputs()
     try:
-        return _repeat(run, timeout, whole)
+        inputs.note_function(work)
+        return _repeat(run, timeout, whole, inputs)
     finally:
         whole.leave()
+        inputs.release()
 
 
-def _repeat(run: Callable[[Attempt], T], timeout: float, whole: _bound.Call) -> T:
-    deadline, longest_pause, has_lock = time.monotonic() + timeout, 0.0, False
+def _restore(attempt: Attempt, error: Exception) -> None:
+    """Raises the error unless the next call can have the same inputs."""
+    try:
+        if attempt.was_called:
+            attempt.inputs.restore()
+        return
+    except UsedUp as reason:
+        error.add_note(f"the function is not called again, since {reason}")
+    raise error
+
+
+def _repeat(run: Callable[[Attempt], T], timeout: float, whole: _bound.Call, inputs: Inputs) -> T:
+    deadline, longest_pause, has_lock = time.monotonic() + timeout, 0.0, inputs.are_fleeting
     while True:
-        attempt = Attempt(has_lock, whole)
+        attempt = Attempt(has_lock, whole, inputs)
         try:
             with attempt.running():
                 return run(attempt)
@@ -194,10 +233,17 @@ def _repeat(run: Callable[[Attempt], T], timeout: float, whole: _bound.Call) -> 
                 raise
             if not attempt.can_repeat():
                 raise RuntimeError("the function has saved something elsewhere, so it can't begin again under the lock") from None
+            _restore(attempt, RuntimeError("the function can't begin again under the lock"))
         except Exception as error:
+            if attempt.has_committed and code_of(error):
+                raise AlreadySavedError("the transaction is saved, but a statement after its commit has failed") from error
+            if attempt.has_committed:
+                error.add_note("the transaction had committed by then, and is saved")
+                raise
             may_wait = is_busy(error) and time.monotonic() < deadline and not whole.is_turned_away
             if not (attempt.needs_lock or may_wait) or not attempt.can_repeat():
                 raise
+            _restore(attempt, error)
         finally:
             attempt.helpers.is_over = True
         has_lock |= attempt.needs_lock

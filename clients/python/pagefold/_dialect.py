@@ -36,6 +36,7 @@ _transactions: dict[sqlite3.Connection, _Transaction] = {}
 
 
 def _prepare(db: sqlite3.Connection, sql: str) -> str:
+    _attempt.check_open(db)
     if transaction := _transactions.get(db):
         if transaction.is_early and _SETS_FOREIGN_KEYS.match(sql):
             # SQLite ignores it in a transaction. On a local file all before it would be saved by now.
@@ -152,9 +153,11 @@ class Dialect(SQLiteDialect_pysqlite):
         cursor.executemany(_before(cursor, statement, context), parameters)
 
     def do_commit(self, dbapi_connection: Any) -> None:
+        _attempt.check_open(unwrap(dbapi_connection))
         _locking.before_commit(unwrap(dbapi_connection))
         _end(unwrap(dbapi_connection))
         _commit(unwrap(dbapi_connection))
+        _attempt.note_commit(unwrap(dbapi_connection))
 
     def do_rollback(self, dbapi_connection: Any) -> None:
         _end(unwrap(dbapi_connection))

@@ -44,10 +44,11 @@ _WAIT_IN_LINE = 30.0
 # After so many the extension has given up the lock of a transaction that is named `yielding`, unless that has written.
 _YIELDED = 5.0
 
-_is_on = False
+_is_on = _is_implied = False
 _default_timeout = 5.0
 
 _is_reading = ContextVar("pagefold_is_reading", default=False)
+_name = ContextVar("pagefold_name", default="")
 
 # Tells requests apart that take turns on a pool's threads.
 _owner: ContextVar[object | None] = ContextVar("pagefold_owner", default=None)
@@ -72,22 +73,29 @@ _holders: dict[sqlite3.Connection, _Holder] = {}
 
 def lock_transactions() -> None:
     """From now on every transaction of this process takes the lock and can't lose, apart from those of `transaction`."""
-    global _is_on, _default_timeout
+    global _is_on, _is_implied, _default_timeout
     lock_unnamed_transactions()
-    _is_on, _default_timeout = True, max(_default_timeout, _WAIT_IN_LINE)
+    _is_on, _is_implied, _default_timeout = True, False, max(_default_timeout, _WAIT_IN_LINE)
 
 
 def is_on() -> bool:
     return _is_on
 
 
-def lock_for(name: str, timeout: float) -> None:
-    """The same, for `retry` or a middleware. It says so once."""
-    global _default_timeout
+def is_implied() -> bool:
+    """Whether it is on only because the settings list a middleware that this process has not made."""
+    return _is_implied
+
+
+def lock_for(name: str | None, timeout: float) -> None:
+    """The same, for `retry` or a middleware. It says so once. With no name it is only implied."""
+    global _default_timeout, _is_implied
     _default_timeout = max(_default_timeout, timeout)
-    if not _is_on:
+    if not _is_on or _is_implied:
         lock_transactions()
-        logging.getLogger("pagefold").warning(_NOTICE, name)
+        _is_implied = name is None
+        if name:
+            logging.getLogger("pagefold").warning(_NOTICE, name)
 
 
 def default_timeout() -> float:
@@ -108,6 +116,16 @@ def reading() -> Iterator[None]:
         _is_reading.reset(token)
 
 
+@contextmanager
+def naming(name: str) -> Iterator[None]:
+    """The transactions that a framework begins in here are `locked` or `concurrent`, whatever the process has chosen."""
+    token = _name.set(name)
+    try:
+        yield
+    finally:
+        _name.reset(token)
+
+
 def is_write(sql: str) -> bool:
     return not _NO_WRITE.match(sql)
 
@@ -121,6 +139,12 @@ def prepare(db: sqlite3.Connection, sql: str, may_only_read: bool = False) -> st
         forget(db)
         if _is_reading.get():
             return "BEGIN TRANSACTION readonly"
+        if _name.get() == "concurrent":
+            return _UNNAMED_BEGIN.sub(r"BEGIN\1 TRANSACTION concurrent", sql)
+        if _name.get() == "locked" and not (_is_on or may_only_read):
+            note_holder(db)
+            make_way(db)
+            return _UNNAMED_BEGIN.sub(r"BEGIN\1 TRANSACTION locked", sql)
         if _is_on and may_only_read and _own_holders(db):
             return BEGIN_BESIDE_OWN_LOCK
         if _is_on:

@@ -6,19 +6,18 @@ from contextlib import contextmanager, nullcontext
 from typing import Any, TypeVar, overload
 from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 
-from sqlalchemy import Connection, Engine, event, inspect
+from sqlalchemy import Connection, Engine
 from sqlalchemy.exc import InvalidRequestError
-from sqlalchemy.orm import Mapper, Session, scoped_session, sessionmaker
+from sqlalchemy.orm import Session, scoped_session, sessionmaker
 
 from . import _attempt, _locking
 from ._dialect import Dialect, unwrap
+from ._sessions import refusing_older
 
 __all__ = ["Dialect", "RetryMiddleware", "transaction"]
 
 _T = TypeVar("_T")
 _S = TypeVar("_S", bound=Session)
-
-_MADE_BY = "pagefold_attempt"
 
 
 @overload
@@ -37,17 +36,26 @@ def transaction(source: Any, work: Callable[[Any], _T], *, timeout: float = 30.0
         if isinstance(source, Engine):
             with source.begin() as connection:
                 _begin(attempt, connection)
-                return attempt.call(lambda: work(connection))
-        with _session(source) as session, session.begin():
+                return _call(attempt, work, connection)
+        with _session(source) as session, refusing_older(session, attempt), session.begin():
             # One that is bound to a connection may be part of that one's transaction, as in tests.
             if isinstance(session.bind, Connection) and session.bind.in_transaction():
                 attempt.has_lock = True
                 attempt.note_effect()
             else:
                 _begin(attempt, session.connection())
-            return attempt.call(lambda: work(session))
+            return _call(attempt, work, session)
 
-    return _attempt.repeat(run, timeout)
+    return _attempt.repeat(run, work, timeout)
+
+
+def _call(attempt: _attempt.Attempt, work: Callable[[Any], _T], given: Session | Connection) -> _T:
+    """SQLAlchemy's block ends in silence if the function has caught an error that rolled the transaction back."""
+    result = attempt.call(lambda: work(given))
+    # There is none if the function has itself asked for a commit or a rollback.
+    if (begun := given.get_transaction()) and not (begun.is_active and (attempt.db is None or attempt.db.in_transaction)):
+        raise InvalidRequestError(_attempt.ROLLED_BACK) from getattr(begun, "_rollback_exception", None)
+    return result
 
 
 def _begin(attempt: _attempt.Attempt, connection: Connection) -> None:
@@ -66,32 +74,7 @@ def _session(source: Session | sessionmaker[Session]) -> Iterator[Session]:
             raise InvalidRequestError("commit the session or roll it back first, since a repeat would lose what it has done")
         # What it has kept from earlier transactions would not be validated.
         session.expire_all()
-        listeners = {"detached_to_persistent": _refuse, "transient_to_pending": _refuse_if_older}
-        for name, listener in listeners.items():
-            event.listen(session, name, listener)
-        try:
-            yield session
-        finally:
-            for name, listener in listeners.items():
-                event.remove(session, name, listener)
-
-
-@event.listens_for(Mapper, "init", raw=True)
-def _note_birth(state: Any, *_: object) -> None:
-    attempt = _attempt.current()
-    state.info[_MADE_BY] = attempt and attempt.id
-
-
-def _refuse_if_older(session: Session, instance: Any) -> None:
-    """The copy that `merge` makes has no mark."""
-    if (attempt := _attempt.current()) and inspect(instance).info.get(_MADE_BY, attempt.id) != attempt.id:
-        _refuse(session, instance)
-
-
-def _refuse(session: Session, instance: object) -> None:
-    raise InvalidRequestError(
-        f"make or load this {type(instance).__name__} inside the transaction's function, since that may be called again"
-    )
+        yield session
 
 
 # Gains requests that never lose a conflict, with no change to them. It is off until it wraps the application, since transactions

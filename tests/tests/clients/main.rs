@@ -118,6 +118,11 @@ fn a_function_in_node_is_called_until_it_commits() {
 }
 
 #[test]
+fn in_node_a_caller_is_told_what_was_saved() {
+    output(node(&serve_for_rivals()).arg(suite("node/outcomes.js")));
+}
+
+#[test]
 fn under_nodes_retry_everything_runs_once_and_nothing_loses() {
     for writers in ["many", "one"] {
         output(node(&serve_for_rivals()).env("PAGEFOLD_WRITERS", writers).arg(suite("node/locked.js")));
@@ -181,6 +186,24 @@ fn the_python_examples_run_from_the_wheel() {
 fn a_function_in_python_is_called_until_it_commits() {
     let pagefold = serve_for_rivals();
     output(install_wheel(&pagefold)().arg(suite("python/function.py")));
+}
+
+#[test]
+fn in_python_a_caller_is_told_what_was_saved() {
+    let pagefold = serve_for_rivals();
+    output(install_wheel(&pagefold)().arg(suite("python/outcomes.py")));
+}
+
+#[test]
+fn a_repeat_in_python_starts_from_the_same_inputs() {
+    let pagefold = serve_for_rivals();
+    output(install_wheel(&pagefold)().arg(suite("python/inputs.py")));
+}
+
+#[test]
+fn djangos_commands_work_on_the_database_or_fail() {
+    let pagefold = serve_for_rivals();
+    output(install_wheel(&pagefold)().arg(suite("python/commands.py")));
 }
 
 #[test]

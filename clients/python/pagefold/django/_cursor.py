@@ -27,6 +27,8 @@ class SpoolingCursor(SQLiteCursorWrapper):
                 pickle.dump(rows, file)
                 batches += 1
             self._rest = _read_back(file, batches) if batches else iter(())
+            if not batches:
+                file.close()
 
     def forget_rest(self) -> None:
         self._rest = None

@@ -13,6 +13,7 @@ from django.db.transaction import TransactionManagementError
 
 from pagefold import _attempt
 
+BORN_IN = "pagefold_attempt"
 SESSION = "change the session, or log in or out, outside the transaction's function: that may be called again"
 
 
@@ -26,7 +27,7 @@ def refuse_older() -> None:
 
 def _note_birth(instance: Model, **_: object) -> None:
     if attempt := _attempt.current():
-        vars(instance._state)["pagefold_attempt"] = attempt.id
+        vars(instance._state)[BORN_IN] = attempt.id
 
 
 def check(instance: Model, **_: object) -> None:
@@ -34,7 +35,7 @@ def check(instance: Model, **_: object) -> None:
         return
     if any(kind.__name__ == "AbstractBaseSession" for kind in type(instance).__mro__):
         raise TransactionManagementError(SESSION)
-    if vars(instance._state).get("pagefold_attempt") != attempt.id:
+    if vars(instance._state).get(BORN_IN) != attempt.id:
         raise TransactionManagementError(
             f"make or load this {type(instance).__name__} inside the transaction's function, since that may be called again"
         )

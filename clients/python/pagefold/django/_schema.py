@@ -7,6 +7,7 @@ sqlite3's connection shows only in its count of changed rows, and brings back th
 dropped or altered that way shows in the schema, and brings back the check.
 """
 
+import os
 import re
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -14,6 +15,8 @@ from typing import Any
 
 from django.db.backends.base.schema import BaseDatabaseSchemaEditor
 from django.db.backends.sqlite3 import schema
+
+from pagefold import _locking
 
 _INDEX = re.compile(r"\s*CREATE (UNIQUE )?INDEX ", re.IGNORECASE)
 _OF_COLUMNS = re.compile(r' ON "[^"]+" \(("[^"]+"( ASC| DESC)?(, )?)+\)$')
@@ -30,7 +33,9 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
     def __enter__(self) -> Any:
         # Before the transaction, whose first statement tells Pagefold that it is a migration.
         self._untouched = self._tables()
-        super().__enter__()
+        # Under the middleware's lock, nobody could write while an index is built.
+        with _locking.naming("concurrent" if _locking.is_implied() and os.environ.get("PAGEFOLD_WRITERS") != "one" else ""):
+            super().__enter__()
         self._watch = ExitStack()
         self._known_changes: int = self.connection.connection.total_changes
         if self.atomic_migration and not self.collect_sql and not self.connection.savepoint_ids:

@@ -103,6 +103,8 @@ pub struct Database {
     rerun: Rerun,
     /// What the open transaction has asked for.
     pub named: Named,
+    /// Rises with each transaction that is heard to begin.
+    pub transaction: u64,
     backoff: Backoff,
     /// The statement that has taken a reservation and has yet to give a row, with its count of opcodes by then.
     unanswered: Option<(usize, u32)>,
@@ -113,6 +115,7 @@ impl Database {
         Self {
             writer_rule: WriterRule::new(connection.writers()),
             named: Named::Nothing,
+            transaction: 0,
             connection,
             host: None,
             waiter: Waiter::default(),

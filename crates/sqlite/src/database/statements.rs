@@ -125,6 +125,7 @@ impl Database {
         let host = self.host?;
         if event == Event::Start && host.autocommit() {
             self.named = Named::by(statement);
+            self.transaction += 1;
             (self.has_savepoint, self.spares_tables) = (false, false);
             if self.writer_rule.chosen() == Writers::One && !self.machine.is_locked() {
                 self.choose_writers();

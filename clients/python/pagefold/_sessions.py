@@ -1,0 +1,119 @@
+"""A transaction's function may refer to SQLAlchemy's older objects, but saves only those that it has made or loaded itself.
+
+A lost attempt's ids go to the winner, so an object that kept one would be saved over another's row.
+"""
+
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, contextmanager
+from typing import Any, NoReturn
+
+from sqlalchemy import event, inspect
+from sqlalchemy.exc import InvalidRequestError
+from sqlalchemy.orm import Mapper, Session
+
+from . import _attempt
+from ._inputs import Inputs, keepers
+from ._reach import attributes
+
+_MADE_BY = "pagefold_attempt"
+
+
+@event.listens_for(Mapper, "init", raw=True)
+def _note_birth(state: Any, *_: object) -> None:
+    attempt = _attempt.current()
+    state.info[_MADE_BY] = attempt and attempt.id
+
+
+def _keep(inputs: Inputs, it: Any) -> Iterable[Any] | None:
+    """An object that is in a session is expired by that session's rollback."""
+    state = attributes(it).get("_sa_instance_state")
+    if state is None or state.session is not None:
+        return None
+    inputs.keep_whole(state, but=["manager"])
+    for pending in attributes(state).get("_pending_mutations", {}).values():
+        inputs.on_loss(_forget_appended, pending, list(pending.added_items))
+    for value in attributes(it).values():
+        if (adapter := attributes(value).get("_sa_adapter")) is not None:
+            inputs.on_loss(setattr, adapter, "invalidated", adapter.invalidated)
+    return inputs.keep_whole(it)
+
+
+def _forget_appended(pending: Any, before: list[Any]) -> None:
+    pending.added_items = type(pending.added_items)(before)
+
+
+keepers.append(_keep)
+
+
+def _refuse(instance: object) -> NoReturn:
+    raise InvalidRequestError(
+        f"make or load this {type(instance).__name__} inside the transaction's function, since that may be called again"
+    )
+
+
+class _Guard:
+    """Its methods are named for the session's events that they hear, and for the methods that they stand in for."""
+
+    EVENTS = ("transient_to_pending", "detached_to_persistent", "loaded_as_persistent", "before_flush")
+    # No event tells the first from a cascade, and the others have none.
+    METHODS = ("add", "bulk_save_objects", "bulk_insert_mappings")
+
+    def __init__(self, session: Session, attempt: _attempt.Attempt) -> None:
+        self._session, self._attempt = session, attempt
+        self._plain = {name: getattr(session, name) for name in self.METHODS}
+        self._referred_to: list[Any] = []
+
+    def transient_to_pending(self, _: Session, instance: Any) -> None:
+        """The copy that `merge` makes has no mark."""
+        if inspect(instance).info.setdefault(_MADE_BY, self._attempt.id) != self._attempt.id:
+            _refuse(instance)
+
+    def detached_to_persistent(self, session: Session, instance: Any) -> None:
+        """A query would now answer with this object, so what it holds must be read in this transaction."""
+        self._refuse_if_changed(instance)
+        self._referred_to.append(instance)
+        with session.no_autoflush:
+            session.refresh(instance, inspect(instance).mapper.column_attrs.keys())
+
+    def loaded_as_persistent(self, _: Session, instance: Any) -> None:
+        self._attempt.inputs.loaded[id(instance)] = instance
+
+    def before_flush(self, *_: object) -> None:
+        deleted = self._session.deleted
+        for instance in self._referred_to:
+            self._refuse_if_changed(instance)
+            if instance in deleted:
+                _refuse(instance)
+
+    def add(self, instance: Any, *arguments: Any, **options: Any) -> None:
+        if (state := inspect(instance, raiseerr=False)) and getattr(state, "detached", False):
+            _refuse(instance)
+        self._plain["add"](instance, *arguments, **options)
+
+    def bulk_save_objects(self, objects: Iterable[Any], *arguments: Any, **options: Any) -> None:
+        for instance in (objects := list(objects)):
+            if instance not in self._session and inspect(instance).info.get(_MADE_BY) != self._attempt.id:
+                _refuse(instance)
+        self._plain["bulk_save_objects"](objects, *arguments, **options)
+
+    def bulk_insert_mappings(self, mapper: Any, mappings: Any, return_defaults: bool = False, *more: Any, **options: Any) -> None:
+        if return_defaults:
+            self._attempt.inputs.keep_contents(*(mappings := list(mappings)))
+        self._plain["bulk_insert_mappings"](mapper, mappings, return_defaults, *more, **options)
+
+    def _refuse_if_changed(self, instance: object) -> None:
+        if self._session.is_modified(instance, include_collections=False):
+            _refuse(instance)
+
+
+@contextmanager
+def refusing_older(session: Session, attempt: _attempt.Attempt) -> Iterator[None]:
+    guard = _Guard(session, attempt)
+    with ExitStack() as stack:
+        for name in guard.EVENTS:
+            event.listen(session, name, listener := getattr(guard, name))
+            stack.callback(event.remove, session, name, listener)
+        for name in guard.METHODS:
+            setattr(session, name, getattr(guard, name))
+            stack.callback(delattr, session, name)
+        yield

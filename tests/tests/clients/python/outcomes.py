@@ -1,0 +1,129 @@
+"""`transaction(fn)` returns only if its work is saved, and is busy only if none is."""
+
+import sqlite3
+import unittest
+from contextlib import suppress
+
+import pagefold
+import pagefold.django
+import pagefold.sqlalchemy
+import sqlalchemy
+from shop import Case, MappedSale, MappedStock, Sale, Stock, column, engine, execute, sessions
+
+# isort: split
+from django.db import DatabaseError, IntegrityError, connection, transaction
+from django.db.transaction import TransactionManagementError
+
+ENDS_TRANSACTION = "INSERT OR ROLLBACK INTO stock VALUES (1, 0)"
+
+
+def be_busy(*_):
+    holder = pagefold.connect("ledger")
+    holder.execute("BEGIN EXCLUSIVE")
+    try:
+        pagefold.connect("ledger", timeout=0.01).execute("BEGIN EXCLUSIVE")
+    finally:
+        holder.rollback()
+
+
+class Outcomes(Case):
+    def assert_saved_and_not_busy(self, *call):
+        with self.assertRaises(Exception) as caught:
+            call[0](*call[1:])
+        self.assertFalse(pagefold.is_busy(caught.exception))
+        self.assertIsInstance(caught.exception, pagefold.AlreadySavedError)
+        self.assertEqual(column("SELECT buyer FROM sales"), ["me"])
+
+
+class Bare(Outcomes):
+    def setUp(self):
+        super().setUp()
+        self.db = pagefold.connect("shop")
+
+    def sell_in_block(self, times=1):
+        with self.db:
+            self.sell(self.db.execute, times)
+        return "done"
+
+    def test_a_function_may_be_one_block_of_the_connections(self):
+        self.expected_losses = 1
+        self.assertEqual(pagefold.transaction(self.db, self.sell_in_block), "done")
+        self.assert_sold_once(calls=2, losses=1)
+
+    def test_what_fails_after_that_block_is_not_busy(self):
+        self.assert_saved_and_not_busy(pagefold.transaction, self.db, lambda: (self.sell_in_block(0), be_busy()))
+
+    def test_it_does_not_return_after_a_caught_error_has_rolled_it_back(self):
+        def work(goes_on):
+            self.db.execute("INSERT INTO log VALUES (1)")
+            with suppress(sqlite3.IntegrityError), self.db:
+                self.db.execute("INSERT INTO stock VALUES (1, 0)")
+            goes_on and self.db.execute("INSERT INTO log VALUES (2)")
+
+        for goes_on in False, True:
+            self.assertRaises(sqlite3.OperationalError, pagefold.transaction, self.db, lambda it=goes_on: work(it))
+            self.assertEqual(column("SELECT * FROM log"), [])
+
+
+class Django(Outcomes):
+    def test_a_hooks_transaction_cannot_lose(self):
+        pagefold.django.transaction(lambda: transaction.on_commit(transaction.atomic(lambda: self.sell(execute))))
+        self.assert_sold_once(calls=1)
+
+    def test_a_hooks_failure_is_not_busy(self):
+        work = lambda: (Sale.objects.create(), transaction.on_commit(be_busy))  # noqa: E731
+        self.assert_saved_and_not_busy(pagefold.django.transaction, work)
+
+    def test_it_does_not_return_once_django_has_decided_to_roll_back(self):
+        def work(mishap, then):
+            Sale.objects.create()
+            with suppress(IntegrityError):
+                mishap()
+            then()
+
+        for mishap in lambda: Stock.objects.create(pk=1, n=0), connection.close, lambda: execute(ENDS_TRANSACTION):
+            self.assertRaises(TransactionManagementError, pagefold.django.concurrent(work), mishap, int)
+        self.assertRaises(DatabaseError, pagefold.django.concurrent(work), mishap, Sale.objects.create)
+        self.assertEqual(column("SELECT id FROM sales"), [])
+
+    def test_unless_the_function_has_asked_for_that(self):
+        self.assertEqual(pagefold.django.transaction(lambda: (Sale.objects.create(), transaction.set_rollback(True), 7)[2]), 7)
+        self.assertEqual(column("SELECT id FROM sales"), [])
+
+    def test_an_error_that_an_inner_block_has_undone_leaves_the_rest(self):
+        def work():
+            with suppress(IntegrityError), transaction.atomic():
+                Stock.objects.create(pk=1, n=0)
+            Sale.objects.create()
+
+        pagefold.django.transaction(work)
+        self.assertEqual(column("SELECT buyer FROM sales"), ["me"])
+
+
+class SQLAlchemy(Outcomes):
+    def test_a_listeners_failure_is_not_busy(self):
+        sqlalchemy.event.listen(session := sessions(), "after_commit", be_busy)
+        self.assert_saved_and_not_busy(pagefold.sqlalchemy.transaction, session, lambda it: it.add(MappedSale()))
+
+    def test_nor_is_one_after_the_functions_own_commit(self):
+        work = lambda it: (it.add(MappedSale()), it.commit(), be_busy())  # noqa: E731
+        self.assert_saved_and_not_busy(pagefold.sqlalchemy.transaction, sessions, work)
+
+    def test_it_does_not_return_after_a_caught_error_has_rolled_it_back(self):
+        def flush(session):
+            session.add_all([MappedSale(), MappedStock(id=1, n=0)])
+            with suppress(sqlalchemy.exc.IntegrityError):
+                session.flush()
+
+        def go_on(db):
+            with suppress(sqlalchemy.exc.IntegrityError):
+                db.exec_driver_sql(ENDS_TRANSACTION)
+            db.exec_driver_sql("INSERT INTO sales(buyer) VALUES ('me')")
+
+        for call in (sessions, flush), (engine, go_on):
+            self.assertRaisesRegex(sqlalchemy.exc.SQLAlchemyError, "has ended", pagefold.sqlalchemy.transaction, *call)
+        self.assertEqual(column("SELECT id FROM sales"), [])
+
+
+if __name__ == "__main__":
+    unittest.main()
