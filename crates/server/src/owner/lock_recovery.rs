@@ -57,6 +57,8 @@ pub struct LockRecovery {
     /// Those who have been asked to describe their predicate locks.
     invited: HashMap<Caller, EarlierLock>,
     last_use: Instant,
+    /// A version that no holder's commit comes after. `None` until a tick has found that there are no holders.
+    holders_done_by: Option<Version>,
     next_removal: Instant,
 }
 
@@ -121,6 +123,7 @@ impl LockRecovery {
             grace: generation.map(|_| Grace::new(now)),
             invited: HashMap::new(),
             last_use: now,
+            holders_done_by: None,
             next_removal: now,
         }
     }
@@ -213,8 +216,12 @@ impl LockRecovery {
         if last.is_some_and(|last| last.version == version && (holder.is_none() || last.holder != holder)) {
             self.generation = None;
         }
-        self.last_use = now;
+        self.note_use(now);
         self.generation
+    }
+
+    fn note_use(&mut self, now: Instant) {
+        (self.last_use, self.holders_done_by) = (now, None);
     }
 
     fn note_reclaim(&mut self, caller: Caller, version: Version) {
@@ -228,9 +235,12 @@ impl State {
         self.lock_recovery.grace.is_some() || self.sequencer.has_reservations()
     }
 
-    /// An owner that no longer serves has forgotten its holders.
+    /// An owner that no longer serves has forgotten its holders. And a reservation ends as its commit is ordered, but its holder
+    /// needs it back from the next owner until that commit is durable.
     fn grants_no_lock(&self) -> bool {
-        self.phase == Phase::Serving && !self.has_reclaimable_lock()
+        self.phase == Phase::Serving
+            && !self.has_reclaimable_lock()
+            && self.lock_recovery.holders_done_by.is_some_and(|it| it <= self.sequencer.validator().saved())
     }
 }
 
@@ -349,7 +359,11 @@ impl Owner {
             state.lock_recovery.extend_grace(now());
         }
         if state.lock_recovery.is_in_grace(now()) || state.sequencer.has_reservations() {
-            state.lock_recovery.last_use = now();
+            return state.lock_recovery.note_use(now());
+        }
+        state.lock_recovery.holders_done_by.get_or_insert(state.sequencer.validator().head());
+        if !state.grants_no_lock() {
+            return;
         }
         let LockRecovery { last_use, next_removal, .. } = &mut state.lock_recovery;
         if now() >= (*last_use + IDLE_TIMEOUT).max(*next_removal) && self.history.lock_generation().is_some()

@@ -94,3 +94,29 @@ async fn a_write_that_overtakes_another_does_not_make_all_later_ones_fail() {
     }
     assert!(matches!(store.failed.load(Relaxed), 1..=2), "{:?} have failed", store.failed);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_can_be_reclaimed_from_the_next_owner_until_its_commit_is_durable() {
+    let (store, stores) = (Arc::<Counted>::default(), Stores::new());
+    let node = unannounced(&stores, "a", vec![store.clone()]);
+    node.announce().await.unwrap();
+    let mut client = Client::connect(&node, Arc::default());
+    let database = client.create("shop").await;
+    let owner = node.owner(database).unwrap();
+    let lock = Step::Lock { seen: None, position: None, is_reclaimable: true };
+    client.send(Request::Transaction(database, Handle(0), lock));
+    client.receive().await.unwrap();
+    store.delays.lock().push(Duration::from_millis(4500));
+    client.send(Request::Transaction(database, Handle(0), Step::Commit(rewrite(1, 1, &[1], 1, 2))));
+    let has_generation_after = async |ticks| {
+        for _ in 0..ticks {
+            sleep(Duration::from_millis(500)).await;
+            owner.tick();
+        }
+        owner.history().lock_generation().is_some()
+    };
+    assert!(has_generation_after(8).await);
+    assert_eq!(owner.history().head().version, Version(1));
+    client.assert_saved().await;
+    assert!(!has_generation_after(8).await);
+}
