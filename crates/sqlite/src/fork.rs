@@ -60,15 +60,33 @@ mod tests {
     #[test]
     fn a_child_that_runs_no_handlers_still_has_its_own_id() {
         super::watch();
-        assert_eq!(process_id(), std::process::id());
+        let parent = process_id();
         // SAFETY: the child makes only system calls.
         unsafe {
             let child = libc::syscall(libc::SYS_clone, libc::c_long::from(libc::SIGCHLD), 0, 0, 0, 0);
             if child == 0 {
-                libc::_exit((process_id() != std::process::id()).into());
+                libc::_exit((process_id() == parent).into());
             }
             let mut status = -1;
             libc::waitpid(child as libc::pid_t, &mut status, 0);
+            assert_eq!(status, 0);
+        }
+    }
+
+    #[test]
+    fn a_child_to_which_the_kernel_gives_its_parents_id_still_has_its_own() {
+        super::watch();
+        // SAFETY: the child makes only system calls.
+        unsafe {
+            let child = libc::fork();
+            if child == 0 {
+                // All that a further fork changes, if the id stays.
+                let parent = process_id();
+                super::in_child();
+                libc::_exit((process_id() == parent).into());
+            }
+            let mut status = -1;
+            libc::waitpid(child, &mut status, 0);
             assert_eq!(status, 0);
         }
     }

@@ -63,7 +63,7 @@ impl Pool {
 
 /// Lets other networks of the process close this one's idle links.
 pub fn register(network: &Arc<Network>) {
-    let pid = std::process::id();
+    let pid = crate::process_id();
     NETWORKS.rcu(|known| {
         let alive = known.iter().flat_map(|it| it.iter()).filter(|it| it.0 == pid && it.1.strong_count() > 0);
         Some(Arc::new(alive.cloned().chain([(pid, Arc::downgrade(network))]).collect()))
@@ -86,7 +86,7 @@ pub fn with_room_for_socket<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T
 
 /// Says whether there were any.
 fn close_idle_links(count: usize) -> bool {
-    let (pid, known) = (std::process::id(), NETWORKS.load_full().unwrap_or_default());
+    let (pid, known) = (crate::process_id(), NETWORKS.load_full().unwrap_or_default());
     let networks: Vec<_> = known.iter().filter(|it| it.0 == pid).filter_map(|it| it.1.upgrade()).collect();
     let mut idle = Vec::new();
     for network in &networks {
