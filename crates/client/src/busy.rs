@@ -111,6 +111,11 @@ impl<'a> BusyWait<'a> {
         Ok(())
     }
 
+    /// Up to when the handler has let the request wait so far.
+    pub fn allowed_until(&self) -> Instant {
+        self.began + self.allowed - self.unused
+    }
+
     /// Whether the handler lets the request have waited so long.
     fn allows(&mut self, time: Duration) -> bool {
         while self.allowed < time {

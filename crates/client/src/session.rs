@@ -427,6 +427,8 @@ impl ClientSession {
                 }
                 return Outcome::Failed(error);
             }
+            // Time that a hindrance has drawn from the handler is not drawn again.
+            allowed = allowed.map(|until| until.max(wait.allowed_until()));
             let Some(until) = allowed else {
                 if deadline.passed() {
                     if !self.remote.is_commit_owed() {

@@ -5,6 +5,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
 use pagefold_protocol::Request;
 use pagefold_protocol::frame::Decoder;
@@ -23,6 +24,11 @@ pub struct Tunnel {
 
 impl Tunnel {
     pub fn to(port: u16) -> Self {
+        Self::slowly_to(port, Duration::ZERO)
+    }
+
+    /// One that takes so long for each byte from a client.
+    pub fn slowly_to(port: u16, each: Duration) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, (dials, open, sent, requests)) =
             (listener.local_addr().unwrap().to_string(), Default::default());
@@ -37,6 +43,7 @@ impl Tunnel {
                 let back = (server.try_clone().unwrap(), client.try_clone().unwrap());
                 let ((sent, requests), mut decoder) = (kept.clone(), Decoder::default());
                 let keep = move |bytes: &[u8]| {
+                    thread::sleep(each * bytes.len() as u32);
                     sent.lock().unwrap().extend(bytes);
                     decoder.extend(bytes);
                     while let Ok(Some(frame)) = decoder.frame() {

@@ -15,7 +15,7 @@ use pagefold_protocol::transaction::Request as Step;
 use pagefold_protocol::{Handle, Request};
 use pagefold_server::CommitStores;
 use pagefold_store::Objects;
-use pagefold_tests::{Sql, code, connect, extension, is_busy, output};
+use pagefold_tests::{Pagefold, Sql, code, connect, extension, is_busy, output};
 use rusqlite::Connection;
 use rusqlite::ffi::{SQLITE_BUSY, SQLITE_IOERR_READ};
 use rustix::process::{Pid, Signal, kill_process};
@@ -338,4 +338,12 @@ for number in range(14): read(number), take_files()
     let mut python = Command::new("/usr/bin/python3");
     output(python.args(["-c", PROGRAM]).arg(extension()).env("PAGEFOLD_URL", &tunnels[0].address));
     (0..tunnels.len()).for_each(|number| assert_eq!(rack.owner(&format!("shop{number}")), number));
+}
+
+#[test]
+fn a_commit_takes_as_long_as_a_slow_tunnel_needs() {
+    let pagefold = Pagefold::serve();
+    let tunnel = Tunnel::slowly_to(pagefold.port(), Duration::from_micros(10));
+    open("shop", &tunnel.address).run("INSERT INTO t VALUES (randomblob(800000))");
+    assert_eq!(pagefold.open("shop").number(COUNT), 1);
 }

@@ -118,6 +118,7 @@ async fn serve(
         socket,
         ciphertext,
         unopened: 0,
+        reading_since: None,
         decoder: Decoder::default(),
         charge,
         large_frame: None,
@@ -178,6 +179,8 @@ struct Inbox<'a> {
     ciphertext: Option<Vec<u8>>,
     /// How many have. The end of a grant can cut the wait for a slice short, and TLS could not go on without them.
     unopened: usize,
+    /// Since when a long request has been coming with no sign of life in return. The client's probes wait behind it.
+    reading_since: Option<Instant>,
     decoder: Decoder,
     charge: Charge,
     /// For the part of the decoder's buffer that an idle one lacks.
@@ -320,6 +323,10 @@ impl Inbox<'_> {
         let count = if is_amid_frame { timeout(LONGEST_GAP, read).await?? } else { read.await? };
         if count == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        self.reading_since = is_amid_frame.then(|| self.reading_since.unwrap_or_else(Instant::now));
+        if self.reading_since.take_if(|since| since.elapsed() >= SIGN_OF_LIFE_EVERY).is_some() {
+            send_unasked(self.outbox, self.decoder.has_named_version(), &Ok(Answer::Done));
         }
         Ok(count)
     }
