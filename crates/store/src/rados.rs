@@ -31,6 +31,10 @@ const REST: Duration = Duration::from_secs(10);
 const LARGEST_READ: u64 = 1 << 20;
 static READS: Semaphore = Semaphore::const_new(256);
 static IS_IN_USE: AtomicBool = AtomicBool::new(false);
+/// The gateway sets one of these if it has not stored an object's own bytes. A direct read then fails, and it is asked instead.
+const TRANSFORMED: [&CStr; 2] = [c"user.rgw.compression", c"user.rgw.crypt.mode"];
+/// `LIBRADOS_CMPXATTR_OP_EQ`. An attribute that is not set compares as empty.
+const EQUALS: u8 = 1;
 const SETTINGS: [(&CStr, &CStr); 7] = [
     (c"client_mount_timeout", c"20"),
     (c"rados_mon_op_timeout", c"20"),
@@ -78,6 +82,7 @@ functions! {
     rados_nobjects_list_close(Handle);
     rados_aio_create_completion2(*mut c_void, Callback, *mut Handle) -> c_int;
     rados_create_read_op() -> Handle;
+    rados_read_op_cmpxattr(Handle, *const c_char, u8, *const c_char, usize);
     rados_read_op_read(Handle, u64, usize, *mut u8, *mut usize, *mut c_int);
     rados_aio_read_op_operate(Handle, Handle, Handle, *const c_char, c_int) -> c_int;
     rados_release_read_op(Handle);
@@ -232,6 +237,9 @@ impl Pool {
             (api.rados_aio_create_completion2)(read.cast(), finish, &mut completion);
             // The plainer `rados_aio_read` fails small reads over an encrypted link.
             let (operation, buffer) = ((api.rados_create_read_op)(), (*read).buffer.as_mut_ptr());
+            for attribute in TRANSFORMED {
+                (api.rados_read_op_cmpxattr)(operation, attribute.as_ptr(), EQUALS, c"".as_ptr(), 0);
+            }
             (api.rados_read_op_read)(operation, offset, length, buffer, &raw mut (*read).filled, null_mut());
             if (api.rados_aio_read_op_operate)(operation, self.context, completion, object.as_ptr(), 0) < 0 {
                 (api.rados_aio_release)(completion);

@@ -33,9 +33,14 @@ pub fn open(url: &Url, expiry: Expiry) -> Result<Vec<Box<dyn ObjectStore>>, Box<
     let bucket = url.host_str().filter(|bucket| *bucket == url.authority());
     let bucket =
         bucket.ok_or("write s3://BUCKET/PREFIX, and name the server with ?endpoint=http://HOST:PORT")?;
-    // A token or an endpoint that goes with other keys must not be mixed in.
-    let has_keys = url.query_pairs().any(|(key, _)| matches!(key.parse(), Ok(Key::AccessKeyId)));
-    let mut builder = if has_keys { AmazonS3Builder::new() } else { AmazonS3Builder::from_env() };
+    let variables = std::env::vars_os().filter_map(|(name, value)| {
+        let name = name.to_str().filter(|name| name.starts_with("AWS_"))?;
+        Some((name.to_ascii_lowercase().parse().ok()?, value.into_string().ok()?))
+    });
+    let mut builder = AmazonS3Builder::new();
+    for (key, value) in inherited(url, variables.collect())? {
+        builder = builder.with_config(key, value);
+    }
     let authority = own_setting(url, AUTHORITY);
     let tls =
         Authorities::system_and(authority.as_ref().map(AsRef::as_ref))?.client(rustls::DEFAULT_VERSIONS);
@@ -84,6 +89,26 @@ pub fn open(url: &Url, expiry: Expiry) -> Result<Vec<Box<dyn ObjectStore>>, Box<
     endpoints.split(',').map(through).collect()
 }
 
+/// Those of the environment's settings that apply to a location. What goes with other keys must not be mixed in.
+fn inherited(url: &Url, mut settings: Vec<(Key, String)>) -> Result<Vec<(Key, String)>, &'static str> {
+    if !url.query_pairs().any(|(key, _)| matches!(key.parse(), Ok(Key::AccessKeyId))) {
+        return Ok(settings);
+    }
+    let is_set = |key| settings.iter().any(|(it, _)| *it == key);
+    let has_endpoint = url.query_pairs().any(|(key, _)| is_endpoint(&key));
+    if !has_endpoint && is_set(Key::AccessKeyId) && (is_set(Key::Endpoint) || is_set(Key::S3Endpoint)) {
+        return Err(
+            "it has keys of its own, and AWS_ENDPOINT_URL may go with the others; name its server with ?endpoint=",
+        );
+    }
+    settings.retain(|(key, _)| match key {
+        Key::Encryption(_) => true,
+        Key::AccessKeyId | Key::SecretAccessKey | Key::Token | Key::SkipSignature => false,
+        _ => !has_endpoint,
+    });
+    Ok(settings)
+}
+
 /// Whether this is one of the spellings of `endpoint` in a location's query.
 pub fn is_endpoint(key: &str) -> bool {
     matches!(key.parse(), Ok(Key::Endpoint | Key::S3Endpoint))
@@ -96,13 +121,33 @@ fn checked(endpoint: &str) -> Result<&str, &'static str> {
     is_sound.then_some(endpoint).ok_or("write S3's endpoint as http://HOST:PORT or https://HOST:PORT")
 }
 
+/// The text of the first element of this name in an answer.
+fn element<'a>(answer: &'a str, tag: &str) -> Option<&'a str> {
+    Some(answer.split_once(&format!("<{tag}>"))?.1.split_once('<')?.0)
+}
+
 /// An error with only the code and the message of the server's answer. The rest can repeat the request's credentials.
 pub fn without_body(error: &str) -> String {
     // `object_store` has no type for these. It writes a status if there is one, a colon, and then the body.
     let Some((request, answer)) = error.split_once("Server returned ") else { return error.into() };
     let answer = answer.strip_prefix("non-2xx status code: ").unwrap_or(answer);
     let (status, body) = answer.split_once(':').unwrap_or((answer, ""));
-    let field = |tag| Some(body.split_once(&format!("<{tag}>"))?.1.split_once('<')?.0);
+    let field = |tag| element(body, tag);
     let parts: Vec<_> = [Some(status), field("Code"), field("Message")].into_iter().flatten().collect();
     format!("{request}the server answered {}", parts.join(": "))
+}
+
+#[cfg(test)]
+#[test]
+fn a_location_with_its_own_keys_loses_only_the_settings_that_go_with_other_keys() {
+    let kept = |query: &str, names: &[&str]| {
+        let settings = names.iter().map(|name| (format!("aws_{name}").parse().unwrap(), name.to_string()));
+        let url = format!("s3://bucket?access_key_id=own{query}").parse().unwrap();
+        inherited(&url, settings.collect()).map(|it| Vec::from_iter(it.into_iter().map(|it| it.1)).join(" "))
+    };
+    let all =
+        ["server_side_encryption", "sse_kms_key_id", "region", "session_token", "endpoint", "access_key_id"];
+    assert_eq!(kept("&endpoint=http://own", &all).unwrap(), "server_side_encryption sse_kms_key_id");
+    assert_eq!(kept("", &all[..5]).unwrap(), "server_side_encryption sse_kms_key_id region endpoint");
+    assert!(kept("", &all).is_err());
 }

@@ -96,3 +96,12 @@ async fn a_listing_has_our_empty_objects_and_nobodys_folder_markers() {
     let store = bucket(1, move |_| (200, format!("<ListBucketResult>{entries}</ListBucketResult>")));
     assert!(store.list("").await.unwrap().iter().map(|entry| &entry.name).eq(["db/empty"]));
 }
+
+#[tokio::test]
+async fn a_listing_that_is_cut_short_with_no_way_on_is_an_error() {
+    let page =
+        "<ListBucketResult><IsTruncated>true</IsTruncated><NextMarker>a</NextMarker></ListBucketResult>";
+    let store = bucket(1, move |_| (200, page.into()));
+    assert!(store.list("").await.unwrap_err().to_string().contains("cut short"));
+    assert!(store.folders().await.unwrap_err().to_string().contains("cut short"));
+}

@@ -14,6 +14,7 @@ use reqwest::{NoProxy, Proxy};
 use rustls::ClientConfig;
 use tokio::sync::Semaphore;
 
+use super::element;
 use super::exchange::{self, Progress};
 use super::repeats::Repeats;
 use crate::names;
@@ -94,7 +95,7 @@ impl HttpService for Transport {
             let _turn = self.large_puts.acquire_many(turns).await;
             as_timeout_if_so(attempt(Progress::begin()).await?)
         } else if request.uri().query().is_some_and(|query| query.contains("list-type=")) {
-            self.listings.read(attempt).await?.map(without_folder_markers)
+            unless_cut_short(self.listings.read(attempt).await?).map(without_folder_markers)
         } else {
             self.reads.read(attempt).await?
         };
@@ -114,6 +115,21 @@ fn as_timeout_if_so(mut answer: Response<Bytes>) -> Response<Bytes> {
         && String::from_utf8_lossy(answer.body()).contains("<Code>RequestTimeout<")
     {
         *answer.status_mut() = StatusCode::REQUEST_TIMEOUT;
+    }
+    answer
+}
+
+/// `object_store` takes a page with no continuation token for a listing's last, and what follows would count as absent.
+fn unless_cut_short(mut answer: Response<Bytes>) -> Response<Bytes> {
+    let page = String::from_utf8_lossy(answer.body());
+    let is_truncated = element(&page, "IsTruncated").is_some_and(|it| it.trim().eq_ignore_ascii_case("true"));
+    if is_truncated && element(&page, "NextContinuationToken").is_none_or(|it| it.trim().is_empty()) {
+        // With this status it is not asked again.
+        *answer.status_mut() = StatusCode::UNPROCESSABLE_ENTITY;
+        *answer.body_mut() =
+            "<Message>its listing is cut short, with no continuation token; the store must support \
+            ListObjectsV2</Message>"
+                .into();
     }
     answer
 }
