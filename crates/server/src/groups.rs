@@ -31,8 +31,13 @@ const GROUPS_TO_START_WITH: usize = 3;
 pub enum CommitStores {
     /// Stores in this process.
     Given(Vec<Arc<dyn CommitStore>>),
-    /// Each etcd group's client URLs. A server learns of any further groups from the servers that name them.
-    Etcd(Vec<String>),
+    /// Groups of etcd. A server learns of any further ones from the servers that name them.
+    Etcd {
+        /// Each group's client URLs.
+        urls: Vec<String>,
+        /// Whether supervisors run them.
+        is_supervised: bool,
+    },
 }
 
 /// What a simulation replaces.
@@ -73,6 +78,7 @@ struct Common {
     host: Host,
     upgrade: Upgrade,
     conditions: Arc<Conditions>,
+    is_supervised: bool,
 }
 
 /// One group, as this server uses it.
@@ -96,7 +102,7 @@ impl Group {
         number: u16,
         urls: Vec<String>,
         stores: [Arc<dyn CommitStore>; 3],
-        Common { host, upgrade, conditions }: &Common,
+        Common { host, upgrade, conditions, .. }: &Common,
     ) -> Arc<Self> {
         let [store, for_log, for_leases] = stores;
         let [for_log, for_leases] = piggyback::join([for_log, for_leases], host.uptime);
@@ -115,11 +121,11 @@ impl Group {
     }
 
     fn etcd(number: u16, urls: &str, common: &Common) -> Result<Arc<Self>, StoreError> {
-        let room = Room::watch(Etcd::new(urls)?);
-        let connect =
-            || Etcd::new(urls).map(|etcd| Arc::new(etcd.within(room.clone())) as Arc<dyn CommitStore>);
+        let [watcher, clients @ ..] = Etcd::several::<4>(urls, common.is_supervised)?;
+        let room = Room::watch(watcher);
+        let stores = clients.map(|etcd| Arc::new(etcd.within(room.clone())) as Arc<dyn CommitStore>);
         let urls = urls.split(',').map(|url| url.trim().to_owned()).collect();
-        Ok(Self::new(number, urls, [connect()?, connect()?, connect()?], common))
+        Ok(Self::new(number, urls, stores, common))
     }
 
     /// The log writer, which is started by the first database that needs it.
@@ -164,8 +170,13 @@ pub struct Groups {
 
 impl Groups {
     pub fn new(stores: CommitStores, locator: Locator, host: Host) -> Result<Arc<Self>, StoreError> {
-        let common =
-            Common { host, upgrade: Upgrade::default(), conditions: Conditions::new(host.uptime).into() };
+        let is_supervised = matches!(stores, CommitStores::Etcd { is_supervised: true, .. });
+        let common = Common {
+            host,
+            upgrade: Upgrade::default(),
+            conditions: Conditions::new(host.uptime).into(),
+            is_supervised,
+        };
         let are_private = matches!(stores, CommitStores::Given(_));
         let (groups, unpublished): (Vec<_>, _) = match stores {
             CommitStores::Given(stores) => {
@@ -174,7 +185,7 @@ impl Groups {
                 };
                 ((0..).zip(stores).map(group).collect(), Vec::new())
             }
-            CommitStores::Etcd(urls) => {
+            CommitStores::Etcd { urls, .. } => {
                 let groups = (0..).zip(&urls).map(|(number, urls)| Group::etcd(number, urls, &common));
                 (groups.collect::<Result<_, _>>()?, urls)
             }

@@ -2,14 +2,18 @@
 
 use std::fs;
 use std::process::{Child, Command, Stdio};
+use std::thread;
+use std::time::Duration;
 
 use pagefold_store::etcd::{Credentials, MemberClient};
 use pagefold_store::{CommitStore, Etcd, Guard, Op, Write};
 use pagefold_tests::*;
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 use crate::eventually;
+use crate::tunnel::Tunnel;
 
 const DOCUMENTED: &str = "--max-request-bytes=9437184 --max-txn-ops=4096 --heartbeat-interval=30 \
     --election-timeout=300 --auto-compaction-mode=periodic --auto-compaction-retention=5s";
@@ -155,4 +159,52 @@ fn renewed_certificates_are_used_at_the_next_connection_to_etcd() {
     renew();
     etcd.child = etcd.command.spawn().unwrap();
     eventually("the renewed ones work", writes);
+}
+
+#[test]
+fn a_listed_address_that_leads_to_another_group_is_never_used() {
+    let (ours, stranger, runtime) = (small_etcd(), small_etcd(), Runtime::new().unwrap());
+    for (etcd, value) in [(&ours, "ours"), (&stranger, "theirs")] {
+        let client = Etcd::new(&etcd.url).unwrap();
+        let write = || vec![Write { guards: Vec::new(), ops: vec![Op::Put("whose".into(), value.into())] }];
+        eventually("etcd starts", || runtime.block_on(client.write(write())).is_ok());
+    }
+    let whose = |urls: [&str; 3]| {
+        let [client] = Etcd::several(&urls.join(","), false).unwrap();
+        runtime.block_on(client.get("whose".into()))
+    };
+    // So that the stranger answers first.
+    let far = format!("http://{}", Tunnel::slowly_to(ours._own.1.first, Duration::from_micros(100)).address);
+    for _ in 0..5 {
+        eventually("ours answers", || {
+            whose([&stranger.url, &far, &far]).map(|it| assert_eq!(it.unwrap(), "ours")).is_ok()
+        });
+    }
+    let down = format!("http://127.0.0.1:{}", ours._own.1.first + 2);
+    assert!(whose([&stranger.url, &far, &down]).is_err());
+    assert!(whose([&stranger.url, &down, &down]).is_err());
+
+    let both = format!("{},{}", ours.url, stranger.url);
+    let doctor = Command::new(binary()).args(["doctor", "--etcd", &both]).output().unwrap();
+    assert!(String::from_utf8(doctor.stdout).unwrap().contains("is of another group"));
+}
+
+#[test]
+fn an_outage_counts_only_once_against_the_timeout_of_a_writer_in_line() {
+    let etcd = small_etcd();
+    let pagefold = Pagefold::serve_with(&["--etcd", &etcd.url]);
+    let [holder, waiter] =
+        [(); 2].map(|()| connect(&format!("{}&writers=one", pagefold.uri("shop"))).unwrap());
+    holder.run("CREATE TABLE t(a)");
+    waiter.run("PRAGMA busy_timeout = 24000; SELECT * FROM t");
+    holder.run("BEGIN EXCLUSIVE");
+    let waiter = thread::spawn(move || waiter.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (1); COMMIT"));
+    for (seconds, signal) in [(1, Signal::STOP), (14, Signal::CONT)] {
+        thread::sleep(Duration::from_secs(seconds));
+        kill_process(Pid::from_child(&etcd.child), signal).unwrap();
+    }
+    thread::sleep(Duration::from_secs(2));
+    holder.run("ROLLBACK");
+    waiter.join().unwrap();
+    assert_eq!(holder.number("SELECT count(*) FROM t"), 1);
 }

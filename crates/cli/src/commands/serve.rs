@@ -242,7 +242,7 @@ impl Args {
         let commits = if self.etcd.is_empty() {
             CommitStores::Given(vec![Arc::new(Embedded::open(&self.data.join("commits"))?)])
         } else {
-            CommitStores::Etcd(self.etcd.clone())
+            CommitStores::Etcd { urls: self.etcd.clone(), is_supervised: self.etcd_is_supervised }
         };
         let packs = match &self.packs {
             Some(locations) => Cells::open(locations, self.home, options.locator.clone())?,

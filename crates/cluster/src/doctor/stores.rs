@@ -24,7 +24,11 @@ pub async fn examine(server: &Surroundings) -> Vec<Health> {
     for urls in &server.etcd {
         match Etcd::new(urls) {
             Ok(group) => checks.extend(group.members().into_iter().map(|member| {
-                (member.address().into(), "etcd", Box::pin(etcd(member, server.is_etcd_supervised)) as _)
+                (
+                    member.address().into(),
+                    "etcd",
+                    Box::pin(etcd(member, group.members(), server.is_etcd_supervised)) as _,
+                )
             })),
             Err(why) => checks.push((urls.clone(), "etcd", Box::pin(async { Err(why.into()) }))),
         }
@@ -39,10 +43,18 @@ pub async fn examine(server: &Surroundings) -> Vec<Health> {
     labels.iter().zip(outcomes).map(|((name, kind), outcome)| finding(name, kind, outcome)).collect()
 }
 
-async fn etcd(member: MemberClient, is_supervised: bool) -> Result<String> {
+async fn etcd(member: MemberClient, listed: Vec<MemberClient>, is_supervised: bool) -> Result<String> {
     let release = member.release().await.context("check that it runs, and its URL and certificates")?;
     let (size, quota, metrics) = tokio::try_join!(member.size(), member.quota(), member.metrics())?;
     let mut advice = Vec::from_iter(if is_supervised { None } else { member.misfit().await? });
+    let (own, all) = tokio::join!(member.group_id(), join_all(listed.iter().map(MemberClient::group_id)));
+    let own = own?;
+    if let Some((other, _)) = listed.iter().zip(all).find(|(_, id)| id.as_ref().is_ok_and(|id| *id != own)) {
+        advice.push(format!(
+            "{} is of another group; list only the members of this cluster's",
+            other.address()
+        ));
+    }
     let state = format!("{} of its {} MB are in use", size.in_use / 1_000_000, quota / 1_000_000);
     if size.has_alarm || size.in_use > quota / 2 {
         advice.push(format!(

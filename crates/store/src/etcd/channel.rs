@@ -7,6 +7,7 @@ use std::fmt::Display;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -177,6 +178,14 @@ impl Channel {
 
     pub fn connections_made(&self) -> u64 {
         self.connections_made.load(SeqCst)
+    }
+
+    /// Whether the connection of this number is the last, and is not known to have ended.
+    pub fn is_connected_by(&self, number: u64) -> bool {
+        let mut context = Context::from_waker(Waker::noop());
+        let open = self.connection().clone();
+        self.connections_made() == number
+            && open.is_some_and(|mut it| !matches!(it.poll_ready(&mut context), Poll::Ready(Err(_))))
     }
 
     async fn ready(&self) -> Result<SendRequest<Bytes>, Box<dyn std::error::Error>> {

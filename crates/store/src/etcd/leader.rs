@@ -11,9 +11,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::channel::{Channel, Failure};
-use super::tls::Credentials;
+use super::kinship::Kinship;
 use super::wire::{Request, ResponseHeader, StatusRequest};
-use crate::StoreError;
 
 /// A call that takes longer than this makes us ask around.
 const SUSPICION: Duration = Duration::from_millis(100);
@@ -34,6 +33,8 @@ struct Route {
     term: u64,
     /// Whether the member leads, rather than knows who does.
     direct: bool,
+    /// The number of the connection over which it said so. A later one may lead to a stranger.
+    connection: u64,
 }
 
 /// A member's number, and the way to a leader that it offers, if any.
@@ -65,14 +66,18 @@ impl Reports {
 
 pub struct Leader {
     members: Vec<Arc<Channel>>,
+    kinship: Arc<Kinship>,
     survey: Mutex<Weak<Survey>>,
     route: Mutex<Option<Route>>,
 }
 
 impl Leader {
-    pub fn new(urls: &str, credentials: &Credentials) -> Result<Arc<Self>, StoreError> {
-        let members = Channel::for_group(urls, credentials)?;
-        Ok(Arc::new(Self { members, survey: Mutex::default(), route: Mutex::default() }))
+    pub fn new(members: Vec<Arc<Channel>>, kinship: Arc<Kinship>) -> Arc<Self> {
+        Arc::new(Self { members, kinship, survey: Mutex::default(), route: Mutex::default() })
+    }
+
+    pub fn kinship(&self) -> &Arc<Kinship> {
+        &self.kinship
     }
 
     /// Sends a request to the leader, once at most.
@@ -107,7 +112,7 @@ impl Leader {
 
     async fn call_once<R: Request>(self: &Arc<Self>, request: &R) -> Result<R::Response, Failure> {
         let known = *self.route();
-        let route = match known {
+        let route = match known.filter(|route| self.members[route.member].is_connected_by(route.connection)) {
             Some(route) => route,
             None => self.find().await?,
         };
@@ -145,6 +150,12 @@ impl Leader {
 
     async fn search(&self) -> Result<Route, Failure> {
         let deadline = Instant::now() + SEARCH_LIMIT;
+        while let Err(failure) = self.kinship.settle(&self.members).await {
+            sleep(FIRST_POLL).await;
+            if Instant::now() >= deadline {
+                return Err(failure);
+            }
+        }
         let mut reports = self.reports();
         let mut detour = None;
         let mut trouble = None;
@@ -188,7 +199,7 @@ impl Leader {
         let (sender, receiver) = broadcast::channel(16);
         let mut askers = JoinSet::new();
         for (member, channel) in self.members.iter().enumerate() {
-            askers.spawn(keep_asking(member, channel.clone(), sender.clone()));
+            askers.spawn(keep_asking(member, channel.clone(), self.kinship.clone(), sender.clone()));
         }
         let survey = Arc::new(Survey { reports: receiver.resubscribe(), _askers: askers });
         *current = Arc::downgrade(&survey);
@@ -200,16 +211,29 @@ impl Leader {
     }
 }
 
-async fn keep_asking(member: usize, channel: Arc<Channel>, reports: broadcast::Sender<Report>) {
+async fn keep_asking(
+    member: usize,
+    channel: Arc<Channel>,
+    kinship: Arc<Kinship>,
+    reports: broadcast::Sender<Report>,
+) {
     let mut pause = FIRST_POLL;
-    while reports.send((member, ask(member, &channel).await.map_err(|why| why.to_string()))).is_ok() {
+    while reports.send((member, ask(member, &channel, &kinship).await.map_err(|why| why.to_string()))).is_ok()
+    {
         sleep(pause).await;
         pause = LAST_POLL.min(pause + pause / 16);
     }
 }
 
-async fn ask(member: usize, channel: &Channel) -> Result<Option<Route>, Failure> {
+async fn ask(member: usize, channel: &Channel, kinship: &Kinship) -> Result<Option<Route>, Failure> {
     let status = channel.call_within(SEARCH_LIMIT / 2, &StatusRequest {}).await?;
+    kinship.check(member, channel, status.header.as_ref()).map_err(Failure::NotSent)?;
+    let connection = channel.connections_made();
     let direct = status.header.is_some_and(|header| header.member_id == status.leader);
-    Ok((status.leader != 0 && !status.is_learner).then_some(Route { member, term: status.raft_term, direct }))
+    Ok((status.leader != 0 && !status.is_learner).then_some(Route {
+        member,
+        term: status.raft_term,
+        direct,
+        connection,
+    }))
 }

@@ -1,6 +1,7 @@
 //! The commit store of a cluster: one etcd group.
 
 mod channel;
+mod kinship;
 mod leader;
 mod member;
 mod queue;
@@ -19,7 +20,8 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{BoxStream, FuturesUnordered};
 
-use self::channel::Failure;
+use self::channel::{Channel, Failure};
+use self::kinship::Kinship;
 use self::leader::Leader;
 pub use self::member::{MAX_REQUEST_BYTES, MemberClient, Metrics, Size, entry_deletes};
 use self::queue::ReadQueue;
@@ -45,7 +47,7 @@ pub struct Etcd {
     leader: Arc<Leader>,
     /// The highest revision that any answer has had, by cluster id. A group that is founded anew starts from nothing.
     revisions: Mutex<BTreeMap<u64, i64>>,
-    reads: ReadQueue<(Bytes, Bytes, i64), Vec<KeyValue>>,
+    reads: ReadQueue<(Bytes, Bytes, i64, bool), Vec<KeyValue>>,
     room: Option<Arc<Room>>,
 }
 
@@ -58,12 +60,24 @@ impl Etcd {
 
     /// The same, with credentials from elsewhere.
     pub fn with_credentials(urls: &str, credentials: &Credentials) -> Result<Self, StoreError> {
-        Ok(Self {
-            leader: Leader::new(urls, credentials)?,
-            revisions: Mutex::default(),
-            reads: ReadQueue::new(),
-            room: None,
-        })
+        let members = Channel::for_group(urls, credentials)?;
+        let kinship = Kinship::new(members.len(), false);
+        Ok(Self::led_by(Leader::new(members, kinship)))
+    }
+
+    /// Several clients of one group, each with connections of its own.
+    ///
+    /// Unless supervisors run the group, they begin only once it has answered at most of the URLs, or counts those as its own.
+    pub fn several<const N: usize>(urls: &str, is_supervised: bool) -> Result<[Self; N], StoreError> {
+        let credentials = Credentials::from_env();
+        let mut all =
+            (0..N).map(|_| Channel::for_group(urls, &credentials)).collect::<Result<Vec<_>, _>>()?;
+        let kinship = Kinship::new(all[0].len(), !is_supervised);
+        Ok(std::array::from_fn(|_| Self::led_by(Leader::new(all.remove(0), kinship.clone()))))
+    }
+
+    fn led_by(leader: Arc<Leader>) -> Self {
+        Self { leader, revisions: Mutex::default(), reads: ReadQueue::new(), room: None }
     }
 
     /// Has its writes counted against the group's room.
@@ -125,7 +139,9 @@ impl Etcd {
                 outcome => outcome?,
             })
         };
-        self.reads.share((request.key.clone(), request.range_end.clone(), request.limit), read).await
+        self.reads
+            .share((request.key.clone(), request.range_end.clone(), request.limit, request.keys_only), read)
+            .await
     }
 
     /// A member that has been paused is known to give a stale answer now and then (etcd's issue 20418). A new
@@ -186,9 +202,17 @@ impl CommitStore for Etcd {
     ) -> BoxStream<'_, Result<Entries, StoreError>> {
         let request = scan_request(range, limit).map(|it| RangeRequest { keys_only: !with_values, ..it });
         let time_limit = if with_values { VALUES_LIMIT } else { KEYS_LIMIT };
-        let answers = self.leader.members().iter().filter_map(|member| {
+        let answers = self.leader.members().iter().enumerate().filter_map(|(number, member)| {
             let request = request.clone()?;
-            Some(async move { Ok(entries(member.call_within(time_limit, &request).await?.kvs)) })
+            Some(async move {
+                let found = member.call_within(time_limit, &request).await?;
+                self.leader.kinship().settle(self.leader.members()).await?;
+                self.leader
+                    .kinship()
+                    .check(number, member, found.header.as_ref())
+                    .map_err(StoreError::Refused)?;
+                Ok(entries(found.kvs))
+            })
         });
         Box::pin(answers.collect::<FuturesUnordered<_>>())
     }

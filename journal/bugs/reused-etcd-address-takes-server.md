@@ -1,0 +1,13 @@
+# A server joined another cluster's etcd at a reused address
+
+**Found by** an independent test of our assumptions about stores, on 5645dc8.
+
+**How it showed.** `--etcd` still listed a retired member, whose address had gone to another cluster. After a restart, applications read that cluster's rows and committed there.
+
+**Cause.** The client took the first listed member that called itself the leader.
+
+**Fix.** A list of URLs means the group that most of them lead to, by the id in etcd's answers. A route lasts only as long as the connection over which it was checked, and scans of single members check the id too. A server's clients of one group share what they know. On an etcd of your own, a minority that answers at the start counts only if its list of members has most of the URLs. Supervisors may rebuild a group from one member, so there a minority counts if no other disagrees. `doctor` names a stranger. Shared reads also told a scan of keys from one of values by nothing, and now do.
+
+**Test.** `a_listed_address_that_leads_to_another_group_is_never_used`.
+
+**Cost.** A server that starts behind proxies or aliases waits until most listed members answer.
