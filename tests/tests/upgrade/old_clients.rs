@@ -43,8 +43,11 @@ fn a_client_of_version_3_is_refused_and_told_what_to_upgrade() {
     ask(&server, ProtocolVersion::V4, &open).unwrap();
 }
 
+// Later ones compare the histories themselves, and refuse.
 pagefold_tests::test_previous_release!(
-    an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_it,
+    version_4 = 4: an_old_extension_loses_its_cache_when_a_copy_has_been_put_back_and_overtaken_it
+);
+pagefold_tests::test_previous_release!(
     an_old_extension_that_was_ahead_of_a_copy_stays_refused_when_that_draws_level,
     the_releases_validate_each_other_by_rows,
     old_writers_and_new_ones_are_serializable_together,
