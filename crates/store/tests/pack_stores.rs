@@ -116,3 +116,35 @@ async fn a_listing_is_whole_and_sorted(store: &dyn PackStore) {
     assert!(listing.iter().map(|entry| &entry.name).eq(&names));
     assert!(listing.iter().all(|entry| entry.size == 3));
 }
+
+#[tokio::test]
+async fn packs_that_cephs_gateway_has_compressed_are_read_through_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let plan = Local { data: folder.path().into(), ..Local::default() }.plan().unwrap();
+    let bucket = plan.packs(Local::MACHINE).unwrap();
+    let (store, content) = (Objects::open(&bucket).unwrap(), Vec::from_iter((0..=255).cycle().take(100_000)));
+    let start = async || {
+        let supervisor = Supervisor::start(plan.clone(), Local::MACHINE, "pagefold".as_ref()).await.unwrap();
+        supervisor.ready().await;
+        supervisor
+    };
+    let supervisor = start().await;
+    store.put("plain.pack", content.clone().into()).await.unwrap();
+    let compress =
+        "zone placement modify --rgw-zone default --placement-id default-placement --compression zlib";
+    let mut admin = std::process::Command::new("radosgw-admin");
+    admin.arg("-c").arg(folder.path().join("ceph.conf")).args(compress.split(' '));
+    assert!(admin.output().unwrap().status.success());
+    supervisor.stop().await;
+    let _supervisor = start().await;
+    store.put("compressed.pack", content.clone().into()).await.unwrap();
+
+    let no_gateway = Objects::open(&format!("{bucket}&endpoint={}", stranger())).unwrap();
+    let began = Instant::now();
+    while let Err(error) = no_gateway.get_range("plain.pack", 0..100).await {
+        assert!(began.elapsed().as_secs() < 120, "no read is direct: {error}");
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    assert!(no_gateway.get_range("compressed.pack", 0..100).await.is_err());
+    assert_eq!(store.get_range("compressed.pack", 0..100).await.unwrap(), content[..100]);
+}
