@@ -82,7 +82,8 @@ impl Journal {
                 none.insert(Spilled { file: tempfile::tempfile()?, length: 0, writer: process_id() })
             }
         };
-        while let Some(chunk) = self.recent.first_entry() {
+        while let Some(mut chunk) = self.recent.first_entry() {
+            chunk.get_mut().resize(CHUNK_BYTES, 0);
             spilled.file()?.write_all_at(chunk.get(), *chunk.key())?;
             spilled.length = spilled.length.max(chunk.key() + CHUNK_BYTES as u64);
             chunk.remove();
@@ -198,6 +199,17 @@ mod tests {
         assert!(grow_with(named.reopen().unwrap()));
         assert!(!grow_with(File::open(&named).unwrap()));
         assert!(grow_with(named.reopen().unwrap()));
+    }
+
+    #[test]
+    fn a_short_last_chunk_can_be_added_to_after_it_has_spilled() {
+        for chunks in 2 * CHUNKS_BETWEEN_SPILLS - 4..2 * CHUNKS_BETWEEN_SPILLS {
+            let (mut journal, mut model) = (Journal::default(), vec![7; chunks * CHUNK_BYTES + 100]);
+            assert!(journal.write(&model, 0).is_ok());
+            assert!(journal.write(&model[8..12], 8).is_ok());
+            grow(&mut journal, &mut model);
+            check(&mut journal, &model);
+        }
     }
 
     #[test]
