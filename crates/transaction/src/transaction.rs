@@ -6,7 +6,7 @@ use pagefold_protocol::rows::{PredicateLock, ValidationMode};
 use pagefold_protocol::transaction::{AbortReason, Position, Snapshot};
 
 use crate::file::RowReads;
-use crate::post_commit::PostCommitCursor;
+use crate::post_commit::{PostCommitCursor, Proof};
 use crate::status::Mode;
 use crate::write_set::WriteSet;
 use crate::{
@@ -196,9 +196,14 @@ impl Transaction {
         self.post_commit().is_some()
     }
 
-    /// Whether it has committed rows, so that the pages in SQLite's cache are those of no version.
-    pub fn has_committed_rows(&self) -> bool {
-        self.post_commit().is_some_and(|cursor| cursor.has_changes)
+    /// Whether it has committed, and the pages in SQLite's cache are not known to have the rows of that version.
+    pub fn has_unproved_cache(&self) -> bool {
+        self.post_commit().is_some_and(|cursor| cursor.proof == Proof::Nothing)
+    }
+
+    /// Whether it has committed another cookie for the schema than SQLite's page 1 has.
+    pub fn has_other_cookie(&self) -> bool {
+        self.post_commit().is_some_and(|cursor| cursor.has_other_cookie)
     }
 
     /// The version that it reads, or has committed.

@@ -4,6 +4,7 @@ mod checks;
 mod exclusive;
 mod first_attempts;
 mod generality;
+mod kept_pages;
 mod late_commits;
 mod lone_statements;
 mod loose_rowids;

@@ -194,9 +194,19 @@ impl Connection {
         }
     }
 
-    /// Whether the transaction has committed rows, so that the pages in SQLite's cache are those of no version.
-    pub fn has_committed_rows(&self) -> bool {
-        self.transaction().is_some_and(Transaction::has_committed_rows)
+    /// Whether the transaction has committed, and SQLite's page 1 may not be that of the version which it made.
+    pub fn is_post_commit(&self) -> bool {
+        self.transaction().is_some_and(Transaction::is_post_commit)
+    }
+
+    /// Whether that page then has another cookie for the schema.
+    pub fn has_other_cookie(&self) -> bool {
+        self.transaction().is_some_and(Transaction::has_other_cookie)
+    }
+
+    /// Whether the other pages in SQLite's cache are not known to have the rows of that version.
+    pub fn has_unproved_cache(&self) -> bool {
+        self.transaction().is_some_and(Transaction::has_unproved_cache)
     }
 
     /// Whether a statement with this fingerprint should ask for a predicate lock, rather than for the whole database.

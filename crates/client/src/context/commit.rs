@@ -44,7 +44,7 @@ impl TransactionContext<'_> {
             return Ok(());
         };
         self.note_success(transaction);
-        plan.saved(transaction, saved);
+        plan.saved(transaction, saved, self);
         if !transaction.is_post_commit() {
             self.session.remote.pin_snapshot(Some(transaction.latest().version));
         }
@@ -176,7 +176,8 @@ impl TransactionContext<'_> {
                     self.session.stats.count_changes(&plan.rows().changes);
                     cache::count_commit(self.session.remote.database());
                     self.remember(transaction.file(), plan, &parcel, &changes, altered.as_ref());
-                    return Ok(Some(Saved { snapshot, altered, read_no_stale_page }));
+                    let has_online_indexes = !makers.is_empty();
+                    return Ok(Some(Saved { snapshot, altered, read_no_stale_page, has_online_indexes }));
                 }
                 Outcome::Answered(Answer::Lost(loss)) => {
                     return Err(transaction.file().refusal(loss, self));

@@ -49,7 +49,7 @@ pub struct PendingCommits {
 struct Receipt {
     id: CommitId,
     snapshot: Snapshot,
-    /// `None` has the client keep none of its pages, and still lets the holder of the exclusive lock go on.
+    /// `None` if its pages were only zeroed. The client then caches none of them, and an open cursor can still go on.
     altered: Option<PageSet>,
     read_no_stale_page: bool,
     /// Whom to tell, and how far their caches are right. The first sent the commit.
@@ -115,7 +115,7 @@ impl State {
         &mut self,
         history: &History,
         effects: Effects,
-        Cargo { id, staged, form, is_zeroed }: Cargo,
+        Cargo { id, staged, form, zeroed }: Cargo,
         mut waiter: Waiter,
     ) {
         waiter.reply.timer.enter(Stage::Batch);
@@ -139,7 +139,7 @@ impl State {
             id,
             snapshot: snapshot_of(&commit),
             read_no_stale_page: repairs.passed == 0,
-            altered: (!is_zeroed).then_some(repairs.altered),
+            altered: (zeroed.is_empty() || !repairs.altered.is_empty()).then(|| repairs.altered | zeroed),
             askers: vec![(waiter.reply, waiter.seen)],
         };
         self.unsaved.records.push_back((Record { commit, changes, staged, author }, images));

@@ -187,15 +187,15 @@ impl Owner {
         let form = Form::of(&conditions.rows);
         match proposal(commit, bases, staged.as_ref(), conditions, limits.database_size) {
             Ok(mut proposal) => {
-                let is_zeroed = match self.zero_commit(&mut proposal, staged.as_ref()) {
-                    Ok(is_zeroed) => is_zeroed,
+                let zeroed = match self.zero_commit(&mut proposal, staged.as_ref()) {
+                    Ok(zeroed) => zeroed,
                     Err(refusal) => return reply.refuse(refusal),
                 };
                 let head = self.history.head();
                 proposal.precheck =
                     Precheck::new(&proposal.rows, head.version, head.shape.page_size, &InMemory(self));
                 let waiter = Waiter { room, ..Waiter::new(caller, reply, seen) };
-                self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form, is_zeroed }), waiter);
+                self.submit(Request::Commit(proposal.into(), Cargo { id, staged, form, zeroed }), waiter);
             }
             Err(complaint) => reply.refuse(Refusal::Invalid(format!("the commit is malformed: {complaint}"))),
         }

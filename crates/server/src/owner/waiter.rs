@@ -1,6 +1,6 @@
 //! What goes with a request while the sequencer has it.
 
-use pagefold_format::{CommitId, Version};
+use pagefold_format::{CommitId, PageSet, Version};
 use pagefold_history::{History, Staged};
 use pagefold_protocol::rows::{Acquire, Needs, ValidationMode};
 use pagefold_protocol::transaction::{LockHints, Lookup, WriterHints};
@@ -70,8 +70,8 @@ impl Waiter {
 
 /// What the log needs of a commit and the sequencer does not.
 pub struct Cargo {
-    /// Whether unused bytes of its pages have been cleared.
-    pub is_zeroed: bool,
+    /// The pages whose unused bytes may have been cleared.
+    pub zeroed: PageSet,
     pub id: CommitId,
     pub staged: Option<Staged>,
     pub form: Form,

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use pagefold_format::btree::Node;
 use pagefold_format::header::Header;
 use pagefold_format::zeroing::{unclean_ends, zero_after, zero_unused};
-use pagefold_format::{Page, PageNo};
+use pagefold_format::{Page, PageNo, PageSet};
 use pagefold_history::{Staged, Staging};
 use pagefold_protocol::Refusal;
 use pagefold_sequencer::{Proposal, Rewrite};
@@ -48,15 +48,15 @@ impl Owner {
         }
     }
 
-    /// Says whether any of a commit's pages now differs from what its client sent.
+    /// Returns the pages of a commit that may now differ from what its client sent.
     pub(super) fn zero_commit(
         &self,
         proposal: &mut Proposal,
         staged: Option<&Staged>,
-    ) -> Result<bool, Refusal> {
-        let mut is_altered = staged.is_some_and(Staged::is_altered);
-        if !is_altered && !self.zeroes() {
-            return Ok(false);
+    ) -> Result<PageSet, Refusal> {
+        let mut altered = staged.filter(|it| it.is_altered()).map(Staged::pages).cloned().unwrap_or_default();
+        if altered.is_empty() && !self.zeroes() {
+            return Ok(altered);
         }
         require_plain(proposal.footprint.opaque, proposal.footprint.page_count)?;
         // No page is read twice, however tangled the chains are.
@@ -72,10 +72,10 @@ impl Owner {
             let end = ends.get(&write.number).map(|used| zero_after(&write.after, *used));
             if let Some(zeroed) = end.or_else(|| zero_unused(write.number, &write.after, HIGHEST)) {
                 *write = Rewrite::new(write.number, write.before.take(), zeroed);
-                is_altered = true;
+                altered.insert(write.number.0);
             }
         }
-        Ok(is_altered)
+        Ok(altered)
     }
 }
 

@@ -419,7 +419,11 @@ impl Database {
         self.accounts().before_unlock(host.as_ref());
         host.filter(|host| self.machine.leaves_savepoint(host, host.others().next().is_some()))
             .inspect(|host| host.execute(c"BEGIN"));
-        let is_mixed = self.connection.has_outlived_journal() || self.connection.has_committed_rows();
+        let is_mixed = self.connection.has_outlived_journal() || self.connection.has_unproved_cache();
+        if is_mixed && level != ffi::LOCK_NONE {
+            // The next use of a page then comes to the file, even if SQLite can't be made to call for those in its cache.
+            host.filter(|host| host.running().nth(1).is_some()).inspect(Host::release_memory);
+        }
         if level == ffi::LOCK_NONE && !self.connection.is_cache_worth_keeping() {
             host.filter(|host| host.others().next().is_none()).inspect(Host::release_memory);
         }

@@ -15,7 +15,8 @@ use pagefold_protocol::transaction::{BATCH_BYTES, BATCH_PAGES, Footprint, MOST_C
 pub use self::conversion::Conversion;
 pub use self::index_build::{EntryMaker, IndexBuild, IndexCommit};
 pub use self::plan::Plan;
-use crate::post_commit::PostCommitCursor;
+use crate::file::RowReads;
+use crate::post_commit::{PostCommitCursor, Proof};
 use crate::status::Mode;
 use crate::transaction::Phase;
 use crate::write_set::WriteSet;
@@ -41,6 +42,8 @@ pub struct Saved {
     pub altered: Option<PageSet>,
     /// Whether every page that it read was still as it read it.
     pub read_no_stale_page: bool,
+    /// Whether it has indexes that were to catch up with any commits before it.
+    pub has_online_indexes: bool,
 }
 
 impl Plan {
@@ -177,34 +180,82 @@ impl Plan {
 
     /// Takes the news that it has been saved.
     ///
-    /// SQLite keeps its cache across a commit while a cursor is open. If the commit directly followed its snapshot, that
-    /// cache is the new version, and the transaction carries on from there. Otherwise it is in its *post-commit* state.
-    pub fn saved(self, transaction: &mut Transaction, saved: Saved) {
-        let has_changes = self.is_of_changes;
-        let is_successor = saved.snapshot.version == transaction.file.snapshot.version.next()
-            && self.relocation.is_none()
-            && !has_changes
-            && saved.altered.map_or(self.footprint.exact, |pages| pages.is_empty());
-        // Rows are checked by what they hold, whatever has become of their pages.
-        let read_no_stale_page = saved.read_no_stale_page && self.rows.ranges.is_empty() && !has_changes;
-        let writes = self.carry_on(transaction);
+    /// SQLite keeps its cache across a commit while a cursor is open. If that cache is proved to be the new version, the
+    /// transaction carries on from there. Otherwise it is in its *post-commit* state. What is not known counts as changed.
+    pub fn saved(self, transaction: &mut Transaction, saved: Saved, context: &mut dyn Context) {
+        let is_next = saved.snapshot.version == transaction.file.snapshot.version.next();
+        let is_successor = is_next && self.is_stored_as_written(&saved, context);
         if is_successor {
-            transaction.file.snapshot = saved.snapshot;
+            self.succeed(transaction, saved.snapshot);
         } else {
-            let cursor = PostCommitCursor { saved: saved.snapshot, writes, read_no_stale_page, has_changes };
-            transaction.phase = Phase::PostCommit(cursor.into());
+            let proof = self.proof(transaction, &saved, is_next);
+            self.strand(transaction, saved.snapshot, proof);
+        }
+    }
+
+    /// Whether a commit that directly followed its snapshot has left the file as SQLite has it, apart from unused bytes.
+    fn is_stored_as_written(&self, saved: &Saved, context: &mut dyn Context) -> bool {
+        let (Snapshot { version, shape, .. }, new_pages) = (saved.snapshot, &self.footprint.allocated);
+        let has_its_shape = !self.footprint.exact
+            || (shape.page_count, shape.free_count) == (self.header.page_count, self.header.free_count);
+        // Nothing had to be merged, so the owner can only have renumbered the new pages, and it keeps their order. They were
+        // vacant. If all are now in use, each is where SQLite put it.
+        let has_its_numbers = || {
+            new_pages.max() <= Some(shape.page_count)
+                && (new_pages.is_empty()
+                    || shape.free_count == 0
+                    || context.free_pages(version).is_ok_and(|free| free.is_disjoint(new_pages)))
+        };
+        !self.is_of_changes
+            && self.relocation.is_none()
+            && has_its_shape
+            && saved.altered.as_ref().map_or_else(has_its_numbers, PageSet::is_empty)
+    }
+
+    /// What is known of SQLite's pages after any other commit.
+    fn proof(&self, transaction: &Transaction, saved: &Saved, is_next: bool) -> Proof {
+        let has_its_sequences = |used: &SequenceUse| {
+            saved.read_no_stale_page || saved.altered.as_ref().is_some_and(|it| it.is_disjoint(&used.pages))
+        };
+        // Validation speaks for the read set, less the tables that were spared and the sequences that were merged.
+        let is_validated = !saved.has_online_indexes
+            && self.sequences.as_ref().is_none_or(has_its_sequences)
+            && transaction
+                .rows()
+                .is_none_or(|it| it.has_empty_cache() || it.anchors(&transaction.file).is_empty());
+        if self.is_of_changes || !(is_next || is_validated) {
+            Proof::Nothing
+        } else if saved.read_no_stale_page && self.rows.ranges.is_empty() {
+            Proof::SameBytes
+        } else {
+            Proof::SameRows
         }
     }
 
     /// Ends a commit for which [`Plan::pack`] found nothing to send.
     pub fn changed_nothing(self, transaction: &mut Transaction) {
-        let (saved, has_changes) = (transaction.file.snapshot, self.is_of_changes);
-        let writes = self.carry_on(transaction);
         // SQLite may have moved rows between its pages, though it has changed none.
-        if has_changes {
-            let cursor = PostCommitCursor { saved, writes, read_no_stale_page: false, has_changes };
-            transaction.phase = Phase::PostCommit(cursor.into());
+        if self.is_of_changes {
+            self.strand(transaction, transaction.file.snapshot, Proof::Nothing);
+        } else {
+            self.succeed(transaction, transaction.file.snapshot);
         }
+    }
+
+    /// Has the transaction go on from a version of which SQLite's whole cache is true.
+    fn succeed(self, transaction: &mut Transaction, snapshot: Snapshot) {
+        let anchors = transaction.rows().map(|rows| rows.anchors(&transaction.file)).unwrap_or_default();
+        self.carry_on(transaction);
+        transaction.file.read_set.renew(&anchors);
+        transaction.file.snapshot = snapshot;
+    }
+
+    /// Puts the transaction in its post-commit state.
+    fn strand(self, transaction: &mut Transaction, saved: Snapshot, proof: Proof) {
+        let has_other_cookie = self.edited.contains_key(&PageNo::FIRST);
+        let writes = self.carry_on(transaction);
+        transaction.phase =
+            Phase::PostCommit(PostCommitCursor { saved, writes, proof, has_other_cookie }.into());
     }
 
     /// Leaves things right for a cursor that stays open, and so keeps SQLite's cache. Returns the writes.

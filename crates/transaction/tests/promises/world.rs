@@ -92,7 +92,11 @@ impl Owner {
         self.edit(transaction, table, 1, 7);
         let (plan, _) = self.plan(transaction).unwrap();
         let (snapshot, altered) = (self.update(table, 1, 7), Some(PageSet::new()));
-        plan.saved(transaction, Saved { snapshot, altered, read_no_stale_page: true });
+        plan.saved(
+            transaction,
+            Saved { snapshot, altered, read_no_stale_page: true, has_online_indexes: false },
+            self,
+        );
     }
 }
 
