@@ -10,6 +10,7 @@ use crate::cache::Cache;
 use crate::net::{Credentials, Network};
 use crate::statement_prefetch::KeyModels;
 use crate::statement_stats::StatementStats;
+use crate::unsettled::Unsettled;
 use crate::validation_mode::KnownValidationModes;
 use crate::write_predictor::WritePredictor;
 use crate::{Error, Settings, process_id};
@@ -36,6 +37,7 @@ pub(crate) struct Process {
     pub statement_stats: StatementStats,
     pub known_validation_modes: KnownValidationModes,
     pub key_models: KeyModels,
+    pub unsettled: Unsettled,
     /// How many prefetches are under way.
     pub prefetches: AtomicUsize,
     random: u128,
@@ -98,6 +100,7 @@ impl Process {
             statement_stats: StatementStats::default(),
             known_validation_modes: KnownValidationModes::default(),
             key_models: KeyModels::default(),
+            unsettled: Unsettled::default(),
             prefetches: AtomicUsize::new(0),
             random: u128::from_le_bytes(random),
             commits: AtomicU64::new(0),

@@ -30,6 +30,7 @@ mod statement_prefetch;
 mod statement_stats;
 mod stats;
 mod storage;
+mod unsettled;
 pub mod usage;
 mod validation_mode;
 mod write_predictor;

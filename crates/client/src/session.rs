@@ -456,10 +456,13 @@ impl ClientSession {
 fn begins(request: &Request) -> bool {
     matches!(
         request,
-        Request::Begin { .. } | Request::BeginWriting { .. } | Request::Lock { position: None, .. }
+        Request::Begin { .. }
+            | Request::BeginWriting { .. }
+            | Request::Lock { position: None, .. }
+            | Request::Resolve { .. }
     )
 }
 
 fn is_for_reader(request: &Request) -> bool {
-    matches!(request, Request::Begin { writer_hints: None, .. })
+    matches!(request, Request::Begin { writer_hints: None, .. } | Request::Resolve { .. })
 }

@@ -4,13 +4,15 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::thread;
+use std::time::Duration;
 
 use pagefold_client::Error;
-use pagefold_tests::{Pagefold, Sql};
+use pagefold_tests::{Pagefold, Sql, code, connect, is_rerun_with};
+use rusqlite::ffi::SQLITE_IOERR_FSYNC;
 
 use crate::failover::Cluster;
 use crate::ledger::Ledger;
-use crate::{admin, eventually};
+use crate::{admin, eventually, uri};
 
 static CUTS: AtomicU64 = AtomicU64::new(0);
 
@@ -123,4 +125,56 @@ fn an_owner_is_replaced_when_its_relay_goes_mute(hangs_up: bool) {
         ledger.progress();
         assert_ne!(cluster.owner("shop"), owner);
     });
+}
+
+/// Forwards bytes, but holds them back for as long as `is_held`.
+fn forward_later(is_held: impl Fn() -> bool, mut from: TcpStream, mut to: TcpStream) {
+    let mut buffer = vec![0; 1 << 16];
+    while let Ok(count @ 1..) = from.read(&mut buffer) {
+        while is_held() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        _ = to.write_all(&buffer[..count]);
+    }
+}
+
+#[test]
+fn what_a_process_finds_after_a_commit_with_an_unknown_outcome_is_final() {
+    /// The connections with a lower number are held.
+    static FIRST_FREE: AtomicU64 = AtomicU64::new(0);
+    if is_rerun_with("PAGEFOLD_TIMEOUT", "3s") {
+        return;
+    }
+    for (holds_requests, options) in [(true, ""), (false, "&staleness=10m")] {
+        let (relay, pagefold) = (TcpListener::bind("127.0.0.1:0").unwrap(), Pagefold::serve());
+        let (address, real) = (relay.local_addr().unwrap().to_string(), ("127.0.0.1", pagefold.port()));
+        let dials: &AtomicU64 = Box::leak(Box::default());
+        thread::spawn(move || {
+            for client in relay.incoming().map_while(Result::ok) {
+                let (Ok(server), number) = (TcpStream::connect(real), dials.fetch_add(1, SeqCst)) else {
+                    return;
+                };
+                let is_held = move || number < FIRST_FREE.load(SeqCst);
+                let back = (server.try_clone().unwrap(), client.try_clone().unwrap());
+                thread::spawn(move || forward_later(|| holds_requests && is_held(), client, server));
+                thread::spawn(move || forward_later(is_held, back.0, back.1));
+            }
+        });
+        let direct = pagefold.open("shop");
+        direct.run("CREATE TABLE bookings(ref)");
+        let db = connect(&(uri("shop", &address) + options)).unwrap();
+        db.run("BEGIN IMMEDIATE; INSERT INTO bookings VALUES (1)");
+        FIRST_FREE.store(u64::MAX, SeqCst);
+        assert_eq!(code(db.execute_batch("COMMIT")), SQLITE_IOERR_FSYNC);
+        _ = db.execute_batch("ROLLBACK");
+
+        FIRST_FREE.store(dials.load(SeqCst), SeqCst);
+        let (count, mut found) = ("SELECT count(*) FROM bookings", 0);
+        eventually("it is served again", || {
+            db.query_row(count, [], |row| row.get(0)).map(|it| found = it).is_ok()
+        });
+        FIRST_FREE.store(0, SeqCst);
+        thread::sleep(Duration::from_secs(1));
+        assert_eq!(direct.number(count), found, "with {options:?}");
+    }
 }

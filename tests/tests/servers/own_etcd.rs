@@ -196,14 +196,14 @@ fn an_outage_counts_only_once_against_the_timeout_of_a_writer_in_line() {
     let [holder, waiter] =
         [(); 2].map(|()| connect(&format!("{}&writers=one", pagefold.uri("shop"))).unwrap());
     holder.run("CREATE TABLE t(a)");
-    waiter.run("PRAGMA busy_timeout = 24000; SELECT * FROM t");
+    waiter.run("PRAGMA busy_timeout = 12500; SELECT * FROM t");
     holder.run("BEGIN EXCLUSIVE");
     let waiter = thread::spawn(move || waiter.run("BEGIN IMMEDIATE; INSERT INTO t VALUES (1); COMMIT"));
-    for (seconds, signal) in [(1, Signal::STOP), (14, Signal::CONT)] {
-        thread::sleep(Duration::from_secs(seconds));
+    for (millis, signal) in [(200, Signal::STOP), (6500, Signal::CONT)] {
+        thread::sleep(Duration::from_millis(millis));
         kill_process(Pid::from_child(&etcd.child), signal).unwrap();
     }
-    thread::sleep(Duration::from_secs(2));
+    thread::sleep(Duration::from_secs(1));
     holder.run("ROLLBACK");
     waiter.join().unwrap();
     assert_eq!(holder.number("SELECT count(*) FROM t"), 1);

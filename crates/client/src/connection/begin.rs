@@ -57,6 +57,25 @@ impl Connection {
             self.activate(Start::reader(self.latest()), TransactionAdvice::new(Purpose::Read, None, None));
             return Ok(());
         }
+        let unsettled = self.session.process.unsettled.of(self.session.remote.database());
+        for attempt in &unsettled {
+            match self.session.await_turn(&attempt.question(), false, busy_handler) {
+                // The owner bars it before it searches the history, which may have expired or be damaged.
+                Ok(_) | Err(Error::NotFound(_) | Error::Damaged(_)) => self.session.wants_newest = true,
+                Err(error) => return Err(error),
+            }
+        }
+        self.begin_in_present(purpose, opening, busy_handler)?;
+        self.session.process.unsettled.forget(&unsettled);
+        Ok(())
+    }
+
+    fn begin_in_present(
+        &mut self,
+        purpose: Purpose,
+        opening: Option<Box<Opening>>,
+        busy_handler: &mut dyn BusyHandler,
+    ) -> Result<(), Error> {
         let (purpose, writer_hints) = self.standing_for(purpose);
         if !std::mem::take(&mut self.session.wants_newest)
             && writer_hints.is_none()

@@ -15,6 +15,7 @@ use super::TransactionContext;
 use super::upload::Upload;
 use crate::busy::WaitForRoom;
 use crate::net::{Deadline, Outcome, Retry};
+use crate::unsettled::Sent;
 use crate::{At, BusyHandler, Error, cache};
 
 /// An owner reads all that a commit cuts off the file before it answers. It gets the usual time for each so many bytes.
@@ -294,11 +295,13 @@ impl TransactionContext<'_> {
     }
 
     fn resolve(&mut self, file: &FileState, id: CommitId) -> Result<Answer, Error> {
-        let request = Request::Resolve { id, snapshot: file.snapshot().version, epoch: self.session.epoch };
+        let (database, epoch) = (self.session.remote.database(), self.session.epoch);
+        let attempt = Sent { database, id, snapshot: file.snapshot().version, epoch };
         let mut deadline = Deadline::after(3 * self.session.process.network.timeout);
         self.session
             .remote
-            .ask_until(&request, &mut deadline)
+            .ask_until(&attempt.question(), &mut deadline)
+            .inspect_err(|_| self.session.process.unsettled.add(attempt))
             .map_err(|error| Error::Unknown(error.to_string()))
     }
 

@@ -40,7 +40,10 @@ use crate::throttle::measure;
 /// Every client of a failed server arrives at once.
 const BACKLOG: u32 = 4096;
 /// When the kernel starts to ask whether a silent client's machine is still there.
-const KEEPALIVE: Duration = Duration::from_secs(60);
+const KEEPALIVE: Duration = Duration::from_secs(10);
+/// When it gives that machine up. A commit of its that waits in line must be dropped before the client stops asking what became of
+/// it, which is after a minute by default. Or it could be saved after another process has looked for its rows.
+const UNREACHABLE_FOR: Duration = Duration::from_secs(30);
 /// How long a connection may go without a good token, where one is needed.
 const UNAUTHENTICATED_STAY: Duration = Duration::from_secs(10);
 /// How much is read from a client that should have used TLS.
@@ -100,6 +103,8 @@ async fn serve(
     socket.set_nodelay(true)?;
     sockopt::set_socket_keepalive(&socket, true)?;
     sockopt::set_tcp_keepidle(&socket, KEEPALIVE)?;
+    sockopt::set_tcp_keepintvl(&socket, KEEPALIVE)?;
+    sockopt::set_tcp_user_timeout(&socket, UNREACHABLE_FOR.as_millis() as u32)?;
     let mut session = None;
     if let Some(identity) = &security.identity {
         as_unauthenticated(&mut unauthenticated_peer, insist_on_tls(&mut socket, &node)).await?;
