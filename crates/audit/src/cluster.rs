@@ -12,6 +12,8 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 
+use crate::record::Region;
+
 /// How long a cluster may take to start, to stop, or to recover once all faults are lifted.
 pub const TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -35,6 +37,13 @@ pub fn run(command: &mut Command) -> Result<String> {
     let arguments: Vec<_> = command.get_args().collect();
     ensure!(output.status.success(), "{:?} {arguments:?} failed: {said}{complained}", command.get_program());
     Ok(said.into())
+}
+
+/// A command that ends with the thread that starts it, even if it is paused then.
+pub fn dependent(program: &Path) -> Command {
+    let mut command = Command::new("setpriv");
+    command.args(["--pdeathsig", "KILL"]).arg(program);
+    command
 }
 
 /// An entry of `nodes.json`, or a client.
@@ -92,6 +101,7 @@ pub struct Cluster {
     url: String,
     /// What the names of the round's databases begin with.
     prefix: String,
+    pub region: Region,
 }
 
 impl Cluster {
@@ -109,6 +119,7 @@ impl Cluster {
             supervisor: None,
             url: String::new(),
             prefix: String::new(),
+            region: Region::First,
         }
     }
 
@@ -117,6 +128,13 @@ impl Cluster {
         let mut cluster = Self::new(build, Path::new(""), Vec::new(), Vec::new());
         (cluster.url, cluster.prefix) = (url.into(), prefix.into());
         cluster
+    }
+
+    /// The same cluster, for a thread that runs commands on it and neither starts nor stops it.
+    pub fn handle(&self) -> Self {
+        let mut handle = Self::running(&self.build, &self.url, &self.prefix);
+        (handle.folder, handle.region) = (self.folder.clone(), self.region);
+        handle
     }
 
     /// The cluster's name for one of the round's databases.
@@ -183,11 +201,14 @@ impl Cluster {
         nodes.into_iter().filter(Node::is_alive).collect()
     }
 
+    /// What `pagefold info` says of a database.
+    pub fn info(&self, database: &str) -> Option<serde_json::Value> {
+        serde_json::from_str(&self.command(&["info", database, "--json"]).ok()?).ok()
+    }
+
     /// The address of a database's owner.
     pub fn owner(&self, database: &str) -> Option<String> {
-        let info: serde_json::Value =
-            serde_json::from_str(&self.command(&["info", database, "--json"]).ok()?).ok()?;
-        Some(info["owner"].as_str()?.into())
+        Some(self.info(database)?["owner"].as_str()?.into())
     }
 
     pub fn url(&self) -> &str {
@@ -215,8 +236,29 @@ impl Cluster {
         command
     }
 
+    /// A `pagefold` subcommand that takes signals itself.
+    pub fn interruptible(&self, arguments: &[&str]) -> Command {
+        let mut command = dependent(&self.build.join("pagefold"));
+        command.args(arguments).env("PAGEFOLD_URL", &self.url).stdin(Stdio::null());
+        command
+    }
+
     pub fn command(&self, arguments: &[&str]) -> Result<String> {
         run(&mut self.subcommand(arguments))
+    }
+
+    /// Runs subcommands side by side, and fails if any does.
+    pub fn commands_at_once<'a, const N: usize>(
+        &self,
+        commands: impl Iterator<Item = [&'a str; N]>,
+    ) -> Result<()> {
+        thread::scope(|scope| {
+            let threads =
+                Vec::from_iter(commands.map(|arguments| scope.spawn(move || self.command(&arguments))));
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().expect("it only runs a command").map(drop))
+        })
     }
 }
 

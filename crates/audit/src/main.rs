@@ -7,10 +7,12 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use pagefold_audit::fault::isolation::isolated;
-use pagefold_audit::{client, report, round, stalls, watch};
+use pagefold_audit::report::{self, Judgement};
+use pagefold_audit::{client, round, stalls, watch};
 
 /// Checks Pagefold's promises from outside, under load and faults
 #[derive(Parser)]
+#[command(args_override_self = true)]
 enum Command {
     /// Runs a round from a seed, draws it, and checks its record
     Run(round::Options),
@@ -35,20 +37,24 @@ enum Command {
 }
 
 fn main() -> Result<ExitCode> {
-    let kept = match Command::parse() {
+    let judgement = match Command::parse() {
         Command::Run(options) => run(&options)?,
         Command::Watch(options) => watch::run(&options).and_then(|()| report::judge(&options.setup.out))?,
         Command::Stalls(_) => {
             ensure!(again_isolated("isolated-stalls")?, "the measurement could not run; it needs root");
-            true
+            Judgement::Kept
         }
-        Command::IsolatedStalls(options) => stalls::run(&options).map(|()| true)?,
+        Command::IsolatedStalls(options) => stalls::run(&options).map(|()| Judgement::Kept)?,
         Command::Check { folder } => report::judge(&folder)?,
-        Command::Isolated(options) => round::run(&options).map(|()| true)?,
-        Command::Client { orders } => client::main(&orders).map(|()| true)?,
+        Command::Isolated(options) => round::run(&options).map(|()| Judgement::Kept)?,
+        Command::Client { orders } => client::main(&orders).map(|()| Judgement::Kept)?,
     };
     // An error gives 1, so a script can tell a broken promise from a check that could not run.
-    Ok(if kept { ExitCode::SUCCESS } else { ExitCode::from(3) })
+    Ok(match judgement {
+        Judgement::Kept => ExitCode::SUCCESS,
+        Judgement::Violated => ExitCode::from(3),
+        Judgement::Untested => ExitCode::from(4),
+    })
 }
 
 /// Runs this program with the same arguments but another command, in namespaces of its own.
@@ -57,15 +63,16 @@ fn again_isolated(command: &str) -> Result<bool> {
     Ok(status.context("cannot run unshare")?.success())
 }
 
-fn run(options: &round::Options) -> Result<bool> {
+fn run(options: &round::Options) -> Result<Judgement> {
     if options.unprivileged {
         round::run(options)?;
     } else {
         ensure!(again_isolated("isolated")?, "the round could not run; without root, pass --unprivileged");
     }
-    let kept = report::judge(&options.setup.out)?;
-    if kept {
-        std::fs::remove_dir_all(options.setup.out.join("cluster"))?;
+    let judgement = report::judge(&options.setup.out)?;
+    if judgement == Judgement::Kept {
+        let data = ["cluster", "follower/cluster"].map(|name| options.setup.out.join(name));
+        data.iter().filter(|folder| folder.exists()).try_for_each(std::fs::remove_dir_all)?;
     }
-    Ok(kept)
+    Ok(judgement)
 }

@@ -8,7 +8,8 @@ use std::path::Path;
 use anyhow::Result;
 
 use crate::check::check;
-use crate::client::DATABASES;
+use crate::client::{DATABASES, Load};
+use crate::evidence::{self, Count};
 use crate::record::{Mark, Micros, Mode, Op, Outcome, Record, SECOND, Transaction, Via};
 use crate::sql;
 
@@ -17,14 +18,27 @@ const SHOWN: (usize, usize) = (3, 700);
 
 type Filter<'a> = &'a dyn Fn(&Transaction) -> bool;
 
-/// Checks the record of the round in `folder`, prints a report, and says whether every promise was kept.
+/// What a round has shown.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Judgement {
+    /// Every promise was kept.
+    Kept,
+    /// One was broken.
+    Violated,
+    /// None was broken, but one of the round's features never happened.
+    Untested,
+}
+
+/// Checks the record of the round in `folder`, and prints a report.
 ///
 /// It leaves `report.txt`, `chart.svg`, `stalls.txt` and `violations.txt` there.
-pub fn judge(folder: &Path) -> Result<bool> {
+pub fn judge(folder: &Path) -> Result<Judgement> {
     let record = Record::load(&folder.join("record"))?;
     crate::chart::draw(&record, &folder.join("chart.svg"))?;
     let sql_records = sql::record::Record::load_all(&folder.join("record"))?;
-    let mut report = counts(&record)? + &sql::counts::describe(&sql_records) + &stalls(&record)?;
+    let evidence = evidence::count(&record, &sql_records);
+    let mut report =
+        counts(&record)? + &sql::counts::describe(&sql_records) + &features(&evidence)? + &stalls(&record)?;
     let mut verdicts = check(&record);
     if !sql_records.is_empty() {
         verdicts.extend(sql::check::check(&sql_records, &record.marks));
@@ -42,11 +56,28 @@ pub fn judge(folder: &Path) -> Result<bool> {
             }
         }
     }
+    for Count { feature, what, .. } in evidence.iter().filter(|count| count.is_lacking()) {
+        writeln!(report, "UNTESTED  {feature:?}: 0 {what}")?;
+    }
     print!("{report}");
     fs::write(folder.join("report.txt"), report)?;
     fs::write(folder.join("stalls.txt"), every_stall(&record)?)?;
     fs::write(folder.join("violations.txt"), &all)?;
-    Ok(all.is_empty())
+    Ok(match (all.is_empty(), evidence.iter().any(Count::is_lacking)) {
+        (false, _) => Judgement::Violated,
+        (true, true) => Judgement::Untested,
+        (true, false) => Judgement::Kept,
+    })
+}
+
+fn features(evidence: &[Count]) -> Result<String> {
+    let mut text = String::new();
+    for counts in evidence.chunk_by(|one, other| one.feature == other.feature) {
+        writeln!(text, "{:?}", counts[0].feature)?;
+        counts.iter().try_for_each(|Count { times, what, .. }| writeln!(text, "{times:9} {what}"))?;
+        text.push('\n');
+    }
+    Ok(text)
 }
 
 /// How much of each thing there was to check, so that an empty check cannot pass for a clean one.
@@ -81,7 +112,7 @@ fn counts(record: &Record) -> Result<String> {
         ("readers that outlasted the window", &|t| {
             ended(t, Outcome::Committed) && has(t, |op| matches!(op, Op::Wait(1000..)))
         }),
-        ("large commits", &|t| t.made().is_some() && t.appends().count() > 100),
+        ("large commits", &|t| t.made().is_some() && t.is_large()),
         ("schema changes and vacuums", &|t| {
             ended(t, Outcome::Committed) && has(t, |op| matches!(op, Op::Maintain(_)))
         }),
@@ -107,7 +138,7 @@ fn acknowledgements(record: &Record, name: &str) -> Vec<Micros> {
 /// Each half second or more without a write, by the time of day, to be laid beside faults that came from outside.
 fn every_stall(record: &Record) -> Result<String> {
     let mut lines = Vec::new();
-    for database in DATABASES.iter().filter(|db| !db.bulk) {
+    for database in DATABASES.iter().filter(|db| db.load == Load::Light) {
         let ends = acknowledgements(record, database.name);
         for pair in ends.windows(2).filter(|pair| pair[1] - pair[0] >= SECOND / 2) {
             let start = jiff::Timestamp::from_microsecond(pair[0] + record.wall_clock)?;
@@ -121,8 +152,11 @@ fn every_stall(record: &Record) -> Result<String> {
 
 /// For each kind of fault, the longest time that any one database acknowledged no write.
 fn stalls(record: &Record) -> Result<String> {
-    let databases: Vec<_> =
-        DATABASES.iter().filter(|db| !db.bulk).map(|db| acknowledgements(record, db.name)).collect();
+    let databases: Vec<_> = DATABASES
+        .iter()
+        .filter(|db| db.load == Load::Light)
+        .map(|db| acknowledgements(record, db.name))
+        .collect();
     // A gap belongs to the faults during which it ends: it may begin a moment before they do.
     let stall = |mark: &Mark| {
         let gaps = databases.iter().flat_map(|ends| {

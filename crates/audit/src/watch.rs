@@ -5,10 +5,11 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use crate::client::pool::Pool;
 use crate::cluster::Cluster;
+use crate::operator::Operator;
 use crate::record::{Event, Mark, SECOND, now};
 use crate::round;
 
@@ -40,6 +41,7 @@ pub struct Options {
 
 /// Records until the time is up and the cluster is healthy, and then reads everything once more.
 pub fn run(options: &Options) -> Result<()> {
+    ensure!(!options.setup.has_follower(), "only `run` can start a second region");
     let (folder, mut recorder) = options.setup.begin_record()?;
     recorder.write(&Event::ClockError(SECOND))?;
     let prefix = format!("audit-{}-", jiff::Timestamp::now().as_millisecond());
@@ -47,6 +49,9 @@ pub fn run(options: &Options) -> Result<()> {
     let mut clients = Pool::new(&cluster, &folder.join("record"), options.setup.seed);
     round::prepare(&cluster, &mut clients, &mut recorder, &options.setup)?;
     round::recover(&cluster, &mut clients, now(), Duration::from_secs(options.patience))?;
+    let mut operator = Operator::new(&folder, options.setup.seed);
+    operator.start(&cluster, &options.setup.features(), &Vec::from_iter(clients.databases()))?;
+    thread::sleep(round::CALM);
     eprintln!("recording on {prefix}*; faults may come for the next {} s", options.seconds);
 
     // Nothing here knows when a fault is in force, so one mark covers the whole round.
@@ -73,6 +78,7 @@ pub fn run(options: &Options) -> Result<()> {
 
     let outcomes = [
         recovered.context("after the faults"),
+        operator.dismiss(),
         clients.dismiss_workers(),
         round::survey(&cluster, &mut clients),
         round::panics(&folder),

@@ -22,7 +22,7 @@ fn play(arguments: &[&str]) {
 #[test]
 fn every_promise_is_kept_while_servers_clients_and_etcd_members_are_killed_and_paused() {
     let faults = "Server:Kill,Server:Pause,Clients:Kill,Clients:Pause,Leader:Kill,Leader:Pause,Follower:Kill";
-    play(&["--seconds=45", "--sql-clients=0", "--only", faults]);
+    play(&["--seconds=45", "--no-features", "--sql-clients=0", "--only", faults]);
 }
 
 #[test]
@@ -37,5 +37,5 @@ fn careless_clients_of_rich_schemas_lose_nothing_through_outages_and_damaged_dis
         "Server:DamagedDisk",
         "Leader:DamagedInCrash",
     ];
-    play(&["--seconds=55", "--sql-clients=28", "--only", &faults.join(",")]);
+    play(&["--seconds=55", "--no-features", "--sql-clients=28", "--only", &faults.join(",")]);
 }

@@ -2,13 +2,15 @@
 //!
 //! A client that chose a short timeout may give up, but only after that long.
 
-use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC};
+use rusqlite::ffi::{SQLITE_BUSY, SQLITE_CANTOPEN, SQLITE_IOERR, SQLITE_IOERR_FSYNC, SQLITE_READONLY};
 
 use super::history::{History, stamps};
 use crate::record::{DEFAULT_TIMEOUT, Failure, Mark, Micros, Mode, Outcome, SECOND, SKEW, Transaction};
 
 /// What the refusal of a snapshot may say when all is well.
 const REASONS: [&str; 3] = ["expired", "in the future", "before the database was created"];
+/// What it may say in a region that takes no writes, and so lacks the latest commits.
+const BEYOND_A_REGION: [&str; 2] = ["has not reached this follower", "fenced"];
 /// A pin outlasts this much silence with time to spare, after a takeover too.
 const BRIEF: Micros = 10 * SECOND;
 
@@ -48,6 +50,15 @@ fn asks_for_doubtful_time(history: &History, transaction: &Transaction) -> bool 
         && history.transactions.iter().flat_map(|other| stamps(other)).all(|stamp| stamp.time != time)
 }
 
+/// Whether it asks for a time between the last that a lost source had passed on, and the promotion.
+fn asks_for_lost_time(history: &History, transaction: &Transaction) -> bool {
+    let (Mode::AtTime(time), Some(promotion)) = (transaction.request.mode, &history.record.promotion) else {
+        return false;
+    };
+    let is_later = promotion.whole_through.get(history.database).is_some_and(|whole| time > *whole);
+    promotion.source_was_down && is_later && time <= promotion.end + history.record.wall_clock
+}
+
 fn objection(
     history: &History,
     transaction: &Transaction,
@@ -63,6 +74,7 @@ fn objection(
     let may_lose_pin = |mark: &&Mark| {
         mark.recovered - mark.start > BRIEF || mark.kinds.iter().any(|kind| kind.starts_with("Clients"))
     };
+    let takes_writes = history.record.takes_writes(transaction);
     let says = |words: &str| failure.text.contains(words);
     match failure.code & 0xff {
         _ if says("is damaged") => Some("word of damage, though good copies exist"),
@@ -70,6 +82,13 @@ fn objection(
             Some("its open snapshot collected, though it was alive and in touch")
         }
         SQLITE_BUSY => None,
+        SQLITE_READONLY if !takes_writes => None,
+        SQLITE_CANTOPEN
+            if !takes_writes && transaction.is_snapshot() && BEYOND_A_REGION.into_iter().any(says) =>
+        {
+            None
+        }
+        SQLITE_CANTOPEN if asks_for_lost_time(history, transaction) => None,
         _ if failure.code == SQLITE_IOERR_FSYNC && !failure.from_commit => {
             Some("an unknown outcome before its commit")
         }

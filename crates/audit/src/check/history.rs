@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use crate::record::{Element, Key, Micros, Mode, Op, Record, Stamp, Transaction};
+use crate::record::{Element, Key, Micros, Mode, Op, Outcome, Record, Stamp, Transaction};
 
 /// One list as one transaction read it, without that transaction's own appends.
 pub struct Sighting<'a> {
@@ -92,6 +92,13 @@ impl<'a> History<'a> {
     /// The newest version that any client had been told of before `moment`.
     pub fn known_before(&self, moment: Micros) -> u64 {
         newest_before(&self.known, moment)
+    }
+
+    /// Whether a transaction must see all that was acknowledged before it began, in either region.
+    pub fn is_current(&self, transaction: &Transaction) -> bool {
+        let may_have_written = transaction.appends().next().is_some()
+            && matches!(transaction.answer.outcome, Outcome::Committed | Outcome::Unknown);
+        transaction.is_fresh() && (self.record.takes_writes(transaction) || may_have_written)
     }
 
     /// Whether the survey found this element in this list.

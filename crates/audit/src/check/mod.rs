@@ -5,7 +5,11 @@ mod copies;
 mod durable;
 mod errors;
 mod exact_history;
+mod feed;
+mod follower;
 mod history;
+mod migrations;
+mod moves;
 mod no_forks;
 mod no_stale_votes;
 mod one_version;
@@ -22,7 +26,7 @@ pub(crate) use history::{newest_before, running_maximum};
 /// Describes each violation that it finds in one database's history.
 type Checker = fn(&History) -> Vec<String>;
 
-const CHECKERS: [(&str, Checker); 10] = [
+const CHECKERS: [(&str, Checker); 13] = [
     ("durable", durable::check),
     ("serializable", serializable::check),
     ("strict order (adya)", strict_order::check),
@@ -33,6 +37,9 @@ const CHECKERS: [(&str, Checker); 10] = [
     ("no forks", no_forks::check),
     ("no stale votes", no_stale_votes::check),
     ("honest errors", errors::check),
+    ("moves", moves::check),
+    ("migrations", migrations::check),
+    ("exact feed", feed::check),
 ];
 
 /// What one checker found.
@@ -47,11 +54,14 @@ pub struct Verdict {
 /// Holds a record against every promise.
 pub fn check(record: &Record) -> Vec<Verdict> {
     let databases: BTreeSet<&str> = record.transactions.iter().map(|t| t.request.database.as_str()).collect();
+    let surviving = follower::without_lost_commits(record);
     let check_database = |database| {
-        let history = History::new(record, database);
-        CHECKERS.map(|(_, checker)| checker(&history))
+        let history = History::new(&surviving, database);
+        let of_follower = follower::check(record, database);
+        CHECKERS.map(|(_, checker)| checker(&history)).into_iter().chain([of_follower])
     };
-    let mut verdicts = Vec::from(CHECKERS.map(|(promise, _)| Verdict { promise, violations: Vec::new() }));
+    let promises = CHECKERS.map(|(promise, _)| promise).into_iter().chain(["a true follower"]);
+    let mut verdicts = Vec::from_iter(promises.map(|promise| Verdict { promise, violations: Vec::new() }));
     thread::scope(|scope| {
         let threads: Vec<_> =
             databases.iter().map(|database| scope.spawn(|| check_database(database))).collect();

@@ -15,7 +15,7 @@ pub fn check(history: &History) -> Vec<String> {
         let only_waits = |t: &Transaction| {
             t.request.mode == Mode::Deferred && t.request.ops.iter().all(|op| matches!(op, Op::Wait(_)))
         };
-        for transaction in during.filter(|t| t.is_fresh() && !only_waits(t)) {
+        for transaction in during.filter(|t| history.is_current(t) && !only_waits(t)) {
             let due = history.known_before(transaction.request.start);
             let went_back = stamps(transaction).any(|stamp| stamp.version < due);
             let forgotten = history.lists.is_some()

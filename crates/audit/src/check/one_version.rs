@@ -19,12 +19,12 @@ pub fn check(history: &History) -> Vec<String> {
         };
         let (start, process) = (transaction.request.start, transaction.request.client / CLIENTS_PER_PROCESS);
         let due = match transaction.request.mode {
-            _ if transaction.is_snapshot() => 0,
-            Mode::Stale(staleness) => {
+            Mode::Stale(staleness) if history.record.takes_writes(transaction) => {
                 let own = own_commits.get(&process).map_or(0, |commits| newest_before(commits, start));
                 history.known_before(start - staleness).max(own)
             }
-            _ => history.known_before(start),
+            _ if history.is_current(transaction) => history.known_before(start),
+            _ => 0,
         };
         let saw = transaction.answer.saw.map(|stamp| stamp.version);
         if span.first > span.last {

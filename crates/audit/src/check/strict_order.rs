@@ -12,7 +12,7 @@ use crate::record::{Micros, Op, Outcome, Transaction};
 pub fn check(history: &History) -> Vec<String> {
     let mut interner = Interner::default();
     let mut steps = Vec::new();
-    for (process, transaction) in history.transactions.iter().filter(|t| t.is_fresh()).enumerate() {
+    for (process, transaction) in history.transactions.iter().filter(|t| history.is_current(t)).enumerate() {
         let kind = match transaction.answer.outcome {
             Outcome::Committed => OpType::Ok,
             // adya takes the reads of an uncertain transaction for committed ones, so the survey decides.

@@ -10,7 +10,7 @@ use rusqlite::{Connection, OpenFlags};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Orders, lists};
-use crate::cluster::run;
+use crate::cluster::{dependent, run};
 use crate::record::{Key, Via, now};
 
 /// A restore that has no turn after this many steps is left to run.
@@ -89,10 +89,9 @@ impl Duplicate {
         Ok(Connection::open_with_flags(format!("file:{}?vfs=pagefold{parameters}", self.name), flags)?)
     }
 
-    /// A command that ends with this client, even if it is paused then.
     fn command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new("setpriv");
-        command.args(["--pdeathsig", "KILL"]).arg(&self.program).args(arguments);
+        let mut command = dependent(&self.program);
+        command.args(arguments);
         command
     }
 }

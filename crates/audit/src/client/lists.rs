@@ -5,7 +5,7 @@
 
 use rusqlite::{Connection, Error, Result, ffi, params};
 
-use crate::record::{Element, Key, Lists};
+use crate::record::{Element, Key, Lists, Migrated};
 
 /// Creates the tables.
 pub const SCHEMA: &str = "
@@ -16,6 +16,9 @@ pub const SCHEMA: &str = "
         PRIMARY KEY(key, place)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS scattered(id INTEGER PRIMARY KEY, key INTEGER, place INTEGER,
         elements TEXT, pad BLOB, UNIQUE(key, place));";
+
+/// What a tenant has besides, for its migrations to leave their effects in.
+pub const TENANT_SCHEMA: &str = "CREATE TABLE IF NOT EXISTS effects(file INTEGER)";
 
 struct Table {
     name: &'static str,
@@ -54,10 +57,15 @@ fn table(key: Key) -> &'static Table {
     &TABLES[(key / KEYS_PER_TABLE) as usize]
 }
 
-fn padding(element: Element, length: usize) -> Vec<u8> {
+pub fn padding(element: Element, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     fastrand::Rng::with_seed(element).fill(&mut bytes);
     bytes
+}
+
+/// The name of the table that holds a list.
+pub fn table_name(key: Key) -> &'static str {
+    table(key).name
 }
 
 fn error(code: i32, text: String) -> Error {
@@ -101,6 +109,22 @@ pub fn repack(db: &Connection, lists: &[(Key, Vec<Element>)]) -> Result<()> {
         append(db, *key, list, 0)?;
     }
     Ok(())
+}
+
+pub fn read_migrations(db: &Connection) -> Result<Migrated> {
+    let numbers =
+        |sql: &str| db.prepare_cached(sql)?.query_map([], |row| row.get(0))?.collect::<Result<Vec<u32>>>();
+    let effects = numbers(
+        "SELECT file FROM effects UNION ALL
+         SELECT CAST(substr(name, 8) AS INTEGER) FROM sqlite_schema WHERE name GLOB 'effect_*' ORDER BY 1",
+    )?;
+    if numbers("SELECT 1 FROM sqlite_schema WHERE name = 'pagefold_migrations'")?.is_empty() {
+        return Ok(Migrated { files: Vec::new(), effects });
+    }
+    Ok(Migrated {
+        files: numbers("SELECT CAST(name AS INTEGER) FROM pagefold_migrations ORDER BY 1")?,
+        effects,
+    })
 }
 
 pub fn check_integrity(db: &Connection) -> Result<()> {

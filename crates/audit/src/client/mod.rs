@@ -14,10 +14,11 @@ use anyhow::{Context, Result, anyhow};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::record::{CLIENTS_PER_PROCESS, DEFAULT_TIMEOUT, Micros, Outcome, SECOND};
+use crate::record::{CLIENTS_PER_PROCESS, DEFAULT_TIMEOUT, Micros, Outcome, Region, SECOND};
 use crate::sql::client::{self as sql, Site};
+pub(crate) use lists::padding;
 use session::Session;
-pub(crate) use workload::DATABASES;
+pub(crate) use workload::{DATABASES, Load, REBUILD, TENANTS};
 use workload::{Database, Plan, Workload};
 
 /// How many clients a worker process runs. They share the extension's cache, each at a version of its own.
@@ -34,6 +35,8 @@ pub(crate) enum Task {
     Create,
     /// Runs the workload until its standard input is closed.
     Work,
+    /// The same on a follower, where it mostly reads.
+    Visit,
     /// Reads the whole database.
     Survey,
 }
@@ -62,6 +65,7 @@ pub(crate) struct Orders {
     task: Task,
     process: u32,
     database: Subject,
+    region: Region,
     /// How many workers of that database come before it. A process that replaces another takes its rank.
     rank: usize,
     /// What the cluster's name for it begins with.
@@ -123,9 +127,12 @@ pub fn main(orders: &str) -> Result<()> {
 fn serve_lists(orders: &Orders, database: &'static Database) -> Result<()> {
     match orders.task {
         Task::Create => create(&orders.uri(), database),
-        Task::Work => run_clients(orders, |client, dismissed| work(orders, database, client, dismissed)),
+        Task::Work | Task::Visit => {
+            run_clients(orders, |client, dismissed| work(orders, database, client, dismissed))
+        }
         Task::Survey => {
-            let failure = Session::new(orders, orders.process * THREADS)?.run(Plan::survey())?.answer.failure;
+            let failure =
+                Session::new(orders, orders.process * THREADS)?.run(Plan::survey(database))?.answer.failure;
             failure.map_or(Ok(()), |failure| Err(anyhow!(failure.text)))
         }
     }
@@ -136,7 +143,7 @@ fn serve_sql(orders: &Orders, database: &'static sql::Database) -> Result<()> {
     let timeout = orders.timeout().unwrap_or(DEFAULT_TIMEOUT);
     match orders.task {
         Task::Create => site.create(),
-        Task::Work => {
+        Task::Work | Task::Visit => {
             run_clients(orders, |client, dismissed| site.work(client, orders.seed, timeout, dismissed))
         }
         Task::Survey => site.survey(),
@@ -158,6 +165,9 @@ fn run_clients(orders: &Orders, client: impl Fn(u32, &dyn Fn() -> bool) -> Resul
 fn create(uri: &str, database: &Database) -> Result<()> {
     let db = Connection::open(uri)?;
     db.pragma_update(None, "page_size", database.page_size)?;
+    if database.load == Load::Migrations {
+        db.execute_batch(lists::TENANT_SCHEMA)?;
+    }
     Ok(db.execute_batch(lists::SCHEMA)?)
 }
 
@@ -172,6 +182,7 @@ fn work(
     let only_reads = client % THREADS == THREADS - 1;
     while !dismissed() {
         let plan = match client % THREADS {
+            _ if orders.task == Task::Visit => workload.next_on_follower(),
             0 => workload.next_short(),
             1 => workload.next_of_any_kind(),
             _ => workload.next_read(),
@@ -181,6 +192,15 @@ fn work(
             workload.remember(stamp, key);
             // Tells the pool that this database takes writes.
             println!("{}", transaction.request.start);
+        }
+        if let Some(built) =
+            transaction.answer.committed.filter(|_| transaction.answer.effort.online_indexes > 0)
+            && database.load == Load::Trees
+        {
+            session.run(Plan::check_of(built.version))?;
+        }
+        if orders.task == Task::Visit {
+            thread::sleep(Duration::from_millis(20));
         }
         // Reads, or the instant refusals of an outage, would otherwise swamp the record.
         if only_reads || transaction.answer.outcome == Outcome::Failed {

@@ -20,6 +20,9 @@ use crate::record::{Micros, SECOND, now};
 /// A client that takes longer than this over one transaction on a healthy cluster has hung.
 const HUNG: Duration = Duration::from_secs(120);
 
+/// The processes of the second region are numbered from here, and those of the first stay below it.
+const SECOND_REGION_PROCESSES: u32 = 60_000;
+
 struct Client {
     process: Child,
     orders: Orders,
@@ -47,6 +50,7 @@ impl Pool {
             task: Task::Create,
             process: 0,
             database: Subject::Lists(0),
+            region: cluster.region,
             rank: 0,
             prefix: cluster.name(""),
             extension: cluster.extension(),
@@ -55,6 +59,18 @@ impl Pool {
             round_start: now(),
         };
         Self { orders, environment: cluster.environment(), workers: Vec::new(), last_writes: BTreeMap::new() }
+    }
+
+    /// An empty pool for the second region.
+    pub fn for_follower(&self, follower: &Cluster) -> Self {
+        let orders =
+            Orders { region: follower.region, process: SECOND_REGION_PROCESSES, ..self.orders.clone() };
+        Self {
+            orders,
+            environment: follower.environment(),
+            workers: Vec::new(),
+            last_writes: BTreeMap::new(),
+        }
     }
 
     fn spawn(&mut self, task: Task, database: Subject, rank: usize) -> Result<Client> {
@@ -100,6 +116,13 @@ impl Pool {
         Ok(())
     }
 
+    /// Starts a process that mostly reads a database, as on a follower.
+    pub fn start_visitor(&mut self, database: Subject) -> Result<()> {
+        let client = self.spawn(Task::Visit, database, 0)?;
+        self.workers.push(client);
+        Ok(())
+    }
+
     /// Has every database read for the last time, by new processes.
     pub fn survey(&mut self) -> Result<()> {
         self.run_on_each(Task::Survey, &Vec::from_iter(self.last_writes.keys().copied()))
@@ -110,14 +133,20 @@ impl Pool {
         self.last_writes.keys().map(|database| database.name())
     }
 
+    /// The names of those that keep lists.
+    pub fn list_databases(&self) -> Vec<&'static str> {
+        let lists = self.last_writes.keys().filter(|database| matches!(database, Subject::Lists(_)));
+        lists.map(|database| database.name()).collect()
+    }
+
     /// Replaces the workers that have been killed. Any other end is an error.
     pub fn replace_killed(&mut self) -> Result<()> {
         for worker in 0..self.workers.len() {
             match self.workers[worker].process.try_wait()? {
                 None => {}
                 Some(status) if status.signal() == Some(Signal::KILL.as_raw()) => {
-                    let Orders { database, rank, .. } = self.workers[worker].orders;
-                    self.workers[worker] = self.spawn(Task::Work, database, rank)?;
+                    let Orders { task, database, rank, .. } = self.workers[worker].orders;
+                    self.workers[worker] = self.spawn(task, database, rank)?;
                 }
                 Some(_) => self.workers.remove(worker).finish()?,
             }

@@ -13,7 +13,7 @@ use super::workload::{Ending, Plan};
 use super::{Orders, lists};
 use crate::pragma::pragma;
 use crate::record::{
-    Answer, Event, Failure, Mode, Op, Outcome, Recorder, Request, Stamp, Transaction, Via, now,
+    Answer, Effort, Event, Failure, Mode, Op, Outcome, Recorder, Request, Stamp, Transaction, Via, now,
 };
 
 pub struct Session {
@@ -45,6 +45,7 @@ impl Session {
         let request = Request {
             client: self.client,
             database: self.orders.database.name().into(),
+            region: self.orders.region,
             timeout: self.orders.timeout(),
             mode,
             ops,
@@ -66,9 +67,19 @@ impl Session {
         let kept = self.place_for(transaction).and_then(Option::take);
         match kept.map_or_else(|| self.open(mode), Ok) {
             Ok(db) => {
+                let maintains = transaction.request.ops.iter().any(|op| matches!(op, Op::Maintain(_)));
+                let before = (maintains || transaction.is_large()).then(|| effort(&db)).flatten();
                 self.attempt(&db, transaction, ending)?;
                 let reusable =
                     ending != Ending::Close && (db.is_autocommit() || db.execute_batch("ROLLBACK").is_ok());
+                if let Some(before) = before
+                    && let Some(after) = effort(&db)
+                {
+                    transaction.answer.effort = Effort {
+                        locked_trees: after.locked_trees - before.locked_trees,
+                        online_indexes: after.online_indexes - before.online_indexes,
+                    };
+                }
                 if reusable && let Some(place) = self.place_for(transaction) {
                     *place = Some(db);
                 }
@@ -178,6 +189,9 @@ fn steps(db: &Connection, ops: &[Op], answer: &mut Answer) -> rusqlite::Result<(
             Op::Wait(milliseconds) => thread::sleep(Duration::from_millis(milliseconds)),
             Op::Maintain(ref sql) => db.execute_batch(sql)?,
             Op::CheckIntegrity => lists::check_integrity(db)?,
+            Op::ReadMigrations => {
+                (answer.migrated, answer.saw) = (Some(lists::read_migrations(db)?), stamp(db))
+            }
         }
     }
     Ok(())
@@ -193,6 +207,10 @@ fn fail(answer: &mut Answer, error: &rusqlite::Error, from_commit: bool, explana
 
 fn explanation(db: &Connection) -> String {
     pragma(db, "pagefold_error").unwrap_or_default()
+}
+
+fn effort(db: &Connection) -> Option<Effort> {
+    serde_json::from_str(&pragma(db, "pagefold_stats")?).ok()
 }
 
 fn stamp(db: &Connection) -> Option<Stamp> {

@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use fastrand::Rng;
 
-use super::lists::{KEYS, KEYS_PER_TABLE};
+use super::lists::{KEYS, KEYS_PER_TABLE, table_name};
+use crate::feature::Feature;
 use crate::record::{Element, Key, Micros, Mode, Op, SECOND, Stamp, Via, now};
 
 /// A database, and the way that its clients use it.
@@ -19,17 +20,47 @@ pub struct Database {
     active_lists: u64,
     /// Its retention, if short enough for collection to run during a round.
     pub window: Option<Micros>,
-    /// Whether it gets large transactions, schema changes and `VACUUM`, which stall the writers of their tables by design.
-    pub bulk: bool,
+    /// What it gets besides short transactions.
+    pub load: Load,
+    /// The features that it is there for, or none if every round has it.
+    pub features: &'static [Feature],
 }
 
-/// The databases of every round.
-pub const DATABASES: [Database; 4] = [
-    Database { name: "hot", page_size: 4096, active_lists: 8, window: None, bulk: false },
-    Database { name: "wide", page_size: 512, active_lists: 1000, window: None, bulk: false },
-    Database { name: "brief", page_size: 1024, active_lists: 100, window: Some(10 * SECOND), bulk: false },
-    Database { name: "bulk", page_size: 4096, active_lists: 100, window: Some(20 * SECOND), bulk: true },
+/// What a database gets besides short transactions. Any of it may stall writers, by design.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Load {
+    Light,
+    /// Very large transactions, changes of the schema and `VACUUM`.
+    Bulk,
+    /// Large transactions in one table, and index builds. Most writers keep to one table for a while.
+    Trees,
+    /// `pagefold migrate`.
+    Migrations,
+}
+
+const USUAL: Database =
+    Database { name: "", page_size: 4096, active_lists: 100, window: None, load: Load::Light, features: &[] };
+const TENANT: Database = Database { load: Load::Migrations, features: &[Feature::Migrations], ..USUAL };
+
+/// The databases of lists.
+pub const DATABASES: [Database; 7] = [
+    Database { name: "hot", active_lists: 8, ..USUAL },
+    Database { name: "wide", page_size: 512, active_lists: 1000, ..USUAL },
+    Database { name: "brief", page_size: 1024, window: Some(10 * SECOND), ..USUAL },
+    Database { name: "bulk", window: Some(20 * SECOND), load: Load::Bulk, ..USUAL },
+    Database {
+        name: "trees",
+        page_size: 512,
+        load: Load::Trees,
+        features: &[Feature::TreeLocks, Feature::OnlineIndexes],
+        ..USUAL
+    },
+    Database { name: "tenant1", ..TENANT },
+    Database { name: "tenant2", page_size: 512, ..TENANT },
 ];
+
+/// The pattern that matches the tenants, and none of their copies.
+pub const TENANTS: &str = "tenant?";
 
 /// The active lists change at this rate, so that none grows long.
 const NEW_LISTS_PER_SECOND: i64 = 100;
@@ -47,7 +78,7 @@ const INDEXES: [(&str, &str); 4] = [
 ];
 
 /// A migration that copies a table, and changes no list.
-const REBUILD: &str = "
+pub const REBUILD: &str = "
     CREATE TABLE rebuilt(id INTEGER PRIMARY KEY AUTOINCREMENT, key INTEGER, elements TEXT, pad BLOB);
     INSERT INTO rebuilt SELECT * FROM serial;
     DROP TABLE serial;
@@ -77,10 +108,16 @@ impl Plan {
     }
 
     /// Reads everything.
-    pub fn survey() -> Self {
+    pub fn survey(database: &Database) -> Self {
         let tables = (0..KEYS).step_by(KEYS_PER_TABLE as usize);
         let reads = tables.map(|first| Op::Read(first, first + KEYS_PER_TABLE - 1));
-        Self::commit(Mode::Survey, reads.chain([Op::CheckIntegrity]).collect())
+        let migrations = (database.load == Load::Migrations).then_some(Op::ReadMigrations);
+        Self::commit(Mode::Survey, reads.chain(migrations).chain([Op::CheckIntegrity]).collect())
+    }
+
+    /// Holds every index of one version against its table.
+    pub fn check_of(version: u64) -> Self {
+        Self::commit(Mode::AtVersion(version), vec![Op::CheckIntegrity])
     }
 }
 
@@ -91,6 +128,8 @@ pub struct Workload {
     last_element: Element,
     /// Versions that this client made, each with a list that it changed.
     past: VecDeque<(Stamp, Key)>,
+    /// The table that it keeps to for now, if it does.
+    table: Option<u64>,
 }
 
 impl Workload {
@@ -102,6 +141,7 @@ impl Workload {
             round_start,
             last_element: u64::from(client) * 10_000_000,
             past: VecDeque::new(),
+            table: None,
         }
     }
 
@@ -114,20 +154,41 @@ impl Workload {
     }
 
     pub fn next_of_any_kind(&mut self) -> Plan {
+        let load = self.database.load;
         match self.rng.u32(..10_000) {
             0..4 => Plan::commit(Mode::Deferred, vec![self.read(), Op::CheckIntegrity]),
             4..6 if self.database.window.is_some() => self.long_reader(),
-            10..40 if self.database.bulk => self.large(4_000..100_000),
-            40..60 if self.database.bulk => self.maintenance(),
+            10..40 if load == Load::Bulk => self.large(4_000..100_000),
+            40..60 if load == Load::Bulk => self.maintenance(),
             60..75 => self.copy(),
-            1100..1160 if self.database.bulk => self.maintenance(),
+            1100..1160 if load == Load::Bulk => self.maintenance(),
             100..1000 => self.snapshot(),
-            1000..1100 if self.database.bulk => self.large(4_000..8_000),
+            1000..1100 if load == Load::Bulk => self.large(4_000..8_000),
+            1000..1150 if load == Load::Trees => self.large_in_one_table(),
+            1150..1450 if load == Load::Trees => self.index(),
+            1000..1500 if load == Load::Migrations => {
+                let ops = vec![self.step(), Op::ReadMigrations, self.step()];
+                self.writer(ops)
+            }
             _ => self.next_short(),
         }
     }
 
+    /// For a follower: reads of the present and of the last seconds, and a few writes, which it must refuse.
+    pub fn next_on_follower(&mut self) -> Plan {
+        let mode = match self.rng.u8(..10) {
+            0 => return self.next_short(),
+            1 => Mode::AtTime(jiff::Timestamp::now().as_microsecond() - self.rng.i64(0..3 * SECOND)),
+            _ => Mode::Deferred,
+        };
+        let migrations = (self.database.load == Load::Migrations).then_some(Op::ReadMigrations);
+        Plan::commit(mode, [self.read(), self.scan()].into_iter().chain(migrations).collect())
+    }
+
     pub fn next_short(&mut self) -> Plan {
+        if self.database.load == Load::Trees && self.rng.u8(..30) == 0 {
+            self.table = Some(self.rng.u64(..5)).filter(|table| table * KEYS_PER_TABLE < KEYS);
+        }
         match self.rng.u8(..100) {
             0..12 => Plan::commit(Mode::Autocommit, vec![self.append()]),
             12..18 => Plan::commit(Mode::Autocommit, vec![self.read()]),
@@ -188,9 +249,45 @@ impl Workload {
         self.writer(ops)
     }
 
-    fn maintenance(&mut self) -> Plan {
+    /// Writes over 1,024 pages of one table, which locks that, and leaves the writers of the others time to commit.
+    fn large_in_one_table(&mut self) -> Plan {
+        let first = self.active_key() / KEYS_PER_TABLE * KEYS_PER_TABLE;
+        // Rewriting the rows from a stale snapshot would lose appends. Shorter padding is still right.
+        let trim =
+            format!("UPDATE {} SET pad = substr(pad, 1, 30) WHERE length(pad) > 30", table_name(first));
+        let (own, pad) = (first + self.rng.u64(..20), self.rng.usize(5500..8000));
+        let mut ops = vec![Op::Read(own, own)];
+        ops.extend(self.rng.bool().then(|| self.step()));
+        ops.extend((self.rng.u8(..4) > 0).then_some(Op::Maintain(trim)));
+        ops.extend((0..110).map(|n| Op::Append(own + n * (KEYS_PER_TABLE / 110), self.element(), pad)));
+        ops.push(Op::Wait(self.rng.u64(..200)));
+        ops.extend(self.rng.bool().then(|| self.step()));
+        self.writer(ops)
+    }
+
+    /// Builds an index, alone or in a transaction that leaves others time to write its table, or drops it.
+    fn index(&mut self) -> Plan {
+        let (build, drop) = self.index_statements();
+        match self.rng.u8(..5) {
+            0..2 => Plan::commit(Mode::Autocommit, vec![Op::Maintain(drop)]),
+            2..4 => Plan::commit(Mode::Autocommit, vec![Op::Maintain(build)]),
+            _ => {
+                let build = Op::Maintain(format!("PRAGMA pagefold_online_indexes; {build}"));
+                let ops = vec![build, Op::Wait(self.rng.u64(..300))];
+                self.writer(ops)
+            }
+        }
+    }
+
+    /// The statements that build and drop one of the indexes.
+    fn index_statements(&mut self) -> (String, String) {
         let (name, index) = INDEXES[self.rng.usize(..INDEXES.len())];
         let build = format!("CREATE {}", index.replace('@', &format!("IF NOT EXISTS {name}")));
+        (build, format!("DROP INDEX IF EXISTS {name}"))
+    }
+
+    fn maintenance(&mut self) -> Plan {
+        let (build, drop) = self.index_statements();
         let sql = match self.rng.u8(..13) {
             0 => "VACUUM".into(),
             1 | 2 => {
@@ -203,7 +300,7 @@ impl Workload {
                 let ops = vec![self.read(), build, self.append()];
                 return self.writer(ops);
             }
-            _ => format!("DROP INDEX IF EXISTS {name}"),
+            _ => drop,
         };
         Plan::commit(Mode::Autocommit, vec![Op::Maintain(sql)])
     }
@@ -277,7 +374,8 @@ impl Workload {
 
     fn active_key(&mut self) -> Key {
         let list = self.retired_lists() + self.rng.u64(..self.database.active_lists);
-        Rng::with_seed(list).u64(..KEYS)
+        let key = Rng::with_seed(list).u64(..KEYS);
+        self.table.map_or(key, |table| table * KEYS_PER_TABLE + key % KEYS_PER_TABLE)
     }
 
     fn element(&mut self) -> Element {

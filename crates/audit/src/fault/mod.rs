@@ -15,7 +15,6 @@ use fastrand::Rng;
 use rustix::io::Errno;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 
-use crate::client::DATABASES;
 use crate::client::pool::Pool;
 use crate::cluster::{Cluster, Node, TIMEOUT, run, wait_until};
 use crate::record::{Mark, SKEW, now};
@@ -101,7 +100,8 @@ impl Injector {
         rng.shuffle(&mut nodes);
         if target == Target::Server {
             // Losing a server that owns nothing would prove little.
-            let owner = self.cluster.owner(DATABASES[rng.usize(..DATABASES.len())].name);
+            let databases = self.clients.list_databases();
+            let owner = self.cluster.owner(databases[rng.usize(..databases.len())]);
             nodes.sort_by_key(|node| node.address != owner);
         }
         if target == Target::Clients {

@@ -147,6 +147,11 @@ impl Fault {
         matches!(self.0, Cut(_) | CutFromEtcd | SplitBrain | LoseAnswers | OldMajority | EmptyMajority)
     }
 
+    /// Whether a server's date goes back by over five minutes, as it begins or as it is lifted.
+    pub fn sets_date_far_back(self) -> bool {
+        matches!(self, Self(ClockBack, Server | AllServers) | Self(ClockForward, AllServers))
+    }
+
     pub fn loses_disk(self) -> bool {
         matches!(self.0, EmptyDisk | OldDisk | OldMajority | EmptyMajority) || DAMAGE.contains(&self.0)
     }

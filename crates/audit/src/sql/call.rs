@@ -65,6 +65,8 @@ pub enum Kind {
     Rollback,
     /// `SAVEPOINT`, `RELEASE` or `ROLLBACK TO`, inside a transaction.
     Savepoint,
+    /// A pragma that reads nothing, and that plain SQLite ignores.
+    Pragma,
     /// A query.
     Read,
     /// A statement that changes the file if, and only if, it counts a changed row.

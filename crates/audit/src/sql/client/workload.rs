@@ -3,7 +3,8 @@
 use fastrand::Rng;
 use pagefold_protocol::Ids::{Declared, Exact, Loose, Ordered};
 
-use crate::sql::call::Kind::{Blob, Insert, Maintain, Read, Savepoint, Write};
+use crate::feature::Feature;
+use crate::sql::call::Kind::{Blob, Insert, Maintain, Pragma, Read, Savepoint, Write};
 use crate::sql::call::{Call, Parameter};
 
 /// A group of statements on related tables.
@@ -37,13 +38,22 @@ pub struct Database {
     topics: &'static [Topic],
     /// How many transactions in a thousand change the schema, the statistics or a module's layout.
     upkeep: u32,
+    /// The features that it is there for, or none if every round has it. With any, its upkeep is migrations.
+    pub features: &'static [Feature],
 }
 
-const USUAL: Database =
-    Database { name: "", page_size: 512, encoding: "UTF-8", ids: Exact, topics: &[], upkeep: 0 };
+const USUAL: Database = Database {
+    name: "",
+    page_size: 512,
+    encoding: "UTF-8",
+    ids: Exact,
+    topics: &[],
+    upkeep: 0,
+    features: &[],
+};
 
 /// The databases of the SQL clients. All have the same schema.
-pub const DATABASES: [Database; 8] = [
+pub const DATABASES: [Database; 9] = [
     Database { name: "keyed", page_size: 4096, topics: &[Keyed], ..USUAL },
     Database { name: "shop", encoding: "UTF-16le", topics: &[Keyed, Orders, Orders], upkeep: 30, ..USUAL },
     Database { name: "search", page_size: 1024, topics: &[Text, Text, Text, Keyed], upkeep: 20, ..USUAL },
@@ -65,6 +75,25 @@ pub const DATABASES: [Database; 8] = [
         ..USUAL
     },
     Database { name: "ordered", page_size: 1024, ids: Ordered, topics: &[Ids, Orders], upkeep: 5, ..USUAL },
+    Database {
+        name: "changing",
+        topics: &[Keyed, Keyed, Orders],
+        upkeep: 40,
+        features: &[Feature::Migrations, Feature::OnlineIndexes],
+        ..USUAL
+    },
+];
+
+/// Each changes what later statements give, so a writer that commits across one differs in the replay.
+const MIGRATIONS: [&str; 6] = [
+    // Now and then a row that is written during its build is a duplicate.
+    "CREATE UNIQUE INDEX IF NOT EXISTS one_long_note ON slots(owner) WHERE length(note) > 250",
+    "DROP INDEX IF EXISTS one_long_note",
+    "CREATE INDEX IF NOT EXISTS orders_by_total ON orders(total, stamp)",
+    "DROP INDEX IF EXISTS orders_by_total",
+    "CREATE TRIGGER IF NOT EXISTS slot_added AFTER INSERT ON slots BEGIN \
+        UPDATE accounts SET balance = balance + 1 WHERE id = new.owner; END",
+    "DROP TRIGGER IF EXISTS slot_added",
 ];
 
 const UPKEEP: [&str; 6] = [
@@ -119,6 +148,9 @@ impl Workload {
     pub fn next_script(&mut self) -> Script {
         let mut steps = Vec::new();
         if self.rng.u32(..1000) < self.database.upkeep {
+            if !self.database.features.is_empty() {
+                return self.migration();
+            }
             steps.push(self.upkeep());
         } else if self.rng.u8(..100) < 35 {
             return Script::Statements(self.action());
@@ -129,6 +161,20 @@ impl Workload {
         }
         let begin = self.pick(&["BEGIN", "BEGIN IMMEDIATE"]);
         Script::Transaction { begin, steps, commits: self.rng.u8(..100) >= 8 }
+    }
+
+    fn migration(&mut self) -> Script {
+        let mut steps = vec![call!(Pragma, "PRAGMA pagefold_online_indexes")];
+        if self.rng.u8(..60) == 0 {
+            let stamp = self.stamp();
+            steps.push(call!(Maintain, format!("ALTER TABLE customers ADD COLUMN c{stamp} DEFAULT {stamp}")));
+        }
+        steps.push(call!(Maintain, self.pick(&MIGRATIONS)));
+        // Some go on to use the table after all.
+        if self.rng.u8(..3) == 0 {
+            steps.extend(self.action());
+        }
+        Script::Transaction { begin: self.pick(&["BEGIN", "BEGIN IMMEDIATE"]), steps, commits: true }
     }
 
     fn upkeep(&mut self) -> Call {

@@ -1,5 +1,7 @@
 //! Each checker accepts a right record, and rejects one that breaks its promise.
 
+mod features;
+
 use pagefold_audit::check::check;
 use pagefold_audit::record::*;
 use rusqlite::ffi::{
@@ -36,6 +38,7 @@ fn transaction(start: Micros, version: u64, seen: &[Element], append: Option<Ele
         request: Request {
             client: start as u32,
             database: "db".into(),
+            region: Region::First,
             timeout: None,
             mode: Mode::Deferred,
             ops,

@@ -3,6 +3,8 @@
 //! Each client appends [`Event`]s to a file of its own, one line in one write, and announces a step
 //! before taking it. So the record stays true when the process is killed.
 
+mod commands;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
@@ -12,6 +14,9 @@ use anyhow::{Context, Result};
 use rustix::time::{ClockId, clock_gettime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::feature::Feature;
+pub use commands::*;
 
 /// Names a list.
 pub type Key = u64;
@@ -53,6 +58,32 @@ pub enum Op {
     Maintain(String),
     /// Runs `PRAGMA integrity_check`.
     CheckIntegrity,
+    /// Reads which migrations have been applied, and what they have left.
+    ReadMigrations,
+}
+
+/// Which cluster a client uses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Region {
+    /// The one that a round begins with.
+    #[default]
+    First,
+    /// The one that follows it, and is then promoted.
+    Second,
+}
+
+/// Some of the counts of `PRAGMA pagefold_stats`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Effort {
+    /// Transactions that kept other writers out of only their own tables.
+    pub locked_trees: u64,
+    /// Indexes that were built while others could write their tables.
+    pub online_indexes: u64,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// How a transaction begins.
@@ -129,6 +160,9 @@ pub struct Request {
     pub client: u32,
     /// The database's name.
     pub database: String,
+    /// The cluster that it was sent to.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub region: Region,
     /// Its `PAGEFOLD_TIMEOUT`, if that is shorter than the default.
     pub timeout: Option<Micros>,
     /// How it begins.
@@ -146,7 +180,13 @@ pub struct Answer {
     pub outcome: Outcome,
     /// The lists returned by each read that succeeded, by the position of its step.
     pub reads: Vec<(usize, Lists)>,
-    /// The version reported after the last of those reads.
+    /// What it found of the migrations, if it looked.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub migrated: Option<Migrated>,
+    /// What the extension counted for it, if it is large or changes the schema.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub effort: Effort,
+    /// The version reported after the last of its reads.
     pub saw: Option<Stamp>,
     /// The version reported after an acknowledged commit.
     pub committed: Option<Stamp>,
@@ -179,12 +219,17 @@ impl Transaction {
         self.appends().next().and(self.answer.committed)
     }
 
+    /// Whether it appends to hundreds of lists.
+    pub fn is_large(&self) -> bool {
+        self.appends().count() > 100
+    }
+
     /// Whether it asked for the past rather than the present.
     pub fn is_snapshot(&self) -> bool {
         matches!(self.request.mode, Mode::AtVersion(_) | Mode::AtTime(_) | Mode::Copy(..))
     }
 
-    /// Whether it must see all that was acknowledged before it began.
+    /// Whether it asked for all that its cluster had when it began.
     pub fn is_fresh(&self) -> bool {
         !self.is_snapshot() && !matches!(self.request.mode, Mode::Stale(_))
     }
@@ -192,8 +237,9 @@ impl Transaction {
 
 impl std::fmt::Display for Transaction {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Request { client, database, mode, start, .. } = &self.request;
-        write!(f, "[{database}, client {client}, start {start}, {mode:?}, {:?}]", self.answer.outcome)
+        let Request { client, database, mode, start, region, .. } = &self.request;
+        let region = if *region == Region::Second { " in the second region" } else { "" };
+        write!(f, "[{database}{region}, client {client}, start {start}, {mode:?}, {:?}]", self.answer.outcome)
     }
 }
 
@@ -244,6 +290,26 @@ pub enum Event {
     ClockError(Micros),
     /// Something crashed, hung or did not recover.
     Trouble(String),
+    /// The round has these features.
+    Features(Vec<Feature>),
+    /// A move has ended.
+    Move(Move),
+    /// A purge that ran from the one moment to the other has succeeded.
+    Purge(Micros, Micros),
+    /// A run of the migrations has ended.
+    MigrationRun(MigrationRun),
+    /// A feed is about to begin.
+    FeedRun(FeedRun),
+    /// It has printed a line.
+    FeedLine(FeedLine),
+    /// It has ended.
+    FeedExit(Exit),
+    /// The follower has come further.
+    CaughtUp(CaughtUp),
+    /// At this moment, this node of the follower is about to be killed or paused.
+    FollowerFault(Micros, String),
+    /// The follower has been promoted.
+    Promotion(Promotion),
 }
 
 /// One process's file of events.
@@ -265,13 +331,20 @@ impl Recorder {
 }
 
 /// Reads a file that a [`Recorder`] wrote.
-pub fn read_events<E: DeserializeOwned>(path: &Path, mut take: impl FnMut(E) -> Result<()>) -> Result<()> {
+pub fn read_events<E: DeserializeOwned>(path: &Path, take: impl FnMut(E) -> Result<()>) -> Result<()> {
     let context = || format!("cannot read {}", path.display());
-    let mut file = BufReader::new(File::open(path).with_context(context)?);
+    read_lines(BufReader::new(File::open(path).with_context(context)?), take).with_context(context)
+}
+
+/// Reads lines of JSON from a process that may be killed.
+pub(crate) fn read_lines<E: DeserializeOwned>(
+    mut file: impl BufRead,
+    mut take: impl FnMut(E) -> Result<()>,
+) -> Result<()> {
     let mut line = Vec::new();
     // A line without its end was cut short by a kill, so the step that it announces was never taken.
     while file.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
-        take(serde_json::from_slice(&line).with_context(context)?).with_context(context)?;
+        take(serde_json::from_slice(&line)?)?;
         line.clear();
     }
     Ok(())
@@ -292,6 +365,22 @@ pub struct Record {
     pub clock_error: Micros,
     /// What crashed, hung or did not recover.
     pub troubles: Vec<String>,
+    /// What was to go on beside the clients and the faults.
+    pub features: Vec<Feature>,
+    /// The moves between servers and between cells.
+    pub moves: Vec<Move>,
+    /// When each purge that succeeded began and ended.
+    pub purges: Vec<(Micros, Micros)>,
+    /// In the order that they began.
+    pub migration_runs: Vec<MigrationRun>,
+    /// In the order that they began.
+    pub feed_runs: Vec<FeedRun>,
+    /// What `follow` said of its progress.
+    pub caught_up: Vec<CaughtUp>,
+    /// How many faults hit the follower before it was promoted.
+    pub follower_faults: usize,
+    /// The promotion, if there was one.
+    pub promotion: Option<Promotion>,
 }
 
 impl Record {
@@ -305,7 +394,28 @@ impl Record {
             }
         }
         record.transactions.sort_by_key(|transaction| transaction.request.start);
+        record.migration_runs.sort_by_key(|run| run.start);
+        record.feed_runs.sort_by_key(|run| run.start);
         Ok(record)
+    }
+
+    /// Whether no fault was in force between two moments.
+    pub fn is_calm(&self, start: Micros, end: Micros) -> bool {
+        !self.marks.iter().any(|mark| mark.overlaps(start, end))
+    }
+
+    /// Whether a transaction's cluster was surely the one that takes writes, from its beginning to its end.
+    pub fn takes_writes(&self, Transaction { request, answer }: &Transaction) -> bool {
+        match (request.region, &self.promotion) {
+            (region, None) => region == Region::First,
+            (Region::First, Some(promotion)) => answer.end.unwrap_or(request.start) < promotion.start,
+            (Region::Second, Some(promotion)) => request.start > promotion.end,
+        }
+    }
+
+    /// If the source was lost, the last of its versions that the promoted region has.
+    pub fn last_version_before_loss(&self, database: &str) -> Option<u64> {
+        self.promotion.as_ref().filter(|it| it.source_was_down)?.versions.get(database).copied()
     }
 
     fn add(&mut self, event: Event) -> Result<()> {
@@ -320,8 +430,22 @@ impl Record {
             Event::WallClock(offset) => self.wall_clock = offset,
             Event::ClockError(error) => self.clock_error = error,
             Event::Trouble(trouble) => self.troubles.push(trouble),
+            Event::Features(features) => self.features = features,
+            Event::Move(moved) => self.moves.push(moved),
+            Event::Purge(start, end) => self.purges.push((start, end)),
+            Event::MigrationRun(run) => self.migration_runs.push(run),
+            Event::FeedRun(run) => self.feed_runs.push(run),
+            Event::FeedLine(line) => self.last_feed()?.lines.push(line),
+            Event::FeedExit(exit) => self.last_feed()?.exit = exit,
+            Event::CaughtUp(progress) => self.caught_up.push(progress),
+            Event::FollowerFault(..) => self.follower_faults += 1,
+            Event::Promotion(promotion) => self.promotion = Some(promotion),
         }
         Ok(())
+    }
+
+    fn last_feed(&mut self) -> Result<&mut FeedRun> {
+        self.feed_runs.last_mut().context("a feed has not begun")
     }
 
     fn last_answer(&mut self) -> Result<&mut Answer> {
