@@ -15,3 +15,5 @@ the code `PAGEFOLD_ALREADY_SAVED`. A function that has committed its own bare co
 **Cost.** Hooks that open a transaction take turns.
 
 Logging the hook's error and returning would hide a write that has failed.
+
+The table of cases for all drivers (`clients/bookings.rs`) then found that a listener's error left SQLAlchemy's session unfit for the next call. The package now closes that transaction.

@@ -74,7 +74,12 @@ def _session(source: Session | sessionmaker[Session]) -> Iterator[Session]:
             raise InvalidRequestError("commit the session or roll it back first, since a repeat would lose what it has done")
         # What it has kept from earlier transactions would not be validated.
         session.expire_all()
-        yield session
+        try:
+            yield session
+        finally:
+            # A listener's error leaves the committed transaction in place, and the session of no use.
+            if left := session.get_transaction():
+                left.close()
 
 
 # Gains requests that never lose a conflict, with no change to them. It is off until it wraps the application, since transactions

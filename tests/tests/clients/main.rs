@@ -1,5 +1,6 @@
 //! Each example, and other people's drivers, run as a new user would run them.
 
+mod bookings;
 mod drivers;
 
 use std::fs::{self, File};
@@ -82,9 +83,10 @@ fn the_rust_example_runs() {
 
 /// Puts our package in the test's folder, and returns a Node that has it.
 fn node(pagefold: &Pagefold) -> Command {
-    fs::create_dir(pagefold.path("site")).unwrap();
-    output(pagefold.client("cp").arg("-r").arg(repository().join("clients/node")).arg("site/pagefold"));
-    symlink(extension(), pagefold.path("site/pagefold/libpagefold.so")).unwrap();
+    if fs::create_dir(pagefold.path("site")).is_ok() {
+        output(pagefold.client("cp").arg("-r").arg(repository().join("clients/node")).arg("site/pagefold"));
+        symlink(extension(), pagefold.path("site/pagefold/libpagefold.so")).unwrap();
+    }
     let modules = std::env::join_paths([pagefold.path("site"), packages().join("node_modules")]).unwrap();
     let mut command = pagefold.client("node");
     command.env("NODE_PATH", modules);

@@ -104,6 +104,7 @@ class SQLAlchemy(Outcomes):
     def test_a_listeners_failure_is_not_busy(self):
         sqlalchemy.event.listen(session := sessions(), "after_commit", be_busy)
         self.assert_saved_and_not_busy(pagefold.sqlalchemy.transaction, session, lambda it: it.add(MappedSale()))
+        self.assertEqual(session.get(MappedStock, 1).n, 100)
 
     def test_nor_is_one_after_the_functions_own_commit(self):
         work = lambda it: (it.add(MappedSale()), it.commit(), be_busy())  # noqa: E731
