@@ -6,7 +6,7 @@ const Database = require("better-sqlite3");
 const { attempts, noteWrite } = require("./attempt");
 const { busy } = require("./errors");
 const { Beginning } = require("./places");
-const { watchTypeORM } = require("./typeorm");
+const { mayBeTypeORMs, watchTypeORM } = require("./typeorm");
 
 /**
  * @typedef {object} Transaction
@@ -27,11 +27,12 @@ const { watchTypeORM } = require("./typeorm");
 const UNNAMED_BEGIN = /^\s*BEGIN(\s+(?:DEFERRED|IMMEDIATE))?(?:\s+TRANSACTION)?(?=\s*(;|$))/i;
 const SAVEPOINT = /^\s*SAVEPOINT\b/i;
 const COMMIT = /^\s*(COMMIT|END)\b|;\s*COMMIT[;\s]*$/i;
+const ROLLBACK = /^\s*ROLLBACK\b/i;
 const ENDING = /^\s*(COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT)\b[^;]*[;\s]*$/i;
 const PLAIN_BEGIN = /^\s*BEGIN(?!\s+(IMMEDIATE|EXCLUSIVE))[^;]*[;\s]*$/i;
 const NO_WRITE = /^\s*(SELECT|BEGIN|COMMIT|END|ROLLBACK|RELEASE|SAVEPOINT|PRAGMA(?![^;]*\b(user_version|application_id)\b))\b[^;]*[;\s]*$/i;
 const BEGIN_CONCURRENT = "BEGIN IMMEDIATE TRANSACTION concurrent";
-const FIRST_OF_TYPEORM = "PRAGMA foreign_keys = ON";
+const [FIRST_OF_TYPEORM, BEGIN_OF_TYPEORM] = ["PRAGMA foreign_keys = ON", "BEGIN TRANSACTION"];
 
 // For so long a transaction that only reads keeps other writers out, in a process that has not asked for the lock.
 const LONGEST_READ_MS = 1500;
@@ -57,6 +58,11 @@ const sleepers = new Set();
 const enclosed = new WeakMap();
 /** @type {WeakMap<Database.Database, boolean>} */
 const arePagefold = new WeakMap();
+/**
+ * Whether a write has been saved by itself since the last transaction, unless that was TypeORM's, whose ROLLBACK must never fail.
+ * @type {WeakMap<Database.Database, boolean>}
+ */
+const haveSavedSince = new WeakMap();
 const state = { isLocking: false, sharesTransactions: false };
 
 const { exec, prepare } = Database.prototype;
@@ -146,6 +152,9 @@ function watch(db, sql, isPrograms, run) {
   if (COMMIT.test(sql) && enclosed.has(db) && enclosed.get(db) === attempts.getStore()) {
     throw new TypeError("a transaction's function can't commit; that is done once it has returned");
   }
+  if (haveSavedSince.get(db) && !db.inTransaction && ROLLBACK.test(sql)) {
+    throw new Database.SqliteError("cannot rollback - no transaction is active", "SQLITE_ERROR");
+  }
   const request = currentRequest();
   if (transactions().get(db)?.isAbandoned && !ENDING.test(sql)) db.exec("ROLLBACK");
   const transaction = transactions().get(db);
@@ -162,6 +171,7 @@ function watch(db, sql, isPrograms, run) {
   try {
     const result = run(takesLock ? sql.replace(UNNAMED_BEGIN, "BEGIN$1 TRANSACTION locked") : sql);
     if (takesLock && SAVEPOINT.test(sql) && db.inTransaction) takeLock(db);
+    if (!transaction && haveSavedSince.has(db) && !NO_WRITE.test(sql)) haveSavedSince.set(db, true);
     return result;
   } finally {
     if (!db.inTransaction) noteEnd(db, beginning);
@@ -177,6 +187,8 @@ function watch(db, sql, isPrograms, run) {
 function noteBegin(db, sql, known) {
   const transaction = { ...known, mayMakeWay: PLAIN_BEGIN.test(sql), isConcurrent: sql === BEGIN_CONCURRENT, began: performance.now() };
   open.set(db, transaction);
+  if (sql === BEGIN_OF_TYPEORM && mayBeTypeORMs(db)) haveSavedSince.delete(db);
+  else haveSavedSince.set(db, false);
   state.sharesTransactions ||= transaction.mayAwait && !isLent(db);
   if (transaction.mayMakeWay && transaction.beginning?.takesLock) setTimeout(() => makeWay(db, transaction), LONGEST_READ_MS).unref();
 }

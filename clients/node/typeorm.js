@@ -99,4 +99,7 @@ function watchTypeORM(db) {
   }
 }
 
-module.exports = { watchTypeORM };
+/** @param {object} db */
+const mayBeTypeORMs = (db) => lastSteps.has(db);
+
+module.exports = { mayBeTypeORMs, watchTypeORM };

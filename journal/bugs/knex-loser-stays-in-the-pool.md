@@ -8,7 +8,8 @@
 
 **Fix.** The package rolls back before Knex hears of the failure. TypeORM had the like: after a failed commit that nobody rolled back, it took each later transaction
 for a nested one. The package now ends that transaction and puts the count right.
+For programs without the package, the extension refuses that pragma in a transaction that has failed.
 
-**Test.** `in_node_a_caller_is_told_what_was_saved`.
+**Test.** `in_node_a_caller_is_told_what_was_saved` and `foreign_keys_cannot_be_set_after_a_lost_commit`.
 
 **Cost.** None.

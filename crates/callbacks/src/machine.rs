@@ -177,6 +177,11 @@ impl<H: HostView> Machine<H> {
         self.is_rollback_owed |= !host.autocommit() || host.is_committing();
     }
 
+    /// A later write has been saved. A `ROLLBACK` that succeeded now would pass for having undone that.
+    pub fn forgo_rollback(&mut self) {
+        self.is_rollback_owed = false;
+    }
+
     /// The SQL to run before the application's own `ROLLBACK` of a transaction that such a failure has ended already.
     ///
     /// That must find an empty one to roll back. A driver whose `ROLLBACK` fails may believe for ever that it is inside a

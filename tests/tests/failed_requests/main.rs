@@ -156,6 +156,8 @@ cases! {
     no_write_is_lost_after_a_lost_commit_if_an_authorizer_refuses_pragmas,
     query_only_is_left_as_the_application_has_set_it,
     a_rollback_succeeds_though_a_failure_has_ended_its_transaction,
+    a_late_rollback_fails_once_a_write_has_been_saved,
+    foreign_keys_cannot_be_set_after_a_lost_commit,
     a_rollback_to_a_savepoint_succeeds_then_too_and_nothing_commits_after_it,
     an_unchanged_commit_whose_lock_cannot_be_confirmed_fails_and_frees_it,
     a_commit_that_is_repeated_leaves_no_super_journal,

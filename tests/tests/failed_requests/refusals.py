@@ -250,6 +250,19 @@ def a_rollback_succeeds_though_a_failure_has_ended_its_transaction():
             assert not has_failed or failure_of(db, "ROLLBACK") == 0 and not db.in_transaction
 
 
+def a_late_rollback_fails_once_a_write_has_been_saved():
+    with clients(LOG) as (db, other):
+        assert lose_a_commit(db, other) == SQLITE_BUSY and failure_of(db, HALVES) == SQLITE_INTERRUPT
+        assert failure_of(db, ADD) == 0 and failure_of(db, "ROLLBACK") == SQLITE_ERROR and added(other) == 1
+
+
+def foreign_keys_cannot_be_set_after_a_lost_commit():
+    with clients(LOG) as (db, other):
+        assert lose_a_commit(db, other) == failure_of(db, "PRAGMA foreign_keys = ON") == SQLITE_BUSY
+        assert failure_of(db, "ROLLBACK", "PRAGMA foreign_keys = ON") == 0
+        assert db.execute("PRAGMA foreign_keys").fetchall() == [(1,)]
+
+
 def a_rollback_to_a_savepoint_succeeds_then_too_and_nothing_commits_after_it():
     spellings = ("ROLLBACK TO s", "rollback transaction to savepoint [a b]; -- done", "ROLLBACK TO SAVEPOINT 's'")
     for rollback, following in zip(spellings, (["ROLLBACK"], ["COMMIT"], [ADD, "COMMIT"])):

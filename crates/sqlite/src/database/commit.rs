@@ -291,6 +291,9 @@ impl Database {
         }
         result.map_err(|error| self.commit_failed(error))?;
         self.machine.note_saved(&header);
+        if !crate::runtime::shares_connections() {
+            self.machine.forgo_rollback();
+        }
         self.look_for_obstacle();
         Ok(())
     }

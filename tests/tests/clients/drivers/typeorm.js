@@ -14,8 +14,8 @@ const TAKE = "UPDATE rooms SET taken = 1 * taken + 1";
     await manager.query(TAKE);
     rival.exec(TAKE);
   };
-  // Another request's query comes between the lost COMMIT and the ROLLBACK.
-  db.subscribers.push({ beforeTransactionRollback: () => db.query("SELECT * FROM rooms").catch(() => {}) });
+  // Another request's query and write come between the lost COMMIT and the ROLLBACK.
+  db.subscribers.push({ beforeTransactionRollback: () => db.query("SELECT * FROM rooms").catch(() => db.query(TAKE)) });
   await assert.rejects(db.transaction(lose), { code: "SQLITE_BUSY" });
   await assert.rejects(db.transaction(() => Promise.reject(new Error("not valid"))));
   await db.transaction((manager) => manager.query("INSERT INTO bookings(guest) VALUES ('Ann')"));

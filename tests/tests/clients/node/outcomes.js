@@ -8,7 +8,7 @@ const { test } = require("node:test");
 const { setImmediate: nextTurn } = require("node:timers/promises");
 const Database = require("better-sqlite3");
 const pagefold = require("pagefold");
-const { assertSoldOnce, column, connect, db, log, openKnex, openTypeORM, sell, sellThroughKnex, tally } = require("./shop");
+const { assertSoldOnce, column, connect, db, log, openKnex, openTypeORM, rival, sell, sellThroughKnex, tally } = require("./shop");
 
 const ledger = new Database("ledger.db").exec("CREATE TABLE log(line)");
 const takeLedger = () => ledger.prepare("DELETE FROM log").run().changes;
@@ -137,4 +137,24 @@ test("TypeORM goes on committing after a failed commit that nobody has rolled ba
   const saved = column("SELECT * FROM log");
   await source.destroy();
   assert.deepEqual(saved, [1]);
+});
+
+test("a late ROLLBACK fails once a write has been saved, unless it is TypeORM's", async () => {
+  tally.expectedLosses = 1;
+  const loseAndWrite = (on) => {
+    sell(on.exec("BEGIN TRANSACTION concurrent"));
+    assert.throws(() => on.exec("COMMIT"), pagefold.isBusy);
+    assert.throws(() => on.prepare("SELECT * FROM log").all());
+    log(1, on);
+  };
+  loseAndWrite(db);
+  assert.throws(() => db.exec("ROLLBACK"), /no transaction is active/);
+  const source = await openTypeORM();
+  const own = source.driver.databaseConnection;
+  source.subscribers.push({ beforeTransactionRollback: () => source.query("SELECT * FROM log").catch(() => log(2, own)) });
+  const lose = async () => (own.exec("UPDATE stock SET n = n * 3").pragma("pagefold_release_lock = concurrent"), rival(30_000));
+  await assert.rejects(source.transaction(lose), pagefold.isBusy);
+  await assert.rejects(source.transaction(async () => assert.fail("declined")));
+  await source.transaction((it) => it.query("INSERT INTO log VALUES (3)"));
+  assert.deepEqual(column("SELECT * FROM log"), [1, 2, 3]);
 });
