@@ -7,7 +7,6 @@ use std::cell::Cell;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::thread;
 use std::time::Duration;
 
 use pagefold_client::{Asker, Error, Existence, Files, Place, Resolved, note};
@@ -17,6 +16,7 @@ use rustix::io::Errno;
 use crate::doubts;
 use crate::entry::Entry;
 use crate::setting::{FILES, GUARD};
+use crate::stop_signals::StopSignals;
 
 const BETWEEN_TRIES: Duration = Duration::from_millis(200);
 
@@ -111,16 +111,18 @@ fn patiently<T>(subject: &str, question: impl Fn(Asker) -> Result<T, Error>) -> 
     if GUARD.get().is_some_and(|guard| guard.is_inherited) && !Asker::has_url() {
         return None;
     }
-    let mut has_complained = false;
+    let mut signals = None;
     loop {
         match Asker::from_env().and_then(&question) {
             Err(error) if Asker::is_outage(&error) => {
-                if !std::mem::replace(&mut has_complained, true) {
+                let signals = signals.get_or_insert_with(|| {
+                    let signals = StopSignals::take();
                     crate::complain(&format!(
                         "waiting for the cluster to say whether {subject} exists: {error}"
                     ));
-                }
-                thread::sleep(BETWEEN_TRIES);
+                    signals
+                });
+                signals.sleep(BETWEEN_TRIES);
             }
             answer => return answer.ok(),
         }

@@ -24,6 +24,7 @@ mod python;
 mod removal;
 mod setting;
 mod sqlite;
+mod stop_signals;
 #[cfg(target_arch = "x86_64")]
 mod syscall;
 

@@ -103,7 +103,7 @@ fn a_local_database_in_a_listed_files_place_is_refused_until_it_is_retired_or_mo
 fn a_file_that_a_program_outside_run_has_made_is_reported_at_the_next_open() {
     let pagefold = Pagefold::serve();
     set_up(&pagefold, &["old"]);
-    output(&mut shell(&pagefold, "named.db=named,*.db=*", "true"));
+    output(&mut shell(&pagefold, "*.db=*", "true"));
     for file in ["named.db", "old.db", "new.db"] {
         output(pagefold.client("sqlite3").args([file, "CREATE TABLE t AS SELECT 7 AS n"]));
         let mut program =
@@ -112,6 +112,21 @@ fn a_file_that_a_program_outside_run_has_made_is_reported_at_the_next_open() {
         assert_eq!(output(pagefold.client("sqlite3").args([file, "SELECT n FROM t"])), "7\n");
     }
     assert_eq!(rows(&pagefold, "old"), 1);
+}
+
+#[test]
+fn a_program_outside_run_cannot_write_a_named_file_whose_database_is_still_new() {
+    let pagefold = Pagefold::serve();
+    output(&mut shell(&pagefold, "app.db=app", "test ! -e app.db"));
+    for first in ["SELECT 1", "PRAGMA journal_mode = WAL"] {
+        complaint(pagefold.client("sqlite3").args(["app.db", first, "CREATE TABLE t AS SELECT 7"]));
+    }
+    output(&mut shell(
+        &pagefold,
+        "app.db=app",
+        "sqlite3 app.db 'CREATE TABLE t AS SELECT 1'; test ! -L app.db-journal",
+    ));
+    assert_eq!(rows(&pagefold, "app"), 1);
 }
 
 #[test]

@@ -18,6 +18,9 @@ const BY_HAND: &str = "moved";
 /// What `pagefold import --retire` adds to the old file's name.
 pub const RETIRED: &str = ".imported";
 
+/// Where the link of [`bar`] leads.
+const BAR: &str = "this database is in Pagefold/open it under pagefold run";
+
 /// The length of every database is a multiple of this, and that of no note.
 const SMALLEST_PAGE: u64 = 512;
 
@@ -107,7 +110,19 @@ pub fn leave(file: &Path, name: &str) -> io::Result<()> {
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC;
     let note = File::from(rustix::fs::open(file, flags, Mode::from_raw_mode(0o666))?);
     note.write_all_at(usual_text(name).as_bytes(), 0)?;
-    note.sync_all()
+    note.sync_all()?;
+    let journal = with_suffix(file, "-journal");
+    if rustix::fs::readlink(&journal, []).is_ok_and(|target| target.to_bytes() == BAR.as_bytes()) {
+        _ = rustix::fs::unlink(&journal);
+    }
+    Ok(())
+}
+
+/// Keeps a SQLite without Pagefold from writing a file that has no note yet, until [`leave`] gives it one.
+///
+/// A note would say that the database exists. This is a link to nowhere in its journal's place, which SQLite can't open.
+pub fn bar(file: &Path) -> io::Result<()> {
+    Ok(rustix::fs::symlink(BAR, with_suffix(file, "-journal"))?)
 }
 
 /// The database whose journal, super-journal, log or shared memory would have this path.
