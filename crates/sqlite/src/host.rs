@@ -721,7 +721,7 @@ impl Statement<'_> {
         Internals::of(self.api).layout().inspect(|it| unsafe { it.leave_temp_alone(self.raw) });
     }
 
-    /// Has `COMMIT` fail with a code and do nothing, or work again. False if that can't be done.
+    /// Has it fail with a code and do nothing, or work again. False if that can't be done.
     pub fn set_failure(self, code: Option<c_int>) -> bool {
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.
         Internals::of(self.api).layout().is_some_and(|it| unsafe { it.set_failure(self.raw, code) })
@@ -768,6 +768,19 @@ impl<'a> Schema<'a> {
     pub fn is_serialized_by(&self, statement: Statement<'_>) -> bool {
         let text = format!("PRAGMA \"{}\".page_count", self.name().to_string_lossy());
         statement.sql() == Some(text.as_bytes())
+    }
+
+    /// Whether a pragma that is about one database may be about this one.
+    pub fn may_be_meant_by(&self, pragma: Statement<'_>) -> bool {
+        let text = pragma.sql().unwrap_or_default();
+        let is_named = |schema: &Schema<'_>| {
+            let is_it = |piece: &[u8]| match piece {
+                [b'\'' | b'"', name @ .., _] | name => name.eq_ignore_ascii_case(schema.name().to_bytes()),
+            };
+            sql::pieces(text).skip(1).take_while(|piece| *piece != b".").any(is_it)
+        };
+        let is_qualified = sql::pieces(text).any(|piece| piece == b".");
+        self.host.schemas().find(|it| !is_qualified || is_named(it)).is_none_or(|it| it.file == self.file)
     }
 
     /// Whether it is a file, be it Pagefold's, that somebody else may lock.

@@ -194,3 +194,20 @@ fn a_commit_whose_sequences_were_merged_leaves_no_old_ones() {
     });
     assert_eq!(db.number(SEQUENCE), 30_001);
 }
+
+#[test]
+fn a_pragma_that_was_prepared_earlier_does_not_measure_the_old_file() {
+    const FREE: &str = "PRAGMA freelist_count";
+    let pagefold = Pagefold::serve();
+    let (db, other) = (shop(&pagefold), pagefold.open("db"));
+    let cached = |sql| db.prepare_cached(sql).unwrap().query_row([], |row| row.get::<_, i64>(0)).unwrap();
+    db.run("ATTACH ':memory:' AS local");
+    assert_eq!((cached(FREE), cached("PRAGMA local.freelist_count")), (other.number(FREE), 0));
+    beside_cursor(&db, || {
+        other.run("DELETE FROM events");
+        db.run("UPDATE docs SET body = 'done' WHERE id = 1");
+        assert_right_or_busy(&db, FREE, &other.number(FREE));
+        assert_eq!(cached("PRAGMA local.freelist_count"), 0);
+    });
+    assert_eq!(cached(FREE), other.number(FREE));
+}

@@ -3,6 +3,7 @@
 //! What each call means is for the file's [`Machine`] to say. This passes the calls on, and does what comes of them.
 
 mod commit;
+mod first_page;
 mod lock;
 mod pages;
 mod statements;
@@ -92,6 +93,8 @@ pub struct Database {
     image: Option<Vec<u8>>,
     /// The statement that we have interrupted beside a cursor, until it ends.
     interrupted: Option<usize>,
+    /// The statement that we have made to fail as it starts, until it ends.
+    failing: Option<usize>,
     /// Reads since the transaction began, until it is known to be bulk.
     reads: Option<u32>,
     /// Whether the connection may have a temporary view or trigger that uses `sqlite_sequence`.
@@ -149,6 +152,7 @@ impl Database {
             has_new_page_size: false,
             image: None,
             interrupted: None,
+            failing: None,
             reads: None,
             may_reach_sequences: false,
             has_savepoint: false,

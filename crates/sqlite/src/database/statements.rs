@@ -149,6 +149,9 @@ impl Database {
                 if self.interrupted.take_if(|id| *id == statement.id()).is_some() {
                     host.take_back_interruption();
                 }
+                if self.failing.take_if(|id| *id == statement.id()).is_some() {
+                    statement.set_failure(None);
+                }
                 if statement.writes() {
                     self.heed_mailbox();
                 }
@@ -216,16 +219,25 @@ impl Database {
     }
 
     /// Whether a statement that is starting must be stopped, though it may never come to the file: a write that an
-    /// authorizer has kept `query_only` from stopping, or a `sqlite3_serialize` that would leave out a page.
+    /// authorizer has kept `query_only` from stopping, a `sqlite3_serialize` that would leave out a page, or a pragma
+    /// that would answer wrongly from page 1.
     pub fn must_interrupt(&mut self, event: Event, statement: Statement<'_>) -> bool {
         let Some(host) = self.host else { return false };
         if self.machine.is_locked()
             && let Err(error) = self.read_ahead_for_serialize()
         {
             // Beside a cursor an interruption lasts. That is still better than a false image.
-            let takes_back = host.only_running().is_none() && host.can_take_back_interruption();
-            self.interrupted = takes_back.then(|| statement.id());
-            self.before_interrupting(&host, Failure::of(&error, During::Read));
+            self.before_interrupting_one(&host, statement, Failure::of(&error, During::Read));
+            return true;
+        }
+        if let Some(failure) = self.refusal_of_first_page(&host, statement) {
+            if host.is_sure_to_hear_end() && statement.set_failure(Some(failure.code)) {
+                self.failing = Some(statement.id());
+                self.machine.note_refusal(&host, &failure);
+                self.last_error = failure.message;
+                return false;
+            }
+            self.before_interrupting_one(&host, statement, failure);
             return true;
         }
         if let Some(failure) = self.machine.doubt_of(statement).filter(|_| event == Event::Start) {
@@ -233,6 +245,12 @@ impl Database {
             return true;
         }
         event == Event::Start && self.lets_writes_through() && statement.writes() && !host.autocommit()
+    }
+
+    fn before_interrupting_one(&mut self, host: &Host, statement: Statement<'_>, failure: Failure) {
+        let takes_back = host.only_running().is_none() && host.can_take_back_interruption();
+        self.interrupted = takes_back.then(|| statement.id());
+        self.before_interrupting(host, failure);
     }
 
     /// An interruption that lasts stops even `ROLLBACK`, and the next `COMMIT` would save what was to be undone.

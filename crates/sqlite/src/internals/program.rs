@@ -275,20 +275,24 @@ impl Layout {
         }
     }
 
-    /// Has `COMMIT` go straight to its end and fail there, or else run as SQLite meant it to. False for any other program.
-    /// The contract is that of [`Layout::listing`].
+    /// Has a statement go straight to its end and fail there, or else run as SQLite meant it to. False for a program that does
+    /// not end as usual, in a `Halt` just before its prologue. The contract is that of [`Layout::listing`].
     pub unsafe fn set_failure(&self, statement: *mut ffi::Stmt, code: Option<c_int>) -> bool {
-        const PROGRAM: [&str; 4] = ["Init", "AutoCommit", "Halt", "Goto"];
-        const HALT: c_int = 2;
-        const GOTO: c_int = 3;
         /// The kind of failure that leaves the transaction open.
         const ABORT: c_int = 2;
         let text =
             |code| if code == ffi::BUSY { c"database is locked" } else { c"see PRAGMA pagefold_error" };
         // SAFETY: the caller's promise. `Halt` takes a code, a kind and a text, which it copies and does not own.
         unsafe {
-            let Some([init, _, halt, _]) = self.instructions_if(statement, PROGRAM) else { return false };
-            (*init).operands[1] = if code.is_some() { HALT } else { GOTO };
+            let (init, count) = ((*statement.cast::<Vdbe>()).instructions, (*statement.cast::<Vdbe>()).count);
+            let is_halt = |address: &c_int| {
+                (1..count).contains(address)
+                    && self.name((*self.instruction(init, *address as usize)).opcode) == "Halt"
+            };
+            let start = (*init).operands[1];
+            let Some(end) = [start, start - 1].into_iter().find(is_halt) else { return false };
+            let halt = self.instruction(init, end as usize);
+            (*init).operands[1] = if code.is_some() { end } else { end + 1 };
             (*halt).operands = code.map_or([0; 3], |code| [code, ABORT, 0]);
             (*halt).p4.pointer = code.map_or(std::ptr::null(), |code| text(code).as_ptr()).cast_mut().cast();
         }
