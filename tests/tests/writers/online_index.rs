@@ -332,3 +332,30 @@ fn the_commands_build_an_index_without_the_lock() {
     db.run("BEGIN EXCLUSIVE; DELETE FROM t WHERE id = 1; COMMIT; DELETE FROM t WHERE id = 2");
     assert!(has_counted(1));
 }
+
+#[test]
+fn an_index_follows_leaves_that_change_tables_and_keep_their_bytes() {
+    let pagefold = Pagefold::serve_with(&["--turn-lease", LONG_LEASE]);
+    for (from, to) in [("inbox", "t"), ("t", "inbox")] {
+        for count in [3, 4, 5, 7, 9] {
+            let name = format!("{to}{count}");
+            let mut db = table(&pagefold, &name, "");
+            let fill = |table| {
+                let row = |id| format!("INSERT INTO {table} VALUES ({id}, 'k', 1, zeroblob(450), {id}, 5);");
+                (5000..5000 + count).map(row).collect::<String>()
+            };
+            db.run(&format!(
+                "CREATE TABLE inbox(id INTEGER PRIMARY KEY, a TEXT, r REAL, pad, last, late); {}",
+                fill(from)
+            ));
+            let changes =
+                format!("BEGIN EXCLUSIVE; DELETE FROM {from} WHERE id >= 5000; {} COMMIT", fill(to));
+            assert_eq!(
+                beside(&pagefold, &name, &mut db, "CREATE INDEX i ON t(last)", &changes),
+                [Ok(()), Ok(())]
+            );
+            assert_eq!((db.stat("online_indexes"), db.stat("conflicts")), (1, 0));
+            db.check();
+        }
+    }
+}

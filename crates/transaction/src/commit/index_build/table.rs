@@ -1,7 +1,8 @@
 //! Finding the rows of a table that differ between two versions, from the list of all pages that do.
 //!
-//! A page that has not changed is still in its tree, or it would have been freed. So a changed page whose parent has not
-//! changed is still in the table, and all the table's other changed pages are found by going down from those.
+//! A page that has not changed can still have left the table or joined it: one commit may free it, and give it the same bytes in
+//! another tree. Such a page shows as a child on only one side, and is then counted as changed. Once there is none, a changed
+//! page whose parent has not changed is still in the table, and all its other changed pages are found by going down from those.
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
@@ -33,6 +34,17 @@ pub struct Table {
 /// Is shown each row that has gone or come: whether it has come, its rowid if it has one, and its record. A row may do both.
 pub type Visit<'a> = &'a mut dyn FnMut(bool, i64, Bytes) -> Result<(), Stop>;
 
+/// A table's share of some changed pages.
+struct Difference {
+    /// The pages of its tree in the earlier version, and its overflow pages there.
+    old: PageSet,
+    unexplained: PageSet,
+    /// The pages of its tree in the later one.
+    new: PageSet,
+    /// The unchanged pages that have left the tree or joined it. The rest is true only if there are none.
+    moved: PageSet,
+}
+
 /// One step from a version to a later one.
 struct Step<'a> {
     table: &'a mut Table,
@@ -60,25 +72,15 @@ impl Table {
         context: &mut dyn Context,
         visit: Visit<'_>,
     ) -> Result<(), Stop> {
-        let [mut old, mut unexplained, mut children] = Default::default();
-        each_page(self.snapshot, &(&self.pages & changed), context, |number, node, _| {
-            PageSet::insert(
-                if node.kind() == Kind::Overflow { &mut unexplained } else { &mut old },
-                number.0,
-            );
-            children.extend(node.children().map(|child| child.0));
-            Ok(())
-        })?;
-        let (mut new, mut level) = (PageSet::new(), &old - children);
-        while !level.is_empty() {
-            let mut below = PageSet::new();
-            each_page(later, &level, context, |_, node, _| {
-                below.extend(node.children().map(|child| child.0));
-                Ok(())
-            })?;
-            new |= level;
-            level = (below & changed) - &new;
-        }
+        let mut changed = changed.clone();
+        let Difference { old, unexplained, new, .. } = loop {
+            let difference = self.difference(later, &changed, context)?;
+            if difference.moved.is_empty() {
+                break difference;
+            }
+            changed |= difference.moved;
+        };
+        let changed = &changed;
         let (doubts_cells, found) = (!unexplained.is_empty(), new.clone());
         let mut step = Step { table: self, later, context, visit, unexplained, doubts_cells, found };
         step.compare(&old, &new)?;
@@ -88,6 +90,30 @@ impl Table {
         let Step { unexplained, found, .. } = step;
         (self.snapshot, self.pages) = (later, (&self.pages - changed) | found);
         if unexplained.is_empty() && owners.is_disjoint(changed) { Ok(()) } else { Err(Stop::Unsure) }
+    }
+
+    fn difference(
+        &self,
+        later: Snapshot,
+        changed: &PageSet,
+        context: &mut dyn Context,
+    ) -> Result<Difference, Stop> {
+        let [mut old, mut unexplained, mut old_children, mut new_children]: [PageSet; 4] = Default::default();
+        each_page(self.snapshot, &(&self.pages & changed), context, |number, node, _| {
+            (if node.kind() == Kind::Overflow { &mut unexplained } else { &mut old }).insert(number.0);
+            old_children.extend(node.children().map(|child| child.0));
+            Ok(())
+        })?;
+        let (mut new, mut level) = (PageSet::new(), &old - &old_children);
+        while !level.is_empty() {
+            each_page(later, &level, context, |_, node, _| {
+                new_children.extend(node.children().map(|child| child.0));
+                Ok(())
+            })?;
+            new |= level;
+            level = (&new_children & changed) - &new;
+        }
+        Ok(Difference { old, unexplained, new, moved: (old_children ^ new_children) - changed })
     }
 }
 
