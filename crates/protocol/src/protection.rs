@@ -116,12 +116,23 @@ pub struct SequenceUse {
 
 impl SequenceUse {
     /// Checks its rows in a later version, and changes them there. That takes no new page, and frees none.
-    pub fn edits(&self, pages: impl Pages, page_size: PageSize) -> Result<Edits, tree::Error> {
+    ///
+    /// Every row of the `snapshot` must still be there. An insert of no rows leaves no other trace of having looked for its
+    /// table's, and would have added it.
+    pub fn edits(
+        &self,
+        snapshot: &[(i64, Vec<u8>)],
+        pages: impl Pages,
+        page_size: PageSize,
+    ) -> Result<Edits, tree::Error> {
         let (Self { root, rows, added, .. }, tree) = (self, BTree::table(self.root));
         if rows.len() + added.len() > MOST_SEQUENCES {
             return Err(tree::Error::TooLarge);
         }
         let mut draft = Draft::new(pages, page_size, std::iter::empty()).leaving_sparse_pages();
+        if !SequenceRow::names(*root, &mut draft)?.starts_with(snapshot) {
+            return Err(tree::Error::Mismatch);
+        }
         // All are found first, since one table may be taking another's name.
         let found: Result<Vec<_>, _> =
             rows.iter().map(|it| SequenceRow::find(*root, &it.name, &mut draft)).collect();

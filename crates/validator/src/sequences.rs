@@ -4,7 +4,7 @@
 //! AUTOINCREMENT, whatever their tables. SQLite itself goes through the names, and uses only the row of the table at hand.
 
 use pagefold_format::PageNo;
-use pagefold_format::tree::{self, Edits, WorkBudget};
+use pagefold_format::tree::{self, Edits, SequenceRow, WorkBudget};
 use pagefold_protocol::protection::SequenceUse;
 
 use super::outcome::RowEdits;
@@ -18,7 +18,7 @@ impl Validator {
         proposal: &Proposal,
         past: &impl Past,
     ) -> Result<(), Rejection> {
-        match proposal.sequences.as_ref().map(|used| self.sequence_edits(used, past)) {
+        match proposal.sequences.as_ref().map(|used| self.sequence_edits(used, &[], past)) {
             Some(Err(tree::Error::Missing(page))) => Err(Rejection::Missing(page)),
             _ => Ok(()),
         }
@@ -43,7 +43,16 @@ impl Validator {
         if footprint.opaque || !rows.changes.is_empty() || !fixed.is_disjoint(&used.pages) {
             return Err(conflict);
         }
-        let edits = RowEdits::from(self.sequence_edits(&used, past).map_err(blame(used.root))?);
+        let mut snapshot = WorkBudget::TRANSACTION.on(|page: PageNo| {
+            let own = writes.iter().find(|it| it.number == page).and_then(|it| it.before.clone());
+            let unchanged = || self.newest(page, past).filter(|_| is_its(page) && !stale.contains(&page));
+            own.or_else(|| past.page(page, footprint.snapshot))
+                .or_else(unchanged)
+                .ok_or(tree::Error::Missing(page))
+        });
+        let names = SequenceRow::names(used.root, &mut snapshot).map_err(|_| conflict)?;
+        drop(snapshot);
+        let edits = RowEdits::from(self.sequence_edits(&used, &names, past).map_err(blame(used.root))?);
         writes.retain(|write| !is_its(write.number));
         let is_taken = |page: PageNo| fixed.contains(page.0) || writes.iter().any(|it| it.number == page);
         if edits.pages().any(is_taken) {
@@ -56,7 +65,12 @@ impl Validator {
         Ok(())
     }
 
-    fn sequence_edits(&self, used: &SequenceUse, past: &impl Past) -> Result<Edits, tree::Error> {
-        used.edits(WorkBudget::TRANSACTION.on(self.newest_pages(past)), self.space.page_size())
+    fn sequence_edits(
+        &self,
+        used: &SequenceUse,
+        names: &[(i64, Vec<u8>)],
+        past: &impl Past,
+    ) -> Result<Edits, tree::Error> {
+        used.edits(names, WorkBudget::TRANSACTION.on(self.newest_pages(past)), self.space.page_size())
     }
 }

@@ -419,3 +419,20 @@ fn an_owner_that_has_just_started_can_check_rows_on_many_pages() {
     (1..=700).for_each(|id| db.run(&format!("UPDATE files SET n = 3 WHERE id = {id}")));
     db.run("COMMIT");
 }
+
+#[test]
+fn a_sequence_that_is_deleted_by_hand_is_put_back_by_a_later_insert_of_no_rows() {
+    for last in ["COMMIT", "INSERT INTO steps VALUES (1); COMMIT"] {
+        let (_pagefold, large, other) = shop();
+        other.run(PING);
+        let work =
+            format!("BEGIN IMMEDIATE; {}; INSERT INTO small(body) SELECT n FROM totals WHERE n", fill());
+        large.run(&work);
+        other.run("DELETE FROM sqlite_sequence WHERE name = 'small'");
+        if let Err(error) = large.execute_batch(last) {
+            assert!(is_busy(&error), "{error}");
+            large.run(&format!("ROLLBACK; {work}; {last}"));
+        }
+        assert_eq!(other.text(SEQUENCES), "big=4000,small=0");
+    }
+}

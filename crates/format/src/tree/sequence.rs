@@ -41,6 +41,24 @@ impl SequenceRow {
         Err(Error::TooLarge)
     }
 
+    /// The rowid and the name of each row.
+    pub fn names(root: PageNo, pages: &mut impl Pages) -> Result<Vec<(i64, Vec<u8>)>, Error> {
+        let (mut scan, mut names) =
+            (BTree::table(root).scan(&Bound::START, Direction::Forward, pages)?, Vec::new());
+        for _ in 0..MOST_TABLES {
+            let Some(entry) = scan.next(pages)? else { return Ok(names) };
+            let row = Some(entry.row()).filter(|row| row.overflow.is_none()).ok_or(Error::TooLarge)?;
+            let mut values = row.values();
+            let (Some(Value::Integer(rowid)), Some(Value::Text(name))) = (values.next(), values.next())
+            else {
+                return Err(Error::Malformed);
+            };
+            pages.spend(name.len())?;
+            names.push((rowid, name.to_vec()));
+        }
+        Err(Error::TooLarge)
+    }
+
     /// The change that gives it another value.
     pub fn set_to(&self, name: &[u8], value: i64) -> Change {
         let record = record::encode([Value::Text(name), Value::Integer(value)]);

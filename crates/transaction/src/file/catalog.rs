@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use pagefold_format::row::Value;
 use pagefold_format::schema_table::{self, SchemaRow};
-use pagefold_format::tree::{self, BTree, Bound, Direction, Edits, WorkBudget};
+use pagefold_format::tree::{self, BTree, Bound, Direction, Edits, SequenceRow, WorkBudget};
 use pagefold_format::{Page, PageNo, PageSet, header};
 use pagefold_protocol::protection::{MOST_SEQUENCES, SequenceUse, UsedSequence};
 use pagefold_protocol::transaction::Snapshot;
@@ -148,22 +148,27 @@ impl SequenceTable {
         context: &mut dyn Context,
     ) -> Result<Option<Renewal>, Error> {
         let Some(used) = self.used_by(file, file.read_set.reads(), context)? else { return Ok(None) };
-        let rebased = self.rebase(&used, later, context)?;
+        let rebased = self.rebase(file, &used, later, context)?;
         Ok(rebased.map(|(pages, edits)| Renewal { pages: pages | used.pages, edits }))
     }
 
     /// Its pages in a later snapshot, and what a transaction's changes make of them. `None` as for [`Self::renewal`].
     pub(crate) fn rebase(
         &self,
+        file: &FileState,
         used: &SequenceUse,
         later: Snapshot,
         context: &mut dyn Context,
     ) -> Result<Option<(PageSet, Edits)>, Error> {
+        let names = file.read_stored(context, |read| {
+            SequenceRow::names(self.root, &mut WorkBudget::UNLIMITED.on(read))
+        })?;
+        let Some(names) = names else { return Ok(None) };
         read_trees(
             |number| context.page_of(later, number),
             |read| {
                 let pages = self.content(&mut *read)?.pages;
-                Ok((pages, used.edits(WorkBudget::UNLIMITED.on(read), later.shape.page_size)?))
+                Ok((pages, used.edits(&names, WorkBudget::UNLIMITED.on(read), later.shape.page_size)?))
             },
         )
     }

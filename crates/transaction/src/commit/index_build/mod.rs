@@ -249,7 +249,7 @@ impl<'a> IndexBuild<'a> {
             sequences.as_mut().zip(self.file.sequence_table()).filter(|_| self.has_new_sequences)
         {
             inline -= &used.pages;
-            let rebased = table.rebase(used, self.snapshot, context)?;
+            let rebased = table.rebase(self.file, used, self.snapshot, context)?;
             (used.pages, Edits { written: pages, .. }) =
                 rebased.ok_or_else(|| self.file.refusal(AbortReason::Stale(used.root), context))?;
         }
