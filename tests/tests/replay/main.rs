@@ -9,6 +9,7 @@
 pub(crate) mod actor;
 mod large;
 pub(crate) mod pauses;
+mod processes;
 pub(crate) mod record;
 pub(crate) mod round;
 pub(crate) mod rows;
