@@ -79,6 +79,23 @@ impl Admin {
         }
     }
 
+    /// What time it is in the cluster. Until its servers are upgraded to protocol version 6, this machine's clock stands in.
+    pub fn present(&self) -> Result<admin::Present, Error> {
+        match self.client.process()?.network.ask_if_known(Cluster::Present)? {
+            Some(admin::Answer::Present(present)) => Ok(present),
+            Some(_) => Err(Error::unexpected_answer()),
+            None => {
+                let date = Timestamp(UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64);
+                Ok(admin::Present { date, copied_through: None })
+            }
+        }
+    }
+
+    /// Logs that a database of this name is about to be made as a copy, if the server's release can.
+    pub fn announce_copy(&self, name: &Name) -> Result<(), Error> {
+        self.client.process()?.network.ask_if_known(Cluster::AnnounceCopy(name.clone())).map(|_| ())
+    }
+
     /// Whether a database has this name now.
     pub fn exists(&self, name: &str) -> Result<bool, Error> {
         match Remote::open_afresh(&self.client.process()?.network, &name.parse()?) {

@@ -96,6 +96,10 @@ pub enum Cluster {
     Region(crate::region::Request),
     /// Takes a step in retiring a cell.
     Retire(crate::storage::Retirement),
+    /// Asks this server's date. Any token may.
+    Present,
+    /// Logs that a database of this name is about to be made as a copy, so that it is unfinished for as long as it is empty.
+    AnnounceCopy(Name),
 }
 
 impl Cluster {
@@ -259,6 +263,17 @@ pub enum Answer {
     OwnUsage(String, Usage, crate::usage::Costs),
     /// For both kinds of `Region`.
     Region(crate::region::Answer),
+    /// For `Present`.
+    Present(Present),
+}
+
+/// What time it is in a cluster.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Present {
+    /// By one server's clock.
+    pub date: Timestamp,
+    /// In a follower, up to when it has all of every database.
+    pub copied_through: Option<Timestamp>,
 }
 
 /// Where a client should go.

@@ -141,6 +141,9 @@ pub struct Action {
 }
 
 impl Action {
+    /// The verb of a [`Cluster::AnnounceCopy`](crate::admin::Cluster::AnnounceCopy).
+    pub const COPY: &str = "copy";
+
     /// The detail of a fork. `at` is in words.
     pub fn fork_detail(child: &Name, at: &str) -> String {
         format!("to {child}, at {at}")

@@ -40,6 +40,7 @@ impl std::fmt::Display for ProtocolVersion {
 
 const V4: ProtocolVersion = ProtocolVersion::V4;
 const V5: ProtocolVersion = ProtocolVersion::V5;
+const V6: ProtocolVersion = ProtocolVersion::V6;
 
 impl<T: Borrow<transaction::Request>> Request<T> {
     /// The oldest version whose servers understand this. An older one would close the connection.
@@ -53,6 +54,7 @@ impl<T: Borrow<transaction::Request>> Request<T> {
                 | recovery::Request::Expire(_),
             )) => V5,
             Self::Cluster(Cluster::RouteHolder { .. } | Cluster::Examine { .. }) => V5,
+            Self::Cluster(Cluster::Present | Cluster::AnnounceCopy(_)) => V6,
             Self::Cluster(Cluster::Watch(_)) | Self::Manage(_, Manage::Feed(_)) => V5,
             Self::Cluster(Cluster::Usage(_)) | Self::Manage(_, Manage::Usage) => V5,
             Self::Cluster(Cluster::Region(
@@ -124,6 +126,7 @@ impl Answer {
     pub fn since(&self) -> ProtocolVersion {
         match self {
             Self::Admin(crate::admin::Answer::Recovery(recovery::Answer::Unreached(_))) => V5,
+            Self::Admin(admin::Answer::Present(_)) => V6,
             Self::Identity(_) | Self::Compared(_) | Self::Admin(admin::Answer::Examined(..)) => V5,
             Self::Admin(admin::Answer::Placement(_) | admin::Answer::Storage(_)) => V5,
             Self::Transaction(

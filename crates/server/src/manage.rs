@@ -101,6 +101,16 @@ impl Node {
                 crate::retirement::take_step(self.archive.pack_store(), &self.groups, grant, step).await?;
                 admin::Answer::Described("has taken that step".into())
             }
+            Cluster::Present => admin::Answer::Present(admin::Present {
+                copied_through: self.region.copied_through().await?,
+                date: self.archive.trusted_clock().date(),
+            }),
+            Cluster::AnnounceCopy(name) => {
+                allow(grant, &name, Access::Write)?;
+                self.region.admit_name().await?;
+                self.actions.announce(grant, &name, Action::COPY, "of a template or a file".into()).await?;
+                admin::Answer::Described("has logged it".into())
+            }
             Cluster::Status => self.status().await,
             Cluster::Activity => {
                 let reports =

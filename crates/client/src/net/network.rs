@@ -102,6 +102,16 @@ impl Network {
         self.ask_first(None, request, &mut self.deadline(), &mut |_| Ok(()))
     }
 
+    /// The same, but `None` if that server's release is too old for the request.
+    pub fn ask_if_known(&self, request: Cluster) -> Result<Option<admin::Answer>, Error> {
+        let (server, since) = (self.any_server(), <Request>::Cluster(request.clone()).oldest_server());
+        let is_too_old = || matches!(self.poll_link(&server), Poll::Ready(Ok(link)) if link.version < since);
+        match self.ask_first(Some(server.clone()), request, &mut self.deadline(), &mut |_| Ok(()))? {
+            Err(Refusal::Unavailable(_)) if is_too_old() => Ok(None),
+            answer => Ok(Some(answer?)),
+        }
+    }
+
     /// The same, but it starts with a server of the caller's choice.
     pub(super) fn ask_first(
         &self,

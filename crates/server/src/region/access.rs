@@ -33,6 +33,14 @@ impl OwnerPart {
 }
 
 impl Region {
+    /// In a follower, up to when it has all of every database.
+    pub async fn copied_through(&self) -> Result<Option<Timestamp>, Refusal> {
+        if self.ties().followed().is_none() {
+            return Ok(None);
+        }
+        Ok(Some(super::progress(&self.groups.first()).get().await?.unwrap_or_default()))
+    }
+
     /// For an owner that has raised its epoch, and is about to serve, with the record that its group has had since. False if the database has to be opened once more.
     pub async fn prepare(
         self: &Arc<Self>,

@@ -153,6 +153,11 @@ fn notice(tables: &[String], name: &Name) -> String {
     )
 }
 
+/// Must come before a name is made for a copy. It keeps `migrate` from taking what a kill leaves for a new tenant.
+pub fn announce(admin: &Admin, name: &Name) -> Result<(), pagefold_client::Error> {
+    if admin.exists(name.as_str())? { Ok(()) } else { admin.announce_copy(name) }
+}
+
 /// Fills a new or empty database in one commit.
 pub fn copy(
     source: &Source,
@@ -163,6 +168,7 @@ pub fn copy(
 ) -> anyhow::Result<Version> {
     let file = source.open()?;
     let mut page = vec![0; source.shape.page_size.bytes()];
+    announce(&Admin::new(client.clone()), name)?;
 
     let target = Target { name: name.to_string(), at: At::Latest, create: true, read_only: false };
     let mut db = Connection::open(client, target)?;

@@ -6,13 +6,17 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{anyhow, ensure};
-use pagefold_client::{Admin, Name};
+use pagefold_client::{Action, Admin, LogPart, Name, Outcome};
+use pagefold_format::{Timestamp, Version};
 
 use super::folder::Step;
 use super::ledger::Ledger;
 use super::naming::Rank;
 use crate::pattern::Pattern;
 use crate::survey;
+
+/// A copy is announced at most this many microseconds before its name is made.
+const ANNOUNCED_WITHIN: u64 = 86_400_000_000;
 
 pub enum Readiness<'a> {
     /// It has yet to have these, if any.
@@ -30,6 +34,7 @@ pub fn survey<'a>(admin: &Admin, names: &[Name], steps: &'a [Step]) -> anyhow::R
     let read =
         Vec::from_iter(names.iter().zip(&ledgers).filter_map(|(name, it)| Some((name, it.as_ref().ok()?))));
     ensure_numbers_differ(steps, &read)?;
+    let unfinished = unfinished(admin, &read)?;
     let neighbours = neighbours(admin, &read, steps)?;
     let (last, mut deleted) = (Rank::of(&steps[steps.len() - 1].name), BTreeMap::new());
     for (name, ledger) in read.into_iter().chain(neighbours.iter().map(|(name, ledger)| (name, ledger))) {
@@ -37,7 +42,11 @@ pub fn survey<'a>(admin: &Admin, names: &[Name], steps: &'a [Step]) -> anyhow::R
     }
     // A later one is of a newer folder, as after a canary.
     deleted.retain(|step, _| Rank::of(step).compare(&last).is_some_and(Ordering::is_lt));
-    let judge = |ledger: Ledger| {
+    let judge = |name, ledger: Ledger| {
+        if unfinished.contains(name) {
+            let why = "it is empty, since a `create --from` or an `import` has not finished; run that again, or drop it";
+            return (ledger, Readiness::Unfit(anyhow!(why)));
+        }
         let readiness =
             match (ledger.pending(steps), deleted.iter().find(|(step, _)| !ledger.0.contains_key(*step))) {
                 (Err(misfit), _) => Readiness::Misfit(misfit),
@@ -48,7 +57,38 @@ pub fn survey<'a>(admin: &Admin, names: &[Name], steps: &'a [Step]) -> anyhow::R
             };
         (ledger, readiness)
     };
-    Ok(ledgers.into_iter().map(|ledger| ledger.map(judge)).collect())
+    Ok(names.iter().zip(ledgers).map(|(name, ledger)| ledger.map(|ledger| judge(name, ledger))).collect())
+}
+
+/// The databases that were made for a copy, and have never been written.
+fn unfinished(admin: &Admin, read: &[(&Name, &Ledger)]) -> anyhow::Result<HashSet<Name>> {
+    let new = Vec::from_iter(
+        read.iter().filter(|(_, ledger)| ledger.0.is_empty()).map(|(name, _)| (*name).clone()),
+    );
+    let mut empty = BTreeMap::new();
+    for info in survey::collect(&new, |name| admin.info(name.as_str())) {
+        match info {
+            Ok(info) if info.head.version == Version(0) => {
+                _ = empty.insert(info.listing.name, info.listing.created)
+            }
+            Ok(_) | Err(pagefold_client::Error::NotFound(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    let Some(first) = empty.values().min() else { return Ok(HashSet::new()) };
+    let log = admin.action_log(Timestamp(first.0.saturating_sub(ANNOUNCED_WITHIN)))?;
+    let mut actions =
+        Vec::from_iter(log.iter().flat_map(LogPart::actions).filter(|it| empty.contains_key(&it.database)));
+    actions.sort_by_key(|it| it.time);
+    let mut unfinished = HashSet::new();
+    for action in actions.into_iter().filter(|it| !matches!(it.outcome, Outcome::Refused(_))) {
+        match &*action.verb {
+            Action::COPY => _ = unfinished.insert(action.database.clone()),
+            "drop" if action.time <= empty[&action.database] => _ = unfinished.remove(&action.database),
+            _ => {}
+        }
+    }
+    Ok(unfinished)
 }
 
 /// One of two files with the same number may undo the other. Those that have been applied can't be renamed, and stay steps.
