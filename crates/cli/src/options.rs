@@ -1,6 +1,6 @@
 //! Arguments that several commands take.
 
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow};
 use pagefold_client::{Admin, At, BusyHandler, Client, Name};
@@ -35,19 +35,34 @@ impl When {
     }
 }
 
-/// A version's number, a time, or `now`.
+/// A version's number, a time, or `now`. A time such as `-5m` is counted from the date of the environment's cluster.
 pub fn parse_moment(text: &str) -> anyhow::Result<At> {
+    parse_moment_by(text, || Ok(admin()?.present()?.date))
+}
+
+/// The same as text, for a command that chooses when to ask the cluster.
+pub fn check_moment(text: &str) -> anyhow::Result<String> {
+    parse_moment_by(text, || Ok(now())).map(|_| text.into())
+}
+
+/// The same, where `date` is asked only for such a time.
+pub fn parse_moment_by(text: &str, date: impl FnOnce() -> anyhow::Result<Timestamp>) -> anyhow::Result<At> {
+    let is_relative = parse_time(text).is_ok_and(|time| words::parse_time(text, UNIX_EPOCH) != Some(time));
     match text.trim().parse() {
         Ok(version) => Ok(At::Version(Version(version))),
         Err(_) if text.trim().eq_ignore_ascii_case("now") => Ok(At::Latest),
-        Err(_) => parse_time(text)
+        Err(_) => parse_time_from(text, if is_relative { date()? } else { now() })
             .map(At::Time)
             .map_err(|error| anyhow!("that is neither a version nor a time; {error}")),
     }
 }
 
 pub fn parse_time(text: &str) -> anyhow::Result<Timestamp> {
-    words::parse_time(text, SystemTime::now())
+    parse_time_from(text, now())
+}
+
+fn parse_time_from(text: &str, date: Timestamp) -> anyhow::Result<Timestamp> {
+    words::parse_time(text, UNIX_EPOCH + Duration::from_micros(date.0))
         .with_context(|| format!("write a time since 1970, such as {}", words::TIME_FORMS))
 }
 

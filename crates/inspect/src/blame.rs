@@ -59,6 +59,7 @@ type State = Option<(Arc<Table>, Row)>;
 /// Finds up to `limit` changes to the row with this primary key, or this rowid if the table declares no key.
 ///
 /// The key is given as typed: each part is a number, text or `x'blob'`, as suits its column. `'7'` is always text.
+/// Many rows can have a null in their key, so such a one is given as `rowid=7`.
 pub fn blame(
     mut inspector: Inspector,
     table: &str,
@@ -139,7 +140,11 @@ impl Walk<'_> {
             let oldest = gap.map_or(oldest, |gap| oldest.max(gap.resumes));
             match schema.table(self.name)? {
                 // Under an older key there is no telling which row is meant.
-                Some(table) if is_known && table.key_names().len() != self.key.len() => {
+                Some(table)
+                    if is_known
+                        && table.key_names().len() != self.key.len()
+                        && self.rowid(&table).is_none() =>
+                {
                     self.note(oldest, None)
                 }
                 Some(table) => {
@@ -162,6 +167,12 @@ impl Walk<'_> {
             next = before_gap.or(oldest.0.checked_sub(1).map(Version));
         }
         excuse.filter(|_| !is_known).map_or(Ok(()), |excuse| Err(Error::Unanswerable(excuse)))
+    }
+
+    fn rowid(&self, table: &Table) -> Option<i64> {
+        let [only] = self.key else { return None };
+        let may_be_meant = !self.is_text && !matches!(table.storage, Storage::WithoutRowid);
+        only.strip_prefix("rowid=").filter(|_| may_be_meant)?.parse().ok()
     }
 
     fn has_enough(&self) -> bool {
@@ -259,14 +270,21 @@ impl Walk<'_> {
     fn trace(&mut self, table: &Table, versions: &RangeInclusive<Version>) -> Result<Trace, Error> {
         let (name, names) = (&table.name, table.key_names());
         let refuse = |why: String| Err(Error::Unanswerable(why));
-        if names.len() != self.key.len() {
+        let rowid = self.rowid(table);
+        if rowid.is_none() && names.len() != self.key.len() {
             return refuse(format!(
                 "the key of {name} is ({}); give one value for each of its columns",
                 names.join(", ")
             ));
         }
         let (mut key, encoding) = (Vec::new(), self.reader.encoding());
-        for (index, text) in self.key.iter().enumerate() {
+        if let Some(rowid) = rowid {
+            key.push((Datum::Integer(rowid), Column::default()));
+            if names.len() == 1 {
+                self.other_reading = OtherReading::Likely;
+            }
+        }
+        for (index, text) in self.key.iter().enumerate().skip(key.len()) {
             let column = table.key.get(index);
             let Some(sort) = column.map_or(Some(Column::default()), |column| column.sort) else {
                 return Err(unknown_collation(table));
@@ -275,6 +293,7 @@ impl Walk<'_> {
             key.push((self.parse(text, affinity, encoding), sort));
         }
         let (root, rows) = match table.storage {
+            _ if rowid.is_some() => (table.root, None),
             Storage::Rowid | Storage::WithoutRowid => (table.root, None),
             Storage::Indexed(Some(index)) => (index, Some(table.root)),
             Storage::Indexed(None) => return refuse(format!("the index of the key of {name} is missing")),
@@ -295,7 +314,9 @@ impl Walk<'_> {
         let digits =
             text.strip_prefix(['x', 'X']).and_then(|rest| rest.strip_prefix('\'')?.strip_suffix('\''));
         let blob = digits.and_then(|digits| const_hex::decode(digits).ok()).map(Datum::Blob);
-        let real = || text.parse().ok().filter(|real: &f64| real.is_finite()).map(Datum::Real);
+        let real = || {
+            text.parse().ok().filter(|real: &f64| real.is_finite() || text.ends_with("e999")).map(Datum::Real)
+        };
         let number = text.parse().ok().map(Datum::Integer).or_else(real);
         let as_text = |text: &str| Datum::Text(encoding.encode(text.as_bytes()));
         let quoted = text.strip_prefix('\'').and_then(|rest| rest.strip_suffix('\''));

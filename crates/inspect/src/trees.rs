@@ -73,10 +73,23 @@ pub(crate) fn is_bookkeeping(schema: &Schema, table: &str) -> bool {
 
 /// The full-text index that keeps its data in this table.
 fn full_text_index<'a>(schema: &'a Schema, table: &str) -> Option<&'a Object> {
-    let (name, _) = table.rsplit_once('_').filter(|(_, suffix)| FULL_TEXT_SUFFIXES.contains(suffix))?;
+    let (name, suffix) = table.rsplit_once('_').filter(|(_, suffix)| FULL_TEXT_SUFFIXES.contains(suffix))?;
     let index = schema.find("table", name).filter(|object| object.is_virtual_table())?;
     let sql = index.sql.as_ref()?.to_ascii_lowercase();
     let words = sql.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
-    let module = words.filter(|word| !word.is_empty()).skip_while(|word| *word != "using").nth(1)?;
-    matches!(module, "fts3" | "fts4" | "fts5").then_some(index)
+    let words = Vec::from_iter(words.filter(|word| !word.is_empty()).skip_while(|word| *word != "using"));
+    let has_option = |option: [&str; 2]| words.array_windows().any(|pair| *pair == option);
+    // A name that this module does not use is free for the application.
+    let is_its_own = match (*words.get(1)?, suffix) {
+        ("fts5", "config" | "content" | "data" | "idx") => true,
+        ("fts5", "docsize") => !has_option(["columnsize", "0"]),
+        ("fts3" | "fts4", "content" | "segdir" | "segments") | ("fts4", "stat") => true,
+        ("fts4", "docsize") => !has_option(["matchinfo", "fts3"]),
+        // FTS3 makes this one only when it first merges.
+        ("fts3", "stat") => {
+            schema.find("table", table)?.sql.as_ref()?.ends_with("(id INTEGER PRIMARY KEY, value BLOB)")
+        }
+        _ => false,
+    };
+    is_its_own.then_some(index)
 }

@@ -42,19 +42,42 @@ pub fn text(value: &Datum) -> String {
         Datum::Null => "NULL".into(),
         Datum::Integer(number) => number.to_string(),
         Datum::Real(number) => format!("{number:?}"),
-        Datum::Text(text) => String::from_utf8_lossy(text).into(),
+        Datum::Text(text) => text
+            .utf8_chunks()
+            .flat_map(|part| [part.valid().into(), part.invalid().escape_ascii().to_string()])
+            .collect(),
         Datum::Blob(bytes) => format!("x'{}'", const_hex::encode(bytes)),
     }
 }
 
-/// The same for CSV, where a null is nothing.
-pub fn field(value: &Datum) -> String {
-    if *value == Datum::Null { String::new() } else { text(value) }
+/// A line of CSV, with the bytes of any text as they are. Text is in quotes wherever it could be taken for another kind of
+/// value, so a null, which is nothing, differs from `""`. A library for CSV sees no kinds, and so can't do that.
+pub fn csv_line(values: &[Datum]) -> Vec<u8> {
+    let is_plain = |text: &[u8]| {
+        let is_number = str::from_utf8(text).is_ok_and(|text| text.parse::<f64>().is_ok());
+        let has_sign = text.iter().any(|byte| b",\"\r\n".contains(byte)) || text.trim_ascii() != text;
+        !(text.is_empty() || is_number || has_sign || text.starts_with(b"x'"))
+    };
+    let field = |value: &Datum| match value {
+        // Readers pass over an empty line.
+        Datum::Null if values.len() == 1 => b"\"\"".to_vec(),
+        Datum::Null => Vec::new(),
+        Datum::Text(text) if is_plain(text) => text.to_vec(),
+        Datum::Text(text) => {
+            let doubled = Vec::from_iter(text.split(|byte| *byte == b'"')).join(&b"\"\""[..]);
+            [b"\"", &doubled[..], b"\""].concat()
+        }
+        _ => text(value).into_bytes(),
+    };
+    let mut line = Vec::from_iter(values.iter().map(field)).join(&b',');
+    line.push(b'\n');
+    line
 }
 
 /// A part of a key, which [`blame`](crate::blame) takes back as just this value.
 pub fn key(value: &Datum) -> String {
     match value {
+        Datum::Real(number) if number.is_infinite() => format!("{}e999", number.signum()),
         Datum::Text(_) => format!("'{}'", text(value).replace('\'', "''")),
         _ => text(value),
     }

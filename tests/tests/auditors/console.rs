@@ -128,3 +128,39 @@ fn it_leaves_loopback_only_with_tls() {
             .contains("Pagefold")
     );
 }
+
+/// Runs some steps of `console_answers.js`.
+fn browse(pagefold: &Pagefold, steps: &str) {
+    let mut console = pagefold.client(binary());
+    let console =
+        Console::start(console.args(["console", "--listen=127.0.0.1:0"]).env("PAGEFOLD_TIMEOUT", "5s"));
+    let driver = output(&mut Command::new(repository().join("scripts/install-puppeteer")));
+    let mut node = pagefold.client("node");
+    node.arg(repository().join("tests/tests/auditors/console_answers.js")).env("NODE_PATH", driver.trim());
+    output(node.args([&console.1, &pagefold.pid().to_string()]).args(steps.split(' ')));
+}
+
+#[test]
+fn what_it_shows_and_saves_is_whole_and_true() {
+    let pagefold = Pagefold::serve();
+    let wide = Vec::from_iter((0..300).map(|number| format!("c{number}"))).join(", ");
+    pagefold.open("shop").run(&format!(
+        "BEGIN; CREATE TABLE t(k PRIMARY KEY, v); CREATE TABLE odd(_rowid_, \"\", z); CREATE TABLE wide({wide});
+         INSERT INTO t VALUES (NULL, 'Émile'), ('NULL', 1), (printf('%.500c', 'k'), 1e21), (9e999, x'00ff'),
+           ('long', 'A' || printf('%.900c', '-') || 'A'), ('gone', ' =1'), ('empty', ''), ('code', '007');
+         INSERT INTO odd VALUES (70, 2, 1), (80, 1, 2);
+         WITH s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s LIMIT 200) INSERT INTO wide(c0) SELECT n FROM s; COMMIT;
+         BEGIN; UPDATE t SET v = '1' WHERE k = 'NULL'; UPDATE t SET v = replace(v, 'A', 'B') WHERE k = 'long';
+         DELETE FROM t WHERE k = 'gone'; COMMIT"
+    ));
+    pagefold.open("old").run("CREATE TABLE t(a); INSERT INTO t VALUES (1)");
+    run(&pagefold, "retention old 1s");
+    browse(&pagefold, "compare keys filter commits values paging expired");
+}
+
+#[test]
+fn it_says_when_the_cluster_is_out_and_recovers() {
+    let pagefold = Pagefold::serve();
+    pagefold.open("shop").run("CREATE TABLE t(a)");
+    browse(&pagefold, "health outage");
+}

@@ -189,3 +189,84 @@ fn a_rowid_is_not_taken_for_a_column_and_a_forks_rows_are_nobodys_changes() {
     fleet.run("fork tenants/a tenants/b");
     assert_eq!(fleet.run("changes tenants/* --from 0 --subject ada"), "");
 }
+
+#[test]
+fn nothing_comes_twice_or_cut_short_after_a_signal_while_the_consumer_is_slow() {
+    let fleet = Fleet::serve();
+    let db = fleet.open("tenants/a");
+    db.run(TABLE);
+    (0..200).for_each(|_| db.run("INSERT INTO t(v) VALUES (randomblob(10000))"));
+    let mut feed = Running(
+        fleet.command(&format!("{FEED} --from 0 --follow --json")).stdout(Stdio::piped()).spawn().unwrap(),
+    );
+    let mut lines =
+        BufReader::new(feed.0.stdout.take().unwrap()).lines().map(|line| line.unwrap().parse().unwrap());
+    let mut all: Vec<Value> = lines.by_ref().take(20).collect();
+    pagefold_tests::output(std::process::Command::new("kill").arg(feed.0.id().to_string()));
+    assert!(feed.0.wait().unwrap().success());
+    all.extend(lines.chain(fleet.lines(FEED)));
+    assert_eq!(brief(&all, &["version"]), Value::from_iter((1..=201).map(|it| json!([it]))));
+}
+
+#[test]
+fn a_table_is_the_applications_unless_the_full_text_module_uses_its_name() {
+    let fleet = Fleet::serve();
+    fleet.open("tenants/a").run(
+        "CREATE TABLE new_stat AS SELECT 1; CREATE TABLE old_data AS SELECT 1;
+         CREATE VIRTUAL TABLE new USING fts5(a); CREATE VIRTUAL TABLE old USING fts4(a)",
+    );
+    let lines = fleet.lines("changes tenants/a --snapshot");
+    assert_eq!(
+        brief(lines[0]["changes"].as_array().unwrap(), &["table"]),
+        json!([["new_stat"], ["old_data"]])
+    );
+}
+
+#[test]
+fn an_undrop_that_replaces_a_database_is_followed() {
+    let fleet = Fleet::serve();
+    fleet.open("tenants/a").run(&format!("{TABLE}; INSERT INTO t VALUES (1, 1)"));
+    fleet.run("drop tenants/a");
+    fleet.open("tenants/a").run(TABLE);
+    let stray = &fleet.lines(&format!("{FEED} --from 0"))[0];
+    let own = json!({"database": "tenants/a", "version": 1, "time": stray["time"]});
+    fs::write(fleet.pagefold.path("own"), format!("{}\n{own}\n", json!({"pagefold_cursor": 1}))).unwrap();
+    fleet.run("undrop tenants/a --replace");
+    for feed in [FEED, "changes tenants/* --cursor own"] {
+        assert_eq!(
+            brief(&fleet.lines(feed), &["version", "dropped"]),
+            json!([[null, true], [1, null], [2, null]])
+        );
+    }
+}
+
+#[test]
+fn a_fork_whose_cursor_has_expired_is_not_called_dropped() {
+    let fleet = Fleet::serve();
+    fleet.open("tenants/a").run(TABLE);
+    for command in [
+        "fork tenants/a tenants/b",
+        "drop tenants/b",
+        "fork tenants/a tenants/b",
+        FEED,
+        "retention tenants/b 1s",
+    ] {
+        fleet.run(command);
+    }
+    fleet.open("tenants/b").run("INSERT INTO t VALUES (1, 1); INSERT INTO t VALUES (2, 2)");
+    eventually("it expired", || fleet.lines("info tenants/b")[0]["oldest_version"] == 3);
+    assert_eq!(brief(&fleet.lines(&format!("{FEED} --snapshot")), &["snapshot"]), json!([["expired"]]));
+}
+
+#[test]
+fn a_database_is_followed_again_once_its_schema_is_mended() {
+    let fleet = Fleet::serve();
+    fleet.open("tenants/a").run(&format!(
+        "{TABLE}; INSERT INTO t VALUES (1, 1); PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = 'CREATE TABLE t('"
+    ));
+    let damaged = fleet.command(&format!("{FEED} --from 0 --json")).output().unwrap();
+    assert_eq!((damaged.status.success(), damaged.stdout.lines().count()), (false, 2));
+    fleet.run("restore tenants/a --at 2");
+    fleet.open("tenants/a").run("INSERT INTO t VALUES (2, 2)");
+    assert_eq!(brief(&fleet.lines(FEED), &["version", "snapshot"]), json!([[4, "mended"], [5, null]]));
+}

@@ -1,7 +1,9 @@
 //! The commands that work on many databases at once.
 
 mod changes;
+mod clocks;
 mod create;
+mod follower;
 mod load;
 mod migrate;
 mod query;

@@ -97,7 +97,8 @@ async fn find_base(
         Start::Moment(At::Latest) => Some(head),
         Start::After(position) => Some(position.version),
     };
-    let version = asked.unwrap_or_else(|| history.origins().last().map_or(Version(0), |origin| origin.last));
+    let first = history.origins().last().map_or(Version(0), |origin| origin.last);
+    let version = asked.unwrap_or(first);
     let commit = match version >= oldest {
         true => versions.commit_up_to(version).await?.filter(|commit| commit.version == version),
         false => None,
@@ -110,7 +111,8 @@ async fn find_base(
     // An owner that has been deposed lacks commits too, and this fails for it.
     history.logged().await?;
     Ok(Err(match seen {
-        Some(time) if time < created => Break::Replaced,
+        // A fork's first version has its parent's time.
+        Some(time) if time < created && (version != first || version >= oldest) => Break::Replaced,
         _ if version < oldest => Break::Expired(oldest),
         _ => Break::Cut(head),
     }))

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use pagefold_client::feed::{Position, Start};
 use pagefold_client::{At, Name};
-use pagefold_format::Version;
+use pagefold_format::{DatabaseId, Version};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -43,6 +43,9 @@ struct Line {
     version: Option<Version>,
     #[serde(skip_serializing_if = "Option::is_none")]
     time: Option<String>,
+    /// It is text, since some readers of JSON round large numbers.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     snapshot: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -50,7 +53,7 @@ struct Line {
 }
 
 impl Line {
-    fn new(database: Name, place: Option<Place>) -> Self {
+    fn new(database: Name, place: Option<Place>, id: Option<DatabaseId>) -> Self {
         let (version, time) = match place {
             Some(Place::At(Start::After(Position { version, time }))) => (Some(version), Some(time)),
             Some(Place::At(Start::Moment(At::Version(version)))) => (Some(version), None),
@@ -58,7 +61,14 @@ impl Line {
             _ => (None, None),
         };
         let (snapshot, dropped) = (place == Some(Place::Snapshot), place.is_none());
-        Self { database, version, time: time.map(output::time), snapshot, dropped }
+        Self {
+            database,
+            version,
+            time: time.map(output::time),
+            id: id.map(|id| id.0.to_string()),
+            snapshot,
+            dropped,
+        }
     }
 
     fn place(&self) -> anyhow::Result<Option<Place>> {
@@ -76,6 +86,8 @@ impl Line {
 #[derive(Default)]
 pub struct Cursor {
     places: BTreeMap<Name, Place>,
+    /// The database that each place is in. A cursor that a consumer has written does not say.
+    ids: BTreeMap<Name, DatabaseId>,
     unsaved: BTreeSet<Name>,
     /// It is locked.
     file: Option<(PathBuf, File)>,
@@ -106,7 +118,13 @@ impl Cursor {
         for value in values.take_while(|value| !value.as_ref().is_err_and(serde_json::Error::is_eof)) {
             let value = value?;
             let line = Line::deserialize(&value).with_context(|| format!("{value} is not a place"))?;
-            cursor.set(&line.database, line.place()?);
+            let id = line
+                .id
+                .as_deref()
+                .map(str::parse)
+                .transpose()
+                .with_context(|| format!("{value} is not a place"))?;
+            cursor.set(&line.database, line.place()?, id.map(DatabaseId));
         }
         Ok(cursor)
     }
@@ -124,13 +142,21 @@ impl Cursor {
         self.places.get(name).copied()
     }
 
+    pub fn id(&self, name: &Name) -> Option<DatabaseId> {
+        self.ids.get(name).copied()
+    }
+
     /// `None` forgets a database.
-    pub fn set(&mut self, name: &Name, place: Option<Place>) {
+    pub fn set(&mut self, name: &Name, place: Option<Place>, id: Option<DatabaseId>) {
+        let old_id = match id {
+            Some(id) => self.ids.insert(name.clone(), id),
+            None => self.ids.remove(name),
+        };
         let old = match place {
             Some(place) => self.places.insert(name.clone(), place),
             None => self.places.remove(name),
         };
-        if old != place {
+        if (old, old_id) != (place, id) {
             self.unsaved.insert(name.clone());
         }
     }
@@ -148,8 +174,10 @@ impl Cursor {
         if rustix::fs::FileType::from_raw_mode(rustix::fs::fstat(io::stdout())?.st_mode).is_file() {
             rustix::fs::fdatasync(io::stdout())?;
         }
-        let line =
-            |name: &Name| format!("{}\n", json!(Line::new(name.clone(), self.places.get(name).copied())));
+        let line = |name: &Name| {
+            let line = Line::new(name.clone(), self.places.get(name).copied(), self.ids.get(name).copied());
+            format!("{}\n", json!(line))
+        };
         // After a write that has failed halfway, the next starts a new file.
         if let Some(room) = std::mem::take(&mut self.room).checked_sub(unsaved.len().max(1)) {
             file.write_all(String::from_iter(unsaved.iter().map(line)).as_bytes())?;

@@ -12,9 +12,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use indicatif::ProgressBar;
-use nix::fcntl::{FcntlArg, fcntl};
 use pagefold_client::feed::{Heads, Watch};
-use pagefold_client::{Admin, Error, Listing, Name};
+use pagefold_client::{Error, Listing, Name};
 use pagefold_format::{Timestamp, Version};
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
@@ -24,7 +23,6 @@ use super::schedule::{Cause, Schedule};
 use super::tail::{Broken, Feed, Reached, Tail};
 use crate::daemon::{allow_many_files, on_stop_signals};
 use crate::output::{self, Closed};
-use crate::pattern::Pattern;
 
 /// How many turns are under way at most, for each cause. Those that wait for a dead server hold up none of the others.
 const TURNS: usize = 12;
@@ -32,16 +30,12 @@ const TURNS: usize = 12;
 const CACHE_BYTES: u64 = 256 << 20;
 /// Commits gather for this long between two questions to a server, so that a busy database has few turns.
 const GATHER: Duration = Duration::from_millis(50);
-/// The consumer can work through this much while the next commits are fetched. Linux allows any user as much.
-const PIPE_BYTES: i32 = 1 << 20;
 const SAVE_EVERY: Duration = Duration::from_millis(100);
 /// Only a new database on a server that has none of the others must be found by listing, which is rare once there are many.
 const NAMES_LISTED_IN_A_SECOND: usize = 500;
 const RETRY_OUTAGE: Duration = Duration::from_secs(1);
 const RETRY_DAMAGE: Duration = Duration::from_secs(30);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
-/// How long the end waits for a line that is being printed.
-const LAST_LINE: Duration = Duration::from_secs(2);
 
 type Turn = (Name, Cause, Option<Box<Tail>>);
 
@@ -97,11 +91,11 @@ impl Complaints {
     }
 }
 
-/// The databases with which a feed begins. One that follows waits out an outage here too.
-pub fn list_first(admin: &Admin, pattern: &Pattern, follows: bool) -> Result<Vec<Listing>, Error> {
+/// Asks what a feed must know to begin. One that follows waits out an outage here too.
+pub fn ask_first<T>(follows: bool, ask: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
     let mut complaints = Complaints { next: Instant::now() };
     loop {
-        match pattern.list(admin) {
+        match ask() {
             Err(error) if follows && !is_final(&error) => complaints.of_listing(error, Instant::now()),
             outcome => return outcome,
         }
@@ -116,7 +110,6 @@ fn is_final(error: &Error) -> bool {
 
 pub fn run(feed: Feed, names: Vec<Name>, follows: bool, began: Timestamp) -> anyhow::Result<()> {
     allow_many_files();
-    _ = fcntl(io::stdout(), FcntlArg::F_SETPIPE_SZ(PIPE_BYTES));
     let (feed, (sender, events), now) = (Arc::new(feed), mpsc::channel(), Instant::now());
     let mut fleet = Fleet {
         feed: feed.clone(),
@@ -140,13 +133,9 @@ pub fn run(feed: Feed, names: Vec<Name>, follows: bool, began: Timestamp) -> any
         fleet.schedule.add(name, printed, now);
     }
     let outcome = fleet.serve(&events);
-    let deadline = Instant::now() + LAST_LINE;
-    // The lock is kept, so that no line is begun which the end of the process would cut short.
-    while feed.out.try_lock().map(std::mem::forget).is_err() && Instant::now() < deadline {
-        thread::sleep(Duration::from_millis(1));
-    }
+    let closed = feed.out.close(|| events.try_iter().any(|event| matches!(event, Event::Interrupted)));
     let saved = feed.cursor().save();
-    saved.and(outcome)
+    saved.and(outcome).and(closed)
 }
 
 impl Fleet {

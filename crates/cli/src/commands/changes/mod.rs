@@ -3,23 +3,26 @@
 mod cursor;
 mod fleet;
 mod lines;
+mod outlet;
 mod schedule;
 mod tail;
 
 use std::path::PathBuf;
 use std::sync::Mutex;
+use std::time::Instant;
 
-use anyhow::{Context, ensure};
-use pagefold_client::At;
+use anyhow::{Context, bail, ensure};
 use pagefold_client::feed::Start;
-use pagefold_format::Label;
+use pagefold_client::{Admin, At, Listing};
+use pagefold_format::{Label, Timestamp};
 use pagefold_inspect::Selection;
 
 use self::cursor::{Cursor, Place};
+use self::outlet::Outlet;
 use self::tail::Feed;
-use crate::options::{self, admin, parse_moment};
-use crate::output;
+use crate::options::{admin, check_moment, parse_moment_by};
 use crate::pattern::Pattern;
+use crate::{output, present};
 
 /// Print the rows that each commit has changed, in many databases
 ///
@@ -33,8 +36,8 @@ pub struct Args {
     /// The databases: a name, or a pattern such as 'tenants/*'
     pattern: Pattern,
     /// Start after this time or version. 0 is the beginning
-    #[arg(long, value_name = "WHEN", value_parser = parse_moment, allow_hyphen_values = true)]
-    from: Option<At>,
+    #[arg(long, value_name = "WHEN", value_parser = check_moment, allow_hyphen_values = true)]
+    from: Option<String>,
     /// Wait for more commits, until it is stopped
     #[arg(long, short)]
     follow: bool,
@@ -58,7 +61,7 @@ pub struct Args {
 pub fn run(
     Args { pattern, from, follow, cursor: path, snapshot, table, subject, json }: Args,
 ) -> anyhow::Result<()> {
-    let now = options::now();
+    let began = Instant::now();
     let admin = admin()?;
     let mut cursor = match &path {
         Some(path) => {
@@ -66,14 +69,22 @@ pub fn run(
         }
         None => Cursor::default(),
     };
-    let start = match from.filter(|from| *from != At::Latest) {
-        _ if !cursor.is_new() => Place::At(Start::Beginning),
-        _ if snapshot => Place::Snapshot,
-        from => Place::At(Start::Moment(from.unwrap_or(At::Time(now)))),
+    let ask = || Ok((admin.present()?.date, began.elapsed(), pattern.list(&admin)?));
+    let (date, waited, listings) = fleet::ask_first(follow, ask)?;
+    let now = Timestamp(date.0.saturating_sub(waited.as_micros() as u64));
+    let all = |place| vec![place; listings.len()];
+    let starts = match from.as_deref().map_or(Ok(At::Latest), |text| parse_moment_by(text, || Ok(now)))? {
+        _ if !cursor.is_new() => all(Place::At(Start::Beginning)),
+        _ if snapshot => all(Place::Snapshot),
+        At::Latest => from_now(&admin, &listings, now),
+        At::Time(time) if !present::may_have_come(time, date) => {
+            bail!("{} is in the future; the cluster's date is {}", output::time(time), output::time(date))
+        }
+        from => all(Place::At(Start::Moment(from))),
     };
-    for listing in fleet::list_first(&admin, &pattern, follow)? {
+    for (listing, start) in listings.iter().zip(starts) {
         if cursor.place(&listing.name).is_none() {
-            cursor.set(&listing.name, Some(start));
+            cursor.set(&listing.name, Some(start), Some(listing.id));
         }
     }
     let names = Vec::from_iter(cursor.names().filter(|name| pattern.matches(name)).cloned());
@@ -85,11 +96,19 @@ pub fn run(
         );
     }
     let selection = if table.is_empty() { Selection::Application } else { Selection::Named(table) };
-    let (cursor, (out, commits, has_checked_tables)) = (Mutex::new(cursor), Default::default());
+    let (cursor, out, (commits, has_checked_tables)) =
+        (Mutex::new(cursor), Outlet::open(), Default::default());
     fleet::run(
         Feed { admin, pattern, selection, subject, json, snapshot, cursor, out, commits, has_checked_tables },
         names,
         follow,
         now,
     )
+}
+
+/// A server whose clock is behind would date its next commits before `now`, so each database starts no later than its head.
+fn from_now(admin: &Admin, listings: &[Listing], now: Timestamp) -> Vec<Place> {
+    let heads = listings.iter().zip(present::heads(admin, listings));
+    let earlier = heads.map(|(listing, head)| head.filter(|head| head.time.max(listing.created) <= now));
+    earlier.map(|head| Place::At(head.map_or(Start::Moment(At::Time(now)), Start::After))).collect()
 }

@@ -2,30 +2,29 @@
 //!
 //! Lines are put together in a spool, and go out only when they are whole. The cursor moves after that.
 
-use std::io::{self, BufReader, BufWriter, Read as _, Seek, SeekFrom, Write};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 
-use anyhow::{Context, anyhow};
 use pagefold_client::feed::{Break, Commits, Position, Read, Start};
 use pagefold_client::{Action, Admin, At, Error, Inspector, LogPart, Name, Outcome, Snapshot};
-use pagefold_format::{Author, Label, Timestamp, Version};
+use pagefold_format::{Author, DatabaseId, Label, Timestamp, Version};
 use pagefold_inspect::{Selection, Steps, Unpacker};
 use serde_json::{Value, json};
-use tempfile::SpooledTempFile;
 
 use super::cursor::{Cursor, Place};
 use super::lines;
+use super::outlet::{Outlet, Spool};
 use crate::output;
 use crate::pattern::Pattern;
 
-/// More than this waits in a temporary file.
-const SPOOL_BYTES: usize = 4 << 20;
 /// Roughly the most that an answer takes.
 const ANSWER_BYTES: usize = 2 << 20;
 /// A drop may have been dated by a clock that is this many microseconds behind the one that dated the last commit.
 const CLOCK_SKEW: u64 = 60_000_000;
+
+/// So many versions after a damaged one are tried, before the feed goes on from the newest.
+const MOST_DAMAGED: usize = 16;
 
 /// What all threads share.
 pub struct Feed {
@@ -36,8 +35,7 @@ pub struct Feed {
     pub json: bool,
     pub snapshot: bool,
     pub cursor: Mutex<Cursor>,
-    /// Held while lines are printed, and until the cursor has moved past them.
-    pub out: Mutex<()>,
+    pub out: Outlet,
     /// How many have been dealt with.
     pub commits: AtomicU64,
     pub has_checked_tables: AtomicBool,
@@ -65,22 +63,9 @@ pub struct Reached {
     pub tail: Box<Tail>,
 }
 
-/// Whole lines that have yet to be printed.
-struct Spool {
-    file: BufWriter<SpooledTempFile>,
-    length: u64,
-}
-
-impl Spool {
-    fn new() -> Self {
-        Self { file: BufWriter::new(tempfile::spooled_tempfile(SPOOL_BYTES)), length: 0 }
-    }
-
-    /// Keeps what has been written since the last call, or takes it back.
-    fn settle(&mut self, is_kept: bool) -> io::Result<()> {
-        self.length =
-            self.file.seek(if is_kept { SeekFrom::Current(0) } else { SeekFrom::Start(self.length) })?;
-        Ok(())
+impl Tail {
+    fn new(inspector: Inspector) -> Box<Self> {
+        Box::new(Self { inspector, steps: None, ahead: None, bytes: 0 })
     }
 }
 
@@ -103,9 +88,7 @@ impl Feed {
         let answered = match tail.map(|tail| ask(tail, place)) {
             None | Some(Err(Error::NotFound(_))) => {
                 let inspector = self.admin.inspect(name.as_str());
-                inspector.and_then(|inspector| {
-                    ask(Box::new(Tail { inspector, steps: None, ahead: None, bytes: 0 }), place)
-                })
+                inspector.and_then(|inspector| ask(Tail::new(inspector), place))
             }
             Some(answered) => answered,
         };
@@ -120,16 +103,19 @@ impl Feed {
         loop {
             place = match answer {
                 Ok(commits) => {
-                    return self
-                        .print_and_read_ahead(
-                            name,
-                            tail,
-                            commits,
-                            (place == Place::Snapshot).then_some(reason),
-                        )
-                        .map(Some);
+                    let (spare, snapshot) =
+                        (tail.inspector.duplicate(), (place == Place::Snapshot).then_some(reason));
+                    return match self.print_and_read_ahead(name, tail, commits, snapshot) {
+                        Err(error) if is_unreadable(&error) => self.pass_damage(name, spare, error).map(Some),
+                        reached => reached.map(Some),
+                    };
                 }
-                Err(Break::Replaced) if self.print_drop(name, place)? => Place::At(Start::Beginning),
+                Err(broken)
+                    if self.may_be_another(name, place, broken, tail.inspector.info().listing.id)?
+                        && self.print_drop(name, place)? =>
+                {
+                    Place::At(Start::Beginning)
+                }
                 Err(Break::Expired(_))
                     if place == Place::At(Start::Beginning)
                         && self.subject.is_none()
@@ -154,6 +140,52 @@ impl Feed {
             };
             (tail, answer) = ask(tail, place)?;
         }
+    }
+
+    /// Whether a history may have broken because the name has passed to the database `id`. One that was undropped is
+    /// older than the one that it has replaced, so its owner can't tell.
+    fn may_be_another(
+        &self,
+        name: &Name,
+        place: Place,
+        broken: Break,
+        id: DatabaseId,
+    ) -> anyhow::Result<bool> {
+        let (known, Some(position)) = (self.cursor().id(name), place.position()) else { return Ok(false) };
+        Ok(match known {
+            Some(known) => known != id,
+            None => broken == Break::Replaced || self.last_action(name, "undrop", position.time.0)?.is_some(),
+        })
+    }
+
+    /// A version that SQLite's format does not allow stays so. Once a later one is sound, all of its rows are printed.
+    fn pass_damage(
+        &self,
+        name: &Name,
+        mut inspector: Inspector,
+        damage: anyhow::Error,
+    ) -> anyhow::Result<Reached> {
+        let head = inspector.locate(At::Latest)?;
+        Steps::open(&inspector, head, &self.selection)?;
+        let printed =
+            self.cursor().place(name).and_then(Place::position).map_or(head.version, |it| it.version);
+        let later = Vec::from_iter((printed.0 + 2..head.version.0).take(MOST_DAMAGED).map(Version));
+        let mut print_all = |version| {
+            let read = Read { start: Start::Moment(At::Version(version)), subject: self.subject.clone() };
+            let mut answer =
+                inspector.feed(read)?.map_err(|broken| Broken(explain(broken, Place::Snapshot)))?;
+            answer.commits.clear();
+            self.print(name, Tail::new(inspector.duplicate()), answer, Some("mended"))
+        };
+        let mut tries = later.into_iter().map(&mut print_all);
+        let sound = tries
+            .find(|tried| tried.as_ref().err().is_none_or(|it| !is_unreadable(it) && !it.is::<Broken>()));
+        let reached = sound.unwrap_or_else(|| print_all(head.version))?;
+        output::complain(format!(
+            "{name}: {damage:#}; it is sound again at version {}",
+            reached.position.version
+        ));
+        Ok(reached)
     }
 
     /// While a database is behind, its owner makes the next answer as this one is printed.
@@ -201,9 +233,9 @@ impl Feed {
             steps
                 .insert(opened)
                 .whole(|diff| lines::write(&mut spool.file, self.json, heading, Some(diff)))?;
-            spool.settle(true)?;
         }
-        for commit in &commits {
+        spool.settle(true, after(base))?;
+        let written = commits.iter().try_for_each(|commit| {
             let step = unpacker.unpack(commit)?;
             let is_recovered = commit.snapshot.version <= last_recovered;
             let mut heading = output::marked(heading(name, commit.snapshot, &commit.author), is_recovered);
@@ -214,20 +246,21 @@ impl Feed {
                     "{name} was recovered, and any commits from {from} to {to} were lost"
                 ));
             }
+            let mut is_kept = false;
             if commit.gap.is_some() || self.subject.is_none() || commit.author.subject == self.subject {
                 let opened = open(steps.take(), at)?;
                 let has_changes = steps
                     .insert(opened)
                     .take(&step, |diff| lines::write(&mut spool.file, self.json, heading, Some(diff)))?;
-                spool.settle(
-                    has_changes || commit.gap.is_some() || self.selection == Selection::Application,
-                )?;
+                is_kept = has_changes || commit.gap.is_some() || self.selection == Selection::Application;
             } else if let Some(steps) = &mut steps {
                 steps.skip(&step)?;
             }
             at = commit.snapshot;
-        }
-        self.deliver(name, spool, Some(Place::At(Start::After(at.into()))))?;
+            anyhow::Ok(spool.settle(is_kept, after(at))?)
+        });
+        // The commits before one that fails are sound.
+        self.deliver(name, spool, Some(tail.inspector.info().listing.id)).and(written)?;
         self.commits.fetch_add(commits.len() as u64, Relaxed);
         steps.iter().filter(|_| at.version == head).for_each(|steps| self.check_tables(name, steps));
         (tail.bytes, tail.steps) = (size_of::<Tail>() + steps.as_mut().map_or(0, Steps::shrink), steps);
@@ -251,7 +284,7 @@ impl Feed {
         let (mut spool, time) = (Spool::new(), output::time(drop.time));
         let heading = json!({"database": name, "version": null, "time": time, "subject": drop.subject, "note": null, "dropped": true});
         lines::write(&mut spool.file, self.json, heading, None)?;
-        spool.settle(true)?;
+        spool.settle(true, None)?;
         self.deliver(name, spool, None).map(|()| true)
     }
 
@@ -263,17 +296,19 @@ impl Feed {
         Ok(log.iter().flat_map(LogPart::actions).filter(is_meant).max_by_key(|it| it.time).cloned())
     }
 
-    fn deliver(&self, name: &Name, spool: Spool, place: Option<Place>) -> anyhow::Result<()> {
-        let mut file = spool.file.into_inner().map_err(|error| anyhow!(error.into_error()))?;
-        file.rewind().context("cannot use a temporary file")?;
-        let _printing = self.out.lock();
-        let mut out = io::stdout().lock();
-        let mut lines =
-            BufReader::with_capacity(SPOOL_BYTES.min(spool.length as usize), file.take(spool.length));
-        io::copy(&mut lines, &mut out).and_then(|_| out.flush()).map_err(output::failed)?;
-        self.cursor().set(name, place);
-        Ok(())
+    fn deliver(&self, name: &Name, spool: Spool, id: Option<DatabaseId>) -> anyhow::Result<()> {
+        self.out.print(spool, |place| self.cursor().set(name, place, id))
     }
+}
+
+fn after(commit: Snapshot) -> Option<Place> {
+    Some(Place::At(Start::After(commit.into())))
+}
+
+/// Whether the pages came as they were committed, and make no sense.
+fn is_unreadable(error: &anyhow::Error) -> bool {
+    use pagefold_inspect::Error::{Malformed, Repetitive, Unanswerable};
+    matches!(error.downcast_ref(), Some(Malformed(_) | Repetitive | Unanswerable(_)))
 }
 
 fn heading(

@@ -8,6 +8,7 @@ use pagefold_format::Version;
 use pagefold_format::search::Datum;
 use pagefold_inspect::{Blame, Diff, blame, value};
 use rusqlite::Connection;
+use rusqlite::functions::FunctionFlags;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -22,6 +23,8 @@ const ROWS_OF_EACH_TABLE: usize = 100;
 const MOST_CHANGES: usize = 200;
 const MOST_CELLS: usize = 20_000;
 const VALUE_LENGTH: usize = 400;
+/// Longer values are also sent whole, until they come to this.
+const MOST_WHOLE_BYTES: usize = 8 << 20;
 const MOST_SAVED_BYTES: usize = 128 << 20;
 const SQLITE_MEMORY_BYTES: u64 = 256 << 20;
 
@@ -33,7 +36,7 @@ pub enum Job {
         version: Version,
         sql: String,
     },
-    /// The same, with a header, every row, and whole values as text, for saving.
+    /// The same, with a header, every row, and whole values, for saving.
     AllRows {
         database: Name,
         version: Version,
@@ -89,39 +92,51 @@ impl Job {
 
 fn open(database: &Name, version: Version) -> anyhow::Result<Connection> {
     let limits = format!("PRAGMA hard_heap_limit = {SQLITE_MEMORY_BYTES}; PRAGMA temp_store = MEMORY");
-    read_only::open_with(database, At::Version(version), &limits)
+    let db = read_only::open_with(database, At::Version(version), &limits)?;
+    // The page's filter. SQLite would write some values in another way, and knows the case of ASCII only.
+    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
+    db.create_scalar_function("pagefold_shows", 2, flags, |call| {
+        let [shown, sought] = [0, 1].map(|at| value::text(&value::datum(call.get_raw(at))).to_uppercase());
+        Ok(shown.contains(&sought))
+    })?;
+    Ok(db)
 }
 
 fn query(db: &Connection, sql: &str) -> anyhow::Result<Value> {
     let mut statement = read_only::prepare(db, sql)?;
     let columns: Vec<_> = statement.column_names().map(String::from).collect();
     let most = MOST_ROWS.min(MOST_CELLS / columns.len());
+    let mut cells = Cells::default();
     let read = |row: &rusqlite::Row| -> rusqlite::Result<Value> {
-        (0..columns.len()).map(|at| Ok(cell(&value::datum(row.get_ref(at)?), None))).collect()
+        (0..columns.len()).map(|at| Ok(cells.one(&value::datum(row.get_ref(at)?), None))).collect()
     };
     let rows = statement.query_map([], read)?.take(most + 1).collect::<Result<Vec<_>, _>>();
     // Its cause would only say the same again.
     let mut rows = rows.map_err(|error| anyhow::anyhow!("{error}"))?;
     let has_more = rows.len() > most;
     rows.truncate(most);
-    Ok(json!({"columns": columns, "rows": rows, "has_more": has_more}))
+    Ok(json!({"columns": columns, "rows": rows, "has_more": has_more, "most": most}))
 }
 
 fn all_rows(db: &Connection, sql: &str) -> anyhow::Result<Value> {
     let mut statement = read_only::prepare(db, sql)?;
-    let (mut lines, mut bytes) = (vec![Value::from_iter(statement.column_names())], 0);
-    let mut rows = statement.query([])?;
+    let header = Value::from_iter(statement.column_names().map(|name| json!(["text", name])));
+    let (mut lines, mut bytes, mut rows) = (vec![header], 0, statement.query([])?);
     while let Some(row) = rows.next()? {
-        let cells =
-            (0..row.as_ref().column_count()).map(|at| value::field(&value::datum(row.get_ref_unwrap(at))));
-        lines.push(cells.inspect(|cell| bytes += size_of::<Value>() + cell.len()).collect());
+        let cells = (0..row.as_ref().column_count()).map(|at| {
+            let value = value::datum(row.get_ref_unwrap(at));
+            let text = value::text(&value);
+            bytes += size_of::<Value>() + text.len();
+            json!([kind(&value), text])
+        });
+        lines.push(cells.collect());
         ensure!(bytes <= MOST_SAVED_BYTES, "that is too much to save here; use `pagefold query --csv`");
     }
     Ok(lines.into())
 }
 
 fn differences(mut diff: Diff, most_rows: usize) -> anyhow::Result<Value> {
-    let (mut tables, mut room) = (Vec::new(), MOST_CELLS);
+    let (mut tables, mut room, mut cells) = (Vec::new(), MOST_CELLS, Cells::default());
     for table in diff.tables() {
         let (columns, mut rows, mut has_more) = (table.column_names(), Vec::new(), false);
         diff.rows(&table, |change| {
@@ -130,8 +145,12 @@ fn differences(mut diff: Diff, most_rows: usize) -> anyhow::Result<Value> {
                 return Ok(ControlFlow::Break(()));
             }
             room -= columns.len();
-            let cells: Value = table.cells(&change).map(|[old, new]| pair(old, new)).collect();
-            let key: Value = table.key(&change).1.iter().map(value::key).collect();
+            let cells: Value = table.cells(&change).map(|[old, new]| cells.pair(old, new)).collect();
+            let rowid = change.after.as_ref().or(change.before.as_ref()).and_then(|row| row.rowid);
+            let key: Value = match (table.key(&change).1, rowid) {
+                (key, Some(rowid)) if key.contains(&Datum::Null) => json!([format!("rowid={rowid}")]),
+                (key, _) => key.iter().map(value::key).collect(),
+            };
             rows.push(json!({"change": change.verb(), "key": key, "cells": cells}));
             Ok(ControlFlow::Continue(()))
         })?;
@@ -158,6 +177,7 @@ fn changes(Blame { changes, .. }: Blame) -> Value {
         }
     }
     let shown = changes.len().min(MOST_CHANGES).min(MOST_CELLS / columns.len().max(1));
+    let mut cells = Cells::default();
     let entries = changes[..shown].iter().enumerate().map(|(index, change)| {
         let before = changes.get(index + 1).filter(|before| before.row.is_some());
         let mut entry = blame_command::origin(change);
@@ -169,31 +189,48 @@ fn changes(Blame { changes, .. }: Blame) -> Value {
         });
         entry["cells"] = columns
             .iter()
-            .map(|name| pair(before.and_then(|it| it.value(name)), change.value(name)))
+            .map(|name| cells.pair(before.and_then(|it| it.value(name)), change.value(name)))
             .collect();
         entry
     });
     json!({"entries": Value::from_iter(entries), "columns": columns, "next": changes.get(shown).map(|it| it.commit.entry.version)})
 }
 
-/// A cell before and after. Either is left out if it does not exist, and the first also if they are equal.
-fn pair(old: Option<&Datum>, new: Option<&Datum>) -> Value {
-    let mut pair = json!({"differs": old != new});
-    for (name, value, other) in [("old", old.filter(|_| old != new), new), ("new", new, old)] {
-        if let Some(value) = value {
-            pair[name] = cell(value, other);
-        }
-    }
-    pair
+/// Makes the cells of one answer.
+#[derive(Default)]
+struct Cells {
+    whole_bytes: usize,
 }
 
-/// Numbers travel as text, since JavaScript would round a large one.
-fn cell(value: &Datum, other: Option<&Datum>) -> Value {
-    let kind = match value {
+impl Cells {
+    /// A cell before and after. Either is left out if it does not exist, and the first also if they are equal.
+    fn pair(&mut self, old: Option<&Datum>, new: Option<&Datum>) -> Value {
+        let mut pair = json!({"differs": old != new});
+        for (name, value, other) in [("old", old.filter(|_| old != new), new), ("new", new, old)] {
+            if let Some(value) = value {
+                pair[name] = self.one(value, other);
+            }
+        }
+        pair
+    }
+
+    /// Its kind and its text, since JavaScript would round a large number. If that is cut, the whole follows, or a null.
+    fn one(&mut self, value: &Datum, other: Option<&Datum>) -> Value {
+        let (shown, whole) = (value::excerpt(value, other, VALUE_LENGTH), value::text(value));
+        if shown == whole {
+            return json!([kind(value), shown]);
+        }
+        let whole = Some(whole).filter(|whole| self.whole_bytes + whole.len() <= MOST_WHOLE_BYTES);
+        self.whole_bytes += whole.as_ref().map_or(0, String::len);
+        json!([kind(value), shown, whole])
+    }
+}
+
+fn kind(value: &Datum) -> &'static str {
+    match value {
         Datum::Null => "null",
         Datum::Integer(_) | Datum::Real(_) => "number",
         Datum::Text(_) => "text",
         Datum::Blob(_) => "blob",
-    };
-    json!([kind, value::excerpt(value, other, VALUE_LENGTH)])
+    }
 }

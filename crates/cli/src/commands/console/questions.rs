@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefold_client::{Admin, Inspector, Name};
+use pagefold_client::{Admin, At, Inspector, Name};
 use pagefold_format::{Timestamp, Version};
 use pagefold_inspect::action_log::ActionLog;
 use serde::Deserialize;
@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::commands::top::Sample;
 use crate::commands::usage::Figure;
 use crate::commands::{hot, log, status};
-use crate::options::parse_moment;
+use crate::options::parse_moment_by;
 use crate::output;
 
 /// The timeline costs one lookup for each bar, however many commits there are.
@@ -60,7 +60,9 @@ impl Question {
                 .into_iter()
                 .map(|it| json!({"name": it.name, "created": output::time(it.created)}))
                 .collect(),
-            Self::Moment { database, at } => moment(inspect(database)?, &at)?,
+            Self::Moment { database, at } => {
+                moment(inspect(database)?, parse_moment_by(&at, || Ok(admin.present()?.date))?)?
+            }
             Self::Timeline { database, since, until } => timeline(inspect(database)?, since, until)?,
             Self::Commits { database, newest } => {
                 let mut inspector = inspect(database)?;
@@ -74,9 +76,9 @@ impl Question {
             Self::Actions { database } => {
                 let log = ActionLog::read(admin, Timestamp(0))?;
                 let entries = log.entries();
-                let wanted = entries.iter().filter(|entry| log::is_about(entry, database.as_ref()));
-                let entries: Value = wanted.take(MOST_ACTIONS).map(output::action).collect();
-                json!({"entries": entries, "damaged": Value::from_iter(log.damaged())})
+                let mut wanted = entries.iter().filter(|entry| log::is_about(entry, database.as_ref()));
+                let entries: Value = wanted.by_ref().take(MOST_ACTIONS).map(output::action).collect();
+                json!({"entries": entries, "has_more": wanted.next().is_some(), "damaged": Value::from_iter(log.damaged())})
             }
             Self::Status => status::seen_by_servers(admin)?.iter().map(status::row).collect(),
             Self::Top => admin.servers().map(|_| Self::Load)?.answer(admin)?,
@@ -94,8 +96,8 @@ impl Question {
     }
 }
 
-fn moment(mut inspector: Inspector, at: &str) -> anyhow::Result<Value> {
-    let (version, info) = (inspector.locate(parse_moment(at)?)?.version, inspector.info().clone());
+fn moment(mut inspector: Inspector, at: At) -> anyhow::Result<Value> {
+    let (version, info) = (inspector.locate(at)?.version, inspector.info().clone());
     let previous = match version.0.checked_sub(1).map(Version).filter(|previous| *previous >= info.oldest) {
         Some(previous) => {
             let commit = inspector.history(previous, Version(0)).next().transpose()?;

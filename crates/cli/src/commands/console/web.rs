@@ -28,13 +28,14 @@ use super::questions::Question;
 use super::sandbox;
 use crate::commands::export;
 
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
     ("/style.css", "text/css", include_str!("page/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("page/icon.svg")),
     ("/main.js", "text/javascript", include_str!("page/main.js")),
     ("/parts.js", "text/javascript", include_str!("page/parts.js")),
     ("/tables.js", "text/javascript", include_str!("page/tables.js")),
+    ("/values.js", "text/javascript", include_str!("page/values.js")),
     ("/timeline.js", "text/javascript", include_str!("page/timeline.js")),
     ("/database.js", "text/javascript", include_str!("page/database.js")),
     ("/cluster.js", "text/javascript", include_str!("page/cluster.js")),

@@ -26,7 +26,7 @@ const MOST_BYTES: u64 = 16 << 30;
 const BYTES_FOR_EACH_BYTE: u64 = 4;
 
 const STOPPED: &str =
-    "it took too much time or memory and was stopped; look at its triggers, or pass --no-limits";
+    "it took too much time or memory and was stopped; look at its triggers and views, or pass --no-limits";
 
 /// A line of the child's output.
 #[derive(Serialize, Deserialize)]
@@ -59,7 +59,8 @@ pub fn apply(name: &str, script: &str) -> anyhow::Result<Done> {
     let last = reports.into_iter().map_while(Result::ok).last();
     // There is no status if we were started with SIGCHLD ignored, and the reports are true all the same.
     let status = child.wait();
-    let is_limit = |signal| [Signal::XCPU, Signal::ABORT].iter().any(|it| signal == it.as_raw());
+    let is_limit =
+        |signal| [Signal::XCPU, Signal::XFSZ, Signal::ABORT].iter().any(|it| signal == it.as_raw());
     let stopped = || match status {
         Ok(status) if status.signal().is_some_and(is_limit) => anyhow!(STOPPED),
         Ok(status) => anyhow!("its process ended with {status}"),
@@ -100,15 +101,20 @@ fn report(report: &Report) -> anyhow::Result<()> {
 }
 
 /// Limits this process by the size of its work. Time that is spent waiting for other writers does not count.
-pub fn limit(name: &str, script: &str) -> anyhow::Result<()> {
+/// Returns that size.
+pub fn limit(name: &str, script: &str) -> anyhow::Result<u64> {
     let target = Target { name: name.into(), at: At::Latest, create: false, read_only: true };
     let bytes = Connection::open(Client::from_env()?, target)?.size().saturating_add(script.len() as u64);
     let seconds = MOST_SECONDS.min(LEAST_SECONDS + (bytes >> 20));
     let memory = MOST_BYTES.min(bytes.saturating_mul(BYTES_FOR_EACH_BYTE).saturating_add(LEAST_BYTES));
     let memory = memory.saturating_add(Settings::from_env()?.cache_bytes);
     for (resource, most) in [(Resource::Cpu, seconds), (Resource::Data, memory), (Resource::Core, 0)] {
-        let before = getrlimit(resource);
-        setrlimit(resource, Rlimit { current: Some(most.min(before.current.unwrap_or(most))), ..before })?;
+        lower(resource, most)?;
     }
-    Ok(())
+    Ok(bytes)
+}
+
+pub fn lower(resource: Resource, most: u64) -> rustix::io::Result<()> {
+    let before = getrlimit(resource);
+    setrlimit(resource, Rlimit { current: Some(most.min(before.current.unwrap_or(most))), ..before })
 }

@@ -7,6 +7,8 @@ import {
 import { table } from "./tables.js";
 
 const REFRESH_MS = 2000;
+// Figures are taken down if the next ones are this late.
+const OVERDUE_MS = 5000;
 
 const databaseLink = (name) => h("a", { href: `#${new URLSearchParams({ db: name })}` }, name);
 
@@ -41,22 +43,33 @@ export async function actionsView() {
   return [title("Admin log", quiet("No token can erase it.")), actionsCard(await ask("actions"))];
 }
 
-export function actionsCard({ entries, damaged }) {
+export function actionsCard({ entries, damaged, has_more }) {
   const tone = (outcome) => ({ done: "good", requested: "" })[outcome] ?? "bad";
   const rows = entries.map((it) =>
     h("tr", null, slim(time(it.time)), td(subject(it)), td(h("strong", null, it.action)), td(databaseLink(it.database)),
       td(it.detail), td(badge(tone(it.outcome), it.outcome))));
   const losses = damaged.map((name) => h("p.error", null, `${name} is damaged, so its entries are missing here.`));
   if (!rows.length && !losses.length) return card(message("No admin has dropped, restored, forked, held or set anything."));
-  return card(losses, table(["Time (UTC)", "Who", "Action", "Database", "Detail", "Outcome"], rows, { name: "admin-log" }));
+  const rest = has_more && h("p.quiet", null, `These are the newest ${count(rows.length)} entries. `, h("code", null, "pagefold log"), " gives them all.");
+  return card(losses, rest, table(["Time (UTC)", "Who", "Action", "Database", "Detail", "Outcome"], rows, { name: "admin-log" }));
 }
 
 export async function clusterView(fields) {
   const nodes = await ask("status");
   const live = h("div", null, overview(nodes));
+  // A filter that is being typed in keeps the focus and its caret.
+  const draw = (content) => {
+    const typing = live.querySelector("input:focus");
+    live.replaceChildren(content);
+    const successor = typing && [...live.querySelectorAll("input")].find((it) => it.name === typing.name);
+    successor?.focus({ preventScroll: true });
+    successor?.setSelectionRange(typing.selectionStart, typing.selectionEnd);
+  };
   const refresh = async () => {
+    const overdue = setTimeout(() => draw(failure(new Error("the cluster has not answered for some seconds"))), OVERDUE_MS);
     const content = await measure(fields.get("hot")).catch(failure);
-    if (!live.querySelector("input:focus")) live.replaceChildren(content);
+    clearTimeout(overdue);
+    draw(content);
     setTimeout(() => live.isConnected && refresh(), REFRESH_MS);
   };
   refresh();

@@ -2,11 +2,12 @@
 
 import { actionsCard } from "./cluster.js";
 import {
-  ask, badge, button, card, changed, count, form, go, h, later, link, message, numeric, orDash, plural, quiet, row, run,
+  ask, badge, button, card, changed, count, failure, form, go, h, later, link, message, numeric, orDash, plural, quiet, row, run,
   size, slim, spacer, subject, td, time, title, token,
 } from "./parts.js";
-import { csv, table } from "./tables.js";
+import { table } from "./tables.js";
 import { microseconds, timeline } from "./timeline.js";
+import { cell, changedCell, csv, literal } from "./values.js";
 
 const ROWS_ON_A_PAGE = 100;
 const COMMITS_ON_A_PAGE = 50;
@@ -51,7 +52,14 @@ const momentInput = (name, value) => h("input", { name, value, size: 26, require
 
 function momentBar(database, { commit: { version }, previous, head }) {
   const at = (target) => ({ at: target, older: null });
-  const download = h("form", { method: "post", action: "export" },
+  // A form that fails would put its answer in the page's place, so the version is asked for first.
+  const trouble = h("div");
+  const onsubmit = (event) => {
+    event.preventDefault();
+    trouble.replaceChildren();
+    ask("moment", { database, at: String(version) }).then(() => download.submit(), (error) => trouble.append(failure(error)));
+  };
+  const download = h("form", { method: "post", action: "export", onsubmit }, trouble,
     Object.entries({ database, version, token: token.get() }).map(([name, value]) => h("input", { type: "hidden", name, value })),
     h("button", null, "Download this version"));
   return row(
@@ -75,10 +83,7 @@ function facts(commit) {
 }
 
 const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
-const literal = (text) => `'${text.replaceAll("'", "''")}'`;
-const keyPart = ([kind, text]) => (kind === "text" ? literal(text) : text);
-const value = ([kind, text]) => h(`span.value.${kind}`, null, text);
-const cell = (content) => h(content[1].length > 50 ? "td.long" : "td", null, value(content));
+const keyPart = ([kind, text, whole]) => (kind === "text" ? literal(whole ?? text) : (whole ?? text).replace(/inf$/, "1e999"));
 const columnHeadings = (names) => names.map((name) => h("th", null, name));
 const followLink = (table, key) => link({ ...LOCAL, view: "row", table, key }, "History");
 const changeBadge = (change) => badge(...CHANGES[change]);
@@ -86,7 +91,7 @@ const changeBadge = (change) => badge(...CHANGES[change]);
 // A cell before and after, marked if an update changed it.
 function comparedCell({ differs, old: before, new: after }, change) {
   if (change !== "update" || !differs) return (after ?? before) ? cell(after ?? before) : td();
-  return h("td.changed", null, before && h("del", null, value(before)), before && after && quiet(" → "), after && h("ins", null, value(after)));
+  return changedCell(before, after);
 }
 
 function tablesTab({ database, version, fields, number }) {
@@ -95,7 +100,7 @@ function tablesTab({ database, version, fields, number }) {
   const listing = `SELECT name FROM pragma_table_list WHERE name NOT IN ('sqlite_schema', 'sqlite_temp_schema')
     ORDER BY type = 'shadow' OR name GLOB 'sqlite_*', name`;
   return later(query(listing).then(({ rows, has_more }) => {
-    const names = rows.map(([[, name]]) => name);
+    const names = rows.map(([[, name, whole]]) => whole ?? name);
     if (!names.length) return card(message("There were no tables at this version."));
     const chosen = fields.get("table") ?? names[0];
     const entry = (name) => h("a", { href: changed({ ...LOCAL, table: name }), "aria-current": name === chosen && "page", title: name }, name);
@@ -106,13 +111,21 @@ function tablesTab({ database, version, fields, number }) {
 
 async function rowsCard(query, name, view, offset) {
   const layout = await query(
-    `SELECT list.type, info.name FROM pragma_table_list(${literal(name)}) list
+    `SELECT list.type, info.name, list.wr FROM pragma_table_list(${literal(name)}) list
      LEFT JOIN pragma_table_info(list.name) info ON pk > 0 ORDER BY pk`);
   const isStored = ["table", "shadow"].includes(layout.rows[0]?.[0][1]);
-  const key = isStored ? layout.rows.map(([, [kind, column]]) => (kind === "null" ? "_rowid_" : quoted(column))) : [];
   const { columns } = await query(`SELECT * FROM ${quoted(name)} LIMIT 0`);
-  const text = columns.map((it) => `(coalesce(CAST(${quoted(it)} AS TEXT), ''))`).join(", ");
-  const where = view.find ? `WHERE EXISTS (SELECT 1 FROM (VALUES ${text}) WHERE instr(lower(column1), lower(${literal(view.find)})))` : "";
+  const declared = layout.rows.flatMap(([, [kind, column, whole]]) => (kind === "null" ? [] : [quoted(whole ?? column)]));
+  const isFree = (alias) => layout.rows[0]?.[2][1] === "0" && !columns.some((it) => it.toLowerCase() === alias);
+  const key = isStored ? [...declared, ...["_rowid_", "rowid", "oid"].filter(isFree).slice(0, 1)] : [];
+  // Only its rowid tells a row with a null in its key from others.
+  const historyLink = (cells) => {
+    const parts = cells.slice(0, declared.length || key.length);
+    if (parts.length && parts.every(([kind, , whole]) => kind !== "null" && whole !== null)) return followLink(name, parts.map(keyPart));
+    return key.length > parts.length && followLink(name, [`rowid=${cells[parts.length][1]}`]);
+  };
+  const values = columns.map((it) => `(+stored.${quoted(it)})`).join(", ");
+  const where = view.find ? `AS stored WHERE EXISTS (SELECT 1 FROM (VALUES ${values}) AS cells WHERE pagefold_shows(cells.column1, ${literal(view.find)}))` : "";
   const sorted = columns[Math.abs(view.sort) - 1];
   const source = `FROM ${quoted(name)} ${where} ${sorted === undefined ? "" : `ORDER BY ${quoted(sorted)} ${view.sort < 0 ? "DESC" : ""}`}`;
   const options = {
@@ -123,11 +136,11 @@ async function rowsCard(query, name, view, offset) {
   const page = await query(`SELECT ${[...key, "*"].join(", ")} ${source} LIMIT ${ROWS_ON_A_PAGE + 1} OFFSET ${offset}`);
   const shown = page.rows.slice(0, ROWS_ON_A_PAGE);
   const rows = shown.map((cells) =>
-    h("tr", null, isStored && slim(followLink(name, cells.slice(0, key.length).map(keyPart))), cells.slice(key.length).map(cell)));
+    h("tr", null, isStored && slim(historyLink(cells)), cells.slice(key.length).map(cell)));
   const hasMore = page.has_more || page.rows.length > shown.length;
   return card(
     row(h("h2", null, name), rows.length > 0 && quiet(`rows ${count(offset + 1)} to ${count(offset + rows.length)}`), spacer(),
-      button(offset > 0 && { offset: Math.max(0, offset - ROWS_ON_A_PAGE) }, "Previous"),
+      button(offset > 0 && { offset: Math.max(0, offset - Math.min(ROWS_ON_A_PAGE, page.most)) }, "Previous"),
       button(hasMore && { offset: offset + rows.length }, "Next")),
     rows.length || view.find ? table([isStored && "", columnHeadings(columns)], rows, options) : message("There are no rows."));
 }
@@ -137,7 +150,7 @@ function sqlTab({ database, version, fields }) {
   const onkeydown = (event) => event.key === "Enter" && (event.ctrlKey || event.metaKey) && event.target.form.requestSubmit();
   const editor = h("textarea", { name: "sql", rows: 4, spellcheck: "false", required: true, "aria-label": "SQL", placeholder: "SELECT * FROM sqlite_schema", onkeydown }, sql);
   const result = ({ columns, rows, has_more }) => card(
-    row(quiet(has_more ? `The first ${plural(rows.length, "row")}` : plural(rows.length, "row"))),
+    row(quiet(has_more ? `The first ${plural(rows.length, "row")}. Only these are sorted and filtered here; use ORDER BY and WHERE for all.` : plural(rows.length, "row"))),
     table(columnHeadings(columns), rows.map((cells) => h("tr", null, cells.map(cell))), { name: "rows", csv: () => run("all_rows", { database, version, sql }).then(csv) }));
   return [
     card(form((fields) => go({ sql: fields.get("sql") }), editor, h("button.primary", null, "Run"), quiet(`Read-only, at version ${count(version)}. Ctrl+Enter runs it too.`))),
@@ -146,12 +159,12 @@ function sqlTab({ database, version, fields }) {
 }
 
 function compareTab({ database, version, moment, fields }) {
-  const from = fields.get("from") ?? String(moment.previous ?? version);
+  const from = fields.get("from") ?? String(moment.previous ?? Math.max(0, version - 1));
   const only = fields.get("table");
   const submit = (fields) => go({ from: fields.get("from").trim(), at: fields.get("to").trim(), table: fields.get("table") || null });
   const result = (diff) => {
     const parts = [diff.schema.length > 0 && schemaCard(diff.schema), ...diff.tables.map((it) => changesCard(it, only))].filter(Boolean);
-    const [first, second] = [diff.from, diff.to].map((side) => [`version ${count(side.version)} (`, time(side.time), ")"]);
+    const [first, second] = [diff.from, diff.to].map((side) => [`version ${count(side.version)} (`, time(side.time), " UTC)"]);
     return [h("p.quiet", null, "From ", first, " to ", second), parts.length ? parts : card(message("Nothing differs."))];
   };
   return [
@@ -169,6 +182,8 @@ function schemaCard(changes) {
   return card(row(h("h2", null, "Schema")), changes.map((it) => h("div", null, sql("delete", "−", it.before), sql("insert", "+", it.after))));
 }
 
+const refuseToSave = () => Promise.reject(new Error("more rows differ than are here; `pagefold diff` gives them all"));
+
 function changesCard({ name, remark, is_keyless, columns, rows, has_more }, only) {
   const tally = ["insert", "update", "delete"].map((change) => {
     const number = rows.filter((it) => it.change === change).length;
@@ -179,7 +194,7 @@ function changesCard({ name, remark, is_keyless, columns, rows, has_more }, only
   const rest = only ? ["More rows differ. ", h("code", null, "pagefold diff"), " gives them all."] : ["More rows differ. ", link({ table: name }, "Show more of this table")];
   return card(
     row(h("h2", null, name), tally, has_more && quiet("and more"), remark && quiet(remark)),
-    table(["", is_keyless && "rowid", columnHeadings(columns), ""], rows.map(line)),
+    table(["Change", is_keyless && "rowid", columnHeadings(columns), ""], rows.map(line), { csv: has_more && refuseToSave }),
     has_more && h("p.quiet", null, rest));
 }
 
@@ -189,12 +204,12 @@ function rowTab({ database, fields, number }) {
   const keyInput = (part) => h("input", { name: "key", value: part, size: 16, "aria-label": "Part of the key" });
   const keyInputs = h("label", null, "Key", (key.length ? key : [""]).map(keyInput));
   const line = (it) =>
-    h(`tr.${it.change}`, null, slim(changeBadge(it.change)), slim(commitLink(it.version)), slim(time(it.time)), td(subject(it)), td(orDash(it.note)),
+    h(`tr.${it.change}`, null, slim(changeBadge(it.change)), commitCell(it.version), slim(time(it.time)), td(subject(it)), td(orDash(it.note)),
       it.cells.map((pair) => comparedCell(pair, it.change)));
   const result = ({ columns, entries, next }) => card(
     row(h("h2", null, `${name} ${key.join(", ")}`), quiet(`${plural(entries.length, "change")}, newest first`), spacer(),
       fields.has("older") && button({ older: null }, "Newest"), next !== null && button({ older: next }, "Older")),
-    table(["", "Version", "Time (UTC)", "Who", "Note", columnHeadings(columns)], entries.map(line)));
+    table(["Change", "Version", "Time (UTC)", "Who", "Note", columnHeadings(columns)], entries.map(line)));
   return [
     card(form(submit,
       h("label", null, "Table", h("input", { name: "table", value: name, required: true })),
@@ -207,12 +222,12 @@ function rowTab({ database, fields, number }) {
   ];
 }
 
-const commitLink = (version) => link({ ...LOCAL, view: "compare", at: version }, count(version));
+const commitCell = (version) => h("td.slim", { "data-value": version }, link({ ...LOCAL, view: "compare", at: version }, count(version)));
 
 function commitsTab({ database, version, fields, number }) {
   const line = (it) =>
-    h("tr", null, slim(commitLink(it.version)), slim(time(it.time)), td(subject(it)), td(orDash(it.note)), numeric(it.pages_changed),
-      slim(it.digest ? h("code", { title: it.digest }, `${it.digest.slice(0, 16)}…`) : orDash(null)));
+    h("tr", null, commitCell(it.version), slim(time(it.time)), td(subject(it)), td(orDash(it.note)), numeric(it.pages_changed),
+      h("td.slim", { "data-value": it.digest }, it.digest ? h("code", { title: it.digest }, `${it.digest.slice(0, 16)}…`) : orDash(null)));
   const lost = ({ from, to }) => h("tr", null, h("td", { colspan: 6 }, h("span.badge.bad", null, `Any commits from ${from} to ${to} were lost`)));
   const lines = (it) => (it.lost ? [line(it), lost(it.lost)] : [line(it)]);
   const result = (commits) => card(

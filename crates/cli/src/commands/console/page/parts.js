@@ -61,7 +61,8 @@ async function post(path, body) {
 export const ask = (question, fields) => post("ask", { ask: question, ...fields });
 export const run = (job, fields) => post("run", { run: job, ...fields });
 
-export const failure = (error) => h("p.error", { role: "alert" }, error.message);
+const retry = () => h("button", { onclick: () => dispatchEvent(new Event("hashchange")) }, "Try again");
+export const failure = (error) => h("p.error", { role: "alert" }, error.message, " ", retry());
 export const message = (text) => h("p.message", null, text);
 
 // A place that is filled in when its content arrives.
@@ -99,7 +100,7 @@ export const slim = (...children) => h("td.slim", null, children);
 // It is sorted and saved as `value`.
 export const numeric = (content, value = content) => h("td.number", { "data-value": value }, typeof content === "number" ? count(content) : content);
 export const bytesCell = (bytes) => numeric(size(bytes), bytes);
-export const orDash = (text) => (text == null ? quiet("–") : h("bdi", null, text));
+export const orDash = (text) => (text == null ? h("span.quiet.absent", null, "–") : h("bdi", null, text));
 // Who made a commit or an entry of the log. Nothing else may show a subject.
 export const subject = (it) => [orDash(it.subject), it.recovered === true && [" ", h("span.badge.warn", { title: "Only whoever ran the recovery vouches for this." }, "recovered")]];
 
@@ -111,5 +112,5 @@ export function size(bytes) {
   return `${(bytes / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
 }
 
-// A time to the second, with the exact one a hover away.
-export const time = (exact) => h("time", { datetime: exact, title: exact }, exact.slice(0, 19).replace("T", " "));
+// A time in UTC. It is whole, since a part of it would name an earlier version.
+export const time = (exact) => h("time", { datetime: exact, title: exact }, exact.replace("T", " ").replace("Z", ""));

@@ -2,6 +2,7 @@
 // Tables that can be sorted, filtered and saved as CSV.
 
 import { count, failure, h, message, quiet, spacer } from "./parts.js";
+import { contentOf, csv, wholeText } from "./values.js";
 
 const collator = new Intl.Collator("en", { numeric: true });
 
@@ -30,8 +31,9 @@ const collator = new Intl.Collator("en", { numeric: true });
 export function table(headings, rows, { name = "pagefold", isPart = false, rowsAtFirst = 200, ...options } = {}) {
   /** @type {View} */
   const view = { sort: 0, find: "", ...options.view };
-  const heads = headings.flat(2).filter((it) => it !== false).map(heading);
-  const named = heads.flatMap((head, at) => (head.textContent ? [at] : []));
+  const labels = headings.flat(2).filter((it) => it !== false);
+  const heads = labels.map(heading);
+  const named = labels.flatMap((label, at) => (label === "" ? [] : [at]));
   const [body, foot, trouble] = ["tbody", "div", "div"].map((tag) => h(tag, null));
 
   const draw = (most = rowsAtFirst) => {
@@ -64,7 +66,7 @@ export function table(headings, rows, { name = "pagefold", isPart = false, rowsA
   };
 
   const placeholder = isPart ? "Filter all rows, and press Enter" : "Filter";
-  const filter = h("input.wide", { type: "search", placeholder, "aria-label": "Filter", value: view.find });
+  const filter = h("input.wide", { type: "search", name, placeholder, "aria-label": "Filter", value: view.find });
   filter.addEventListener(isPart ? "change" : "input", () => show({ find: filter.value }));
   const saver = h("button", { onclick: () => save().catch((error) => trouble.replaceChildren(failure(error))) }, "Save as CSV");
   draw();
@@ -81,7 +83,7 @@ function heading(text) {
 }
 
 /** @param {HTMLTableCellElement | undefined} cell */
-const valueOf = (cell) => cell?.dataset.value ?? cell?.querySelector("time")?.dateTime ?? cell?.textContent ?? "";
+const valueOf = (cell) => wholeText(cell) ?? cell?.dataset.value ?? cell?.querySelector("time")?.dateTime ?? cell?.textContent ?? "";
 
 /** @param {string} text */
 const isNumber = (text) => /^-?\d+(\.\d+)?(e[-+]?\d+)?$/.test(text);
@@ -92,7 +94,7 @@ const isNumber = (text) => /^-?\d+(\.\d+)?(e[-+]?\d+)?$/.test(text);
  * @param {View} view
  */
 function arrange(rows, named, { sort, find }) {
-  const kept = rows.filter((row) => [...row.cells].some((cell) => cell.textContent?.toLowerCase().includes(find.toLowerCase())));
+  const kept = rows.filter((row) => [...row.cells].some((cell) => (wholeText(cell) ?? cell.textContent)?.toUpperCase().includes(find.toUpperCase())));
   return kept.sort((...pair) => {
     const [a, b] = pair.map((row) => valueOf(row.cells[named[Math.abs(sort) - 1]]));
     return Math.sign(sort) * ((isNumber(a) && isNumber(b) && Number(a) - Number(b)) || collator.compare(a, b));
@@ -105,15 +107,15 @@ function arrange(rows, named, { sort, find }) {
  * @param {HTMLTableRowElement[]} rows
  */
 function asCsv(heads, named, rows) {
-  return csv([named.map((at) => heads[at].textContent ?? ""), ...rows.map((row) => named.map((at) => valueOf(row.cells[at])))]);
-}
-
-/**
- * Text that a spreadsheet would run as a formula gets an apostrophe in front.
- * @param {string[][]} lines
- */
-export function csv(lines) {
-  /** @param {string} text */
-  const field = (text) => (!text || isNumber(text) ? text : `"${text.replace(/^[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`);
-  return lines.map((line) => `${line.map(field).join(",")}\r\n`).join("");
+  /**
+   * @param {HTMLTableCellElement | undefined} cell
+   * @returns {import("./values.js").Content}
+   */
+  const saved = (cell) => {
+    const text = cell?.querySelector(":scope > .absent:only-child") ? "" : valueOf(cell);
+    return contentOf(cell) ?? [!text ? "null" : isNumber(text) && !cell?.querySelector("bdi") ? "number" : "text", text];
+  };
+  /** @type {import("./values.js").Content[]} */
+  const header = named.map((at) => ["text", heads[at].textContent ?? ""]);
+  return csv([header, ...rows.map((row) => named.map((at) => saved(row.cells[at])))]);
 }

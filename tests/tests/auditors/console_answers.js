@@ -1,0 +1,120 @@
+// Holds what the console shows and saves against the data that console.rs has made.
+
+const assert = require("node:assert/strict");
+const fs = require("node:fs");
+const puppeteer = require("puppeteer-core");
+
+const [url, server, ...chosen] = process.argv.slice(2);
+const PATIENCE_MS = 60_000;
+
+function stepsOn(page, session) {
+  const texts = (selector) => page.$$eval(selector, (all) => all.map((element) => element.innerText));
+  const see = async (text) => {
+    const isShown = `!document.querySelector("[aria-busy=true]") && document.querySelector("main").textContent.includes(${JSON.stringify(text)})`;
+    await page.waitForFunction(isShown).catch(async () => assert.fail(`no ${text} in ${await texts("body")}`));
+  };
+  const open = async (view, text) => {
+    await page.goto("about:blank");
+    await page.goto(`${url}#${view}`);
+    await see(text);
+  };
+  const click = (text) => page.locator(`main :is(a, button)::-p-text(${JSON.stringify(text)})`).click();
+  const saved = async (file) => {
+    fs.rmSync(file, { force: true });
+    const done = new Promise((end) => session.on("Browser.downloadProgress", ({ state }) => state !== "inProgress" && end()));
+    await click("Save as CSV");
+    return done.then(() => fs.readFileSync(file, "utf8").slice(1).split("\r\n").slice(0, -1));
+  };
+  const whilePaused = (work) => {
+    process.kill(Number(server), "SIGSTOP");
+    return work().finally(() => process.kill(Number(server), "SIGCONT"));
+  };
+  const long = (end) => end + "-".repeat(900) + end;
+
+  return {
+    async compare() {
+      await open("db=shop&view=compare", "1 deleted");
+      assert.deepEqual(await texts("td.changed"), ["1 → '1'", `${long("A")} → ${long("B")}`]);
+      assert.deepEqual((await saved("pagefold.csv")).sort(), [
+        '"Change","k","v"', `"deleted","gone","' =1"`, `"updated","NULL","1 → '1'"`, `"updated","long","${long("A")} → ${long("B")}"`,
+      ]);
+    },
+    async keys() {
+      for (const [table, values] of [["t", ["Émile", "1", "1e21", "x'00ff'"]], ["odd", ["1", "2"]]]) {
+        await open(`db=shop&table=${table}`, "rows 1 to");
+        const links = await page.$$eval("td a", (all) => all.map((link) => link.hash.slice(1)));
+        for (const [at, value] of values.entries()) {
+          await open(links[at], "Follow");
+          assert.equal((await texts("td")).at(-1), value);
+        }
+      }
+    },
+    async filter() {
+      for (const [sought, count] of [["émile", 1], ["null", 2], ["1e21", 1], ["00FF", 1], ["nothing", 0]]) {
+        await open(`db=shop&table=t&find=${sought}`, "Save as CSV");
+        assert.equal((await texts("tbody tr")).length, count, sought);
+      }
+    },
+    async commits() {
+      await open("db=shop&view=commits", "Choose one");
+      assert.match((await saved("pagefold.csv"))[1], /^2,"[^"]+Z",,,\d+,"[0-9a-f]{64}"$/);
+      await open(`db=shop&at=${(await texts("td time"))[0]}`, "");
+      assert.match(page.url(), /at=2$/);
+    },
+    async values() {
+      await open("db=shop&table=t", "rows 1 to");
+      const lines = await saved("t.csv");
+      assert.deepEqual([lines[1], ...lines.slice(-2)], [',"Émile"', '"empty",""', '"code","007"']);
+      await click("Show all");
+      assert((await texts("td")).includes("k".repeat(500)));
+    },
+    async paging() {
+      await open("db=shop&table=wide&offset=132", "rows 133 to 198");
+      await click("Previous");
+      await see("rows 67 to 132");
+      await open("db=shop&table=odd", "rows 1 to 2");
+      await page.locator("th:last-child button").click();
+      await page.waitForSelector("th[aria-sort]");
+      assert.deepEqual(await texts("td:last-child"), ["1", "2"]);
+    },
+    async expired() {
+      do await open("db=old&view=compare", "Versions");
+      while (!(await texts(".title"))[0].includes("Versions 2 to 2"));
+      assert.match((await texts("main"))[0], /expired/);
+    },
+    async health() {
+      await open("view=cluster", "Busiest databases");
+      await page.$eval("[type=search]", (filter) => filter.focus());
+      await whilePaused(() => page.waitForSelector(".error"));
+      await see("nodes are well");
+    },
+    async outage() {
+      await open("db=shop", "There are no rows");
+      await whilePaused(async () => {
+        await click("Download this version");
+        await page.waitForSelector("main .error");
+        await open("db=shop", "Try again");
+      });
+      do await click("Try again").then(() => see(""));
+      while (await page.$(".error"));
+      await see("There are no rows");
+    },
+  };
+}
+
+async function main() {
+  const options = ["--no-sandbox", "--disable-background-networking", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"];
+  const browser = await puppeteer.launch({ executablePath: "/usr/bin/chromium", args: options, pipe: true, timeout: PATIENCE_MS });
+  const [page, session] = [await browser.newPage(), await browser.target().createCDPSession()];
+  page.setDefaultTimeout(PATIENCE_MS);
+  await session.send("Browser.setDownloadBehavior", { behavior: "allow", downloadPath: process.cwd(), eventsEnabled: true });
+  for (const name of chosen) {
+    await stepsOn(page, session)[name]().catch((error) => {
+      console.error(`step ${name} failed: ${error.message}`);
+      process.exitCode = 1;
+    });
+  }
+  await browser.close();
+}
+
+main();
