@@ -7,7 +7,7 @@ use std::ffi::{CString, c_int, c_uint};
 use std::fs::{self, File};
 use std::io::Write;
 use std::mem::{self, ManuallyDrop};
-use std::os::fd::{AsRawFd, FromRawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -42,6 +42,8 @@ refuse_if! {
     fn linkat(old: c_int, from: Text, new: c_int, to: Text, flags: c_int) => is_removal_refused(new, to);
     fn truncate(path: Text, length: libc::off_t) => is_emptying_refused(AT_FDCWD, path);
     fn truncate64(path: Text, length: libc::off64_t) => is_emptying_refused(AT_FDCWD, path);
+    fn ftruncate(descriptor: c_int, length: libc::off_t) => is_cutting_refused(descriptor);
+    fn ftruncate64(descriptor: c_int, length: libc::off64_t) => is_cutting_refused(descriptor);
     fn creat(path: Text, mode: mode_t) => is_emptying_refused(AT_FDCWD, path);
     fn creat64(path: Text, mode: mode_t) => is_emptying_refused(AT_FDCWD, path);
 }
@@ -107,6 +109,25 @@ unsafe fn is_removal_refused(folder: c_int, path: Text) -> bool {
 unsafe fn is_emptying_refused(folder: c_int, path: Text) -> bool {
     // SAFETY: the path is a C string, or null.
     unsafe { Entry::new(folder, path) }.is_some_and(|entry| is_refused(entry, |it| Resolved::new(it).path))
+}
+
+fn is_cutting_refused(descriptor: c_int) -> bool {
+    // SAFETY: it is not -1, and the kernel refuses one that is not open.
+    let status = (descriptor >= 0).then(|| rustix::fs::fstat(unsafe { BorrowedFd::borrow_raw(descriptor) }));
+    status.and_then(Result::ok).is_some_and(|it| note::may_have_length(it.st_size as u64))
+        && is_open_note_guarded(descriptor)
+}
+
+/// It takes much of the stack, so it is not to be part of its caller.
+#[inline(never)]
+fn is_open_note_guarded(descriptor: c_int) -> bool {
+    let (mut link, mut path) = ([0u8; 32], [0; libc::PATH_MAX as usize]);
+    _ = write!(&mut link[..], "/proc/self/fd/{descriptor}");
+    let Ok(link) = std::ffi::CStr::from_bytes_until_nul(&link) else { return false };
+    let room = path.len() - 1;
+    rustix::fs::readlinkat_raw(rustix::fs::CWD, link, &mut path[..room]).is_ok()
+        // SAFETY: the path ends in a zero.
+        && unsafe { is_emptying_refused(AT_FDCWD, path.as_ptr().cast()) }
 }
 
 /// Refuses a call if the file that it `reaches` from this entry has a note, or is due one.

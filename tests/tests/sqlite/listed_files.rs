@@ -130,6 +130,20 @@ fn a_program_outside_run_cannot_write_a_named_file_whose_database_is_still_new()
 }
 
 #[test]
+fn a_note_cannot_be_emptied_through_a_descriptor() {
+    let pagefold = moved();
+    output(&mut shell(&pagefold, "shop.db=shop", "touch shop.db; echo moved >empty; truncate -s 0 empty"));
+    for way in [
+        "truncate -s 0 shop.db",
+        r#"node -e 'fs.truncateSync("shop.db")'"#,
+        r#"node -e 'fs.copyFileSync("empty", "shop.db")'"#,
+    ] {
+        assert!(complaint(&mut shell(&pagefold, "shop.db=shop", way)).contains("pagefold drop"), "{way}");
+    }
+    assert_eq!(output(&mut shell(&pagefold, "shop.db=shop", "sqlite3 shop.db 'SELECT n FROM t'")), "1\n");
+}
+
+#[test]
 fn a_connections_file_name_opens_its_database_and_lies_in_the_files_folder() {
     let pagefold = moved();
     let program = "if True:

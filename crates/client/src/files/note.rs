@@ -41,7 +41,7 @@ impl Contents {
         let Ok(status) = rustix::fs::stat(file) else { return Self::Nothing };
         match (FileType::from_raw_mode(status.st_mode), status.st_size as u64) {
             (FileType::RegularFile, 0) => Self::Nothing,
-            (FileType::RegularFile, length) if !length.is_multiple_of(SMALLEST_PAGE) => {
+            (FileType::RegularFile, length) if may_have_length(length) => {
                 rustix::fs::open(file, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
                     .map_or(Self::Other, |open| Self::of(&open.into()))
             }
@@ -63,6 +63,11 @@ impl Contents {
             None => Self::Other,
         }
     }
+}
+
+/// Whether a note can be so long. No database is.
+pub fn may_have_length(length: u64) -> bool {
+    !length.is_multiple_of(SMALLEST_PAGE)
 }
 
 /// Whether [`Contents::at`] would find nothing. It opens no file.
