@@ -8,7 +8,7 @@ const { busy } = require("./errors");
 
 /**
  * @typedef {import("better-sqlite3").Database} Database
- * @typedef {{ db?: Database, hasLock: boolean, needsLock: boolean, hasEffects: boolean, deadline: number }} Attempt
+ * @typedef {{ db?: Database, refusal?: Error, hasLock: boolean, needsLock: boolean, hasEffects: boolean, deadline: number }} Attempt
  */
 
 const NEEDS_LOCK = "the transaction must begin again under the lock";
@@ -34,6 +34,7 @@ function noteEffects() {
  */
 function noteWrite(file, db) {
   const attempt = attempts.getStore();
+  if (attempt?.refusal) throw attempt.refusal;
   if (!attempt?.db || attempt.db === db) return;
   // A second connection to the same database would wait for that very lock.
   if (!attempt.needsLock && path.resolve(file) === path.resolve(attempt.db.name)) attempt.hasEffects = true;

@@ -1,7 +1,7 @@
 // The one thing that is run again: a function that is one transaction, and was handed over for that.
 
 const { setTimeout: sleep } = require("node:timers/promises");
-const { isAsyncFunction, isGeneratorFunction } = require("node:util").types;
+const { isAsyncFunction, isGeneratorFunction, isPromise } = require("node:util").types;
 const { NEEDS_LOCK, attempts, noteWrite, watchStreams } = require("./attempt");
 const { BEGIN_CONCURRENT, beginAlone, currentRequest, enclosed, nextEnd, state, transactions } = require("./driver");
 const { busy, isBusy } = require("./errors");
@@ -100,7 +100,12 @@ async function atOnce(db, work, attempt) {
     attempt.db = db;
     enclosed.set(db, attempt);
     const result = work();
-    if (typeof result?.then === "function") throw new TypeError(CANNOT_AWAIT);
+    if (typeof result?.then === "function") {
+      // It goes on after its `await`, and each write that it then makes fails too.
+      attempt.refusal = new TypeError(CANNOT_AWAIT);
+      if (isPromise(result)) result.catch(() => {});
+      throw attempt.refusal;
+    }
     if (attempt.needsLock) throw busy(NEEDS_LOCK);
     enclosed.delete(db);
     db.exec("COMMIT");

@@ -139,7 +139,7 @@ class Inputs:
         return parts(it)
 
     def _note_stream(self, stream: Any) -> None:
-        with suppress(ValueError):
+        with suppress(AttributeError, ValueError):
             if stream.closed or not stream.readable():
                 return
             try:

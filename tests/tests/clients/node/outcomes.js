@@ -92,6 +92,13 @@ test("a function that has ended its transaction saves no part of its work", asyn
   assert.deepEqual(column("SELECT * FROM log"), []);
 });
 
+test("nor does one that is refused for awaiting, and goes on", async () => {
+  const both = async () => (await log(1), log(2));
+  await assert.rejects(pagefold.transaction(db, () => both()), /can't await/);
+  await nextTurn();
+  assert.deepEqual(column("SELECT * FROM log"), []);
+});
+
 withKnex("one that iterates over an older stream takes the lock first", async (knex) => {
   const body = Readable.from(["ann"]);
   await pagefold.transaction(knex, async (trx) => (await trx("log").insert({ line: await text(body) }), sellThroughKnex(trx)));

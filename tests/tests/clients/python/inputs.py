@@ -89,6 +89,11 @@ class Streams(Inputs):
         pagefold.django.transaction(lambda: self.log_and_sell(proxy.name))
         self.assert_logged("ann")
 
+    def test_an_output_that_can_only_be_written_is_no_input(self):
+        output = io.TextIOBase.register(type("Output", (), {"write": len}))()
+        pagefold.django.transaction(lambda: self.log_and_sell(output.write("ann")))
+        self.assert_logged(3)
+
     def test_what_is_taken_from_an_argument_is_put_back(self):
         concurrent(lambda data: self.log_and_sell(data.pop("guest", "")))({"guest": "ann"})
         self.assert_logged("ann")

@@ -100,6 +100,45 @@ class Django(Outcomes):
         self.assertEqual(column("SELECT buyer FROM sales"), ["me"])
 
 
+class PlainAtomic(Case):
+    def place(self, then=int):
+        def refuse_undoing(run, sql, *more):
+            with connection.wrap_database_errors:
+                return be_busy() if sql.startswith("ROLLBACK TO") else run(sql, *more)
+
+        with connection.execute_wrapper(refuse_undoing), transaction.atomic():
+            Sale.objects.create()
+            with suppress(KeyError), transaction.atomic():
+                raise KeyError
+            then()
+
+    def test_it_is_busy_if_an_inner_block_could_not_be_undone(self):
+        for then in int, Sale.objects.count:
+            try:
+                raise ValueError("one that is being handled is not the block's own")
+            except ValueError:
+                with self.assertRaises(DatabaseError) as caught:
+                    self.place(then)
+            self.assertTrue(pagefold.is_busy(caught.exception))
+        transaction.atomic(Sale.objects.create)()
+        self.assertEqual(column("SELECT buyer FROM sales"), ["me"])
+
+    def test_unless_it_was_to_be_rolled_back_anyway(self):
+        self.assertRaises(ZeroDivisionError, self.place, lambda: 1 / 0)
+        self.place(lambda: transaction.set_rollback(True))
+        self.assertEqual(column("SELECT id FROM sales"), [])
+
+    def test_logging_a_statement_sends_no_other(self):
+        self.expected_losses = 1
+        with self.assertRaises(sqlite3.OperationalError) as caught, transaction.atomic():
+            self.sell(execute)
+            try:
+                connection.connection.commit()
+            finally:
+                logged = connection.ops.last_executed_query(None, "SELECT %s, %s", ["it's", 1])
+        self.assertEqual((pagefold.is_busy(caught.exception), logged), (True, "SELECT 'it''s', 1"))
+
+
 class SQLAlchemy(Outcomes):
     def test_a_listeners_failure_is_not_busy(self):
         sqlalchemy.event.listen(session := sessions(), "after_commit", be_busy)
