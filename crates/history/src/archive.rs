@@ -324,16 +324,16 @@ impl Archive {
         label: Option<DatabaseLabel>,
     ) -> Result<History, Error> {
         let keys = Keys::of(id);
-        // The successor of an owner that was at work a moment ago does not wait for the pack store.
+        // The successor of an owner that was at work a moment ago asks the pack store too, but does not wait long for it.
         let mut folder = match &label {
-            Some(label) if !sightings.is_informed() => {
+            Some(label) => {
                 let listing = self.checkpoints_to_go_on_from(id, epoch, label);
-                match was_served_lately {
+                match was_served_lately || sightings.is_informed() {
                     true => tokio::time::timeout(PROMPT_LISTING, listing).await.unwrap_or(Ok(None))?,
                     false => listing.await?,
                 }
             }
-            _ => None,
+            None => None,
         };
         let mut replayed = followed.end().await;
         Replayed::catch_up(&mut replayed, self, &*store, &keys, Log::Fenced).await?;

@@ -83,7 +83,7 @@ pub async fn forget_if_moved(group: &Group, groups: &Groups, members: &Members) 
     if group.has_own_runs.get().is_some() {
         return Ok(());
     }
-    let whereabouts = Whereabouts::new(group, "runs", &group.urls);
+    let whereabouts = Whereabouts::of_etcd(group, "runs");
     let has_moved = || whereabouts.has_moved();
     // Another may have dealt with the move while the peers were watched.
     if has_moved().await? && !has_live_peer(group, members).await? && has_moved().await? {

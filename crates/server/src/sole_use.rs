@@ -167,11 +167,11 @@ impl SoleUse {
 
     /// Of a group's commits, and of its packs.
     fn whereabouts<'a>(&'a self, group: &'a Group) -> [Whereabouts<'a>; 2] {
-        let commits = if group.urls.is_empty() { &self.places.folder } else { &group.urls };
-        [
-            Whereabouts::new(group, "packs", commits),
-            Whereabouts::new(group, "pack-stores", &self.places.packs),
-        ]
+        let commits = match group.urls.is_empty() {
+            true => Whereabouts::new(group, "packs", &self.places.folder),
+            false => Whereabouts::of_etcd(group, "packs"),
+        };
+        [commits, Whereabouts::new(group, "pack-stores", &self.places.packs)]
     }
 
     async fn note_places(&self, group: &Group) -> Result<(), PackError> {

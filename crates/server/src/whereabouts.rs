@@ -6,7 +6,7 @@
 use pagefold_protocol::Refusal;
 
 use crate::groups::Group;
-use crate::keys::Key;
+use crate::keys::{Key, bounded};
 
 const NAMES_KEPT: usize = 64;
 
@@ -24,40 +24,66 @@ pub struct Places {
     pub holds_packs: bool,
 }
 
-/// One of a group's records of names, and this server's names. Each part of a server has a record of its own, which it
+/// A group's records of a store's names, and this server's names for it. Each part of a server has records of its own, which it
 /// brings up to date once it has dealt with a move.
 pub struct Whereabouts<'a> {
-    key: Key<'a, Vec<String>>,
+    group: &'a Group,
+    subject: &'static str,
     own: &'a [String],
+    is_etcd: bool,
 }
 
+/// A record, and the names that it should have.
+struct Names<'a>(Key<'a, Vec<String>>, Vec<String>);
+
 impl<'a> Whereabouts<'a> {
-    pub fn new(group: &'a Group, subject: &str, own: &'a [String]) -> Self {
-        Self { key: Key::new(&group.records, format!("reached/{subject}")), own }
+    pub fn new(group: &'a Group, subject: &'static str, own: &'a [String]) -> Self {
+        Self { group, subject, own, is_etcd: false }
+    }
+
+    /// Those of the group's own etcd. A proxy has the same URL wherever it leads, so the members' own URLs count too.
+    pub fn of_etcd(group: &'a Group, subject: &'static str) -> Self {
+        Self { is_etcd: true, ..Self::new(group, subject, &group.urls) }
     }
 
     pub async fn has_moved(&self) -> Result<bool, Refusal> {
-        let noted = self.noted().await?;
-        Ok(!noted.is_empty() && !self.own.iter().any(|name| noted.contains(name)))
+        for names in self.records().await? {
+            let noted = names.noted().await?;
+            if !noted.is_empty() && !names.1.iter().any(|name| noted.contains(name)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub async fn note(&self) -> Result<(), Refusal> {
-        let mut noted = self.noted().await?;
-        if self.own.iter().all(|name| noted.contains(name)) {
-            return Ok(());
+        for names in self.records().await? {
+            let (mut noted, Names(key, own)) = (names.noted().await?, names);
+            if !own.iter().all(|name| noted.contains(name)) {
+                noted.retain(|name| !own.contains(name));
+                noted.extend_from_slice(&own);
+                noted.drain(..noted.len().saturating_sub(NAMES_KEPT.max(own.len())));
+                key.set(Some(&noted)).await?;
+            }
         }
-        noted.retain(|name| !self.own.contains(name));
-        noted.extend_from_slice(self.own);
-        noted.drain(..noted.len().saturating_sub(NAMES_KEPT.max(self.own.len())));
-        self.key.set(Some(&noted)).await
+        Ok(())
     }
 
+    async fn records(&self) -> Result<[Names<'a>; 2], Refusal> {
+        let key = |suffix| Key::new(&self.group.records, format!("reached/{}{suffix}", self.subject));
+        let members =
+            if self.is_etcd { bounded(self.group.store.replicas()).await?.concat() } else { Vec::new() };
+        Ok([Names(key(""), self.own.into()), Names(key("-members"), members)])
+    }
+}
+
+impl Names<'_> {
     /// A damaged record is as good as none, since it is written again.
     async fn noted(&self) -> Result<Vec<String>, Refusal> {
-        if self.own.is_empty() {
+        if self.1.is_empty() {
             return Ok(Vec::new());
         }
-        match self.key.get().await {
+        match self.0.get().await {
             Err(Refusal::Damaged(_)) => Ok(Vec::new()),
             noted => noted.map(Option::unwrap_or_default),
         }

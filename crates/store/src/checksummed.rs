@@ -95,20 +95,22 @@ impl Checksummed {
         Err(silence.unwrap_or(damage))
     }
 
-    /// Whether two replicas have exactly these keys, or no replica that answers has others.
+    /// Whether two replicas have exactly these keys, or the only one that there is. Silence is no agreement.
     async fn are_confirmed(&self, entries: &Entries, range: Range<Bytes>, limit: usize) -> bool {
         let mut answers = self.inner.scan_replicas(range, limit, false);
-        let (mut agreeing, mut is_disputed) = (0, false);
+        let (mut agreeing, mut is_disputed, mut is_any_silent) = (0, false, false);
         while agreeing < 2
             && let Some(answer) = answers.next().await
         {
             match answer {
                 Ok(other) if keys(&other).eq(keys(entries)) => agreeing += 1,
                 Ok(_) => is_disputed = true,
-                Err(_) => {}
+                Err(_) => is_any_silent = true,
             }
         }
-        agreeing == 2 || !is_disputed
+        // A group that is being rebuilt has one member, though more are listed.
+        let is_alone = async || self.inner.replicas().await.is_ok_and(|all| all.len() == 1);
+        agreeing == 2 || !is_disputed && (!is_any_silent || is_alone().await)
     }
 
     /// What was read if its keys are confirmed, and otherwise an answer whose keys two replicas have.
@@ -127,7 +129,9 @@ impl Checksummed {
                 return Ok(entries);
             }
         }
-        Err(StoreError::Unknown("its replicas differ on which keys there are".into()))
+        Err(StoreError::Unknown(
+            "its replicas differ on which keys there are, or only one can be reached".into(),
+        ))
     }
 
     /// An answer whose keys two replicas have, or that of the only replica that there is.
@@ -154,6 +158,10 @@ impl CommitStore for Checksummed {
 
     fn leader(&self) -> Option<&str> {
         self.inner.leader()
+    }
+
+    async fn replicas(&self) -> Result<Vec<Vec<String>>, StoreError> {
+        self.inner.replicas().await
     }
 
     fn check_room(&self) -> Result<(), StoreError> {
@@ -247,9 +255,9 @@ mod tests {
     use super::*;
     use crate::Memory;
 
-    /// Three replicas that each judge a write for themselves, as etcd's do. The first answers.
+    /// Three replicas that each judge a write for themselves, as etcd's do. The first answers, and the last so many are silent.
     #[derive(Default)]
-    struct Replicas([Memory; 3]);
+    struct Replicas([Memory; 3], AtomicUsize);
 
     #[async_trait]
     impl CommitStore for Replicas {
@@ -267,7 +275,12 @@ mod tests {
             limit: usize,
             _with_values: bool,
         ) -> BoxStream<'_, Result<Entries, StoreError>> {
-            stream::iter(&self.0).then(move |replica| replica.scan(range.clone(), limit)).boxed()
+            let silent = self.1.load(Relaxed);
+            let silence = stream::iter(0..silent).map(|_| Err(StoreError::Unknown("silent".into())));
+            stream::iter(&self.0[..3 - silent])
+                .then(move |replica| replica.scan(range.clone(), limit))
+                .chain(silence)
+                .boxed()
         }
 
         async fn write(&self, writes: Vec<Write>) -> Result<Vec<bool>, StoreError> {
@@ -363,6 +376,15 @@ mod tests {
         change(&replicas.0[0], Op::Delete("a".into().."z".into())).await;
         assert_eq!(store.get("key".into()).await.unwrap().unwrap(), "value");
         assert_eq!(store.scan_confirmed("a".into().."z".into(), 9).await.unwrap()[0].1, "value");
+    }
+
+    #[tokio::test]
+    async fn a_key_is_absent_only_if_two_replicas_say_so() {
+        for (silent, is_answered) in [(1, true), (2, false)] {
+            let store = Checksummed::new(Arc::new(Replicas(Default::default(), silent.into())), || true);
+            assert_eq!(store.get("key".into()).await.is_ok(), is_answered);
+            assert_eq!(store.scan_confirmed("a".into().."z".into(), 9).await.is_ok(), is_answered);
+        }
     }
 
     #[tokio::test]

@@ -132,6 +132,11 @@ pub trait CommitStore: Send + Sync + 'static {
         false
     }
 
+    /// The URLs that each voting replica gives as its own, whatever this process reaches it by. Empty if it is not replicated.
+    async fn replicas(&self) -> Result<Vec<Vec<String>>, StoreError> {
+        Ok(Vec::new())
+    }
+
     /// The `HOST:PORT` of the replica that led when the store was last called. A write from its machine saves a round trip.
     fn leader(&self) -> Option<&str> {
         None

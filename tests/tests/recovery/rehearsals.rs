@@ -200,6 +200,34 @@ fn so_does_a_copy_of_a_stopped_cluster() {
 }
 
 #[test]
+fn so_does_a_copy_that_is_reached_through_its_originals_proxy() {
+    let (packs, etcd, ports) = (tempfile::tempdir().unwrap(), Etcd::start(), Ports::claim());
+    let address = format!("127.0.0.1:{}", ports.first);
+    let gateway_to = |to: &Etcd| {
+        let mut gateway = std::process::Command::new("etcd");
+        gateway.args([
+            "gateway",
+            "start",
+            "--listen-addr",
+            &address,
+            "--endpoints",
+            &to.url,
+            "--retry-delay=100ms",
+        ]);
+        let (child, url) = (gateway.stderr(Stdio::null()).spawn().unwrap(), format!("http://{address}"));
+        Etcd { child, url, folder: tempfile::tempdir().unwrap(), ports: Ports::claim() }
+    };
+    let gateway = gateway_to(&etcd);
+    let (mut original, copied) = (with_shop(gateway.serve(packs.path())), etcd.copy());
+    original.stop();
+    drop(gateway);
+    let gateway = gateway_to(&copied);
+    let rehearsal = gateway.serve(packs.path());
+    assert!(!deletes_packs(&rehearsal, packs.path()));
+    eventually("status told of it", || attempt(&rehearsal, &["status"]).1.contains("is in a new place"));
+}
+
+#[test]
 fn a_folder_that_has_its_packs_inside_needs_no_recovery_in_a_new_place() {
     let (mut old, packs) = (Pagefold::serve(), "next/store");
     let mut first = with_shop(serve_on(&old.path(packs)));

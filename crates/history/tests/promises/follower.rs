@@ -211,12 +211,17 @@ async fn put_back(world: &World, copy: Vec<(Bytes, Bytes)>) {
 
 #[tokio::test(start_paused = true)]
 async fn a_follower_that_has_seen_nothing_later_than_an_old_copy_of_the_commit_store_does_not_serve_that() {
-    for case in ["begins afterwards", "begins afterwards and can't list yet", "was cut off in between"] {
+    for case in [
+        "begins afterwards",
+        "begins afterwards and can't list yet",
+        "was cut off in between",
+        "was cut off briefly",
+    ] {
         let world = World::new();
         let (mut db, server) = (checkpoints::create(&world).await, world.server());
         db.load(10).await;
         let mut follower = Follower::new(&server, db.id);
-        if case == "was cut off in between" {
+        if case.starts_with("was cut off") {
             warm(&mut follower).await;
         }
         let copy = copy_commit_store(&world).await;
@@ -224,7 +229,7 @@ async fn a_follower_that_has_seen_nothing_later_than_an_old_copy_of_the_commit_s
         db.history.fold().await.unwrap();
         db.history.checkpoint().await.unwrap();
         db.history.close();
-        tokio::time::sleep(Duration::from_secs(20)).await;
+        tokio::time::sleep(Duration::from_secs(if case.ends_with("briefly") { 4 } else { 20 })).await;
         put_back(&world, copy).await;
 
         if case.ends_with("can't list yet") {

@@ -217,6 +217,11 @@ impl CommitStore for Etcd {
         Box::pin(answers.collect::<FuturesUnordered<_>>())
     }
 
+    async fn replicas(&self) -> Result<Vec<Vec<String>>, StoreError> {
+        let members = self.leader.call(&wire::MemberListRequest {}).await?.members;
+        Ok(members.into_iter().filter(|it| !it.is_learner).map(|it| it.client_urls).collect())
+    }
+
     fn check_room(&self) -> Result<(), StoreError> {
         self.room.as_ref().map_or(Ok(()), |room| room.check())
     }
