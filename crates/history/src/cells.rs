@@ -79,7 +79,9 @@ impl History {
     pub(crate) async fn find_room(&self) -> Result<(), Error> {
         let store = &*self.archive.packs.store;
         let Some(here) = store.measure_space(self.group_for_layers()).await else { return Ok(()) };
-        let is_short = here.is_nearly_full() || self.is_short_of_room();
+        // A move that was asked for goes on while its layers fit.
+        let is_moving = self.choose_to_move(&self.manifest()).is_some_and(|it| it.bytes <= here.for_layers());
+        let is_short = here.is_nearly_full() && !is_moving || self.is_short_of_room();
         if !is_short || store.cell_count() == 1 || !(self.archive.options.may_reshape)() {
             return Ok(());
         }
@@ -105,16 +107,18 @@ impl History {
         let no_cell =
             || Error::Invalid(format!("there is no cell {cell}; the last is {}", store.cell_count() - 1));
         let space = store.measure_space(store.group_in(cell).ok_or_else(no_cell)?).await;
-        let mut space = space.ok_or_else(|| Error::Invalid(format!("cell {cell} does not answer")))?;
-        let elsewhere = |manifest: &Manifest| self.outside(manifest, cell).map(|it| it.bytes).sum::<u64>();
+        let space = space.ok_or_else(|| Error::Invalid(format!("cell {cell} does not answer")))?;
         let no_room = || Error::Invalid(format!("cell {cell} has too little room for the database"));
-        space.free = space.free.saturating_sub(elsewhere(&self.manifest()));
-        if space.is_nearly_full() {
+        let bytes: u64 = self.outside(&self.manifest(), cell).map(|it| it.bytes).sum();
+        if space.for_layers() < bytes + space::LEFT_BY_COMMITS + self.archive.unfolded(self.id) {
             return Err(no_room());
         }
+        let folded = self.manifest().folded.version;
         self.use_cell(cell, true).await?;
         Box::pin(self.tidy_now(Wanted::Now)).await?;
-        if self.cell() == cell { Ok(()) } else { Err(no_room()) }
+        // Newer layers may have gone on to a cell with more room by now.
+        let has_arrived = self.outside(&self.manifest(), cell).all(|layer| layer.first > folded);
+        if has_arrived || self.cell() == cell { Ok(()) } else { Err(no_room()) }
     }
 
     async fn use_cell(&self, cell: usize, gathers: bool) -> Result<(), Error> {

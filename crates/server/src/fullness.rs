@@ -81,15 +81,18 @@ impl Node {
     }
 }
 
-/// The first of some groups whose cell is not nearly full, or else the very first.
+/// The first of some groups whose cell is not nearly full, or else the first that has any room, or else the very first.
 pub async fn first_with_room(store: &dyn PackStore, groups: Vec<Arc<Group>>) -> Arc<Group> {
+    let mut with_some_room = None;
     for (rank, group) in groups.iter().enumerate().filter(|_| store.cell_count() > 1) {
+        let space = store.measure_space(group.number).await;
         // A database is created where its name leads even while that pack store is down.
-        if store.measure_space(group.number).await.map_or(rank == 0, |space| !space.is_nearly_full()) {
+        if space.map_or(rank == 0, |space| !space.is_nearly_full()) {
             return group.clone();
         }
+        with_some_room = with_some_room.or(space.filter(|it| it.for_layers() > 0).map(|_| group));
     }
-    groups[0].clone()
+    with_some_room.unwrap_or(&groups[0]).clone()
 }
 
 fn describe(space: Space, earlier: Option<(Timestamp, u64)>, now: Timestamp) -> String {

@@ -32,6 +32,24 @@ async fn new_layers_go_where_there_is_room_and_collection_drains_the_full_cell()
 }
 
 #[tokio::test]
+async fn a_move_needs_only_its_own_bytes_and_the_reserve() {
+    let world = World::new();
+    let mut db = world.create(1).await;
+    db.history.close();
+    db.load(300).await;
+    db.history.fold().await.unwrap();
+    *world.stores.disks.lock() = [Some(100_000 * MB); 3];
+    let fill =
+        |cell, bytes| world.stores.sizes.lock().insert(format!("guests/000{cell}000000000000/others"), bytes);
+    fill(1, 93_000 * MB);
+    fill(2, 99_900 * MB);
+    assert!(db.history.move_to_cell(2).await.is_err());
+    db.history.move_to_cell(1).await.unwrap();
+    assert!(world.packs().await.iter().all(|pack| pack.name.starts_with("guests/0001")));
+    db.check_window().await;
+}
+
+#[tokio::test]
 async fn a_server_that_does_not_know_the_cell_takes_no_pack_for_lost() {
     let mut world = World::new();
     let mut db = world.create(1).await;

@@ -64,7 +64,7 @@ pub struct Stores {
     pub bytes_got: AtomicU64,
     /// The size of each cell, if it has one, and what each object takes.
     pub disks: Mutex<[Option<u64>; 3]>,
-    sizes: Mutex<BTreeMap<String, u64>>,
+    pub sizes: Mutex<BTreeMap<String, u64>>,
     /// If set, it chooses how long each request and each answer is on its way.
     pub delays: Mutex<Option<Rng>>,
     /// The next read of a pack takes this, and waits for it.
