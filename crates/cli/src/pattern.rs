@@ -8,6 +8,8 @@ use pagefold_client::{Admin, Error, Listing, Name};
 
 /// How the name ends of a fork on which a migration is rehearsed. It is no tenant, so a wildcard does not stand for this.
 pub const REHEARSAL: &str = ".pagefold-rehearsal";
+/// The same for one in which `fork` clears what was deleted.
+pub const CLEARING: &str = ".pagefold-clearing";
 
 /// A name in which `*` stands for any text. `?` and `[0-9]` work too, as in SQLite's GLOB.
 #[derive(Clone)]
@@ -49,7 +51,7 @@ impl Pattern {
         let glob = |db: &rusqlite::Connection| {
             db.prepare_cached("SELECT ? GLOB ?")?.query_row([name.as_str(), &self.0], |row| row.get(0))
         };
-        (!name.as_str().ends_with(REHEARSAL) || self.0.ends_with(REHEARSAL))
+        [REHEARSAL, CLEARING].iter().all(|end| !name.as_str().ends_with(end) || self.0.ends_with(end))
             && SCRATCH.with(glob).unwrap_or(false)
     }
 

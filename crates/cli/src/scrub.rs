@@ -2,6 +2,8 @@
 //!
 //! `VACUUM` would do that too, but it sorts an index again that has a collation, and so needs the application's own code.
 
+mod modules;
+
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -11,9 +13,6 @@ use pagefold_format::btree::{Malformed, Node};
 use pagefold_format::header::{self, Header};
 use pagefold_format::row::Chain;
 use pagefold_format::{PageNo, PageSet};
-use pagefold_inspect::value::identifier;
-
-use crate::output;
 
 /// An overflow page begins with the number of the next.
 const LINK_BYTES: usize = 4;
@@ -23,9 +22,10 @@ pub fn scrub(path: &Path) -> anyhow::Result<()> {
     let roots =
         "SELECT 1 UNION SELECT rootpage FROM sqlite_schema WHERE rootpage AND type IN ('table', 'index')";
     let db = rusqlite::Connection::open(path)?;
-    clear_summaries(&db)?;
+    modules::clear(&db)?;
     let mut due =
         db.prepare(roots)?.query_map([], |row| row.get(0).map(PageNo))?.collect::<Result<Vec<_>, _>>()?;
+    db.close().map_err(|(_, error)| error)?;
     let (file, mut start) = (File::options().read(true).write(true).open(path)?, [0; header::LENGTH]);
     file.read_exact_at(&mut start, 0)?;
     let header = Header::parse(&start).context("it is not a SQLite database")?;
@@ -51,29 +51,6 @@ pub fn scrub(path: &Path) -> anyhow::Result<()> {
             let (mut page, spilled) = (read(last)?, row.spilled_bytes());
             page[LINK_BYTES + (spilled - 1) % (usable - LINK_BYTES) + 1..].fill(0);
             file.write_all_at(&page, offset(last))?;
-        }
-    }
-    Ok(())
-}
-
-/// A full-text index keeps a deleted row's words until its segments are merged, and `ANALYZE` keeps samples of keys.
-fn clear_summaries(db: &rusqlite::Connection) -> anyhow::Result<()> {
-    let tables = "SELECT name, rootpage FROM sqlite_schema WHERE name = 'sqlite_stat4'
-                  OR type = 'table' AND NOT rootpage AND name IN (
-                      SELECT substr(name, 1, length(name) - iif(name GLOB '*_idx', 4, 7)) FROM sqlite_schema
-                      WHERE type = 'table' AND (name GLOB '*_idx' OR name GLOB '*_segdir'))";
-    let tables: Vec<(String, bool)> =
-        db.prepare(tables)?.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
-    db.execute_batch("PRAGMA secure_delete = ON; PRAGMA synchronous = OFF")?;
-    for (name, is_samples) in tables {
-        let table = identifier(&name);
-        if is_samples {
-            db.execute_batch(&format!("DELETE FROM {table}"))?;
-        } else if let Err(why) =
-            db.execute_batch(&format!("INSERT INTO {table}({table}) VALUES ('optimize')"))
-        {
-            let advice = "have the application 'optimize' it in the template";
-            output::warn(&[format!("the index of {name} may keep words of deleted rows ({why}); {advice}")]);
         }
     }
     Ok(())

@@ -56,14 +56,21 @@ fn create_empty(name: &Name) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// A local copy of one version.
+pub fn download(name: &Name, version: Version) -> anyhow::Result<Scratch> {
+    let scratch = Scratch::new()?;
+    let (mut db, mut file) =
+        (export::open(Client::from_env()?, name, At::Version(version))?, File::create(scratch.file())?);
+    export::copy(&mut db, |chunk| Ok(file.write_all(chunk)?))?;
+    Ok(scratch)
+}
+
 fn copy(admin: &Admin, name: &Name, template: &Name, at: At) -> anyhow::Result<Version> {
-    let (reading, scratch) = (output::spinner("reading the template"), Scratch::new()?);
+    let reading = output::spinner("reading the template");
     let mut inspector = admin.inspect(template.as_str())?;
     let version = inspector.locate(at)?.version;
     ensure!(version > Version(0), "{template} is empty");
-    let (mut db, mut file) =
-        (export::open(Client::from_env()?, template, At::Version(version))?, File::create(scratch.file())?);
-    export::copy(&mut db, |chunk| Ok(file.write_all(chunk)?))?;
+    let scratch = download(template, version)?;
     scrub(&scratch.file())?;
     let source = Source::prepare(&scratch.file())?;
     drop(reading);

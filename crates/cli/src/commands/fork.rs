@@ -1,12 +1,25 @@
-use pagefold_client::Name;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 
-use crate::options::{When, admin};
+use anyhow::{Context, ensure};
+use pagefold_client::{Admin, At, Client, Connection, Error, Name, Purpose, Settings, Target};
+use pagefold_format::header::{self, Header};
+use pagefold_format::{Label, Version};
+
+use super::create::download;
+use crate::options::{self, When, busy_handler};
 use crate::output;
+use crate::pattern::CLEARING;
+use crate::scrub::scrub;
+use crate::source::Scratch;
 
 /// Make a new database from one version of another, without copying it
 ///
 /// The two share their packs and their past, and go their own ways from there. Either can be dropped. A token reads the
 /// versions from before the fork only if its scope covers the database that made them.
+///
+/// Where tokens are in use, the fork may be another tenant's. So the version is first read whole. If deleted rows have left
+/// anything in it, the fork begins with one more version, which clears that.
 #[derive(clap::Args)]
 pub struct Args {
     /// The database to start from
@@ -15,9 +28,110 @@ pub struct Args {
     new: Name,
     #[command(flatten)]
     when: When,
+    /// Whoever can read the fork may see what was deleted before it, so read and clear nothing
+    #[arg(long)]
+    same_tenant: bool,
 }
 
-pub fn run(Args { name, new, when }: Args) -> anyhow::Result<()> {
-    admin()?.fork(name.as_str(), new.as_str(), when.at())?;
+pub fn run(Args { name, new, when, same_tenant }: Args) -> anyhow::Result<()> {
+    let settings = Settings::from_env()?;
+    // A client that has opened the parent before would ask twice if it is refused, and so be logged twice.
+    let admin = Admin::new(Client::new(settings.clone())?);
+    if same_tenant || settings.token.is_none() && settings.token_file.is_none() {
+        admin.fork(name.as_str(), new.as_str(), when.at())?;
+    } else {
+        fork_without_remains(&admin, &name, &new, when.at())?;
+    }
     output::print(format!("Forked {name} as {new}."))
+}
+
+/// The clearing is done in a fork in between. So the new name never has a version with remains as its first in sight.
+fn fork_without_remains(admin: &Admin, name: &Name, new: &Name, at: At) -> anyhow::Result<()> {
+    let _reading = output::spinner("looking for what deleted rows have left");
+    // A scope that covers both this and the new name must cover the parent's too.
+    let separator = if new.as_str().starts_with(&format!("{name}.")) { '-' } else { '.' };
+    let prefix = format!("{name}{separator}{:.8}", blake3::hash(new.as_str().as_bytes()).to_hex().as_str());
+    let remove = |fork: &str| match admin.drop(fork) {
+        Err(Error::NotFound(_)) => Ok(()),
+        dropped => dropped.with_context(|| format!("cannot delete {fork}")),
+    };
+    let between = format!("{prefix}{:08x}{CLEARING}", fastrand::u32(..));
+    let version = match options::admin()?.inspect(name.as_str())?.locate(at) {
+        Ok(commit) => commit.version,
+        Err(error) => {
+            // The owner is asked all the same, so that the attempt is in the cluster's log.
+            admin.fork(name.as_str(), &between, at)?;
+            return remove(&between).and(Err(error.into()));
+        }
+    };
+    let advice =
+        || format!("cannot clear what was deleted from {name}; if {new} may have that, add --same-tenant");
+    let Some(clearing) = Clearing::of(name, version).with_context(advice)? else {
+        return Ok(admin.fork(name.as_str(), new.as_str(), At::Version(version))?);
+    };
+    for left in admin.list_under(&prefix)?.iter().filter(|it| it.name.as_str().ends_with(CLEARING)) {
+        remove(left.name.as_str())?;
+    }
+    let between: Name = between.parse().with_context(advice)?;
+    admin.fork(name.as_str(), between.as_str(), At::Version(version))?;
+    let forked = (clearing.commit(&between))
+        .and_then(|cleared| Ok(admin.fork(between.as_str(), new.as_str(), At::Version(cleared))?));
+    forked.and(remove(between.as_str()).with_context(|| format!("{new} has been made")))
+}
+
+/// A version without remains, and the pages in which that differs from the stored one.
+struct Clearing {
+    version: Version,
+    file: File,
+    page_bytes: usize,
+    offsets: Vec<u64>,
+}
+
+impl Clearing {
+    /// `None` if there is nothing to clear.
+    fn of(name: &Name, version: Version) -> anyhow::Result<Option<Self>> {
+        let (stored, cleared) = (download(name, version)?, Scratch::new()?);
+        if fs::copy(stored.file(), cleared.file())? == 0 {
+            return Ok(None);
+        }
+        scrub(&cleared.file())?;
+        let (stored, file, mut start) =
+            (File::open(stored.file())?, File::open(cleared.file())?, [0; header::LENGTH]);
+        file.read_exact_at(&mut start, 0)?;
+        let page_bytes = Header::parse(&start).context("it is not a SQLite database")?.page_size.bytes();
+        let read = |file: &File, offset| {
+            let mut page = vec![0; page_bytes];
+            file.read_exact_at(&mut page, offset)?;
+            if offset == 0 {
+                header::unstamp(&mut page);
+            }
+            anyhow::Ok(page)
+        };
+        let (stored_length, mut offsets) = (stored.metadata()?.len(), Vec::new());
+        for offset in (0..file.metadata()?.len()).step_by(page_bytes) {
+            if offset >= stored_length || read(&stored, offset)? != read(&file, offset)? {
+                offsets.push(offset);
+            }
+        }
+        Ok((!offsets.is_empty()).then_some(Self { version, file, page_bytes, offsets }))
+    }
+
+    fn commit(&self, fork: &Name) -> anyhow::Result<Version> {
+        let target = Target { name: fork.to_string(), at: At::Latest, create: false, read_only: false };
+        let mut db = Connection::open(Client::from_env()?, target)?;
+        db.set_note(Some(Label::truncated("pagefold fork: clear what was deleted")));
+        db.begin(Purpose::Bulk, &mut busy_handler())?;
+        let mut page = vec![0; self.page_bytes];
+        db.read(&mut page, 0, &mut busy_handler())?;
+        db.begin_write()?;
+        // The first page also says where the free list is.
+        for offset in [&0].into_iter().chain(&self.offsets) {
+            self.file.read_exact_at(&mut page, *offset)?;
+            db.write(&page, *offset)?;
+        }
+        db.truncate(self.file.metadata()?.len())?;
+        db.commit(&mut busy_handler())?;
+        ensure!(db.version() <= self.version.next(), "somebody else has written to {fork}");
+        Ok(db.version())
+    }
 }
