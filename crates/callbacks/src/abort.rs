@@ -126,6 +126,11 @@ impl Abort {
         (self.emptied, self.is_emptied_open) = (Some(reason), true);
     }
 
+    /// Whether any transaction that is open is such a one.
+    pub fn is_standing_in(&self) -> bool {
+        self.emptied.is_some()
+    }
+
     /// Statements have gone unheard. If one has ended that empty transaction, it may have been a `COMMIT` that succeeded.
     pub fn note_unheard_spell(&mut self, host: &impl HostView) {
         if let Some(reason) = self.emptied.take_if(|_| self.is_emptied_open && host.autocommit()) {

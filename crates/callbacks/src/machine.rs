@@ -52,6 +52,8 @@ pub struct Machine<H: HostView> {
     stalled: Stalled,
     /// Whether a transaction has met a failure since the application last began one.
     is_rollback_owed: bool,
+    /// Whether an inner `RELEASE` has failed. SQLite drops the savepoint before it lets its modules write.
+    has_lost_savepoint: bool,
     /// What a write or a commit has failed with, if SQLite then rolls back.
     refusal: Option<Failure>,
     /// Whether a cursor has kept a cache that is of no one version.
@@ -104,6 +106,7 @@ impl<H: HostView> Default for Machine<H> {
             stepping: None,
             stalled: Stalled::default(),
             is_rollback_owed: false,
+            has_lost_savepoint: false,
             refusal: None,
             is_outlived: false,
             is_past_commit_point: false,
@@ -175,6 +178,21 @@ impl<H: HostView> Machine<H> {
     /// SQLite is being told of a failure, which may end the application's transaction.
     pub fn note_failure(&mut self, host: &H) {
         self.is_rollback_owed |= !host.autocommit() || host.is_committing();
+        self.has_lost_savepoint |= !host.autocommit() && host.running().any(|it| it.has_verb(&["release"]));
+    }
+
+    /// Whether an empty transaction is open in place of one that has failed.
+    pub fn has_stand_in(&self, host: &H) -> bool {
+        self.abort.is_standing_in() && !host.autocommit()
+    }
+
+    /// Whether to end a failed transaction before a `ROLLBACK TO` that might not find its savepoint. That is then a late one.
+    pub fn ends_before(&self, host: &H, statement: H::Statement<'_>) -> bool {
+        (self.has_lost_savepoint && self.abort.reason().is_some() || self.abort.is_standing_in())
+            && self.is_rollback_owed
+            && !host.autocommit()
+            && statement.rolls_back_to_savepoint()
+            && !host.running().any(StatementView::writes)
     }
 
     /// A later write has been saved. A `ROLLBACK` that succeeded now would pass for having undone that.
@@ -342,7 +360,9 @@ impl<H: HostView> Machine<H> {
 
     /// SQLite is about to be let write.
     pub fn note_write_start(&mut self, host: &H) {
-        self.first_writer = host.autocommit().then(|| host.only_writer().map(|it| (it.id(), it.steps())));
+        // `BEGIN IMMEDIATE` opens the file before it leaves autocommit mode.
+        let is_lone = host.autocommit() && !host.only_writer().is_some_and(StatementView::begins);
+        self.first_writer = is_lone.then(|| host.only_writer().map(|it| (it.id(), it.steps())));
         self.changes_before = host.total_changes();
     }
 
@@ -397,7 +417,7 @@ impl<H: HostView> Machine<H> {
             self.tracker.note_idle();
         }
         (self.write, self.first_writer) = (Write::Nothing, None);
-        (self.refusal, self.is_past_commit_point) = (None, false);
+        (self.refusal, self.is_past_commit_point, self.has_lost_savepoint) = (None, false, false);
         self.doubt.take_if(|_| level == codes::LOCK_NONE);
         self.lock = level;
         self.abort.clear();

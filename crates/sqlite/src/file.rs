@@ -196,6 +196,14 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         }
         None => {}
     }
+    if event == Event::End && cell.try_lock().is_ok_and(|it| it.machine.has_stand_in(&host)) {
+        // SAFETY: the file is a database of ours, and SQLite holds the mutex of the statement's connection.
+        unsafe {
+            let api = (*file.cast::<Open<Database>>()).api;
+            // The application may replace the trace callback before its `COMMIT`.
+            internals::forbid_commit(api, api.db_handle(statement.raw()));
+        }
+    }
 }
 
 /// What such a callback runs is not the application's next statement. An error that told of a rollback would go unseen.
@@ -222,6 +230,9 @@ fn clear_the_way(cell: &Mutex<Database>, starting: Statement<'_>) -> Option<()> 
         host.run_pragma("schema_version");
     }
     stalled.into_iter().for_each(|statement| _ = statement.reset());
+    if cell.try_lock().is_ok_and(|it| it.machine.ends_before(&host, starting)) {
+        host.execute(c"ROLLBACK");
+    }
     let stand_in = cell.try_lock().ok()?.machine.stand_in(&host, starting)?;
     CString::new(stand_in).ok().map(|sql| host.execute(&sql))
 }

@@ -20,6 +20,8 @@ pub struct Guards {
     is_sending: bool,
     /// Whether the last that was sent did not arrive, for a reason that will last.
     pub are_refused: bool,
+    /// Whether it met an interruption. Each try then starts the busy handler's count afresh.
+    pub are_interrupted: bool,
 }
 
 impl Guards {
@@ -41,6 +43,7 @@ impl Guards {
     pub fn after_sending(&mut self, pragma: &str, code: c_int) -> bool {
         let is_taken = !self.note_arrival() && code == ffi::OK;
         let may_pass = matches!(code & 0xff, ffi::INTERRUPT | ffi::NOMEM | ffi::BUSY);
+        self.are_interrupted = code == ffi::INTERRUPT;
         if matches!(pragma, FORBID_WRITES | CHECK_EVERY_READ) && !may_pass {
             self.are_refused = !is_taken;
         }

@@ -223,8 +223,7 @@ def a_failed_flush_never_lets_the_commit_succeed():
                     # A failure that ends the transaction is not a busy one, and a COMMIT then fails too.
                     for _ in range(2):
                         assert not following or not db.in_transaction or failure_of(db, following)
-                    # The end of an empty transaction comes to no file, so one that goes unheard is told by the next use.
-                    assert failure_of(db, "COMMIT") or kind is Kind.TRACED and failure_of(db, HALVES)
+                    assert failure_of(db, "COMMIT")
                 elif code:
                     assert kind is Kind.TRACED and code & 0xFF == SQLITE_ABORT, code
                 assert other.execute(HALVES).fetchall() == [(0, 0)]

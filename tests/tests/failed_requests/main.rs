@@ -144,6 +144,16 @@ cases! {
 }
 
 cases! {
+    endings:
+    a_savepoint_can_be_rolled_back_to_after_its_release_was_busy,
+    an_unheard_commit_fails_after_a_busy_statement_has_undone_the_transaction,
+    an_unheard_commit_fails_after_a_late_rollback_to_a_savepoint,
+    an_unheard_commit_fails_in_plain_mode_too,
+    an_interrupted_commit_does_not_fail_the_next_query,
+    an_interrupted_commit_that_loses_in_plain_mode_does_not_outwait_its_busy_handler,
+}
+
+cases! {
     refusals:
     a_statement_that_is_refused_after_it_has_written_fails_its_transaction,
     a_query_in_a_trace_callback_does_not_keep_a_change_of_schema_busy,

@@ -73,10 +73,9 @@ impl Database {
     /// That has been busy, and waiting would not help. If SQLite can't be told so, it asks until its busy handler tires.
     pub fn after_busy_lock(&mut self) -> Result<(), Failure> {
         let waited = self.first_refused.get_or_insert_with(Instant::now).elapsed();
+        let may_never_tire = waited > LONGEST_REFUSAL || self.guards.are_interrupted;
         self.after_busy_commit().or_else(|failure| match failure.code {
-            ffi::BUSY if !self.waiter.handler.decline_once() && waited > LONGEST_REFUSAL => {
-                self.end_at_commit()
-            }
+            ffi::BUSY if !self.waiter.handler.decline_once() && may_never_tire => self.end_at_commit(),
             _ => Err(failure),
         })
     }

@@ -11,6 +11,7 @@
 //! - How many of its statements are running (`activity`), without a look at each that is prepared.
 //! - A getter for a connection's trace callback (`trace_hook`).
 //! - A way to run `BEGIN IMMEDIATE` as a plain `BEGIN` (`program`).
+//! - A way to fail a `COMMIT` that comes to no file and to no callback (`violations`).
 //! - A way to interrupt one statement and not the cursors beside it (`interruption`).
 //!
 //! `structs` declares the fields that are read. None is believed until `proof` has held it against the public functions,
@@ -28,6 +29,7 @@ mod proof;
 mod releases;
 mod structs;
 mod trace_hook;
+mod violations;
 
 use std::env;
 use std::sync::OnceLock;
@@ -41,6 +43,7 @@ pub use self::program::{ForeignCode, Layout, Listing};
 pub use self::proof::is_explained_by;
 pub use self::releases::certified_by_operator;
 pub use self::trace_hook::Hook;
+pub use self::violations::forbid_commit;
 use crate::api::Api;
 use crate::ffi;
 use crate::query::Scratch;
@@ -56,7 +59,7 @@ const SWITCH: &str = "PAGEFOLD_SQLITE_INTERNALS";
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Setting {
     On,
-    /// Only a connection's trace callback, and only once the application has been found to replace ours.
+    /// Only a connection's trace callback, once the application has replaced ours, and the count that fails a lost commit.
     Off,
     /// None, so such a connection is refused.
     Never,
@@ -73,6 +76,7 @@ pub struct Internals {
     preupdate_hook: preupdate::Place,
     trace_hook: OnceLock<Option<trace_hook::Place>>,
     interruption: Option<interruption::Place>,
+    violations: OnceLock<Option<violations::Place>>,
     is_certified: bool,
     /// The next copy in this process. The list takes no lock to read, so a fork can't leave one held.
     next: OnceLock<Box<Self>>,
@@ -165,6 +169,14 @@ impl Internals {
         self.trace_hook().is_some()
     }
 
+    /// Where a connection counts broken foreign keys. Few processes need to know, so it is proved only now.
+    fn violations(&self, api: Api) -> Option<violations::Place> {
+        if self.violations.get().is_none() && matches!(setting(), Ok(Setting::On | Setting::Off)) {
+            _ = self.violations.set(Scratch::open(api).as_ref().and_then(violations::Place::find));
+        }
+        *self.violations.get()?
+    }
+
     /// How to take back an interruption, if that is known.
     pub fn interruption(&self) -> Option<interruption::Place> {
         self.interruption
@@ -203,6 +215,7 @@ impl Internals {
             preupdate_hook: preupdate::Place::among(hooks),
             trace_hook: scratch.as_ref().map_or_else(OnceLock::new, |it| trace_hook::Place::find(it).into()),
             interruption: scratch.as_ref().and_then(interruption::Place::find),
+            violations: OnceLock::new(),
             layout,
             is_certified,
             next: OnceLock::new(),

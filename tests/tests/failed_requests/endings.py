@@ -1,0 +1,113 @@
+"""`COMMIT`, `RELEASE` and `ROLLBACK TO` tell the truth about a transaction that has failed.
+
+usage: endings.py EXTENSION PROXY_PORT SERVER_PORT CASE
+"""
+
+import ctypes
+import itertools
+import os
+import sys
+from sqlite3 import SQLITE_BUSY, SQLITE_INTERRUPT
+
+import cases
+import refusals
+import scenarios
+from cases import clients, every_k, failure_of
+from proxy import UNAVAILABLE, Fault, Proxy
+from refusals import ADD, LOG, OPEN_QUERY, added
+from scenarios import FIRST_HALF, HALVES, SCENARIOS
+from trial import load
+
+ADD_NOTE = "INSERT INTO notes VALUES ('one more')"
+BUSY_HANDLER = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_int)
+
+
+def a_savepoint_can_be_rolled_back_to_after_its_release_was_busy():
+    template, failures = SCENARIOS["flushes"]().template, 0
+    for k in every_k():
+        with clients(template) as (db, other):
+            assert failure_of(db, "BEGIN", FIRST_HALF, "SAVEPOINT outside", "SAVEPOINT inside", "SAVEPOINT last", ADD_NOTE) == 0
+            cases.proxy.arm(Fault.REFUSAL, k)
+            if failure_of(db, "RELEASE inside") & 0xFF == SQLITE_BUSY:
+                failures += 1
+                assert failure_of(db, "ROLLBACK TO inside", "ROLLBACK TO outside") == 0 and db.in_transaction
+                assert failure_of(db, "COMMIT")
+                assert other.execute(HALVES).fetchall() == [(0, 0)]
+                assert failure_of(db, "ROLLBACK", FIRST_HALF) == 0
+    assert failures
+
+
+def an_unheard_commit_fails_after_a_busy_statement_has_undone_the_transaction():
+    template, failures = SCENARIOS["flushes"]().template, 0
+    for k in every_k():
+        with clients(template) as (db, other):
+            assert failure_of(db, "BEGIN", FIRST_HALF) == 0
+            cases.proxy.arm(Fault.REFUSAL, k)
+            if failure_of(db, cases.ADD_ORDERS):
+                failures += 1
+                db.set_trace_callback(len)
+                assert failure_of(db, "COMMIT") and failure_of(db, "COMMIT")
+                db.rollback()
+                assert other.execute(HALVES).fetchall() == [(0, 0)]
+                assert cases.succeeds_soon(db, "BEGIN", FIRST_HALF, "COMMIT")
+    assert failures
+
+
+def an_unheard_commit_fails_after_a_late_rollback_to_a_savepoint():
+    with clients(LOG) as (db, other):
+        assert refusals.lose_a_commit(db, other) == SQLITE_BUSY and failure_of(db, HALVES) == SQLITE_INTERRUPT
+        assert failure_of(db, "ROLLBACK TO s") == 0
+        db.set_trace_callback(len)
+        assert failure_of(db, "ROLLBACK TO s") == 0 and failure_of(db, "COMMIT")
+
+
+def an_unheard_commit_fails_in_plain_mode_too():
+    in_plain_mode("an_unheard_commit_fails_after_a_late_rollback_to_a_savepoint")
+
+
+def an_interrupted_commit_does_not_fail_the_next_query():
+    template = scenarios.in_memory("CREATE VIRTUAL TABLE notes USING fts5(body)")
+    for deadline in range(1, 40):
+        with clients(template) as (db, _):
+            assert failure_of(db, "BEGIN IMMEDIATE", ADD_NOTE) == 0
+            db.set_progress_handler((step == deadline for step in itertools.count(1)).__next__, 1)
+            assert failure_of(db, "COMMIT")
+            db.set_progress_handler(None, 1)
+            db.rollback()
+            assert failure_of(db, HALVES) == 0, deadline
+
+
+def interrupt_a_commit_that_loses():
+    with clients(LOG) as (db, other):
+        db.execute("BEGIN")
+        cursor = db.execute(OPEN_QUERY)
+        assert failure_of(db, "UPDATE log SET n = 0 WHERE n = 1") == failure_of(other, ADD) == 0
+        waits = itertools.count()
+        handler = BUSY_HANDLER(lambda _, count: next(waits) < 100 and count < 3)
+        refusals.SQLITE.sqlite3_busy_handler(handle_of(db), handler, None)
+        cases.proxy.arm(lambda: db.interrupt() or UNAVAILABLE, 0)
+        assert failure_of(db, "COMMIT") == SQLITE_INTERRUPT and next(waits) < 10
+        cases.proxy.disarm()
+        cursor.close(), db.rollback()
+        assert added(db) == 1
+
+
+def an_interrupted_commit_that_loses_in_plain_mode_does_not_outwait_its_busy_handler():
+    in_plain_mode("interrupt_a_commit_that_loses")
+
+
+def in_plain_mode(case):
+    """Becomes a process that runs that case."""
+    arguments = [sys.executable, "-B", *sys.argv[:-1], case]
+    os.execve(sys.executable, arguments, dict(os.environ, PAGEFOLD_SQLITE_INTERNALS="off"))
+
+
+def handle_of(db):
+    return ctypes.c_void_p.from_address(id(db) + object.__basicsize__)
+
+
+if __name__ == "__main__":
+    extension, proxy_port, server_port, case = sys.argv[1:]
+    load(extension)
+    cases.proxy = Proxy(int(proxy_port), int(server_port))
+    globals()[case]()
