@@ -702,12 +702,6 @@ impl<H: HostView> Machine<H> {
         Ok(())
     }
 
-    /// A `ROLLBACK TO` has left outdated pages in SQLite's cache.
-    pub fn playback_failed(&mut self, error: &Error) -> Failure {
-        self.abort.poison(error.clone(), true);
-        Failure::of(error, During::Nested)
-    }
-
     /// SQLite has written all that it has. Returns the header if that is for a commit, and not for a rollback.
     pub fn sync(&self) -> Result<Option<Header>, Failure> {
         match self.write {

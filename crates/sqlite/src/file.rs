@@ -167,6 +167,8 @@ pub unsafe fn hear(file: *mut ffi::File, event: Event, statement: Statement<'_>)
         return statement.finish();
     }
     let (recovery, Some(host)) = (database.hear(event, statement), database.host) else { return };
+    let is_applications = event == Event::Start && DEPTH.get() == 1;
+    let recovery = recovery.or_else(|| is_applications.then(|| database.stop_if_lock_is_lost(statement))?);
     drop(database);
     apply_pragmas(cell);
     let idle = IdleFile { database: cell, host };

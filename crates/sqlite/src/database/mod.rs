@@ -3,6 +3,7 @@
 //! What each call means is for the file's [`Machine`] to say. This passes the calls on, and does what comes of them.
 
 mod commit;
+mod doomed;
 mod first_page;
 mod lock;
 mod pages;
@@ -75,6 +76,8 @@ pub struct Database {
     wants_exclusive: bool,
     /// Whether SQLite has opened a write only for a full-text index to check itself, so that the transaction is still a reader.
     is_only_checking: bool,
+    /// A time before the owner last granted or confirmed the lock.
+    lock_confirmed: Instant,
     /// When this transaction was first refused `xLock(EXCLUSIVE)`.
     first_refused: Option<Instant>,
     /// Whether it has been seen that no local file which commits before this one has `journal_mode=OFF`.
@@ -143,6 +146,7 @@ impl Database {
             is_joined: false,
             wants_exclusive: false,
             is_only_checking: false,
+            lock_confirmed: Instant::now(),
             first_refused: None,
             earlier_files_have_journals: false,
             taken_for: None,

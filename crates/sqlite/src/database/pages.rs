@@ -10,7 +10,7 @@ use pagefold_format::header::{self, Header};
 use super::{Database, RESERVED};
 use crate::ffi;
 use crate::file::Contents;
-use crate::host::{Host, Statement};
+use crate::host::Host;
 
 const NEW_PAGE_SIZE: &str = "sqlite3_serialize began before SQLite knew the page size; call it again";
 
@@ -187,20 +187,8 @@ impl Database {
             return Ok(());
         }
         self.look_for_first_row();
-        match change(&mut self.connection) {
-            Err(error) => self.machine.change_failed(error, self.unanswered.is_none()),
-            Ok(()) => self.check_playback(),
-        }
-    }
-
-    /// Fails a `ROLLBACK TO` that leaves outdated pages in SQLite's cache. This may be the last chance to say busy: if the
-    /// cache can't be emptied, the next write is stopped by `query_only`, whose error no application retries.
-    fn check_playback(&mut self) -> Result<(), Failure> {
-        let is_playback = |host: Host| host.running().any(Statement::rolls_back_to_savepoint);
-        if !self.connection.has_inconsistent_cache() || !self.host.is_some_and(is_playback) {
-            return Ok(());
-        }
-        self.connection.check_readable().map_err(|error| self.machine.playback_failed(&error))
+        change(&mut self.connection)
+            .or_else(|error| self.machine.change_failed(error, self.unanswered.is_none()))
     }
 }
 

@@ -209,15 +209,6 @@ impl Database {
         }
     }
 
-    /// Stops a write that is starting on pages which could not be flushed, and would only be called read-only.
-    pub fn stop_if_inconsistent(&mut self, statement: Statement<'_>) -> Option<Recovery> {
-        let host = self.host.filter(|_| statement.writes() && self.connection.has_inconsistent_cache())?;
-        self.machine.playback_failed(&self.connection.check_readable().err()?);
-        let (failure, recovery) = self.machine.note_start(&host, statement)?;
-        self.failed(failure);
-        Some(recovery)
-    }
-
     /// Whether a statement that is starting must be stopped, though it may never come to the file: a write that an
     /// authorizer has kept `query_only` from stopping, a `sqlite3_serialize` that would leave out a page, or a pragma
     /// that would answer wrongly from page 1.

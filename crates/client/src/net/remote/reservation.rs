@@ -72,6 +72,14 @@ impl Remote {
         self.claim.as_ref().map(|(claim, _)| *claim).map_or(Ok(false), |claim| self.has_lock(claim))
     }
 
+    /// Whether the lock that is being kept is still held, if it was some time after `confirmed`. That is brought up to date.
+    pub fn confirm_claim(&mut self, confirmed: &mut Instant) -> Result<bool, Error> {
+        let Some(&(claim, _)) = self.claim.as_ref().filter(|_| confirmed.elapsed() >= SURELY_HELD) else {
+            return Ok(true);
+        };
+        self.confirm_grant(claim, std::mem::replace(confirmed, Instant::now()))
+    }
+
     /// Whether a reservation that was granted some time after `asked` is still held. An answer is good only for a moment
     /// from its question, since nothing tells how long it has lain unread.
     pub fn confirm_grant(&mut self, claim: HeldLock, mut asked: Instant) -> Result<bool, Error> {
