@@ -1,5 +1,7 @@
 # A `BEGIN IMMEDIATE` without a round trip
 
+This has since been [undone](bugs/deferred-begin-opens-nothing.md).
+
 ## The problem
 
 A write of `hot` made 4.3 round trips, and the first, for `BEGIN IMMEDIATE`, brought no page. Each costs a sleep, a wake-up with cold caches

@@ -709,12 +709,6 @@ impl Statement<'_> {
             .is_some_and(|it| unsafe { it.has_program(self.api, self.raw, listing) })
     }
 
-    /// Has `BEGIN IMMEDIATE` open its databases, or leave that to the next statement. False if that can't be done.
-    pub fn set_opens_files(self, opens_them: bool) -> bool {
-        // SAFETY: the statement exists, and SQLite holds its connection's mutex.
-        Internals::of(self.api).layout().is_some_and(|it| unsafe { it.set_opens_files(self.raw, opens_them) })
-    }
-
     /// Keeps `BEGIN IMMEDIATE` from opening `temp`, if that can be done.
     pub fn leave_temp_alone(self) {
         // SAFETY: the statement exists, and SQLite holds its connection's mutex.

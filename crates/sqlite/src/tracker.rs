@@ -128,7 +128,7 @@ impl<'a> IdleFile<'a> {
         }
         let mut database = self.enter()?;
         let is_open = database.machine.is_locked();
-        let Database { machine, connection, deferral, .. } = &mut *database;
+        let Database { machine, connection, .. } = &mut *database;
         let is_hoping = !is_open && connection.hopes_for_rows();
         let has_rows =
             (if is_open { connection.tracks_rows() } else { is_hoping || connection.expects_rows() })
@@ -154,7 +154,7 @@ impl<'a> IdleFile<'a> {
         };
         let is_wanted = match needs_predicate_lock {
             true => may_be_predicate_locked(),
-            false => has_rows && (is_open || connection.may_write(deferral.guess(&self.host))),
+            false => has_rows && (is_open || connection.may_write(purpose::guess(&self.host))),
         };
         drop(database);
         if let Some(obstacle) = self.host.obstacle().filter(|_| is_wanted || needs_predicate_lock) {
@@ -175,9 +175,9 @@ impl<'a> IdleFile<'a> {
     /// make them lose. There may be no others, so what stands in the way is not reported.
     fn plan_in_hope(self, statement: Statement<'_>) -> Option<()> {
         let mut database = self.enter()?;
-        let Database { dry_runs, connection, deferral, .. } = &mut *database;
+        let Database { dry_runs, connection, .. } = &mut *database;
         let may_have_rows = !purpose::needs_exclusive(&self.host)
-            && connection.may_write(deferral.guess(&self.host))
+            && connection.may_write(purpose::guess(&self.host))
             && self.host.obstacle().is_none()
             && !dry_runs.minds_hook(&self.host)
             && self.host.only_running().is_some()
@@ -253,12 +253,12 @@ impl<'a> IdleFile<'a> {
             };
         }
         let mut database = self.enter()?;
-        let Database { machine, dry_runs, connection, waiter, deferral, .. } = &mut *database;
+        let Database { machine, dry_runs, connection, waiter, .. } = &mut *database;
         let run = machine.tracker.prepare(statement, compiled);
         let mut accounts = StatementAccounts { machine, dry_runs, connection };
         match is_open {
             true => accounts.begin(&self.host, statement, run, 0, waiter),
-            false => accounts.await_snapshot(&self.host, statement, run, deferral.guess(&self.host)),
+            false => accounts.await_snapshot(&self.host, statement, run, purpose::guess(&self.host)),
         }
         // A blob tells of the row that it finds.
         if machine.tracker.has_run() {

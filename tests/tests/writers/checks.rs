@@ -55,7 +55,7 @@ fn no_write_starts_on_outdated_pages_that_a_rollback_has_put_in_the_cache() {
     // No callback tells of a blob, so nothing empties the cache after it.
     db.blob_open("main", "t", "n", 3, true).unwrap();
     replace_trace_callback(&mut db);
-    assert!(db.execute_batch("ROLLBACK TO s").is_err_and(|error| is_busy(&error)));
+    db.run("ROLLBACK TO s");
     replace_trace_callback(&mut db);
     let seen = db.query_row("UPDATE t SET n = n WHERE id = 2 RETURNING n", [], |row| row.get::<_, i64>(0));
     assert!(seen.is_err(), "{seen:?}");
@@ -269,13 +269,14 @@ fn a_statement_that_does_not_go_as_its_dry_run_did_is_validated_by_its_pages() {
 }
 
 #[test]
-fn a_rollback_that_puts_outdated_pages_in_the_cache_is_busy_since_a_write_could_not_say_so() {
+fn a_rollback_that_puts_outdated_pages_in_the_cache_succeeds_and_the_next_write_is_busy() {
     // After each of these nothing can empty the cache, and only `query_only` can keep a write from it.
     for obstacle in ["CREATE TEMP TABLE scratch(x)", "PRAGMA cache_spill = off"] {
         let (_pagefold, db, other) = two_writers(COUNTERS);
         write_and_move(&db, &other, "SAVEPOINT s");
         db.run(&format!("{obstacle}; SELECT * FROM t"));
-        let outcome = db.execute_batch("ROLLBACK TO s; UPDATE t SET n = n WHERE id = 2");
+        db.run("ROLLBACK TO s; RELEASE s");
+        let outcome = db.execute_batch("UPDATE t SET n = n WHERE id = 2");
         assert!(outcome.as_ref().is_err_and(is_busy), "{outcome:?}");
         db.run("ROLLBACK; UPDATE t SET n = n + 1");
         assert_eq!(other.text("SELECT group_concat(n) FROM t"), "1,8");

@@ -301,6 +301,21 @@ fn others_go_on_without_a_holder_that_is_frozen_and_its_commit_then_fails() {
 }
 
 #[test]
+fn a_holder_that_was_frozen_works_on_only_if_it_can_have_the_lock_back() {
+    let pagefold = bank("50ms");
+    for (other, goes_on) in [(DEPOSIT, false), ("BEGIN EXCLUSIVE", false), ("BEGIN EXCLUSIVE; END", true)] {
+        let holder = Frozen::after(&pagefold, &format!("BEGIN EXCLUSIVE; {LETTER};"));
+        let db = open_one(&pagefold);
+        let outcome = db.execute_batch(other);
+        let said = holder.finish(&format!(".timeout 2000\n{LETTER}; SELECT 'sent'; COMMIT;\n"));
+        outcome.unwrap();
+        assert_eq!(String::from_utf8_lossy(&said.stdout).contains("sent"), goes_on, "{other}: {said:?}");
+        assert_eq!(String::from_utf8_lossy(&said.stderr).contains("locked (5)"), !goes_on, "{said:?}");
+    }
+    assert_eq!(pagefold.open("db").number("SELECT count(*) FROM letters"), 1);
+}
+
+#[test]
 fn a_holder_that_has_changed_nothing_is_told_if_another_has_committed_meanwhile() {
     let pagefold = bank("50ms");
     pagefold.open("audit").run("CREATE TABLE log(line)");

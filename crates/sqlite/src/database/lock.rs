@@ -3,7 +3,7 @@
 use std::ffi::c_int;
 use std::time::Instant;
 
-use pagefold_callbacks::{During, EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView};
+use pagefold_callbacks::{EXCLUSIVE_MODE_REFUSED, Failure, HostView, StatementView};
 use pagefold_client::{Error, Purpose, Statements, Writers, process_id};
 use pagefold_format::header;
 
@@ -86,11 +86,7 @@ impl Database {
             self.connection.want_exact_view();
         }
         self.taken_for = self.writing_step();
-        let was_deferred = self.host.is_some_and(|host| self.deferral.is_due(&host));
-        if was_deferred {
-            self.deferral.settle();
-        }
-        if self.taken_for.is_some() || was_deferred {
+        if self.taken_for.is_some() {
             self.connection.want_newest();
         }
 
@@ -103,9 +99,6 @@ impl Database {
             self.waiter.allows(asked.elapsed());
         }
         begun.map_err(|error| self.machine.lock_failed(self.host.as_ref(), &error))?;
-        if was_deferred {
-            self.connection.note_current();
-        }
         if self.connection.take_doubt() {
             self.machine.doubt_schema(self.host.as_ref());
         }
@@ -121,49 +114,6 @@ impl Database {
         self.is_shared = false;
         self.vouch_for_sequences(purpose);
         Ok(())
-    }
-
-    /// Whether a `BEGIN IMMEDIATE` that is starting would do no more than take this file's snapshot.
-    pub(super) fn may_defer(&self, host: &Host) -> bool {
-        let takes_no_lock = matches!(self.named, Named::Nothing | Named::Concurrent)
-            && !self.named.must_not_lose()
-            && !self.wants_exclusive
-            && self.writer_rule.writers(self.named == Named::Concurrent, Some(host)) == Writers::Many;
-        let would_fail =
-            self.connection.is_read_only() || self.guards.is_query_only || self.machine.has_report();
-        // In an empty database it makes the first page.
-        takes_no_lock
-            && !would_fail
-            && self.connection.page_count() > 0
-            && !self.machine.is_locked()
-            && host.is_alone()
-            && host.only_running().is_some()
-            && host.is_sure_to_hear_end()
-    }
-
-    /// Learns the version that a deferred `BEGIN IMMEDIATE` would have, if no statement has asked for it.
-    pub fn settle_deferral(&mut self) -> Result<(), Error> {
-        if self.host.is_some_and(|host| self.deferral.is_outstanding(&host)) && !self.machine.is_locked() {
-            self.waiter.renew();
-            self.connection.want_newest();
-            self.connection.begin(Purpose::Read, &mut self.waiter)?;
-            self.connection.end();
-            self.deferral.settle();
-        }
-        Ok(())
-    }
-
-    /// Does so if this statement is a `COMMIT`, which would otherwise succeed without a word from the owner.
-    pub(super) fn settle_deferral_before(&mut self, statement: Statement<'_>, host: &Host) {
-        if self.deferral.is_outstanding(host)
-            && statement.has_verb(&["commit", "end"])
-            && let Err(error) = self.settle_deferral()
-            && host.is_sure_to_hear_end()
-        {
-            let Failure { code, message } = Failure::of(&error, During::Commit);
-            self.deferral.fail(statement, code);
-            self.last_error = message;
-        }
     }
 
     /// Holds back a write that keeps finding a new schema, for as long as the busy handler allows.
@@ -186,7 +136,7 @@ impl Database {
     /// What the transaction that is beginning is for. It begins under the lock if an earlier one could not get that later.
     fn purpose(&mut self, host: &Host) -> Purpose {
         let (guess, is_asked_for) =
-            (self.deferral.guess(host), purpose::asks_for_lock(host, self.connection.writers()));
+            (purpose::guess(host), purpose::asks_for_lock(host, self.connection.writers()));
         let is_write = host.running().any(Statement::writes);
         let takes_lock =
             std::mem::take(&mut self.wants_exclusive) && (is_write || purpose::needs_exclusive(host));

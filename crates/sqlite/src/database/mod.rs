@@ -18,7 +18,6 @@ use crate::attached::Mailbox;
 use crate::backoff::Backoff;
 use crate::busy_handler::Waiter;
 use crate::costs::StatementCosts;
-use crate::deferral::Deferral;
 use crate::guards::Guards;
 use crate::hearing::Hearing;
 use crate::host::Host;
@@ -44,7 +43,6 @@ pub struct Database {
     pub waiter: Waiter,
     pub machine: Machine<Host>,
     pub dry_runs: DryRuns,
-    pub deferral: Deferral,
     pub last_error: String,
     costs: StatementCosts,
     /// Whether it is attached where nothing can refuse `locking_mode=EXCLUSIVE`.
@@ -127,7 +125,6 @@ impl Database {
             waiter: Waiter::default(),
             machine: Machine::default(),
             dry_runs: DryRuns::default(),
-            deferral: Deferral::default(),
             last_error: String::new(),
             costs: StatementCosts::default(),
             is_unguarded: false,

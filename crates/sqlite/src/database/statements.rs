@@ -9,7 +9,7 @@ use crate::file::Contents;
 use crate::hearing;
 use crate::host::{Host, Statement};
 use crate::locking::Named;
-use crate::{ffi, obstacle};
+use crate::{ffi, obstacle, purpose};
 
 const UNHEARD_SPELL: &str = "the trace callback was replaced inside a transaction on a database that is attached to one \
     with no file, so its snapshot may be out of date; roll back, and set the callback between transactions";
@@ -19,7 +19,7 @@ impl Database {
     pub fn listen_again(&mut self) {
         if self.host.is_some_and(|host| host.listen_again()) {
             self.dry_runs.follows_relayed = false;
-            (self.named, self.deferral) = Default::default();
+            self.named = Named::Nothing;
             self.note_unwatched_use();
             self.note_unheard_spell();
         }
@@ -143,7 +143,6 @@ impl Database {
         }
         match event {
             Event::End => {
-                self.deferral.note_end(statement);
                 self.image = None;
                 self.blank_at.take_if(|id| *id == statement.id());
                 if self.interrupted.take_if(|id| *id == statement.id()).is_some() {
@@ -165,10 +164,13 @@ impl Database {
             }
             Event::Start => {
                 self.hearing.note_start(&host, statement);
-                if self.deferral.note_start(&host, statement) && self.may_defer(&host) {
-                    self.deferral.defer(statement);
+                // A transaction in `temp` would keep this file's from being validated by rows.
+                if statement.writes()
+                    && purpose::is_begin_immediate(statement)
+                    && host.others().any(|it| it.is_temp())
+                {
+                    statement.leave_temp_alone();
                 }
-                self.settle_deferral_before(statement, &host);
                 self.is_shared = true;
                 if self.machine.is_writing() && statement.writes() {
                     self.look_for_bulk();

@@ -10,7 +10,7 @@
 //! - Whether a connection has an update hook or a progress handler (`hooks`), or a pre-update hook (`preupdate`).
 //! - How many of its statements are running (`activity`), without a look at each that is prepared.
 //! - A getter for a connection's trace callback (`trace_hook`).
-//! - A way to run `BEGIN IMMEDIATE` as a plain `BEGIN` (`program`).
+//! - Ways to fail a statement as it starts, and to keep `BEGIN IMMEDIATE` from `temp` (`program`).
 //! - A way to fail a `COMMIT` that comes to no file and to no callback (`violations`).
 //! - A way to interrupt one statement and not the cursors beside it (`interruption`).
 //!

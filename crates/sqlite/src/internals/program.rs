@@ -251,19 +251,6 @@ impl Layout {
             .any(|raw| raw.operands[0] as usize == index && raw.operands[1] != 0)
     }
 
-    /// Has `BEGIN IMMEDIATE` open its databases as SQLite meant it to, or else go straight on to leave autocommit, which is all
-    /// that a plain `BEGIN` does. False for any other program. The contract is that of [`Layout::listing`].
-    pub unsafe fn set_opens_files(&self, statement: *mut ffi::Stmt, opens_them: bool) -> bool {
-        const AUTO_COMMIT: c_int = 3;
-        const GOTO: c_int = 5;
-        // SAFETY: the caller's promise. `Init` jumps to its second operand, after it has called the trace callback.
-        unsafe {
-            let Some([init, ..]) = self.instructions_if(statement, BEGIN_IMMEDIATE) else { return false };
-            (*init).operands[1] = if opens_them { GOTO } else { AUTO_COMMIT };
-        }
-        true
-    }
-
     /// Has `BEGIN IMMEDIATE` open `main` twice from now on, and leave `temp` to whichever statement uses it. Nobody else can lock
     /// that. The contract is that of [`Layout::listing`].
     pub unsafe fn leave_temp_alone(&self, statement: *mut ffi::Stmt) {
